@@ -1,0 +1,1 @@
+//! Workloads, answer checks and reports for Farleaf.

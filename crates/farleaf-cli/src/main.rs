@@ -1,0 +1,3 @@
+//! The `farleaf` command.
+
+fn main() {}

@@ -1,0 +1,104 @@
+//! The control calls of a memory server. They manage access rights and never touch stored bytes.
+
+use serde::{Deserialize, Serialize};
+
+/// The random identity of one start, or one reset, of a memory server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+/// A configuration number. A new server is at epoch 0.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Epoch(pub u64);
+
+/// The random identity of a lease. It is never 0 and its top bit is clear.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LeaseId(pub u64);
+
+/// A request to change or inspect access rights. Only `Open` needs a connection without a lease;
+/// the others work on any authenticated connection and renew its lease, if it has one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Call {
+    /// Answers [`Answer::Server`].
+    Describe,
+    /// Binds the connection to `lease` and assigns it the lowest free scratch slot, zeroed.
+    /// Answers [`Answer::Opened`]. It is refused unless `incarnation` and `epoch` equal the
+    /// server's, the id is neither in the table nor revoked, and a slot is free.
+    ///
+    /// A lease ends on `Revoke`, on `RaiseEpoch`, when its connection closes, or after the lease
+    /// timeout without a frame. It never returns.
+    Open { incarnation: Incarnation, epoch: Epoch, lease: LeaseId },
+    /// Ends `lease`, or prevents it from opening in this epoch. When [`Answer::Done`] arrives, no
+    /// verb of that lease is running.
+    Revoke { lease: LeaseId },
+    /// Frees the scratch slot of `lease` if the lease has ended. Answers [`Answer::Done`].
+    Release { lease: LeaseId },
+    /// Answers [`Answer::Leases`].
+    ListLeases,
+    /// Moves the epoch forward, if it is lower, and thereby ends every lease. When
+    /// [`Answer::Done`] arrives, no verb of an older epoch is running. It is refused if
+    /// `incarnation` differs.
+    RaiseEpoch { incarnation: Incarnation, epoch: Epoch },
+    /// Makes this a new, empty server at epoch 0. It is refused if `incarnation` differs.
+    Reset { incarnation: Incarnation },
+}
+
+/// The reply to a [`Call`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Answer {
+    Server(ServerInfo),
+    Opened { slot: u32 },
+    Leases(LeaseTable),
+    Done,
+    Refused(Refusal),
+}
+
+/// Why a [`Call`] was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Refusal {
+    WrongIncarnation,
+    WrongEpoch,
+    LeaseUnavailable,
+    NoFreeSlot,
+}
+
+/// The identity and the region sizes of a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerInfo {
+    /// The current incarnation.
+    pub incarnation: Incarnation,
+    /// The current epoch.
+    pub epoch: Epoch,
+    /// Size of the data region.
+    pub capacity_bytes: u64,
+    /// Number of scratch slots. Slot `i` starts at `i * scratch_slot_bytes`.
+    pub scratch_slot_count: u32,
+    /// Size of one scratch slot.
+    pub scratch_slot_bytes: u32,
+}
+
+/// The leases that hold a scratch slot on one server.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseTable {
+    /// The `lease_table_version` of this snapshot.
+    pub version: u32,
+    /// The leases, in slot order.
+    pub leases: Vec<LeaseInfo>,
+}
+
+/// One row of a [`LeaseTable`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseInfo {
+    /// The lease.
+    pub id: LeaseId,
+    /// The epoch in which it opened.
+    pub epoch: Epoch,
+    /// Its scratch slot.
+    pub slot: u32,
+    /// Milliseconds since it ended, or `None` while it is live.
+    pub ended_for_ms: Option<u32>,
+}

@@ -1,0 +1,139 @@
+//! The clock, randomness, connections and counters of one thread.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use serde::{Deserialize, Serialize};
+
+use crate::link::{Link, LinkShared};
+use crate::time::{Clock, Sleep, Timestamp};
+
+/// A deliberate violation of one protocol rule, which the simulator must detect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SeededBug(pub &'static str);
+
+/// Totals over all links of a [`Fabric`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Request frames handed to the driver.
+    pub frame_count: u64,
+    /// Verbs in those frames.
+    pub verb_count: u64,
+    /// Bytes of requests, headers included.
+    pub sent_bytes: u64,
+    /// Bytes of replies, headers included.
+    pub received_bytes: u64,
+}
+
+/// Everything that protocol code knows about the outside world.
+pub struct Fabric {
+    shared: Rc<LinkShared>,
+    random: RefCell<fastrand::Rng>,
+    new_links: RefCell<Vec<Rc<Link>>>,
+    events: RefCell<BTreeMap<&'static str, u64>>,
+    enabled_bug: Cell<Option<SeededBug>>,
+}
+
+impl Fabric {
+    /// Creates a fabric at time 0. Lease ids derive from `seed`, so it must be unique.
+    pub fn new(seed: u64) -> Rc<Self> {
+        Rc::new(Self {
+            shared: Rc::new(LinkShared::new(Rc::new(Clock::default()))),
+            random: RefCell::new(fastrand::Rng::with_seed(seed)),
+            new_links: RefCell::default(),
+            events: RefCell::default(),
+            enabled_bug: Cell::new(None),
+        })
+    }
+
+    /// Returns the time that the driver set last.
+    #[inline]
+    pub fn get_time(&self) -> Timestamp {
+        self.shared.clock.now.get()
+    }
+
+    /// Returns a future that completes after `duration`.
+    pub fn sleep(&self, duration: Duration) -> Sleep {
+        self.shared.clock.sleep(duration)
+    }
+
+    /// Returns the output of `future`, or `None` if it takes longer than `timeout`.
+    pub async fn run_with_timeout<F: Future>(
+        &self,
+        timeout: Duration,
+        future: F,
+    ) -> Option<F::Output> {
+        match select(pin!(future), self.sleep(timeout)).await {
+            Either::Left((output, _)) => Some(output),
+            Either::Right(_) => None,
+        }
+    }
+
+    /// Returns 64 random bits.
+    pub fn generate_random(&self) -> u64 {
+        self.random.borrow_mut().u64(..)
+    }
+
+    /// Returns a random index below `length`, which must not be 0.
+    pub fn choose_index(&self, length: usize) -> usize {
+        self.random.borrow_mut().u64(..length as u64) as usize
+    }
+
+    /// Starts a connection to a memory server. Verbs and calls can be posted at once.
+    pub fn connect(&self, address: &str) -> Rc<Link> {
+        let link = Rc::new(Link::new(address, self.shared.clone()));
+        self.new_links.borrow_mut().push(link.clone());
+        link
+    }
+
+    /// Returns the moving average of the frame round trip over all links.
+    pub fn get_round_trip(&self) -> Duration {
+        Duration::from_nanos(self.shared.round_trip_ns.get())
+    }
+
+    /// Returns the traffic totals.
+    pub fn get_traffic(&self) -> Traffic {
+        *self.shared.traffic.borrow()
+    }
+
+    /// Counts an uncommon event. The counts are metrics, and coverage marks in the simulator.
+    pub fn count_event(&self, name: &'static str) {
+        *self.events.borrow_mut().entry(name).or_default() += 1;
+    }
+
+    /// Returns the count of each event that has occurred.
+    pub fn get_event_counts(&self) -> BTreeMap<&'static str, u64> {
+        self.events.borrow().clone()
+    }
+
+    /// Returns whether `bug` is enabled. It is constant `false` without the `seeded-bugs` feature.
+    #[inline]
+    pub fn has_bug(&self, bug: SeededBug) -> bool {
+        cfg!(feature = "seeded-bugs") && self.enabled_bug.get() == Some(bug)
+    }
+
+    /// Enables `bug`.
+    #[cfg(feature = "seeded-bugs")]
+    pub fn enable_bug(&self, bug: SeededBug) {
+        self.enabled_bug.set(Some(bug));
+    }
+
+    /// For the driver: moves the clock forward and wakes the timers that are due.
+    pub fn advance_time(&self, now: Timestamp) {
+        self.shared.clock.advance(now);
+    }
+
+    /// For the driver: returns the deadline of the earliest timer.
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        self.shared.clock.get_next_deadline()
+    }
+
+    /// For the driver: returns the links that were created since the last call.
+    pub fn take_new_links(&self) -> Vec<Rc<Link>> {
+        self.new_links.take()
+    }
+}

@@ -1,0 +1,18 @@
+//! Verbs, wire format, clock and tasks of Farleaf, without I/O.
+//!
+//! Protocol code sees the world through one [`Fabric`] per thread. A *driver*, which is either the
+//! TCP event loop or the simulator, sets the time and moves the frames of each [`Link`].
+
+pub mod control;
+mod fabric;
+mod link;
+mod tasks;
+mod time;
+pub mod wire;
+
+pub use control::{Epoch, Incarnation, LeaseId};
+pub use fabric::{Fabric, SeededBug, Traffic};
+pub use link::{Link, LinkError, ReplyData, Ticket};
+pub use tasks::{Notify, Spawner, TaskSet};
+pub use time::{Sleep, Timestamp};
+pub use wire::{Address, Region};

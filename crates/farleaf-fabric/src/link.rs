@@ -1,0 +1,350 @@
+//! One connection to a memory server: verbs are batched into frames, and replies come in order.
+//!
+//! The position of a result in the reply is known when its verb is posted, so a verb needs no
+//! completion record of its own. A [`Ticket`] is a frame and a byte range.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::VecDeque;
+use std::ops::Deref;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use crate::control::{Answer, Call};
+use crate::fabric::Traffic;
+use crate::tasks::Notify;
+use crate::time::{Clock, Timestamp};
+use crate::wire::{Address, ReplyHeader, RequestHeader, Verb};
+
+/// A frame takes no more verbs once its request or its reply has this size.
+const FRAME_TARGET_BYTES: usize = 256 << 10;
+const INITIAL_REQUEST_CAPACITY: usize = 2048;
+
+/// Why a link is unusable. A link never recovers.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LinkError {
+    /// The connection was refused, reset or closed.
+    #[error("connection failed: {0}")]
+    Disconnected(String),
+    /// The server rejected a frame.
+    #[error("the lease has ended")]
+    LeaseEnded,
+    /// The handshake failed, for a reason that a retry does not remove.
+    #[error("{0}")]
+    Incompatible(String),
+}
+
+/// The state that all links of one fabric share.
+pub(crate) struct LinkShared {
+    pub(crate) clock: Rc<Clock>,
+    pub(crate) traffic: RefCell<Traffic>,
+    pub(crate) round_trip_ns: Cell<u64>,
+}
+
+impl LinkShared {
+    pub(crate) fn new(clock: Rc<Clock>) -> Self {
+        Self { clock, traffic: RefCell::default(), round_trip_ns: Cell::new(200_000) }
+    }
+}
+
+#[derive(Default)]
+struct Frame {
+    reply: OnceCell<Result<Vec<u8>, LinkError>>,
+    waiters: RefCell<Vec<Waker>>,
+}
+
+impl Frame {
+    fn complete(&self, reply: Result<Vec<u8>, LinkError>) {
+        self.reply.get_or_init(|| reply);
+        self.waiters.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+struct PendingFrame {
+    frame: Rc<Frame>,
+    request: Vec<u8>,
+    verb_count: u64,
+    /// `None` for a control call, whose reply has any length.
+    reply_length: Option<usize>,
+    sent_at: Timestamp,
+}
+
+/// An ordered connection to one memory server.
+pub struct Link {
+    address: String,
+    shared: Rc<LinkShared>,
+    unsent: RefCell<VecDeque<PendingFrame>>,
+    in_flight: RefCell<VecDeque<PendingFrame>>,
+    error: OnceCell<LinkError>,
+    failure: Notify,
+    reply_count: Cell<u64>,
+    lease_table_version: Cell<u32>,
+}
+
+impl Link {
+    pub(crate) fn new(address: &str, shared: Rc<LinkShared>) -> Self {
+        Self {
+            address: address.to_owned(),
+            shared,
+            unsent: RefCell::default(),
+            in_flight: RefCell::default(),
+            error: OnceCell::new(),
+            failure: Notify::default(),
+            reply_count: Cell::new(0),
+            lease_table_version: Cell::new(0),
+        }
+    }
+
+    /// Returns the address of the server.
+    pub fn get_address(&self) -> &str {
+        &self.address
+    }
+
+    /// Posts a `READ`.
+    #[inline]
+    pub fn read(&self, address: Address, length: usize) -> Ticket {
+        self.post(Some(Verb::Read { address, length }))
+    }
+
+    /// Posts a `WRITE`.
+    pub fn write(&self, address: Address, data: &[u8]) -> Ticket {
+        self.post(Some(Verb::Write { address, data }))
+    }
+
+    /// Posts a `WRITE` of one word.
+    pub fn write_word(&self, address: Address, word: u64) -> Ticket {
+        self.write(address, &word.to_le_bytes())
+    }
+
+    /// Posts a `CAS`. The result is the previous word.
+    pub fn compare_and_swap(&self, address: Address, expected: u64, new: u64) -> Ticket {
+        self.post(Some(Verb::CompareAndSwap { address, expected, new }))
+    }
+
+    /// Posts an `FAA`. The result is the previous word.
+    pub fn fetch_and_add(&self, address: Address, addend: u64) -> Ticket {
+        self.post(Some(Verb::FetchAndAdd { address, addend }))
+    }
+
+    /// Returns a ticket for the next frame, which is sent even if it has no verb. Its success
+    /// proves that the lease was live on this server at some moment after this call.
+    #[inline]
+    pub fn ping(&self) -> Ticket {
+        self.post(None)
+    }
+
+    /// Posts a control call, in order with the verbs.
+    pub fn call(&self, call: &Call) -> impl Future<Output = Result<Answer, LinkError>> + use<> {
+        let mut pending = self.create_frame(None);
+        postcard::to_io(call, &mut pending.request).expect("a Vec accepts every write");
+        let ticket = Ticket { frame: pending.frame.clone(), start: 0, length: u32::MAX };
+        if self.error.get().is_none() {
+            self.unsent.borrow_mut().push_back(pending);
+        }
+        async move {
+            postcard::from_bytes(&ticket.await?)
+                .map_err(|error| LinkError::Disconnected(format!("malformed answer: {error}")))
+        }
+    }
+
+    fn create_frame(&self, reply_length: Option<usize>) -> PendingFrame {
+        let frame = Rc::<Frame>::default();
+        if let Some(error) = self.error.get() {
+            frame.complete(Err(error.clone()));
+        }
+        let mut request = Vec::with_capacity(INITIAL_REQUEST_CAPACITY);
+        request.resize(RequestHeader::BYTES, 0);
+        PendingFrame { frame, request, verb_count: 0, reply_length, sent_at: Timestamp(0) }
+    }
+
+    #[inline]
+    fn post(&self, verb: Option<Verb<'_>>) -> Ticket {
+        let mut unsent = self.unsent.borrow_mut();
+        let has_room = |pending: &PendingFrame| {
+            pending.request.len().max(pending.reply_length.unwrap_or(usize::MAX))
+                < FRAME_TARGET_BYTES
+        };
+        if !unsent.back().is_some_and(has_room) {
+            let pending = self.create_frame(Some(0));
+            if self.error.get().is_some() {
+                return Ticket { frame: pending.frame, start: 0, length: 0 };
+            }
+            unsent.push_back(pending);
+        }
+        let pending = unsent.back_mut().expect("a frame with room was pushed");
+        let start = pending.reply_length.unwrap_or(0);
+        let length = verb.map_or(0, |verb| {
+            verb.encode(&mut pending.request);
+            pending.verb_count += 1;
+            verb.get_reply_length()
+        });
+        pending.reply_length = Some(start + length);
+        Ticket { frame: pending.frame.clone(), start: start as u32, length: length as u32 }
+    }
+
+    /// Closes the link. The driver drops the connection, which ends its lease.
+    pub fn close(&self) {
+        self.fail(LinkError::Disconnected("closed locally".to_owned()));
+    }
+
+    /// Returns the reason if the link has failed or was closed.
+    pub fn get_error(&self) -> Option<&LinkError> {
+        self.error.get()
+    }
+
+    /// Waits until the link has failed or was closed.
+    pub async fn wait_for_failure(&self) {
+        self.failure.wait_until(|| self.error.get().is_some()).await;
+    }
+
+    /// Returns the number of replies so far.
+    pub fn get_reply_count(&self) -> u64 {
+        self.reply_count.get()
+    }
+
+    /// Returns the `lease_table_version` of the latest reply.
+    pub fn get_lease_table_version(&self) -> u32 {
+        self.lease_table_version.get()
+    }
+
+    /// Returns the number of frames that the driver has not taken yet.
+    pub fn get_unsent_count(&self) -> usize {
+        self.unsent.borrow().len()
+    }
+
+    /// Returns the number of frames that the driver has taken and not completed.
+    pub fn get_in_flight_count(&self) -> usize {
+        self.in_flight.borrow().len()
+    }
+
+    /// For the driver: returns whether to drop the connection, because the link has failed or the
+    /// driver holds the only reference to it.
+    pub fn is_finished(self: &Rc<Self>) -> bool {
+        self.error.get().is_some() || Rc::strong_count(self) == 1
+    }
+
+    /// For the driver: takes the next request, header included. Later verbs start a new frame, so
+    /// the driver controls batching by when it calls this.
+    pub fn take_request(&self) -> Option<Vec<u8>> {
+        let mut pending = self.unsent.borrow_mut().pop_front()?;
+        let mut request = std::mem::take(&mut pending.request);
+        let header = RequestHeader {
+            body_length: request.len() - RequestHeader::BYTES,
+            is_control: pending.reply_length.is_none(),
+        };
+        request[..RequestHeader::BYTES].copy_from_slice(&header.encode());
+        let mut traffic = self.shared.traffic.borrow_mut();
+        traffic.frame_count += 1;
+        traffic.verb_count += pending.verb_count;
+        traffic.sent_bytes += request.len() as u64;
+        pending.sent_at = self.shared.clock.now.get();
+        self.in_flight.borrow_mut().push_back(pending);
+        Some(request)
+    }
+
+    /// For the driver: returns the size, header included, of the next reply if it is an accepted
+    /// verb frame. A driver can then receive it into its final buffer with one system call.
+    pub fn get_expected_reply_length(&self) -> Option<usize> {
+        Some(ReplyHeader::BYTES + self.in_flight.borrow().front()?.reply_length?)
+    }
+
+    /// For the driver: completes the oldest frame in flight with `reply`, header included.
+    pub fn deliver_reply(&self, reply: Vec<u8>) {
+        let expected_length = self.get_expected_reply_length().unwrap_or(reply.len());
+        let header = match reply.first_chunk().map(ReplyHeader::decode) {
+            Some(Ok(header)) if header.is_rejected => return self.fail(LinkError::LeaseEnded),
+            Some(Ok(header)) if reply.len() == expected_length => header,
+            _ => return self.fail(LinkError::Disconnected("malformed reply".to_owned())),
+        };
+        let Some(pending) = self.in_flight.borrow_mut().pop_front() else {
+            return self.fail(LinkError::Disconnected("reply without a request".to_owned()));
+        };
+        self.shared.traffic.borrow_mut().received_bytes += reply.len() as u64;
+        if pending.reply_length.is_some() {
+            let average = self.shared.round_trip_ns.get();
+            // The bound keeps one pause from inflating every timeout that follows the average.
+            let sample = (self.shared.clock.now.get().0 - pending.sent_at.0).min(average * 8);
+            self.shared.round_trip_ns.set(((average * 31 + sample) / 32).max(1000));
+        }
+        self.reply_count.set(self.reply_count.get() + 1);
+        self.lease_table_version.set(header.lease_table_version);
+        pending.frame.complete(Ok(reply));
+    }
+
+    /// For the driver: fails the link and every frame that has no reply.
+    pub fn fail(&self, error: LinkError) {
+        let error = self.error.get_or_init(|| error);
+        for pending in self.in_flight.take().into_iter().chain(self.unsent.take()) {
+            pending.frame.complete(Err(error.clone()));
+        }
+        self.failure.notify_all();
+    }
+}
+
+/// The future result of a posted verb. Dropping it does not cancel the verb.
+#[derive(Clone)]
+pub struct Ticket {
+    frame: Rc<Frame>,
+    start: u32,
+    /// `u32::MAX` stands for the whole reply body.
+    length: u32,
+}
+
+impl Ticket {
+    /// Returns the result if its frame has succeeded.
+    #[inline]
+    pub fn get_data(&self) -> Option<&[u8]> {
+        let reply = self.frame.reply.get()?.as_ref().ok()?;
+        let rest = &reply[ReplyHeader::BYTES + self.start as usize..];
+        Some(&rest[..rest.len().min(self.length as usize)])
+    }
+
+    /// Returns whether the frame has succeeded or failed. If not, the waker of `context` is woken
+    /// when it does.
+    #[inline]
+    pub fn poll_completion(&self, context: &mut Context<'_>) -> bool {
+        if self.frame.reply.get().is_some() {
+            return true;
+        }
+        let mut waiters = self.frame.waiters.borrow_mut();
+        if !waiters.last().is_some_and(|waiter| waiter.will_wake(context.waker())) {
+            waiters.push(context.waker().clone());
+        }
+        false
+    }
+}
+
+impl Future for Ticket {
+    type Output = Result<ReplyData, LinkError>;
+
+    #[inline]
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.poll_completion(context);
+        match self.frame.reply.get() {
+            None => Poll::Pending,
+            Some(Ok(_)) => Poll::Ready(Ok(ReplyData(self.clone()))),
+            Some(Err(error)) => Poll::Ready(Err(error.clone())),
+        }
+    }
+}
+
+/// The result of a verb. It keeps the whole reply frame in memory.
+#[derive(Clone)]
+pub struct ReplyData(Ticket);
+
+impl ReplyData {
+    /// Returns the word at `index`.
+    #[inline]
+    pub fn get_word(&self, index: usize) -> u64 {
+        u64::from_le_bytes(self.as_chunks().0[index])
+    }
+}
+
+impl Deref for ReplyData {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        self.0.get_data().expect("ReplyData is created from a successful frame only")
+    }
+}

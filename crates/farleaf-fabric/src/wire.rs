@@ -1,0 +1,213 @@
+//! The frame format between a worker and a memory server. All integers are little-endian.
+//!
+//! A request is a [`RequestHeader`] and a body, which holds either verbs or one control call. Its
+//! reply is a [`ReplyHeader`] and a body. The reply body of a verb frame is the results of its
+//! verbs, concatenated: the bytes of a `READ`, the previous word of a `CAS` or `FAA`, and nothing
+//! for a `WRITE`.
+
+/// Version of this format and of the control calls. The connection handshake compares it.
+pub const WIRE_VERSION: u32 = 1;
+/// Every offset and length is a multiple of this size, which is also the unit of atomicity.
+pub const WORD_BYTES: usize = 8;
+/// A `WRITE` of at most this size is applied whole or not at all when its sender fails.
+pub const PACKET_BYTES: usize = 4096;
+/// Largest body of a request or a reply.
+pub const MAX_BODY_BYTES: usize = 2 << 20;
+/// Largest `READ` or `WRITE`.
+pub const MAX_VERB_BYTES: usize = 1 << 20;
+/// Size of [`Region::Metadata`] on every server.
+pub const METADATA_REGION_BYTES: u64 = 2 << 20;
+
+/// A registered memory region of a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Region {
+    /// Node space, of the capacity that the operator chose.
+    Data = 0,
+    /// A region of [`METADATA_REGION_BYTES`].
+    Metadata = 1,
+    /// One slot per lease, addressable by every lease.
+    Scratch = 2,
+}
+
+/// A word-aligned location on one server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Address {
+    /// The region.
+    pub region: Region,
+    /// Byte offset in the region.
+    pub offset: u64,
+}
+
+impl Address {
+    /// Returns the address `byte_count` bytes further in the same region.
+    #[must_use]
+    pub const fn add_offset(self, byte_count: u64) -> Self {
+        Self { region: self.region, offset: self.offset + byte_count }
+    }
+}
+
+/// Why a frame cannot be decoded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed frame: {0}")]
+pub struct MalformedFrame(pub &'static str);
+
+/// A one-sided operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Verb<'a> {
+    Read { address: Address, length: usize },
+    Write { address: Address, data: &'a [u8] },
+    CompareAndSwap { address: Address, expected: u64, new: u64 },
+    FetchAndAdd { address: Address, addend: u64 },
+}
+
+// A verb starts with one word: opcode (2 bits), region (2), length in words (20), offset in
+// words (40). Its operands follow.
+const REGION_SHIFT: u32 = 2;
+const LENGTH_SHIFT: u32 = 4;
+const OFFSET_SHIFT: u32 = 24;
+const LENGTH_MASK: u64 = (1 << (OFFSET_SHIFT - LENGTH_SHIFT)) - 1;
+
+impl<'a> Verb<'a> {
+    /// Returns the first address and the number of bytes that the verb accesses.
+    #[inline]
+    pub fn get_extent(&self) -> (Address, usize) {
+        match *self {
+            Verb::Read { address, length } => (address, length),
+            Verb::Write { address, data } => (address, data.len()),
+            Verb::CompareAndSwap { address, .. } | Verb::FetchAndAdd { address, .. } => {
+                (address, WORD_BYTES)
+            }
+        }
+    }
+
+    /// Returns the number of bytes that the verb adds to the reply body.
+    #[inline]
+    pub fn get_reply_length(&self) -> usize {
+        if matches!(self, Verb::Write { .. }) { 0 } else { self.get_extent().1 }
+    }
+
+    /// Appends the verb to a request body.
+    #[inline]
+    pub fn encode(&self, body: &mut Vec<u8>) {
+        let (address, length) = self.get_extent();
+        debug_assert!(length <= MAX_VERB_BYTES && length.is_multiple_of(WORD_BYTES));
+        debug_assert!(address.offset.is_multiple_of(WORD_BYTES as u64));
+        let head = (address.region as u64) << REGION_SHIFT
+            | ((length / WORD_BYTES) as u64) << LENGTH_SHIFT
+            | (address.offset / WORD_BYTES as u64) << OFFSET_SHIFT;
+        let mut push_word = |word: u64| body.extend_from_slice(&word.to_le_bytes());
+        match *self {
+            Verb::Read { .. } => push_word(head),
+            Verb::Write { data, .. } => {
+                push_word(head | 1);
+                body.extend_from_slice(data);
+            }
+            Verb::CompareAndSwap { expected, new, .. } => {
+                [head | 2, expected, new].into_iter().for_each(push_word);
+            }
+            Verb::FetchAndAdd { addend, .. } => [head | 3, addend].into_iter().for_each(push_word),
+        }
+    }
+
+    /// Removes the first verb from `body`.
+    #[inline]
+    pub fn decode(body: &mut &'a [u8]) -> Result<Self, MalformedFrame> {
+        let head = take_word(body)?;
+        let region = match head >> REGION_SHIFT & 3 {
+            0 => Region::Data,
+            1 => Region::Metadata,
+            2 => Region::Scratch,
+            _ => return Err(MalformedFrame("unknown region")),
+        };
+        let address = Address { region, offset: (head >> OFFSET_SHIFT) * WORD_BYTES as u64 };
+        let length = (head >> LENGTH_SHIFT & LENGTH_MASK) as usize * WORD_BYTES;
+        if length > MAX_VERB_BYTES {
+            return Err(MalformedFrame("verb length exceeds 1 MiB"));
+        }
+        Ok(match head & 3 {
+            0 => Verb::Read { address, length },
+            1 => Verb::Write { address, data: body.split_off(..length).ok_or(TRUNCATED)? },
+            2 => {
+                Verb::CompareAndSwap { address, expected: take_word(body)?, new: take_word(body)? }
+            }
+            _ => Verb::FetchAndAdd { address, addend: take_word(body)? },
+        })
+    }
+}
+
+const TRUNCATED: MalformedFrame = MalformedFrame("truncated verb");
+
+#[inline]
+fn take_word(body: &mut &[u8]) -> Result<u64, MalformedFrame> {
+    let (word, rest) = body.split_first_chunk().ok_or(TRUNCATED)?;
+    *body = rest;
+    Ok(u64::from_le_bytes(*word))
+}
+
+fn decode_body_length(header: &[u8]) -> Result<usize, MalformedFrame> {
+    let length = u32::from_le_bytes([header[0], header[1], header[2], 0]) as usize;
+    if length > MAX_BODY_BYTES { Err(MalformedFrame("body exceeds 2 MiB")) } else { Ok(length) }
+}
+
+/// The start of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestHeader {
+    /// Length of the body that follows.
+    pub body_length: usize,
+    /// Whether the body is a [`Call`](crate::control::Call) instead of verbs.
+    pub is_control: bool,
+}
+
+impl RequestHeader {
+    /// Encoded size.
+    pub const BYTES: usize = 4;
+
+    /// Returns the encoded header.
+    pub fn encode(&self) -> [u8; Self::BYTES] {
+        (self.body_length as u32 | u32::from(self.is_control) << 24).to_le_bytes()
+    }
+
+    /// Decodes a header and checks the body length.
+    pub fn decode(bytes: &[u8; Self::BYTES]) -> Result<Self, MalformedFrame> {
+        if bytes[3] > 1 {
+            return Err(MalformedFrame("unknown frame kind"));
+        }
+        Ok(Self { body_length: decode_body_length(bytes)?, is_control: bytes[3] == 1 })
+    }
+}
+
+/// The start of a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplyHeader {
+    /// Length of the body that follows.
+    pub body_length: usize,
+    /// Whether a verb frame was refused because the connection has no live lease. Its body is
+    /// empty.
+    pub is_rejected: bool,
+    /// Changes whenever a lease opens, ends or is released on this server.
+    pub lease_table_version: u32,
+}
+
+impl ReplyHeader {
+    /// Encoded size.
+    pub const BYTES: usize = 8;
+
+    /// Returns the encoded header.
+    pub fn encode(&self) -> [u8; Self::BYTES] {
+        let version = u64::from(self.lease_table_version) << 32;
+        (self.body_length as u64 | u64::from(self.is_rejected) << 24 | version).to_le_bytes()
+    }
+
+    /// Decodes a header and checks the body length.
+    pub fn decode(bytes: &[u8; Self::BYTES]) -> Result<Self, MalformedFrame> {
+        if bytes[3] > 1 {
+            return Err(MalformedFrame("unknown reply status"));
+        }
+        Ok(Self {
+            body_length: decode_body_length(bytes)?,
+            is_rejected: bytes[3] == 1,
+            lease_table_version: (u64::from_le_bytes(*bytes) >> 32) as u32,
+        })
+    }
+}

@@ -1,0 +1,1 @@
+//! The passive memory server of Farleaf.

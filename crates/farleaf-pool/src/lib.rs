@@ -1,0 +1,3 @@
+//! Replicated, lockable nodes on passive memory servers.
+
+pub mod layout;

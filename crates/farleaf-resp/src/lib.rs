@@ -1,0 +1,1 @@
+//! A Farleaf compute server for Redis clients.

@@ -1,0 +1,51 @@
+//! The settings of one worker.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// What a writer does when the leaf that it needs is locked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum WriteMode {
+    /// Retries the lock, and commits one operation per acquisition. This is a published baseline,
+    /// for comparisons only: it collapses under contention (journal/hot-leaves.md).
+    Spin,
+    /// Commits all local operations for a leaf together, and backs off against other workers.
+    /// This is a published baseline, for comparisons only (journal/hot-leaves.md).
+    Handover,
+    /// As `Handover`, and sends its operations to the worker that holds the lock.
+    #[default]
+    Delegate,
+}
+
+/// The settings of an [`Engine`](crate::Engine).
+#[derive(Clone, Debug)]
+pub struct EngineOptions {
+    /// Addresses of memory servers. One reachable member is enough to find the pool.
+    pub memory_servers: Vec<String>,
+    /// The reaction to a locked leaf.
+    pub write_mode: WriteMode,
+    /// Bound on the cache of inner nodes.
+    pub cache_bytes: usize,
+    /// Time after which an operation fails.
+    pub timeout: Duration,
+    /// Operations beyond this many pending ones are refused.
+    pub max_pending: usize,
+    /// Splits nodes above this many entries, at least 4, so that tests reach deep trees with few
+    /// keys. Leave it `None` otherwise.
+    pub max_node_entries: Option<usize>,
+}
+
+impl Default for EngineOptions {
+    fn default() -> Self {
+        Self {
+            memory_servers: Vec::new(),
+            write_mode: WriteMode::default(),
+            cache_bytes: 512 << 20,
+            timeout: Duration::from_secs(5),
+            max_pending: 1 << 18,
+            max_node_entries: None,
+        }
+    }
+}

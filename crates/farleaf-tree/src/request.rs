@@ -1,0 +1,168 @@
+//! The operations of the index, their results and their errors.
+
+use std::ops::Bound;
+
+use smallvec::SmallVec;
+
+use crate::entries::Entries;
+
+/// Largest key.
+pub const MAX_KEY_BYTES: usize = 256;
+/// Largest value.
+pub const MAX_VALUE_BYTES: usize = 64 << 10;
+
+/// A byte string that needs no allocation up to 24 bytes. Create one with `Bytes::from_slice`.
+pub type Bytes = SmallVec<[u8; 24]>;
+
+/// The state that a key must have for a write to take effect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// Any state.
+    Always,
+    /// The key is absent.
+    Absent,
+    /// The key is present.
+    Present,
+    /// The key has this value.
+    Equals(Box<[u8]>),
+}
+
+/// A conditional change of one key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Write {
+    /// The key.
+    pub key: Bytes,
+    /// The new value, or `None` to delete the key.
+    pub value: Option<Bytes>,
+    /// When the change takes effect.
+    pub condition: Condition,
+    /// Whether the response carries the previous value.
+    pub return_previous: bool,
+}
+
+/// A range of keys. An inverted range is empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyRange {
+    /// The lower bound.
+    pub start: Bound<Bytes>,
+    /// The upper bound.
+    pub end: Bound<Bytes>,
+}
+
+/// One operation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Reads one key. The response is [`Response::Value`].
+    Get(Bytes),
+    /// Changes one key. The response is [`Response::Written`].
+    Write(Write),
+    /// Reads one page of a range. The response is [`Response::Page`].
+    Scan {
+        /// The keys to read.
+        range: KeyRange,
+        /// Whether to start at the upper bound and descend.
+        reverse: bool,
+        /// The largest number of entries, at least 1. A page also ends at about 1 MiB.
+        limit: usize,
+    },
+    /// Deletes a range, not atomically. The response is [`Response::Deleted`]. The timeout applies
+    /// to each step, so a large range can take longer.
+    DeleteRange(KeyRange),
+    /// Stores entries whose keys ascend strictly, not atomically, in dense leaves. It replaces
+    /// existing values. The response is [`Response::Loaded`]. About 1 MiB per request is efficient.
+    Load(Entries),
+}
+
+/// The result of a successful [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Response {
+    /// The value, if the key is present.
+    Value(Option<Bytes>),
+    /// The outcome of a write.
+    Written {
+        /// Whether the condition held.
+        applied: bool,
+        /// Whether the key was present before.
+        existed: bool,
+        /// The previous value, if it existed and was requested.
+        previous: Option<Bytes>,
+    },
+    /// One page of a scan.
+    Page {
+        /// The entries, in the order of the scan.
+        entries: Entries,
+        /// Whether the range is known to hold no further key. If not, `entries` is not empty, and
+        /// the scan continues after its last key.
+        is_last: bool,
+    },
+    /// The number of keys deleted.
+    Deleted(u64),
+    /// Every entry is stored.
+    Loaded,
+}
+
+/// Why a [`Request`] failed. Only [`Error::OutcomeUnknown`] and [`Error::Incomplete`] allow that
+/// anything was applied.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The key has this many bytes.
+    #[error("the key has {0} bytes, and the limit is {MAX_KEY_BYTES}")]
+    KeyTooLarge(usize),
+    /// The value has this many bytes.
+    #[error("the value has {0} bytes, and the limit is {MAX_VALUE_BYTES}")]
+    ValueTooLarge(usize),
+    /// The request is invalid in another way.
+    #[error("{0}")]
+    InvalidRequest(&'static str),
+    /// No node is free. Deleting keys frees nodes.
+    #[error("not applied: the pool is full")]
+    PoolFull,
+    /// The operation is safe to repeat.
+    #[error("not applied: {0}")]
+    NotApplied(Cause),
+    /// The write may have taken effect.
+    #[error("outcome unknown: {0}")]
+    OutcomeUnknown(Cause),
+    /// A load or a range delete stopped after it may have changed some keys.
+    #[error("outcome unknown for some keys: {0}")]
+    Incomplete(Cause),
+}
+
+impl Error {
+    /// Returns whether the failed operation may have changed the index.
+    pub fn may_have_applied(&self) -> bool {
+        matches!(self, Self::OutcomeUnknown(_) | Self::Incomplete(_))
+    }
+}
+
+/// What interrupted an operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs)]
+pub enum Cause {
+    #[error("the operation timed out")]
+    Timeout,
+    #[error("too many operations are pending")]
+    Overloaded,
+    #[error("this compute server lost its lease")]
+    LeaseLost,
+    #[error("the compute server that held the leaf failed")]
+    HolderFailed,
+    #[error("the pool is full")]
+    PoolFull,
+    #[error("the client is closed")]
+    Closed,
+}
+
+/// A finished request.
+#[derive(Debug)]
+pub struct Completion {
+    /// The tag that the request was submitted with.
+    pub tag: u64,
+    /// The result.
+    pub result: Result<Response, Error>,
+    /// Sequential round trips of a read. For a write, its latency divided by the average frame
+    /// round trip.
+    pub round_trips: u32,
+}

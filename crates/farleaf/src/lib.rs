@@ -1,0 +1,1 @@
+//! A replicated B+tree on passive memory servers.
