@@ -1,1 +1,3 @@
-//! Workloads, answer checks and reports for Farleaf.
+//! Workloads, answer checks and reports for Farleaf, and a launcher of local clusters.
+
+pub mod launcher;

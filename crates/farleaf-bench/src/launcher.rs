@@ -1,0 +1,210 @@
+//! Local clusters with one process per node.
+//!
+//! Dropping a [`Node`] kills its process, and the kernel kills it if this process dies first.
+//!
+//! ```no_run
+//! # use farleaf_bench::launcher::{Launcher, MemorySettings};
+//! let launcher = Launcher::new(std::env::current_exe()?);
+//! let mut nodes = launcher.start_memory_servers(3, &MemorySettings::new(256 << 20), None)?;
+//! nodes[0].restart()?;
+//! # anyhow::Ok(())
+//! ```
+
+mod process;
+
+use std::ffi::OsString;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+
+pub use process::{Process, get_cpu_seconds};
+
+/// Bound on the time until a node listens. A memory server first touches all of its capacity.
+const START_TIMEOUT: Duration = Duration::from_secs(600);
+const READY_PREFIX: &str = "listening on ";
+
+/// The options of each memory server.
+#[derive(Clone, Debug)]
+pub struct MemorySettings {
+    /// The value of `--capacity`.
+    pub capacity_bytes: u64,
+    /// The value of `--threads`.
+    pub thread_count: usize,
+    /// The value of `--latency`.
+    pub latency: Duration,
+    /// Further arguments of `farleaf memory`.
+    pub extra_arguments: Vec<String>,
+}
+
+impl MemorySettings {
+    /// Returns the settings for one thread and an injected latency of 5 µs.
+    pub fn new(capacity_bytes: u64) -> Self {
+        let latency = Duration::from_micros(5);
+        Self { capacity_bytes, thread_count: 1, latency, extra_arguments: Vec::new() }
+    }
+}
+
+/// Starts processes of one `farleaf` executable.
+#[derive(Clone, Debug)]
+pub struct Launcher {
+    executable: PathBuf,
+    environment: Vec<(OsString, OsString)>,
+}
+
+impl Launcher {
+    /// Creates a launcher. Its children inherit the environment and standard error.
+    pub fn new(executable: impl Into<PathBuf>) -> Self {
+        Self { executable: executable.into(), environment: Vec::new() }
+    }
+
+    /// Sets an environment variable, such as `FARLEAF_TOKEN`, for every child.
+    pub fn with_variable(mut self, name: impl Into<OsString>, value: impl Into<OsString>) -> Self {
+        self.environment.push((name.into(), value.into()));
+        self
+    }
+
+    /// Returns a command for the executable, to be started with [`Process::spawn`].
+    pub fn create_command(&self) -> Command {
+        let mut command = Command::new(&self.executable);
+        command.envs(self.environment.iter().cloned());
+        command
+    }
+
+    /// Starts `count` memory servers on consecutive ports from `base_port`, or on ephemeral ports.
+    pub fn start_memory_servers(
+        &self,
+        count: usize,
+        settings: &MemorySettings,
+        base_port: Option<u16>,
+    ) -> Result<Vec<Node>> {
+        let mut arguments = vec![
+            "memory".to_owned(),
+            format!("--capacity={}", settings.capacity_bytes),
+            format!("--threads={}", settings.thread_count),
+            format!("--latency={}ns", settings.latency.as_nanos()),
+        ];
+        arguments.extend_from_slice(&settings.extra_arguments);
+        self.start_nodes(count, &arguments, base_port)
+    }
+
+    /// Starts `count` RESP servers for the formatted pool at `memory_addresses`.
+    pub fn start_compute_servers(
+        &self,
+        count: usize,
+        memory_addresses: &[String],
+        extra_arguments: &[String],
+        base_port: Option<u16>,
+    ) -> Result<Vec<Node>> {
+        let mut arguments =
+            vec!["serve".to_owned(), format!("--memory={}", memory_addresses.join(","))];
+        arguments.extend_from_slice(extra_arguments);
+        self.start_nodes(count, &arguments, base_port)
+    }
+
+    /// Starts `count` processes in parallel, each with `arguments` and its own `--listen`, and
+    /// waits until each has printed `listening on ADDR`.
+    pub fn start_nodes(
+        &self,
+        count: usize,
+        arguments: &[String],
+        base_port: Option<u16>,
+    ) -> Result<Vec<Node>> {
+        let mut starting = Vec::new();
+        for index in 0..count {
+            let port = base_port.map_or(Ok(0), |base| u16::try_from(usize::from(base) + index));
+            let port = port.context("the base port plus the node count exceeds 65535")?;
+            starting.push(self.spawn_node(arguments, &format!("127.0.0.1:{port}"))?);
+        }
+        let wait_for_node = |node: StartingNode| {
+            let (process, address) = node.wait_until_listening(arguments)?;
+            Ok(Node { launcher: self.clone(), arguments: arguments.to_vec(), address, process })
+        };
+        starting.into_iter().map(wait_for_node).collect()
+    }
+
+    fn spawn_node(&self, arguments: &[String], address: &str) -> Result<StartingNode> {
+        let mut command = self.create_command();
+        command.args(arguments).args(["--listen", address]);
+        command.stdin(Stdio::null()).stdout(Stdio::piped());
+        let mut process = Process::spawn(command)?;
+        let output = BufReader::new(process.take_output().expect("standard output is piped"));
+        let (sender, address) = mpsc::sync_channel(1);
+        // The thread reads to the end, so that the node never blocks on a full pipe.
+        thread::spawn(move || {
+            for line in output.lines().map_while(Result::ok) {
+                if let Some(address) = line.strip_prefix(READY_PREFIX) {
+                    let _ = sender.try_send(address.trim().to_owned());
+                }
+            }
+        });
+        Ok(StartingNode { process, address })
+    }
+}
+
+struct StartingNode {
+    process: Process,
+    address: Receiver<String>,
+}
+
+impl StartingNode {
+    fn wait_until_listening(mut self, arguments: &[String]) -> Result<(Process, String)> {
+        let command = arguments.join(" ");
+        match self.address.recv_timeout(START_TIMEOUT) {
+            Ok(address) => Ok((self.process, address)),
+            Err(mpsc::RecvTimeoutError::Timeout) => {
+                bail!("`{command}` did not listen within {START_TIMEOUT:?}")
+            }
+            Err(mpsc::RecvTimeoutError::Disconnected) => {
+                bail!("`{command}` ended before it listened: {}", self.process.wait_for_exit()?)
+            }
+        }
+    }
+}
+
+/// A server process and its address. It dereferences to its [`Process`].
+#[derive(Debug)]
+pub struct Node {
+    launcher: Launcher,
+    arguments: Vec<String>,
+    address: String,
+    process: Process,
+}
+
+impl Node {
+    /// Returns the address that the node listens on.
+    pub fn get_address(&self) -> &str {
+        &self.address
+    }
+
+    /// Kills the process if it is running, and starts a new one on the same address.
+    pub fn restart(&mut self) -> Result<()> {
+        self.process.kill();
+        let node = self.launcher.spawn_node(&self.arguments, &self.address)?;
+        (self.process, _) = node.wait_until_listening(&self.arguments)?;
+        Ok(())
+    }
+}
+
+impl std::ops::Deref for Node {
+    type Target = Process;
+
+    fn deref(&self) -> &Process {
+        &self.process
+    }
+}
+
+impl std::ops::DerefMut for Node {
+    fn deref_mut(&mut self) -> &mut Process {
+        &mut self.process
+    }
+}
+
+/// Returns the address of each node.
+pub fn list_addresses(nodes: &[Node]) -> Vec<String> {
+    nodes.iter().map(|node| node.address.clone()).collect()
+}
