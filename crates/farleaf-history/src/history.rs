@@ -1,0 +1,154 @@
+//! Records operations and splits them by key.
+
+use std::fmt::Debug;
+use std::ops::{Bound, RangeBounds};
+
+use crate::linearizability::check_key;
+use crate::operation::{
+    Certainty, Condition, Effect, Interval, Operation, Origin, Outcome, Requirement, ValueId,
+};
+use crate::ranges::{RangeOperation, RangeSweep};
+use crate::violation::{Violation, ViolationKind};
+
+/// A check stops after this many violations.
+const MAX_VIOLATIONS: usize = 100;
+
+/// A scan request and the page that answered it.
+#[derive(Clone, Debug)]
+pub struct ScanPage<K> {
+    /// The requested range, lower bound first.
+    pub range: (Bound<K>, Bound<K>),
+    /// Whether the scan descends.
+    pub reverse: bool,
+    /// The entries, in the order in which they were returned.
+    pub entries: Vec<(K, ValueId)>,
+    /// Whether the page claims to reach the end of the range.
+    pub is_last: bool,
+}
+
+/// The finished operations on an index that started empty. `K` must order as the key bytes do.
+/// Failed reads are not recorded.
+pub struct History<K> {
+    operations: Vec<(K, Operation)>,
+    ranges: Vec<RangeOperation<K>>,
+    violations: Vec<Violation>,
+}
+
+impl<K> Default for History<K> {
+    fn default() -> Self {
+        Self { operations: Vec::new(), ranges: Vec::new(), violations: Vec::new() }
+    }
+}
+
+impl<K: Ord + Clone + Debug> History<K> {
+    /// Records a lookup that returned `value`.
+    pub fn record_get(&mut self, interval: Interval, key: K, value: Option<ValueId>) {
+        self.operations.push((key, Operation::from_read(interval, value, Origin::Get)));
+    }
+
+    /// Records a write of `value`, or a delete if it is `None`.
+    pub fn record_write(
+        &mut self,
+        interval: Interval,
+        key: K,
+        value: Option<ValueId>,
+        condition: Condition,
+        outcome: Outcome,
+    ) {
+        let write = Operation {
+            interval,
+            requirement: Requirement::from_condition(condition),
+            effect: value.map_or(Effect::Delete, Effect::Store),
+            certainty: Certainty::NotApplied,
+            origin: Origin::Write,
+        };
+        let operation = match outcome {
+            Outcome::NotApplied => write,
+            Outcome::Unknown => Operation { certainty: Certainty::Unknown, ..write },
+            Outcome::Written { applied, existed, previous } => {
+                let Some(requirement) =
+                    Requirement::from_response(condition, applied, existed, previous)
+                else {
+                    let details = format!("key {key:?}, {interval:?}: {condition:?}, {outcome:?}");
+                    return self.report(ViolationKind::ContradictoryResponse, details);
+                };
+                if !applied {
+                    self.operations.push((key.clone(), write));
+                }
+                let effect = if applied { write.effect } else { Effect::None };
+                Operation { requirement, effect, certainty: Certainty::Happened, ..write }
+            }
+        };
+        self.operations.push((key, operation));
+    }
+
+    /// Records one page of a scan. For a page of a stream, `interval` starts with the stream.
+    pub fn record_scan(&mut self, interval: Interval, page: ScanPage<K>) {
+        let ScanPage { mut range, reverse, mut entries, is_last } = page;
+        if reverse {
+            entries.reverse();
+        }
+        let is_well_formed = entries.is_sorted_by(|left, right| left.0 < right.0)
+            && entries.iter().all(|(key, _)| range.contains(key))
+            && (is_last || !entries.is_empty());
+        if !is_well_formed {
+            let details = format!("{interval:?}, range {range:?}, is_last {is_last}: {entries:?}");
+            return self.report(ViolationKind::MalformedPage, details);
+        }
+        match (is_last, reverse) {
+            (true, _) => {}
+            (false, true) => range.0 = Bound::Included(entries[0].0.clone()),
+            (false, false) => range.1 = Bound::Included(entries[entries.len() - 1].0.clone()),
+        }
+        let origin = Origin::Scan(self.ranges.len() as u32);
+        let operation = Operation::from_read(interval, None, origin);
+        self.ranges.push(RangeOperation { range, operation });
+        let to_read = |(key, value)| (key, Operation::from_read(interval, Some(value), origin));
+        self.operations.extend(entries.into_iter().map(to_read));
+    }
+
+    /// Records a range delete that succeeded, or that may have deleted some keys if `is_complete`
+    /// is false. One that failed as not applied is not recorded.
+    pub fn record_delete_range(
+        &mut self,
+        interval: Interval,
+        range: (Bound<K>, Bound<K>),
+        is_complete: bool,
+    ) {
+        let operation = Operation {
+            interval,
+            requirement: Requirement::Any,
+            effect: Effect::Delete,
+            certainty: if is_complete { Certainty::Happened } else { Certainty::Unknown },
+            origin: Origin::DeleteRange,
+        };
+        self.ranges.push(RangeOperation { range, operation });
+    }
+
+    pub(crate) fn report(&mut self, kind: ViolationKind, details: String) {
+        if self.violations.len() < MAX_VIOLATIONS {
+            self.violations.push(Violation { kind, details });
+        }
+    }
+
+    /// Checks the history, and returns at most one violation per key and 100 in all.
+    pub fn find_violations(mut self) -> Vec<Violation> {
+        self.operations.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        let mut sweep = RangeSweep::new(&self.ranges);
+        let mut operations = Vec::new();
+        for group in self.operations.chunk_by(|left, right| left.0 == right.0) {
+            if self.violations.len() >= MAX_VIOLATIONS {
+                break;
+            }
+            let key = &group[0].0;
+            operations.clear();
+            operations.extend(group.iter().map(|(_, operation)| *operation));
+            sweep.add_operations(key, &mut operations);
+            if let Err(Violation { kind, details }) = check_key(&mut operations) {
+                self.violations
+                    .push(Violation { kind, details: format!("key {key:?}: {details}") });
+            }
+        }
+        self.violations
+    }
+}

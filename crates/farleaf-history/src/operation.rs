@@ -1,0 +1,197 @@
+//! Operations on one key, as a requirement on its state and a change of that state.
+
+use std::fmt;
+
+/// The times at which an operation was submitted and finished, on one clock and in any unit.
+/// Operations whose intervals share an instant are concurrent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Interval {
+    /// No later than the submission.
+    pub start: u64,
+    /// No earlier than the completion. For an unknown outcome it is the time by which the write is
+    /// settled, or `u64::MAX`.
+    pub end: u64,
+}
+
+/// The identity of a value. A torn value has an identity that no write has.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct ValueId(pub u64);
+
+impl ValueId {
+    /// Returns the hash of `value`.
+    pub fn from_bytes(value: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(value))
+    }
+}
+
+impl fmt::Debug for ValueId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:x}", self.0)
+    }
+}
+
+/// The state that a key must have for a write to take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// Any state.
+    Always,
+    /// The key is absent.
+    Absent,
+    /// The key is present.
+    Present,
+    /// The key has this value.
+    Equals(ValueId),
+}
+
+/// What the caller of a write was told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The write was acknowledged.
+    Written {
+        /// Whether the condition held.
+        applied: bool,
+        /// Whether the key was present before, if reported.
+        existed: Option<bool>,
+        /// The previous value, if reported.
+        previous: Option<ValueId>,
+    },
+    /// The write failed as not applied.
+    NotApplied,
+    /// The write failed with an unknown outcome, or its caller crashed.
+    Unknown,
+}
+
+/// A value, or `None` for an absent key.
+pub(crate) type State = Option<ValueId>;
+
+/// A set of states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Requirement {
+    Any,
+    Absent,
+    Present,
+    Equals(ValueId),
+    AbsentOrDiffers(ValueId),
+    PresentAndDiffers(ValueId),
+}
+
+impl Requirement {
+    pub(crate) fn from_state(state: State) -> Self {
+        state.map_or(Self::Absent, Self::Equals)
+    }
+
+    pub(crate) fn from_condition(condition: Condition) -> Self {
+        match condition {
+            Condition::Always => Self::Any,
+            Condition::Absent => Self::Absent,
+            Condition::Present => Self::Present,
+            Condition::Equals(value) => Self::Equals(value),
+        }
+    }
+
+    /// Returns the states in which a write gives this response, or `None` if there is no such
+    /// state.
+    pub(crate) fn from_response(
+        condition: Condition,
+        applied: bool,
+        existed: Option<bool>,
+        previous: Option<ValueId>,
+    ) -> Option<Self> {
+        let implied = match (condition, applied) {
+            (_, true) => Self::from_condition(condition),
+            (Condition::Always, false) => return None,
+            (Condition::Absent, false) => Self::Present,
+            (Condition::Present, false) => Self::Absent,
+            (Condition::Equals(value), false) => Self::AbsentOrDiffers(value),
+        };
+        match (existed, previous, implied) {
+            (None, None, _) => Some(implied),
+            (Some(false), Some(_), _) | (Some(true), None, Self::Absent) => None,
+            (Some(false), None, _) | (_, Some(_), _) => {
+                implied.accepts(previous).then_some(Self::from_state(previous))
+            }
+            (Some(true), None, Self::Any) => Some(Self::Present),
+            (Some(true), None, Self::AbsentOrDiffers(value)) => {
+                Some(Self::PresentAndDiffers(value))
+            }
+            (Some(true), None, _) => Some(implied),
+        }
+    }
+
+    pub(crate) fn accepts(self, state: State) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Absent => state.is_none(),
+            Self::Present => state.is_some(),
+            Self::Equals(value) => state == Some(value),
+            Self::AbsentOrDiffers(value) => state != Some(value),
+            Self::PresentAndDiffers(value) => state.is_some_and(|current| current != value),
+        }
+    }
+}
+
+/// A change of state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Effect {
+    None,
+    Delete,
+    Store(ValueId),
+}
+
+impl Effect {
+    pub(crate) fn apply(self, state: State) -> State {
+        match self {
+            Self::None => state,
+            Self::Delete => None,
+            Self::Store(value) => Some(value),
+        }
+    }
+}
+
+/// Whether an operation took effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Certainty {
+    Happened,
+    Unknown,
+    /// It is kept only to name the cause if its value is read.
+    NotApplied,
+}
+
+/// The kind of request that an operation is part of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Get,
+    Write,
+    /// The index of the scan among the range operations.
+    Scan(u32),
+    DeleteRange,
+}
+
+/// One atomic step on one key.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Operation {
+    pub(crate) interval: Interval,
+    pub(crate) requirement: Requirement,
+    pub(crate) effect: Effect,
+    pub(crate) certainty: Certainty,
+    pub(crate) origin: Origin,
+}
+
+impl Operation {
+    pub(crate) fn from_read(interval: Interval, state: State, origin: Origin) -> Self {
+        let requirement = Requirement::from_state(state);
+        Self { interval, requirement, effect: Effect::None, certainty: Certainty::Happened, origin }
+    }
+}
+
+impl fmt::Display for Operation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { interval: Interval { start, end }, requirement, effect, certainty, origin } =
+            self;
+        write!(formatter, "[{start}, {end}] {origin:?} found {requirement:?}")?;
+        if *effect != Effect::None {
+            write!(formatter, ", effect {effect:?} ({certainty:?})")?;
+        }
+        Ok(())
+    }
+}
