@@ -1,0 +1,218 @@
+//! The settings of a client.
+
+use std::env::{self, VarError};
+use std::fmt;
+use std::time::Duration;
+
+use farleaf_tree::{EngineOptions, WriteMode};
+
+/// The environment variable that lists memory servers, separated by commas.
+pub const MEMORY_VARIABLE: &str = "FARLEAF_MEMORY";
+/// The environment variable that holds the secret of the pool.
+pub const TOKEN_VARIABLE: &str = "FARLEAF_TOKEN";
+
+const MAX_THREAD_COUNT: usize = 1024;
+const MIN_NODE_ENTRIES: usize = 4;
+
+/// How to reach a pool, and the resources of the client.
+///
+/// ```
+/// let options = farleaf::Options::new(["memory-1:7400", "memory-2:7400"])
+///     .with_token("correct horse")
+///     .with_threads(4);
+/// assert!(!format!("{options:?}").contains("horse"));
+/// ```
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub(crate) engine: EngineOptions,
+    token: Token,
+    pub(crate) thread_count: usize,
+}
+
+/// Why [`Options`] cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs)]
+pub enum OptionsError {
+    #[error("no memory server is given: list at least one address, or set {MEMORY_VARIABLE}")]
+    NoMemoryServer,
+    #[error("the memory server address {0:?} is not of the form HOST:PORT")]
+    InvalidAddress(String),
+    #[error("threads is {0}, and must be 1 to {MAX_THREAD_COUNT}")]
+    InvalidThreadCount(usize),
+    #[error("max_node_entries is {0}, and must be at least {MIN_NODE_ENTRIES}")]
+    InvalidNodeEntries(usize),
+    #[error("{0} must be greater than zero")]
+    Zero(&'static str),
+    #[error("the environment variable {0} is not valid UTF-8")]
+    NotUnicode(&'static str),
+}
+
+#[derive(Clone, Default)]
+struct Token(Vec<u8>);
+
+impl fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(if self.0.is_empty() { "<none>" } else { "<redacted>" })
+    }
+}
+
+impl Options {
+    /// Creates default options for the pool at `memory_servers`, each of the form `HOST:PORT`. One
+    /// reachable member is enough to find the pool.
+    pub fn new(memory_servers: impl IntoIterator<Item = impl ToString>) -> Self {
+        let memory_servers = memory_servers
+            .into_iter()
+            .map(|address| address.to_string().trim().to_owned())
+            .filter(|address| !address.is_empty())
+            .collect();
+        let engine = EngineOptions { memory_servers, ..EngineOptions::default() };
+        Self { engine, token: Token::default(), thread_count: 1 }
+    }
+
+    /// Creates default options from `FARLEAF_MEMORY` and, if it is set, `FARLEAF_TOKEN`.
+    pub fn from_env() -> Result<Self, OptionsError> {
+        let options = Self::new(read_variable(MEMORY_VARIABLE)?.split(','))
+            .with_token(read_variable(TOKEN_VARIABLE)?);
+        options.validate()?;
+        Ok(options)
+    }
+
+    /// Sets the secret of the pool. White space around it is ignored, and an empty token is none.
+    #[must_use]
+    pub fn with_token(mut self, token: impl AsRef<[u8]>) -> Self {
+        self.token = Token(token.as_ref().trim_ascii().to_vec());
+        self
+    }
+
+    /// Sets the number of worker threads. The default is 1. Each has its own lease, connections and
+    /// share of the cache.
+    #[must_use]
+    pub fn with_threads(mut self, thread_count: usize) -> Self {
+        self.thread_count = thread_count;
+        self
+    }
+
+    /// Sets the bound on cached inner nodes, for all threads together. The default is 512 MiB.
+    #[must_use]
+    pub fn with_cache_bytes(mut self, cache_bytes: usize) -> Self {
+        self.engine.cache_bytes = cache_bytes;
+        self
+    }
+
+    /// Sets the time after which an operation or a connection attempt fails. The default is 5 s.
+    #[must_use]
+    pub fn with_timeout(mut self, timeout: Duration) -> Self {
+        self.engine.timeout = timeout;
+        self
+    }
+
+    /// Sets the reaction to a locked leaf. The default is [`WriteMode::Delegate`].
+    #[must_use]
+    pub fn with_write_mode(mut self, write_mode: WriteMode) -> Self {
+        self.engine.write_mode = write_mode;
+        self
+    }
+
+    /// Sets the number of pending operations per thread beyond which new ones are refused. The
+    /// default is 262,144.
+    #[must_use]
+    pub fn with_max_pending(mut self, max_pending: usize) -> Self {
+        self.engine.max_pending = max_pending;
+        self
+    }
+
+    /// Splits nodes above `entry_count` entries, at least 4, so that tests reach deep trees with few
+    /// keys. It wastes memory, so leave it unset otherwise.
+    #[must_use]
+    pub fn with_max_node_entries(mut self, entry_count: usize) -> Self {
+        self.engine.max_node_entries = Some(entry_count);
+        self
+    }
+
+    /// Returns the addresses of the memory servers.
+    pub fn get_memory_servers(&self) -> &[String] {
+        &self.engine.memory_servers
+    }
+
+    /// Returns the secret of the pool, if there is one.
+    pub fn get_token(&self) -> Option<&[u8]> {
+        Some(&self.token.0[..]).filter(|token| !token.is_empty())
+    }
+
+    /// Returns the number of worker threads.
+    pub fn get_thread_count(&self) -> usize {
+        self.thread_count
+    }
+
+    /// Returns the timeout of an operation.
+    pub fn get_timeout(&self) -> Duration {
+        self.engine.timeout
+    }
+
+    /// Checks every setting. Connecting does so too.
+    pub fn validate(&self) -> Result<(), OptionsError> {
+        if self.engine.memory_servers.is_empty() {
+            return Err(OptionsError::NoMemoryServer);
+        }
+        self.engine.memory_servers.iter().try_for_each(|address| validate_address(address))?;
+        if !(1..=MAX_THREAD_COUNT).contains(&self.thread_count) {
+            return Err(OptionsError::InvalidThreadCount(self.thread_count));
+        }
+        if self.engine.timeout.is_zero() {
+            return Err(OptionsError::Zero("timeout"));
+        }
+        if self.engine.max_pending == 0 {
+            return Err(OptionsError::Zero("max_pending"));
+        }
+        match self.engine.max_node_entries {
+            Some(count @ ..MIN_NODE_ENTRIES) => Err(OptionsError::InvalidNodeEntries(count)),
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(crate) fn validate_address(address: &str) -> Result<(), OptionsError> {
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(()),
+        _ => Err(OptionsError::InvalidAddress(address.to_owned())),
+    }
+}
+
+fn read_variable(name: &'static str) -> Result<String, OptionsError> {
+    match env::var(name) {
+        Err(VarError::NotUnicode(_)) => Err(OptionsError::NotUnicode(name)),
+        result => Ok(result.unwrap_or_default()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ignores_white_space_and_empty_addresses() {
+        let options = Options::new(" a:1, [::1]:2 ,\r\n".split(',')).with_token("secret\r\n");
+        assert_eq!(options.get_memory_servers(), ["a:1", "[::1]:2"]);
+        assert_eq!(options.get_token(), Some(&b"secret"[..]));
+        assert_eq!(options.validate(), Ok(()));
+        assert_eq!(options.with_token(" ").get_token(), None);
+    }
+
+    #[test]
+    fn rejects_invalid_settings() {
+        let valid = || Options::new(["a:1"]);
+        let cases = [
+            (Options::new([""]), OptionsError::NoMemoryServer),
+            (Options::new(["a"]), OptionsError::InvalidAddress("a".into())),
+            (Options::new(["a:65536"]), OptionsError::InvalidAddress("a:65536".into())),
+            (valid().with_threads(0), OptionsError::InvalidThreadCount(0)),
+            (valid().with_timeout(Duration::ZERO), OptionsError::Zero("timeout")),
+            (valid().with_max_pending(0), OptionsError::Zero("max_pending")),
+            (valid().with_max_node_entries(3), OptionsError::InvalidNodeEntries(3)),
+        ];
+        for (options, expected) in cases {
+            assert_eq!(options.validate(), Err(expected));
+        }
+    }
+}
