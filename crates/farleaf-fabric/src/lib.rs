@@ -5,6 +5,7 @@
 
 pub mod control;
 mod fabric;
+pub mod handshake;
 mod link;
 mod tasks;
 mod time;
@@ -12,6 +13,7 @@ pub mod wire;
 
 pub use control::{Epoch, Incarnation, LeaseId};
 pub use fabric::{Fabric, SeededBug, Traffic};
+pub use handshake::Token;
 pub use link::{Link, LinkError, ReplyData, Ticket};
 pub use tasks::{Notify, Spawner, TaskSet};
 pub use time::{Sleep, Timestamp};

@@ -1,0 +1,182 @@
+//! The handshake that starts every connection to a memory server.
+//!
+//! It is three messages of [`MESSAGE_BYTES`], and the server sends first:
+//!
+//! 1. The server sends its nonce, and whether it has a token.
+//! 2. The client sends its nonce, and an HMAC-SHA256 of both nonces under the token.
+//! 3. The server sends its verdict and, if the client's proof holds, a proof of its own.
+//!
+//! The token is never sent. Frames follow the third message, and are neither encrypted nor signed.
+
+use std::sync::Arc;
+
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::Sha256;
+
+use crate::wire::WIRE_VERSION;
+
+/// Size of every handshake message.
+pub const MESSAGE_BYTES: usize = 64;
+
+/// One handshake message: magic (8 bytes), wire version (4), flag (4), nonce (16) and proof (32).
+/// The size, the magic and the position of the version are the same in every wire version.
+pub type Message = [u8; MESSAGE_BYTES];
+/// Bytes from a cryptographic random generator, used for one handshake only.
+pub type Nonce = [u8; 16];
+
+type Proof = [u8; 32];
+
+const MAGIC: &[u8; 8] = b"FARLEAF\n";
+// Distinct labels keep the proof of one side from being replayed as that of the other.
+const CLIENT_LABEL: &[u8] = b"farleaf client";
+const SERVER_LABEL: &[u8] = b"farleaf server";
+
+/// The shared secret of a pool. Its `Debug` output is redacted.
+#[derive(Clone)]
+pub struct Token(Arc<[u8]>);
+
+impl Token {
+    /// Creates a token from `secret` without its surrounding ASCII whitespace, such as the line end
+    /// of a file. Returns `None` if nothing remains.
+    pub fn new(secret: impl AsRef<[u8]>) -> Option<Self> {
+        let secret = secret.as_ref().trim_ascii();
+        (!secret.is_empty()).then(|| Self(secret.into()))
+    }
+
+    /// Returns the secret, to pass it to a child process. Never log it.
+    pub fn expose_secret(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl std::fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Token(<redacted>)")
+    }
+}
+
+/// Why a handshake failed. A retry gives the same result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum HandshakeError {
+    #[error("the peer does not speak the Farleaf memory protocol")]
+    WrongProtocol,
+    #[error("the peer has wire version {peer}, and this process has wire version {local}")]
+    VersionMismatch { local: u32, peer: u32 },
+    #[error("the memory server requires a token, and none is set (FARLEAF_TOKEN)")]
+    MissingToken,
+    #[error("a token is set (FARLEAF_TOKEN), but the memory server has none")]
+    UnexpectedToken,
+    #[error("the token differs from that of the memory server")]
+    WrongToken,
+}
+
+#[derive(Default)]
+struct Fields {
+    /// In the first message, whether the server has a token. In the third, whether it accepts.
+    flag: bool,
+    nonce: Nonce,
+    proof: Proof,
+}
+
+impl Fields {
+    fn encode(&self) -> Message {
+        let mut message = [0; MESSAGE_BYTES];
+        message[..8].copy_from_slice(MAGIC);
+        message[8..12].copy_from_slice(&WIRE_VERSION.to_le_bytes());
+        message[12] = self.flag.into();
+        message[16..32].copy_from_slice(&self.nonce);
+        message[32..].copy_from_slice(&self.proof);
+        message
+    }
+
+    fn decode(message: &Message) -> Result<Self, HandshakeError> {
+        if !message.starts_with(MAGIC) {
+            return Err(HandshakeError::WrongProtocol);
+        }
+        let peer = u32::from_le_bytes([message[8], message[9], message[10], message[11]]);
+        if peer != WIRE_VERSION {
+            return Err(HandshakeError::VersionMismatch { local: WIRE_VERSION, peer });
+        }
+        let mut fields = Self { flag: message[12] != 0, ..Self::default() };
+        fields.nonce.copy_from_slice(&message[16..32]);
+        fields.proof.copy_from_slice(&message[32..]);
+        Ok(fields)
+    }
+}
+
+fn create_mac(token: Option<&Token>, label: &[u8], server: &Nonce, client: &Nonce) -> Hmac<Sha256> {
+    Hmac::new_from_slice(token.map_or(&[], Token::expose_secret))
+        .expect("HMAC accepts a key of any length")
+        .chain_update(label)
+        .chain_update(server)
+        .chain_update(client)
+}
+
+/// The client's side of a handshake.
+#[derive(Debug)]
+pub struct ClientHandshake {
+    token: Option<Token>,
+    nonce: Nonce,
+    server_nonce: Option<Nonce>,
+}
+
+impl ClientHandshake {
+    /// Starts a handshake. The caller then waits for a message from the server.
+    pub fn new(token: Option<Token>, nonce: Nonce) -> Self {
+        Self { token, nonce, server_nonce: None }
+    }
+
+    /// Handles a message from the server. `Some` is a message to send, after which the caller waits
+    /// for the next one. `None` means that the handshake is complete.
+    pub fn handle_message(&mut self, message: &Message) -> Result<Option<Message>, HandshakeError> {
+        let fields = Fields::decode(message)?;
+        let token = self.token.as_ref();
+        if let Some(server_nonce) = &self.server_nonce {
+            let mac = create_mac(token, SERVER_LABEL, server_nonce, &self.nonce);
+            let is_verified = fields.flag && mac.verify_slice(&fields.proof).is_ok();
+            return if is_verified { Ok(None) } else { Err(HandshakeError::WrongToken) };
+        }
+        match (token, fields.flag) {
+            (None, true) => return Err(HandshakeError::MissingToken),
+            (Some(_), false) => return Err(HandshakeError::UnexpectedToken),
+            _ => self.server_nonce = Some(fields.nonce),
+        }
+        let mac = create_mac(token, CLIENT_LABEL, &fields.nonce, &self.nonce);
+        let proof = mac.finalize().into_bytes().into();
+        Ok(Some(Fields { flag: false, nonce: self.nonce, proof }.encode()))
+    }
+}
+
+/// The server's side of a handshake.
+#[derive(Debug)]
+pub struct ServerHandshake {
+    token: Option<Token>,
+    nonce: Nonce,
+}
+
+impl ServerHandshake {
+    /// Starts a handshake, and returns the first message to send.
+    pub fn start(token: Option<Token>, nonce: Nonce) -> (Self, Message) {
+        let message = Fields { flag: token.is_some(), nonce, ..Fields::default() }.encode();
+        (Self { token, nonce }, message)
+    }
+
+    /// Handles the client's message. Returns the last message, which is sent in either case, and
+    /// whether the client is authenticated.
+    pub fn finish(&self, message: &Message) -> (Message, Result<(), HandshakeError>) {
+        match self.verify_client(message) {
+            Ok(proof) => (Fields { flag: true, proof, ..Fields::default() }.encode(), Ok(())),
+            Err(error) => (Fields::default().encode(), Err(error)),
+        }
+    }
+
+    /// Returns the server's proof if the client's proof holds.
+    fn verify_client(&self, message: &Message) -> Result<Proof, HandshakeError> {
+        let fields = Fields::decode(message)?;
+        let create_mac = |label| create_mac(self.token.as_ref(), label, &self.nonce, &fields.nonce);
+        let verification = create_mac(CLIENT_LABEL).verify_slice(&fields.proof);
+        verification.map_err(|_| HandshakeError::WrongToken)?;
+        Ok(create_mac(SERVER_LABEL).finalize().into_bytes().into())
+    }
+}
