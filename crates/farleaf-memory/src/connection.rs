@@ -1,0 +1,163 @@
+//! The state of one authenticated connection, and the validation and execution of its frames.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use farleaf_fabric::control::{Answer, Call};
+use farleaf_fabric::wire::{MAX_BODY_BYTES, MalformedFrame, ReplyHeader, RequestHeader, Verb};
+use farleaf_fabric::{LeaseId, Timestamp};
+
+use crate::leases::Lease;
+use crate::memory::Memory;
+use crate::words::prefetch_words;
+
+/// A validated request frame. The caller keeps its bytes.
+#[derive(Clone, Debug)]
+pub struct Request {
+    length: usize,
+    pub(crate) call: Option<Call>,
+}
+
+impl Request {
+    /// Validates the frame at the start of `input`, or returns `None` if it is incomplete. After an
+    /// error, the caller closes the connection. No verb of a malformed frame runs.
+    ///
+    /// This also prefetches what the verbs access, so that their cache misses overlap.
+    pub fn parse(memory: &Memory, input: &[u8]) -> Result<Option<Self>, MalformedFrame> {
+        let Some((header, rest)) = input.split_first_chunk() else { return Ok(None) };
+        let header = RequestHeader::decode(header)?;
+        let Some(mut body) = rest.get(..header.body_length) else { return Ok(None) };
+        let length = RequestHeader::BYTES + body.len();
+        if header.is_control {
+            return match postcard::take_from_bytes(body) {
+                Ok((call, [])) => Ok(Some(Self { length, call: Some(call) })),
+                _ => Err(MalformedFrame("invalid control call")),
+            };
+        }
+        let mut reply_length = 0;
+        while !body.is_empty() {
+            let verb = Verb::decode(&mut body)?;
+            let (address, byte_count) = verb.get_extent();
+            let words = memory.get_words(address, byte_count);
+            prefetch_words(words.ok_or(MalformedFrame("address is outside its region"))?);
+            reply_length += verb.get_reply_length();
+            if reply_length > MAX_BODY_BYTES {
+                return Err(MalformedFrame("reply exceeds 2 MiB"));
+            }
+        }
+        Ok(Some(Self { length, call: None }))
+    }
+
+    /// Validates `frame`, which must be exactly one request.
+    pub fn parse_exact(memory: &Memory, frame: &[u8]) -> Result<Self, MalformedFrame> {
+        let request = Self::parse(memory, frame)?.filter(|request| request.length == frame.len());
+        request.ok_or(MalformedFrame("length differs from the header"))
+    }
+
+    /// Returns the size of the frame, header included.
+    pub fn get_length(&self) -> usize {
+        self.length
+    }
+}
+
+/// One authenticated connection. The driver calls [`Connection::close`] when it ends.
+pub struct Connection {
+    pub(crate) memory: Arc<Memory>,
+    /// Stays set after the lease ends, so no frame can overtake a rejected one under a new lease.
+    pub(crate) lease: Option<Arc<Lease>>,
+    /// The time since the last frame during which the server was running, as of `checked_at`.
+    idle_time: Duration,
+    checked_at: Timestamp,
+}
+
+impl Connection {
+    /// Creates a connection without a lease.
+    pub fn new(memory: Arc<Memory>) -> Self {
+        Self { memory, lease: None, idle_time: Duration::ZERO, checked_at: Timestamp(0) }
+    }
+
+    /// Returns the lease that was opened on this connection, even if it has ended.
+    pub fn get_lease(&self) -> Option<LeaseId> {
+        self.lease.as_ref().map(|lease| lease.id)
+    }
+
+    /// Validates and executes `frame`, header included, and returns its reply.
+    pub fn handle_frame(
+        &mut self,
+        frame: &[u8],
+        now: Timestamp,
+    ) -> Result<Vec<u8>, MalformedFrame> {
+        let mut reply = Vec::new();
+        self.execute(&Request::parse_exact(&self.memory, frame)?, frame, now, &mut reply);
+        Ok(reply)
+    }
+
+    /// Executes `request`, which was parsed from `input`, and appends its reply to `output`.
+    pub fn execute(
+        &mut self,
+        request: &Request,
+        input: &[u8],
+        now: Timestamp,
+        output: &mut Vec<u8>,
+    ) {
+        self.renew_lease(now);
+        let reply_start = output.len();
+        output.extend_from_slice(&[0; ReplyHeader::BYTES]);
+        let mut is_rejected = false;
+        if let Some(call) = &request.call {
+            let answer = self.memory.execute_call(call, &mut self.lease, now);
+            postcard::to_io(&answer.unwrap_or_else(Answer::Refused), &mut *output)
+                .expect("a Vec accepts every write");
+        } else if let Some(access) = self.lease.as_deref().map(Lease::lock_access)
+            && access.is_live
+        {
+            let mut body = &input[RequestHeader::BYTES..request.length];
+            while let Ok(verb) = Verb::decode(&mut body) {
+                self.memory.execute_verb(verb, output);
+            }
+        } else {
+            is_rejected = true;
+        }
+        self.write_reply_header(&mut output[reply_start..], is_rejected);
+    }
+
+    /// Returns whether [`Connection::check_lease`] would end the lease. A driver then first
+    /// executes the frames that have arrived.
+    pub fn is_lease_overdue(&self, now: Timestamp) -> bool {
+        self.lease.is_some() && self.get_idle_time(now) >= self.memory.get_options().lease_timeout
+    }
+
+    /// Ends the lease if no frame came for the lease timeout, and returns whether it did.
+    ///
+    /// While the server runs, the driver calls this at least four times per lease timeout. A longer
+    /// interval means that the server was paused or starved, and counts as a quarter of the timeout.
+    pub fn check_lease(&mut self, now: Timestamp) -> bool {
+        if self.is_lease_overdue(now) {
+            self.renew_lease(now);
+            return self.close(now);
+        }
+        (self.idle_time, self.checked_at) = (self.get_idle_time(now), now);
+        false
+    }
+
+    /// Ends the lease, after it completes a packet that has started. Returns whether it was live.
+    pub fn close(&mut self, now: Timestamp) -> bool {
+        self.lease.as_ref().is_some_and(|lease| self.memory.end_lease(lease, now))
+    }
+
+    pub(crate) fn renew_lease(&mut self, now: Timestamp) {
+        (self.idle_time, self.checked_at) = (Duration::ZERO, now);
+    }
+
+    /// Fills in the first bytes of `reply`.
+    pub(crate) fn write_reply_header(&self, reply: &mut [u8], is_rejected: bool) {
+        let (header, body) = reply.split_at_mut(ReplyHeader::BYTES);
+        let lease_table_version = self.memory.get_lease_table_version();
+        let fields = ReplyHeader { body_length: body.len(), is_rejected, lease_table_version };
+        header.copy_from_slice(&fields.encode());
+    }
+
+    fn get_idle_time(&self, now: Timestamp) -> Duration {
+        self.idle_time + (now - self.checked_at).min(self.memory.get_options().lease_timeout / 4)
+    }
+}

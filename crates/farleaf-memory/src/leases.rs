@@ -1,0 +1,110 @@
+//! The lease table: which leases hold a scratch slot, and which ids may never open.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use farleaf_fabric::control::LeaseInfo;
+use farleaf_fabric::{Address, Epoch, LeaseId, Timestamp};
+
+/// Beyond this many retired ids, the oldest is forgotten. For that id to open again, its `Open`
+/// call would have to stay in transit while all the later leases are retired.
+const MAX_RETIRED_IDS: usize = 1 << 20;
+
+/// The access right of one connection.
+///
+/// The connection holds the mutex while it executes verbs. The only other user is whoever ends the
+/// lease, so the mutex is uncontended on the data path, and acquiring it is the barrier.
+#[repr(align(128))] // Leases of different threads share no cache line.
+pub(crate) struct Lease {
+    pub(crate) id: LeaseId,
+    pub(crate) slot: usize,
+    access: Mutex<Access>,
+}
+
+pub(crate) struct Access {
+    pub(crate) is_live: bool,
+    /// The words that a torn packet has not stored yet. Ending the lease stores them.
+    pub(crate) unstored_words: Vec<(Address, u64)>,
+}
+
+impl Lease {
+    pub(crate) fn lock_access(&self) -> MutexGuard<'_, Access> {
+        self.access.lock().expect("no thread panics while it executes verbs")
+    }
+}
+
+pub(crate) struct Row {
+    pub(crate) lease: Arc<Lease>,
+    epoch: Epoch,
+    pub(crate) ended_at: Option<Timestamp>,
+}
+
+#[derive(Default)]
+pub(crate) struct Leases {
+    /// Indexed by scratch slot, up to the highest slot that was ever used.
+    rows: Vec<Option<Row>>,
+    retired_ids: BTreeSet<LeaseId>,
+    retirement_order: VecDeque<LeaseId>,
+}
+
+impl Leases {
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Row> {
+        self.rows.iter_mut().flatten()
+    }
+
+    pub(crate) fn find_row(&mut self, id: LeaseId) -> Option<&mut Row> {
+        self.iter_mut().find(|row| row.lease.id == id)
+    }
+
+    /// Returns whether `id` is well-formed and was never opened or revoked.
+    pub(crate) fn is_available(&mut self, id: LeaseId) -> bool {
+        id.0.cast_signed() > 0 && !self.retired_ids.contains(&id) && self.find_row(id).is_none()
+    }
+
+    /// Adds a live lease in the lowest free slot below `slot_count`.
+    pub(crate) fn insert_lease(
+        &mut self,
+        id: LeaseId,
+        epoch: Epoch,
+        slot_count: usize,
+    ) -> Option<Arc<Lease>> {
+        let slot = (0..slot_count).find(|&slot| self.rows.get(slot).is_none_or(Option::is_none))?;
+        let access = Mutex::new(Access { is_live: true, unstored_words: Vec::new() });
+        let lease = Arc::new(Lease { id, slot, access });
+        self.rows.resize_with(self.rows.len().max(slot + 1), || None);
+        self.rows[slot] = Some(Row { lease: lease.clone(), epoch, ended_at: None });
+        Some(lease)
+    }
+
+    /// Removes the lease if it has ended, and returns its slot.
+    pub(crate) fn remove_ended_lease(&mut self, id: LeaseId) -> Option<usize> {
+        let slot = self.find_row(id).filter(|row| row.ended_at.is_some())?.lease.slot;
+        self.rows[slot] = None;
+        self.retire_id(id);
+        Some(slot)
+    }
+
+    /// Prevents `id` from opening.
+    pub(crate) fn retire_id(&mut self, id: LeaseId) {
+        if self.retired_ids.insert(id) {
+            self.retirement_order.push_back(id);
+        }
+        if self.retirement_order.len() > MAX_RETIRED_IDS
+            && let Some(oldest) = self.retirement_order.pop_front()
+        {
+            self.retired_ids.remove(&oldest);
+        }
+    }
+
+    pub(crate) fn list_leases(&self, now: Timestamp) -> Vec<LeaseInfo> {
+        let describe_row = |row: &Row| LeaseInfo {
+            id: row.lease.id,
+            epoch: row.epoch,
+            slot: row.lease.slot as u32,
+            ended_for_ms: row
+                .ended_at
+                .map(|ended_at| (now - ended_at).as_millis().try_into().unwrap_or(u32::MAX)),
+        };
+        self.rows.iter().flatten().map(describe_row).collect()
+    }
+}

@@ -1,0 +1,283 @@
+//! The state that all connections of a server share: its regions and its access rights.
+
+use std::io;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, fence};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use farleaf_fabric::control::{Answer, Call, LeaseTable, Refusal, ServerInfo};
+use farleaf_fabric::wire::{METADATA_REGION_BYTES, Verb, WORD_BYTES};
+use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, Timestamp};
+
+use crate::leases::{Lease, Leases, Row};
+use crate::words::{Words, load_words, store_words};
+
+/// The sizes and the lease timeout of a [`Memory`].
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryOptions {
+    /// Size of the data region.
+    pub capacity_bytes: u64,
+    /// Number of scratch slots, which bounds the leases that are live or not yet released.
+    pub scratch_slot_count: u32,
+    /// Size of a scratch slot, a multiple of 8. Only the pages that are written take memory.
+    pub scratch_slot_bytes: u32,
+    /// A lease ends after this time without a frame.
+    pub lease_timeout: Duration,
+}
+
+impl Default for MemoryOptions {
+    fn default() -> Self {
+        Self {
+            capacity_bytes: 256 << 20,
+            scratch_slot_count: 4096,
+            scratch_slot_bytes: 2 << 20,
+            lease_timeout: Duration::from_secs(1),
+        }
+    }
+}
+
+struct Control {
+    incarnation: Incarnation,
+    epoch: Epoch,
+    leases: Leases,
+}
+
+/// The regions and the lease table of one server.
+pub struct Memory {
+    options: MemoryOptions,
+    /// Indexed by [`Region`].
+    regions: [Words; 3],
+    /// Verbs never take this lock. It is taken before the lock of any lease.
+    control: Mutex<Control>,
+    /// Written under `control`.
+    lease_table_version: AtomicU32,
+    was_reset: AtomicBool,
+}
+
+impl Memory {
+    /// Creates an empty server at epoch 0. No page is allocated before it is written.
+    ///
+    /// `incarnation` must be random: it also seeds the incarnations that follow each `Reset`.
+    pub fn new(options: MemoryOptions, incarnation: Incarnation) -> io::Result<Arc<Self>> {
+        let slot_bytes = options.scratch_slot_bytes as usize;
+        if !slot_bytes.is_multiple_of(WORD_BYTES) {
+            let message = format!("scratch_slot_bytes is {slot_bytes}, not a multiple of 8");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        let regions = [
+            Words::map_dense(options.capacity_bytes as usize)?,
+            Words::map_dense(METADATA_REGION_BYTES as usize)?,
+            Words::map_sparse(options.scratch_slot_count as usize * slot_bytes)?,
+        ];
+        let control = Control { incarnation, epoch: Epoch(0), leases: Leases::default() };
+        Ok(Arc::new(Self {
+            options,
+            regions,
+            control: Mutex::new(control),
+            lease_table_version: AtomicU32::new(0),
+            was_reset: AtomicBool::new(false),
+        }))
+    }
+
+    /// Returns the options.
+    pub fn get_options(&self) -> &MemoryOptions {
+        &self.options
+    }
+
+    /// Returns what `Describe` answers.
+    pub fn get_info(&self) -> ServerInfo {
+        let control = self.lock_control();
+        ServerInfo {
+            incarnation: control.incarnation,
+            epoch: control.epoch,
+            capacity_bytes: self.options.capacity_bytes,
+            scratch_slot_count: self.options.scratch_slot_count,
+            scratch_slot_bytes: self.options.scratch_slot_bytes,
+        }
+    }
+
+    /// Returns what `ListLeases` answers.
+    pub fn get_lease_table(&self, now: Timestamp) -> LeaseTable {
+        let control = self.lock_control();
+        let leases = control.leases.list_leases(now);
+        LeaseTable { version: self.get_lease_table_version(), leases }
+    }
+
+    /// Returns the words of `byte_count` bytes at `address`, or `None` if they are out of bounds.
+    /// This needs no lease, so that tests can inspect and corrupt a server.
+    #[inline]
+    pub fn get_words(&self, address: Address, byte_count: usize) -> Option<&[AtomicU64]> {
+        let words =
+            self.regions[address.region as usize].get(address.offset as usize / WORD_BYTES..);
+        words?.get(..byte_count / WORD_BYTES)
+    }
+
+    /// Allocates the pages of the data region with `thread_count` threads, as registering memory
+    /// with an RDMA card does. Verbs may run meanwhile.
+    pub fn prefault(&self, thread_count: usize) {
+        self.regions[Region::Data as usize].prefault(thread_count);
+    }
+
+    /// Returns whether a `Reset`, which frees all pages, has run since the last call.
+    pub fn take_reset_flag(&self) -> bool {
+        self.was_reset.load(Relaxed) && self.was_reset.swap(false, Relaxed)
+    }
+
+    #[inline]
+    pub(crate) fn get_lease_table_version(&self) -> u32 {
+        self.lease_table_version.load(Acquire)
+    }
+
+    /// Returns the words that a verb of a validated request accesses.
+    #[inline]
+    pub(crate) fn get_validated_words(&self, address: Address, byte_count: usize) -> &[AtomicU64] {
+        self.get_words(address, byte_count).expect("Request::parse checked the bounds")
+    }
+
+    /// Executes a validated verb, and appends its result to `reply`.
+    ///
+    /// The words of a `READ` or `WRITE` have no order among them. The fences order each verb before
+    /// the next verb of its connection, as every other connection sees them.
+    #[inline]
+    pub(crate) fn execute_verb(&self, verb: Verb<'_>, reply: &mut Vec<u8>) {
+        let (address, byte_count) = verb.get_extent();
+        let words = self.get_validated_words(address, byte_count);
+        let previous = match verb {
+            Verb::Read { .. } => {
+                load_words(words, reply);
+                return fence(Acquire);
+            }
+            Verb::Write { data, .. } => {
+                store_words(words, data);
+                return fence(SeqCst);
+            }
+            Verb::CompareAndSwap { expected, new, .. } => {
+                words[0].compare_exchange(expected, new, SeqCst, SeqCst).unwrap_or_else(|word| word)
+            }
+            Verb::FetchAndAdd { addend, .. } => words[0].fetch_add(addend, SeqCst),
+        };
+        fence(SeqCst);
+        reply.extend_from_slice(&previous.to_le_bytes());
+    }
+
+    /// Stores words of a torn packet.
+    pub(crate) fn store_scattered_words(&self, words: impl Iterator<Item = (Address, u64)>) {
+        for (address, word) in words {
+            let data = &word.to_le_bytes();
+            self.execute_verb(Verb::Write { address, data }, &mut Vec::new());
+        }
+    }
+
+    /// Executes a control call for a connection whose lease, if it ever had one, is `own_lease`.
+    pub(crate) fn execute_call(
+        &self,
+        call: &Call,
+        own_lease: &mut Option<Arc<Lease>>,
+        now: Timestamp,
+    ) -> Result<Answer, Refusal> {
+        match *call {
+            Call::Describe => return Ok(Answer::Server(self.get_info())),
+            Call::ListLeases => return Ok(Answer::Leases(self.get_lease_table(now))),
+            Call::Open { .. } if own_lease.is_some() => return Err(Refusal::LeaseUnavailable),
+            Call::Open { incarnation, epoch, lease } => {
+                let lease = own_lease.insert(self.open_lease(incarnation, epoch, lease)?);
+                return Ok(Answer::Opened { slot: lease.slot as u32 });
+            }
+            Call::Revoke { lease } => {
+                let leases = &mut self.lock_control().leases;
+                match leases.find_row(lease) {
+                    Some(row) => self.end_row(row, now),
+                    None => leases.retire_id(lease),
+                }
+            }
+            Call::Release { lease } => {
+                let mut control = self.lock_control();
+                if let Some(slot) = control.leases.remove_ended_lease(lease) {
+                    self.zero_slot(slot);
+                    self.increment_version();
+                }
+            }
+            Call::RaiseEpoch { incarnation, epoch } => {
+                let mut control = self.lock_incarnation(incarnation)?;
+                if control.epoch < epoch {
+                    control.epoch = epoch;
+                    control.leases.iter_mut().for_each(|row| self.end_row(row, now));
+                }
+            }
+            Call::Reset { incarnation } => {
+                self.reset(&mut *self.lock_incarnation(incarnation)?, now)
+            }
+        }
+        Ok(Answer::Done)
+    }
+
+    /// Ends `lease` unless it has ended. Returns whether it was live.
+    pub(crate) fn end_lease(&self, lease: &Arc<Lease>, now: Timestamp) -> bool {
+        let mut control = self.lock_control();
+        // After a `Reset`, another lease can have the same id.
+        let is_live_row = |row: &&mut Row| Arc::ptr_eq(&row.lease, lease) && row.ended_at.is_none();
+        let row = control.leases.find_row(lease.id).filter(is_live_row);
+        row.map(|row| self.end_row(row, now)).is_some()
+    }
+
+    fn open_lease(
+        &self,
+        incarnation: Incarnation,
+        epoch: Epoch,
+        id: LeaseId,
+    ) -> Result<Arc<Lease>, Refusal> {
+        let mut control = self.lock_incarnation(incarnation)?;
+        if control.epoch != epoch {
+            return Err(Refusal::WrongEpoch);
+        }
+        if !control.leases.is_available(id) {
+            return Err(Refusal::LeaseUnavailable);
+        }
+        let slot_count = self.options.scratch_slot_count as usize;
+        let lease =
+            control.leases.insert_lease(id, epoch, slot_count).ok_or(Refusal::NoFreeSlot)?;
+        // A peer can have written to the slot after its release.
+        self.zero_slot(lease.slot);
+        self.increment_version();
+        Ok(lease)
+    }
+
+    /// Waits for the running verbs of the lease, and admits no more.
+    fn end_row(&self, row: &mut Row, now: Timestamp) {
+        if row.ended_at.is_none() {
+            let mut access = row.lease.lock_access();
+            access.is_live = false;
+            self.store_scattered_words(access.unstored_words.drain(..));
+            row.ended_at = Some(now);
+            self.increment_version();
+        }
+    }
+
+    fn reset(&self, control: &mut Control, now: Timestamp) {
+        control.leases.iter_mut().for_each(|row| self.end_row(row, now));
+        self.regions.iter().for_each(|words| words.zero(0..words.len() * WORD_BYTES));
+        let incarnation = Incarnation(fastrand::Rng::with_seed(control.incarnation.0).u64(1..));
+        *control = Control { incarnation, epoch: Epoch(0), leases: Leases::default() };
+        self.increment_version();
+        self.was_reset.store(true, Relaxed);
+    }
+
+    fn zero_slot(&self, slot: usize) {
+        let slot_bytes = self.options.scratch_slot_bytes as usize;
+        self.regions[Region::Scratch as usize].zero(slot * slot_bytes..(slot + 1) * slot_bytes);
+    }
+
+    fn increment_version(&self) {
+        self.lease_table_version.fetch_add(1, Release);
+    }
+
+    fn lock_control(&self) -> MutexGuard<'_, Control> {
+        self.control.lock().expect("no thread panics during a control call")
+    }
+
+    fn lock_incarnation(&self, expected: Incarnation) -> Result<MutexGuard<'_, Control>, Refusal> {
+        let control = self.lock_control();
+        if control.incarnation == expected { Ok(control) } else { Err(Refusal::WrongIncarnation) }
+    }
+}
