@@ -2,6 +2,7 @@
 
 pub mod keys;
 mod options;
+pub mod transport;
 
 pub use farleaf_tree::{
     Bytes, Cause, Completion, Condition, Entries, Error, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES,

@@ -1,9 +1,9 @@
 //! The settings of a client.
 
 use std::env::{self, VarError};
-use std::fmt;
 use std::time::Duration;
 
+use farleaf_fabric::handshake::Token;
 use farleaf_tree::{EngineOptions, WriteMode};
 
 /// The environment variable that lists memory servers, separated by commas.
@@ -25,7 +25,7 @@ const MIN_NODE_ENTRIES: usize = 4;
 #[derive(Clone, Debug)]
 pub struct Options {
     pub(crate) engine: EngineOptions,
-    token: Token,
+    token: Option<Token>,
     pub(crate) thread_count: usize,
 }
 
@@ -48,15 +48,6 @@ pub enum OptionsError {
     NotUnicode(&'static str),
 }
 
-#[derive(Clone, Default)]
-struct Token(Vec<u8>);
-
-impl fmt::Debug for Token {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(if self.0.is_empty() { "<none>" } else { "<redacted>" })
-    }
-}
-
 impl Options {
     /// Creates default options for the pool at `memory_servers`, each of the form `HOST:PORT`. One
     /// reachable member is enough to find the pool.
@@ -67,7 +58,7 @@ impl Options {
             .filter(|address| !address.is_empty())
             .collect();
         let engine = EngineOptions { memory_servers, ..EngineOptions::default() };
-        Self { engine, token: Token::default(), thread_count: 1 }
+        Self { engine, token: None, thread_count: 1 }
     }
 
     /// Creates default options from `FARLEAF_MEMORY` and, if it is set, `FARLEAF_TOKEN`.
@@ -81,7 +72,7 @@ impl Options {
     /// Sets the secret of the pool. White space around it is ignored, and an empty token is none.
     #[must_use]
     pub fn with_token(mut self, token: impl AsRef<[u8]>) -> Self {
-        self.token = Token(token.as_ref().trim_ascii().to_vec());
+        self.token = Token::new(token);
         self
     }
 
@@ -137,7 +128,7 @@ impl Options {
 
     /// Returns the secret of the pool, if there is one.
     pub fn get_token(&self) -> Option<&[u8]> {
-        Some(&self.token.0[..]).filter(|token| !token.is_empty())
+        self.token.as_ref().map(Token::expose_secret)
     }
 
     /// Returns the number of worker threads.

@@ -1,0 +1,101 @@
+//! Moves frames between a [`Link`] and a non-blocking, edge-triggered socket.
+//!
+//! A frame normally takes one `send` and one `recv`, and its reply is received into the buffer from
+//! which the tasks read it.
+
+use std::io::{self, ErrorKind, Write};
+use std::mem;
+
+use farleaf_fabric::Link;
+use farleaf_fabric::wire::ReplyHeader;
+use mio::net::TcpStream;
+use rustix::buffer::spare_capacity;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
+
+use super::policy::should_send_frame;
+
+/// The first read for a reply of unknown length, which is the answer to a control call.
+const CONTROL_REPLY_CAPACITY: usize = 512;
+
+/// The frames of one connection that are partly sent or partly received.
+#[derive(Default)]
+pub(super) struct Framing {
+    request: Vec<u8>,
+    sent_length: usize,
+    /// The send buffer of the socket was full, and no writable event has arrived since.
+    pub(super) is_send_blocked: bool,
+    reply: Vec<u8>,
+}
+
+impl Framing {
+    pub(super) fn send_requests(&mut self, mut stream: &TcpStream, link: &Link) -> io::Result<()> {
+        while !self.is_send_blocked {
+            if self.request.is_empty() {
+                let Some(request) = should_send_frame(link).then(|| link.take_request()).flatten()
+                else {
+                    break;
+                };
+                (self.request, self.sent_length) = (request, 0);
+            }
+            match stream.write(&self.request[self.sent_length..]) {
+                Ok(length) => self.sent_length += length,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_send_blocked = true,
+                Err(error) => return Err(error),
+            }
+            if self.sent_length == self.request.len() {
+                self.request = Vec::new();
+            }
+        }
+        Ok(())
+    }
+
+    /// Receives until the socket is empty. That is known without a further system call after a
+    /// short read, or when no reply is outstanding. If `is_closing`, the end of the stream came with
+    /// this event and causes no other, so reading continues up to it.
+    pub(super) fn receive_replies(
+        &mut self,
+        stream: &TcpStream,
+        link: &Link,
+        is_closing: bool,
+    ) -> io::Result<()> {
+        while link.get_error().is_none() {
+            let reply_length = self
+                .get_reply_length()?
+                .or(link.get_expected_reply_length())
+                .unwrap_or(CONTROL_REPLY_CAPACITY);
+            self.reply.reserve_exact(reply_length - self.reply.len());
+            match recv(stream, spare_capacity(&mut self.reply), RecvFlags::empty()) {
+                Ok((0, _)) => return Err(create_closed_error()),
+                Ok(_) => {}
+                Err(Errno::AGAIN) => break,
+                Err(error) => return Err(error.into()),
+            }
+            let is_short_read = self.reply.len() < self.reply.capacity();
+            self.deliver_complete_replies(link)?;
+            if !is_closing && (is_short_read || link.get_in_flight_count() == 0) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn deliver_complete_replies(&mut self, link: &Link) -> io::Result<()> {
+        while let Some(length) = self.get_reply_length()?.filter(|&n| n <= self.reply.len()) {
+            // Only a read of unknown length can reach into the next reply.
+            let rest = self.reply.split_off(length);
+            link.deliver_reply(mem::replace(&mut self.reply, rest));
+        }
+        Ok(())
+    }
+
+    /// Returns the length of the current reply, header included, once its header is complete.
+    fn get_reply_length(&self) -> io::Result<Option<usize>> {
+        let header = self.reply.first_chunk().map(ReplyHeader::decode).transpose();
+        Ok(header.map_err(io::Error::other)?.map(|header| ReplyHeader::BYTES + header.body_length))
+    }
+}
+
+pub(super) fn create_closed_error() -> io::Error {
+    io::Error::new(ErrorKind::UnexpectedEof, "closed by the memory server")
+}

@@ -1,0 +1,206 @@
+//! The TCP driver of a [`Fabric`]: one event loop that moves the frames of all its links.
+//!
+//! Applications need only `Client` or `Worker`. This module is for
+//! tools that post verbs or control calls themselves.
+
+mod connection;
+mod framing;
+mod policy;
+mod poller;
+mod resolver;
+mod signal;
+
+use std::io;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+pub use farleaf_fabric::Fabric;
+use farleaf_fabric::Timestamp;
+use farleaf_fabric::handshake::Token;
+use mio::Registry;
+use mio::event::Event;
+use slab::Slab;
+
+use self::connection::Connection;
+use self::policy::{SPIN_DURATION, SpinPolicy};
+use self::poller::Poller;
+use self::resolver::Resolver;
+pub use self::signal::WorkerWaker;
+
+/// The driver uses this token and all above it.
+pub const FIRST_RESERVED_TOKEN: mio::Token = mio::Token(1 << (usize::BITS - 1));
+
+/// Tasks that keep waking each other get this many passes before the sockets are served.
+const MAX_TASK_PASSES: usize = 4;
+/// After this long without a turn, the driver receives before it runs tasks. Otherwise they would
+/// time out on replies that are already in the socket buffers.
+const MAX_TURN_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A [`Fabric`] and the TCP connections of its links. Dropping it closes them.
+pub struct Driver {
+    fabric: Rc<Fabric>,
+    token: Option<Token>,
+    poller: Poller,
+    task_waker: Waker,
+    resolver: Resolver,
+    connections: Slab<Connection>,
+    spin_policy: SpinPolicy,
+    /// The number of verbs in the latest batch of frames.
+    latest_verb_count: u64,
+    received_at: Timestamp,
+}
+
+impl Driver {
+    /// Creates a driver whose connections authenticate with `token`. Its fabric has a random seed.
+    pub fn new(token: Option<&[u8]>) -> io::Result<Self> {
+        let poller = Poller::new()?;
+        Ok(Self {
+            fabric: Fabric::new(getrandom::u64()?),
+            token: token.and_then(Token::new),
+            task_waker: poller.signal.clone().into(),
+            resolver: Resolver::new(WorkerWaker(poller.signal.clone())),
+            poller,
+            connections: Slab::new(),
+            spin_policy: SpinPolicy::default(),
+            latest_verb_count: 0,
+            received_at: Timestamp(0),
+        })
+    }
+
+    /// Returns the fabric.
+    pub fn get_fabric(&self) -> Rc<Fabric> {
+        self.fabric.clone()
+    }
+
+    /// Runs `future` to completion while it serves the links and timers of the fabric.
+    pub fn block_on<F: Future>(&mut self, future: F) -> io::Result<F::Output> {
+        let mut future = pin!(future);
+        let mut output = Poll::Pending;
+        loop {
+            self.run_turn(None, |context| {
+                if output.is_pending() {
+                    output = future.as_mut().poll(context);
+                }
+                output.is_ready()
+            })?;
+            if let Poll::Ready(output) = output {
+                return Ok(output);
+            }
+        }
+    }
+
+    /// Runs tasks, sends, waits for at most `timeout`, receives, runs tasks and sends.
+    ///
+    /// `poll_tasks` returns whether it has output for the caller, in which case nothing waits.
+    pub fn run_turn(
+        &mut self,
+        timeout: Option<Duration>,
+        mut poll_tasks: impl FnMut(&mut Context<'_>) -> bool,
+    ) -> io::Result<()> {
+        let now = self.update_time();
+        let is_late = now - self.received_at > MAX_TURN_INTERVAL;
+        if is_late || self.run_and_send(&mut poll_tasks) {
+            self.poller.collect_events()?;
+        } else {
+            self.wait_for_events(timeout.map(|timeout| now + timeout))?;
+        }
+        self.poller.signal.end_wait();
+        self.receive_replies();
+        self.run_and_send(&mut poll_tasks);
+        Ok(())
+    }
+
+    /// Sets the time of the fabric to the present.
+    pub(crate) fn update_time(&self) -> Timestamp {
+        let now = self.poller.read_clock();
+        self.fabric.advance_time(now);
+        now
+    }
+
+    /// Returns the registry for the caller's own sockets. Their tokens must be below
+    /// [`FIRST_RESERVED_TOKEN`].
+    pub fn get_registry(&self) -> &Registry {
+        self.poller.get_registry()
+    }
+
+    /// Returns the events that the latest turn collected for the caller's own sockets.
+    pub fn get_user_events(&self) -> impl Iterator<Item = &Event> {
+        self.poller.events.iter().filter(|event| event.token() < FIRST_RESERVED_TOKEN)
+    }
+
+    /// Returns a handle that ends the wait of a turn from any thread.
+    pub fn get_waker(&self) -> WorkerWaker {
+        WorkerWaker(self.poller.signal.clone())
+    }
+
+    fn run_and_send(&mut self, poll_tasks: &mut impl FnMut(&mut Context<'_>) -> bool) -> bool {
+        let mut context = Context::from_waker(&self.task_waker);
+        let mut has_output = false;
+        for _ in 0..MAX_TASK_PASSES {
+            self.poller.signal.clear_task_ready();
+            has_output = poll_tasks(&mut context);
+            if !self.poller.signal.is_task_ready() {
+                break;
+            }
+        }
+        self.update_time();
+        self.send_requests();
+        has_output
+    }
+
+    fn send_requests(&mut self) {
+        for link in self.fabric.take_new_links() {
+            let resolution = self.resolver.resolve_address(link.get_address());
+            let entry = self.connections.vacant_entry();
+            let poll_token = mio::Token(FIRST_RESERVED_TOKEN.0 + entry.key());
+            entry.insert(Connection::new(link, resolution, poll_token));
+        }
+        let initial_verb_count = self.fabric.get_traffic().verb_count;
+        let registry = self.poller.get_registry();
+        self.connections.retain(|_, connection| {
+            connection.send_requests(registry, self.token.as_ref());
+            !connection.is_finished()
+        });
+        let verb_count = self.fabric.get_traffic().verb_count - initial_verb_count;
+        if verb_count > 0 {
+            self.latest_verb_count = verb_count;
+        }
+    }
+
+    fn wait_for_events(&mut self, caller_deadline: Option<Timestamp>) -> io::Result<()> {
+        let now = self.fabric.get_time();
+        let deadline = caller_deadline.into_iter().chain(self.fabric.get_next_deadline()).min();
+        if deadline.is_some_and(|deadline| deadline <= now) || self.poller.signal.is_raised() {
+            return self.poller.collect_events();
+        }
+        let in_flight_count =
+            self.connections.iter().map(|(_, connection)| connection.get_in_flight_count()).sum();
+        if self.spin_policy.should_spin(in_flight_count, self.latest_verb_count) {
+            let spin_deadline = now + SPIN_DURATION;
+            let earlier_deadline = deadline.filter(|&deadline| deadline < spin_deadline);
+            if self.poller.spin_until(earlier_deadline.unwrap_or(spin_deadline))? {
+                self.spin_policy.record_success();
+                return Ok(());
+            }
+            if self.poller.read_clock() >= spin_deadline {
+                self.spin_policy.record_failure();
+            }
+            if !self.poller.events.is_empty() {
+                return Ok(());
+            }
+        }
+        self.poller.sleep_until(deadline)
+    }
+
+    fn receive_replies(&mut self) {
+        self.received_at = self.update_time();
+        for event in &self.poller.events {
+            let index = event.token().0.checked_sub(FIRST_RESERVED_TOKEN.0);
+            if let Some(connection) = index.and_then(|index| self.connections.get_mut(index)) {
+                connection.handle_event(event, self.poller.get_registry(), self.token.as_ref());
+            }
+        }
+    }
+}

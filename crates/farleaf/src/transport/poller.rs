@@ -1,0 +1,104 @@
+//! Waits for sockets with nanosecond timeouts.
+//!
+//! The timeout of `epoll_wait` is in milliseconds, so a timerfd in the epoll set ends the wait
+//! instead. The timer is set only when it must fire earlier than it already will, so a busy worker
+//! seldom touches it.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use farleaf_fabric::Timestamp;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+
+use super::signal::Signal;
+
+const SIGNAL_TOKEN: Token = Token(usize::MAX - 1);
+const TIMER_TOKEN: Token = Token(usize::MAX - 2);
+const MAX_EVENTS_PER_WAIT: usize = 1024;
+
+pub(super) struct Poller {
+    poll: Poll,
+    pub(super) events: Events,
+    pub(super) signal: Arc<Signal>,
+    origin: Instant,
+    timer: OwnedFd,
+    timer_deadline: Timestamp,
+}
+
+impl Poller {
+    pub(super) fn new() -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let signal = Arc::new(Signal::new(mio::Waker::new(poll.registry(), SIGNAL_TOKEN)?));
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        let mut source = SourceFd(&timer.as_raw_fd());
+        poll.registry().register(&mut source, TIMER_TOKEN, Interest::READABLE)?;
+        let events = Events::with_capacity(MAX_EVENTS_PER_WAIT);
+        let origin = Instant::now();
+        Ok(Self { poll, events, signal, origin, timer, timer_deadline: Timestamp(0) })
+    }
+
+    pub(super) fn get_registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    pub(super) fn read_clock(&self) -> Timestamp {
+        Timestamp(0) + self.origin.elapsed()
+    }
+
+    /// Collects the events that are ready now.
+    pub(super) fn collect_events(&mut self) -> io::Result<()> {
+        self.call_epoll(Some(Duration::ZERO))
+    }
+
+    /// Polls without sleeping. Returns whether an event or the signal arrived before `deadline`.
+    pub(super) fn spin_until(&mut self, deadline: Timestamp) -> io::Result<bool> {
+        loop {
+            self.collect_events()?;
+            if self.read_clock() >= deadline {
+                return Ok(false);
+            }
+            if !self.events.is_empty() || self.signal.is_raised() {
+                return Ok(true);
+            }
+            // The kernel may have queued the thread of a local memory server on this core.
+            std::thread::yield_now();
+        }
+    }
+
+    /// Sleeps until an event, the signal or `deadline`. It may return earlier.
+    pub(super) fn sleep_until(&mut self, deadline: Option<Timestamp>) -> io::Result<()> {
+        if let Some(deadline) = deadline {
+            let now = self.read_clock();
+            if deadline <= now {
+                return self.collect_events();
+            }
+            if self.timer_deadline <= now || deadline < self.timer_deadline {
+                self.set_timer(deadline - now)?;
+                self.timer_deadline = deadline;
+            }
+        }
+        if self.signal.begin_sleep() { self.call_epoll(None) } else { self.collect_events() }
+    }
+
+    /// Also clears an earlier expiration, so the timer never has to be read.
+    fn set_timer(&self, delay: Duration) -> io::Result<()> {
+        let it_value = Timespec::try_from(delay).map_err(io::Error::other)?;
+        let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)?;
+        Ok(())
+    }
+
+    fn call_epoll(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
+            result => result,
+        }
+    }
+}
