@@ -1,0 +1,125 @@
+//! The faults that a test can inject between any two steps.
+
+use super::{Direction::*, HostId, Network, Pipe, ServerId};
+
+/// One direction of the traffic between hosts and servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// From hosts to servers.
+    Requests,
+    /// From servers to hosts.
+    Replies,
+}
+
+/// A set of paths on which frames are held back until it is healed. `None` matches everything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cut {
+    /// The host at one end.
+    pub host: Option<HostId>,
+    /// The server at the other end.
+    pub server: Option<ServerId>,
+    /// The direction that is blocked.
+    pub direction: Option<Direction>,
+}
+
+/// What the servers see of the death of a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Crash {
+    /// No further verb executes, and its leases end at once.
+    Immediate,
+    /// The frames in transit execute, and then its connections close.
+    Process,
+    /// No further frame starts and no connection closes, so its leases time out.
+    Machine,
+}
+
+impl Network {
+    /// Kills `host`.
+    pub fn kill_host(&mut self, host: HostId, crash: Crash) {
+        tracing::info!(time = self.now.0, ?host, ?crash, "killing a host");
+        self.stop_host(host);
+        for index in self.find_pipes(|pipe| pipe.host == host) {
+            match crash {
+                Crash::Immediate => self.close_server_end(index),
+                Crash::Process => {}
+                Crash::Machine => self.pipes[index].requests.messages.clear(),
+            }
+        }
+    }
+
+    /// Kills the process of `server`. Its connections are reset and new ones are refused. Add a
+    /// [`Cut`] to lose the machine silently.
+    pub fn kill_server(&mut self, server: ServerId) {
+        if self.servers[server.0].memory.take().is_some() {
+            tracing::info!(time = self.now.0, ?server, "killing a server");
+        }
+        for index in self.find_pipes(|pipe| pipe.server == server && pipe.connection.is_some()) {
+            self.close_server_end(index);
+        }
+        self.set_server_paused(server, false);
+    }
+
+    /// Pauses or resumes `host`. The frames that it has sent still execute.
+    pub fn set_host_paused(&mut self, host: HostId, is_paused: bool) {
+        self.hosts[host.0].is_paused = is_paused;
+        self.wake_host(host);
+        self.schedule_all_channels();
+    }
+
+    /// Pauses or resumes `server`, even in the middle of a verb.
+    pub fn set_server_paused(&mut self, server: ServerId, is_paused: bool) {
+        self.servers[server.0].is_paused = is_paused;
+        self.schedule_all_channels();
+    }
+
+    /// Holds back the frames that match `cut`, those in transit included.
+    pub fn add_cut(&mut self, cut: Cut) {
+        self.cuts.push(cut);
+    }
+
+    /// Undoes one [`Network::add_cut`]. The frames that were held back arrive late.
+    pub fn heal_cut(&mut self, cut: Cut) {
+        if let Some(index) = self.cuts.iter().position(|other| *other == cut) {
+            self.cuts.remove(index);
+        }
+        self.schedule_all_channels();
+    }
+
+    /// Resets the connections between `host` and `server`. New ones work.
+    pub fn reset_connections(&mut self, host: HostId, server: ServerId) {
+        for index in self.find_pipes(|pipe| (pipe.host, pipe.server) == (host, server)) {
+            self.pipes[index].replies.messages.retain(|(_, message)| message.is_none());
+            self.close_server_end(index);
+        }
+    }
+
+    /// Lets the clock of `host` run at `speed_percent`, which is at least 1, of virtual time.
+    pub fn set_host_clock_speed(&mut self, host: HostId, speed_percent: u64) {
+        self.hosts[host.0].clock.set_speed(self.now, speed_percent);
+        self.wake_host(host);
+    }
+
+    /// Lets the clock of `server` run at `speed_percent`, which is at least 1, of virtual time.
+    pub fn set_server_clock_speed(&mut self, server: ServerId, speed_percent: u64) {
+        self.servers[server.0].clock.set_speed(self.now, speed_percent);
+    }
+
+    pub(super) fn is_cut(&self, host: HostId, server: ServerId, direction: Direction) -> bool {
+        self.cuts.iter().any(|cut| {
+            cut.host.is_none_or(|cut_host| cut_host == host)
+                && cut.server.is_none_or(|cut_server| cut_server == server)
+                && cut.direction.is_none_or(|cut_direction| cut_direction == direction)
+        })
+    }
+
+    fn find_pipes(&self, predicate: impl Fn(&Pipe) -> bool) -> Vec<usize> {
+        self.pipes.iter().filter(|(_, pipe)| predicate(pipe)).map(|(index, _)| index).collect()
+    }
+
+    fn schedule_all_channels(&mut self) {
+        for index in self.find_pipes(|_| true) {
+            self.schedule_channel(index, Requests);
+            self.schedule_channel(index, Replies);
+        }
+    }
+}

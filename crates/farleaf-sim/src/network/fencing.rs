@@ -1,0 +1,105 @@
+//! Watches every verb for violations of fencing, and tracks the lock words.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farleaf_fabric::control::Call;
+use farleaf_fabric::wire::{RequestHeader, Verb, WORD_BYTES};
+use farleaf_fabric::{Address, Incarnation, LeaseId, Region};
+use farleaf_memory::Memory;
+use rustc_hash::FxHashSet;
+
+use super::{Network, ServerId};
+
+/// The bits of a lock word that name its holder.
+const LEASE_MASK: u64 = u64::MAX >> 1;
+
+/// A verb without the bytes that it writes.
+#[derive(Clone, Copy, Debug)]
+#[expect(dead_code, reason = "traces print the fields")]
+pub(super) enum Access {
+    Read(Address, usize),
+    Write(Address, usize),
+    CompareAndSwap { address: Address, expected: u64, new: u64 },
+    FetchAndAdd(Address, u64),
+}
+
+impl Access {
+    pub(super) fn from_verb(verb: Verb<'_>) -> Self {
+        match verb {
+            Verb::Read { address, length } => Self::Read(address, length),
+            Verb::Write { address, data } => Self::Write(address, data.len()),
+            Verb::FetchAndAdd { address, addend } => Self::FetchAndAdd(address, addend),
+            Verb::CompareAndSwap { address, expected, new } => {
+                Self::CompareAndSwap { address, expected, new }
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct FencingMonitor {
+    revoked: FxHashSet<(Incarnation, LeaseId)>,
+    /// Every word of a data region that a `CAS` has addressed. Only lock words are.
+    lock_words: BTreeSet<(ServerId, u64)>,
+}
+
+impl FencingMonitor {
+    /// Notes the leases that `frame`, which is about to execute on `memory`, must end.
+    pub(super) fn observe_frame(&mut self, memory: &Memory, frame: &[u8]) {
+        let Some((header, body)) = frame.split_first_chunk() else { return };
+        if !RequestHeader::decode(header).is_ok_and(|header| header.is_control) {
+            return;
+        }
+        let info = memory.get_info();
+        let call = postcard::from_bytes(body);
+        tracing::trace!(?call);
+        match call {
+            Ok(Call::Revoke { lease }) => self.revoked.extend([(info.incarnation, lease)]),
+            Ok(Call::RaiseEpoch { incarnation, epoch })
+                if incarnation == info.incarnation && epoch > info.epoch =>
+            {
+                let leases = memory.get_lease_table(Default::default()).leases;
+                self.revoked.extend(leases.iter().map(|lease| (incarnation, lease.id)));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Network {
+    /// Returns the server and the offset in its data region of each lock that `lease` holds.
+    pub fn find_locks(&self, lease: LeaseId) -> Vec<(ServerId, u64)> {
+        let is_held = |&(server, offset): &(ServerId, u64)| {
+            let address = Address { region: Region::Data, offset };
+            let words = self.get_memory(server).and_then(|it| it.get_words(address, WORD_BYTES));
+            words.is_some_and(|words| words[0].load(Relaxed) & LEASE_MASK == lease.0)
+        };
+        self.fencing.lock_words.iter().copied().filter(is_held).collect()
+    }
+
+    /// Panics if `lease` was not entitled to the `access` that `server` has just executed.
+    pub(super) fn check_fencing(&mut self, server: ServerId, lease: LeaseId, access: Access) {
+        let info = self.get_memory(server).expect("the server executed a verb").get_info();
+        assert!(
+            !self.fencing.revoked.contains(&(info.incarnation, lease)),
+            "fencing: {server:?} executed {access:?} of the revoked {lease:?}"
+        );
+        let Access::CompareAndSwap { address, expected, .. } = access else { return };
+        if address.region != Region::Data {
+            return;
+        }
+        self.fencing.lock_words.insert((server, address.offset));
+        let holder = LeaseId(expected & LEASE_MASK);
+        if holder.0 == 0 || holder == lease {
+            return;
+        }
+        // A server of an older epoch is either evicted or about to end all of its leases.
+        let memories = self.servers.iter().filter_map(|other| other.memory.as_ref());
+        let is_holder_live = memories
+            .filter(|memory| memory.get_info().epoch >= info.epoch)
+            .flat_map(|memory| memory.get_lease_table(self.now).leases)
+            .any(|row| row.id == holder && row.ended_for_ms.is_none());
+        assert!(!is_holder_live, "fencing: {lease:?} takes a lock of {holder:?}, which is live");
+    }
+}

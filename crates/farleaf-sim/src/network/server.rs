@@ -1,0 +1,147 @@
+//! The driver of the memory servers: it executes frames one verb, or part of a verb, at a time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use farleaf_fabric::wire::ReplyHeader;
+use farleaf_fabric::{Incarnation, Timestamp};
+use farleaf_memory::{Connection, Execution, Memory, Step};
+
+use super::clock::Clock;
+use super::fencing::Access;
+use super::{Direction, Event, Network, Pipe, ServerId};
+
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(super) struct Server {
+    /// `None` while the process is down.
+    pub(super) memory: Option<Arc<Memory>>,
+    pub(super) clock: Clock,
+    pub(super) is_paused: bool,
+}
+
+impl Network {
+    /// Starts an empty server at a new address.
+    pub fn add_server(&mut self) -> ServerId {
+        self.servers.push(Server { memory: None, clock: Clock::new(self.now), is_paused: false });
+        let server = ServerId(self.servers.len() - 1);
+        self.restart_server(server);
+        server
+    }
+
+    /// Replaces the process at the address of `server`, if there is one, with an empty one.
+    pub fn restart_server(&mut self, server: ServerId) {
+        self.kill_server(server);
+        let memory = Memory::new(self.options.memory, Incarnation(self.random.u64(1..)));
+        self.servers[server.0].memory =
+            Some(memory.expect("the regions of a server can be mapped"));
+    }
+
+    /// Returns the memory of `server`, for inspection, unless it is down.
+    pub fn get_memory(&self, server: ServerId) -> Option<&Arc<Memory>> {
+        self.servers[server.0].memory.as_ref()
+    }
+
+    pub(super) fn get_server_time(&self, server: ServerId) -> Timestamp {
+        self.servers[server.0].clock.get_local_time(self.now)
+    }
+
+    pub(super) fn serve_pipe(&mut self, index: usize) {
+        let pipe = &mut self.pipes[index];
+        pipe.requests.is_scheduled = false;
+        let Pipe { host, server, .. } = *pipe;
+        if pipe.is_closed_by_server {
+            pipe.requests.messages.clear();
+            return self.remove_if_closed(index);
+        }
+        let is_idle = pipe.execution.is_none();
+        if self.servers[server.0].is_paused
+            || (is_idle && self.is_cut(host, server, Direction::Requests))
+        {
+            return;
+        }
+        if !is_idle || self.start_frame(index) {
+            self.execute_step(index);
+        }
+        self.schedule_channel(index, Direction::Requests);
+    }
+
+    /// Takes the next request of a pipe, and returns whether it is a frame to execute.
+    fn start_frame(&mut self, index: usize) -> bool {
+        let Some(message) = self.receive(index, Direction::Requests) else { return false };
+        let pipe = &mut self.pipes[index];
+        let (Some(frame), Some(memory)) = (message, &self.servers[pipe.server.0].memory) else {
+            self.close_server_end(index);
+            return false;
+        };
+        pipe.connection.get_or_insert_with(|| Connection::new(memory.clone()));
+        self.fencing.observe_frame(memory, &frame);
+        pipe.execution = Some(Execution::new(memory, frame).expect("hosts send valid frames"));
+        true
+    }
+
+    fn execute_step(&mut self, index: usize) {
+        let is_torn = self.draw_permille(self.options.torn_permille);
+        let now = self.get_server_time(self.pipes[index].server);
+        let Pipe { host, server, connection: Some(connection), execution: Some(execution), .. } =
+            &mut self.pipes[index]
+        else {
+            unreachable!("a frame has started")
+        };
+        let (host, server, lease) = (*host, *server, connection.get_lease());
+        let access = execution.get_next_verb().map(Access::from_verb);
+        tracing::trace!(time = self.now.0, ?host, ?server, ?access);
+        let step = execution.step(connection, now, is_torn.then_some(&mut self.random));
+        let was_admitted = match &step {
+            Step::Finished(reply) => reply
+                .first_chunk()
+                .is_some_and(|header| ReplyHeader::decode(header).is_ok_and(|it| !it.is_rejected)),
+            other => *other != Step::Interrupted,
+        };
+        if let (Some(access), Some(lease), true) = (access, lease, was_admitted) {
+            self.check_fencing(server, lease, access);
+        }
+        self.hosts[host.0].executed_verb_count += u64::from(was_admitted && step != Step::Torn);
+        match step {
+            Step::Interrupted => self.close_server_end(index),
+            Step::Finished(reply) => {
+                self.pipes[index].execution = None;
+                self.send(index, Direction::Replies, Some(reply));
+            }
+            Step::Torn | Step::Advanced => {
+                self.pipes[index].requests.is_scheduled = true;
+                if step == Step::Torn || self.draw_permille(self.options.interleave_permille) {
+                    // A long stall leaves a torn image for several round trips of its readers.
+                    let max_percent = if self.random.u8(..4) == 0 { 600 } else { 30 };
+                    let delay = self.draw_delay(max_percent);
+                    self.schedule(self.now + delay, Event::Serve(index));
+                } else {
+                    self.running_pipe = Some(index);
+                }
+            }
+        }
+    }
+
+    /// Ends the lease of a pipe, discards its remaining requests and resets the connection.
+    pub(super) fn close_server_end(&mut self, index: usize) {
+        let now = self.get_server_time(self.pipes[index].server);
+        let pipe = &mut self.pipes[index];
+        if let Some(mut connection) = pipe.connection.take() {
+            connection.close(now);
+        }
+        pipe.execution = None;
+        if !std::mem::replace(&mut pipe.is_closed_by_server, true) {
+            self.send(index, Direction::Replies, None);
+        }
+    }
+
+    pub(super) fn check_leases(&mut self) {
+        for (_, pipe) in &mut self.pipes {
+            let server = &self.servers[pipe.server.0];
+            if let Some(connection) = pipe.connection.as_mut().filter(|_| !server.is_paused) {
+                connection.check_lease(server.clock.get_local_time(self.now));
+            }
+        }
+        self.schedule(self.now + LEASE_CHECK_INTERVAL, Event::CheckLeases);
+    }
+}
