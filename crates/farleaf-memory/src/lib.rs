@@ -1,14 +1,28 @@
 //! The passive memory server of Farleaf, which stands in for an RDMA network card.
 //!
-//! [`Memory`] and [`Connection`] are the core, which does no I/O and reads no clock. The simulator
-//! drives the same core one step at a time, with an [`Execution`].
+//! [`Memory`] and [`Connection`] are the core, which does no I/O and reads no clock. [`Server`]
+//! serves it over TCP. The simulator drives the same core one step at a time, with an
+//! [`Execution`].
+//!
+//! ```
+//! use farleaf_memory::{Server, ServerOptions};
+//!
+//! let server = Server::start(ServerOptions::new("127.0.0.1:0", 16 << 20))?;
+//! assert_ne!(server.get_address().port(), 0);
+//! server.shutdown();
+//! # Ok::<(), std::io::Error>(())
+//! ```
 
 mod connection;
+mod event_loop;
 mod execution;
 mod leases;
 mod memory;
+mod peer;
+mod server;
 mod words;
 
 pub use connection::{Connection, Request};
 pub use execution::{Execution, Step};
 pub use memory::{Memory, MemoryOptions};
+pub use server::{Server, ServerOptions};

@@ -1,0 +1,161 @@
+//! One TCP connection: its handshake, and its frames while they wait for the injected latency.
+
+use std::collections::VecDeque;
+use std::error::Error;
+use std::time::Duration;
+
+use farleaf_fabric::Timestamp;
+use farleaf_fabric::handshake::{MESSAGE_BYTES, Nonce, ServerHandshake};
+use farleaf_socket::Socket;
+
+use crate::connection::{Connection, Request};
+use crate::execution::{Execution, Step};
+use crate::server::Shared;
+
+/// A connection is not read while this many bytes of its complete frames wait.
+const MAX_DELAYED_BYTES: usize = 256 << 10;
+/// A connection executes no frame while this many bytes of its replies are unsent.
+const MAX_UNSENT_BYTES: usize = 256 << 10;
+/// How long a forced torn state lasts.
+const TEAR_DURATION: Duration = Duration::from_micros(2);
+
+/// An error closes the connection.
+pub(crate) type PeerResult<T = ()> = Result<T, Box<dyn Error>>;
+
+pub(crate) struct Peer {
+    pub(crate) socket: Socket,
+    pub(crate) connection: Connection,
+    /// The handshake and its deadline, until it succeeds.
+    handshake: Option<(ServerHandshake, Timestamp)>,
+    /// The validated frames at the start of the input, each with the time at which it is due.
+    delayed: VecDeque<(Timestamp, Request)>,
+    delayed_length: usize,
+    /// The first delayed frame, while it executes with forced torn reads.
+    torn_execution: Option<Execution>,
+    /// Whether the event loop has this peer in its list to receive from.
+    pub(crate) is_queued: bool,
+    /// Whether the event loop has a timer for this peer.
+    pub(crate) has_timer: bool,
+}
+
+impl Peer {
+    /// Sends the first message of the handshake.
+    pub(crate) fn new(mut socket: Socket, shared: &Shared) -> PeerResult<Self> {
+        let mut nonce = Nonce::default();
+        getrandom::fill(&mut nonce)?;
+        let (handshake, message) = ServerHandshake::start(shared.options.token.clone(), nonce);
+        socket.send(&message)?;
+        Ok(Self {
+            socket,
+            connection: Connection::new(shared.memory.clone()),
+            handshake: Some((handshake, shared.read_clock() + shared.options.handshake_timeout)),
+            delayed: VecDeque::new(),
+            delayed_length: 0,
+            torn_execution: None,
+            is_queued: false,
+            has_timer: false,
+        })
+    }
+
+    /// Returns whether [`Peer::receive_frames`] may make progress without another event.
+    pub(crate) fn can_receive(&self) -> bool {
+        self.socket.is_readable() && self.delayed_length < MAX_DELAYED_BYTES
+    }
+
+    /// Returns when [`Peer::execute_frames`] has work, unless that depends on an event.
+    pub(crate) fn get_due_time(&self) -> Option<Timestamp> {
+        let (due_at, _) = self.delayed.front()?;
+        (self.socket.get_unsent_length() < MAX_UNSENT_BYTES).then_some(*due_at)
+    }
+
+    /// Returns whether the client has closed the connection and no frame can execute.
+    pub(crate) fn is_finished(&self) -> bool {
+        self.socket.is_at_end() && self.get_due_time().is_none()
+    }
+
+    /// Reads once, and validates and delays the frames that are now complete.
+    pub(crate) fn receive_frames(&mut self, shared: &Shared) -> PeerResult {
+        self.socket.flush()?;
+        if !self.can_receive() {
+            return Ok(());
+        }
+        self.socket.receive()?;
+        if let Some((handshake, _)) = &self.handshake {
+            let Some(message) = self.socket.get_input().first_chunk() else { return Ok(()) };
+            let (verdict, result) = handshake.finish(message);
+            self.socket.consume_input(MESSAGE_BYTES);
+            self.socket.send(&verdict)?;
+            result?;
+            self.handshake = None;
+        }
+        let earliest = shared.read_clock() + shared.options.latency;
+        while let Some(request) =
+            Request::parse(&shared.memory, &self.socket.get_input()[self.delayed_length..])?
+        {
+            let jitter_ns = fastrand::u64(..=shared.options.jitter.as_nanos() as u64);
+            self.delayed_length += request.get_length();
+            self.delayed.push_back((Timestamp(earliest.0 + jitter_ns), request));
+        }
+        Ok(())
+    }
+
+    /// Executes the frames that are due, and sends their replies with one system call. `output` is
+    /// shared by all peers of a thread, so it stays in the processor's cache.
+    pub(crate) fn execute_frames(
+        &mut self,
+        shared: &Shared,
+        now: Timestamp,
+        output: &mut Vec<u8>,
+    ) -> PeerResult {
+        output.clear();
+        while output.len() + self.socket.get_unsent_length() < MAX_UNSENT_BYTES
+            && let Some((due_at, request)) = self.delayed.front_mut()
+            && *due_at <= now
+        {
+            let frame = &self.socket.get_input()[..request.get_length()];
+            if shared.options.force_torn_reads {
+                let execution = match &mut self.torn_execution {
+                    Some(execution) => execution,
+                    unset => unset.insert(Execution::new(&shared.memory, frame.to_vec())?),
+                };
+                match execution.step(&mut self.connection, now, Some(&mut fastrand::Rng::new())) {
+                    Step::Advanced => continue,
+                    Step::Torn => {
+                        *due_at = now + TEAR_DURATION;
+                        break;
+                    }
+                    Step::Finished(reply) => output.extend_from_slice(&reply),
+                    Step::Interrupted => return Err("the lease ended during a frame".into()),
+                }
+                self.torn_execution = None;
+            } else {
+                self.connection.execute(request, frame, now, output);
+            }
+            self.delayed_length -= request.get_length();
+            self.socket.consume_input(request.get_length());
+            self.delayed.pop_front();
+        }
+        Ok(self.socket.send(output)?)
+    }
+
+    /// Enforces the timeouts of the handshake and the lease.
+    pub(crate) fn check_timeouts(&mut self, shared: &Shared, now: Timestamp) -> PeerResult {
+        let is_handshake_overdue =
+            |peer: &Self| peer.handshake.as_ref().is_some_and(|(_, deadline)| *deadline <= now);
+        if is_handshake_overdue(self) || self.connection.is_lease_overdue(now) {
+            // The client is not at fault for bytes that this thread has not read yet.
+            self.socket.mark_readable();
+            self.receive_frames(shared)?;
+        }
+        if is_handshake_overdue(self) {
+            return Err("the handshake timed out".into());
+        }
+        let has_work = self.can_receive() || self.get_due_time().is_some();
+        if !has_work && self.connection.check_lease(now) {
+            let lease = self.connection.get_lease().map(|lease| lease.0);
+            tracing::warn!(peer = %self.socket.get_peer_address(), lease, "a lease expired");
+        }
+        self.socket.shrink_buffers();
+        Ok(())
+    }
+}

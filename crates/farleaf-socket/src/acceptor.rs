@@ -1,0 +1,150 @@
+//! The thread that accepts connections, bounds their number and spreads them over event loops.
+
+use std::io::{self, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use socket2::SockRef;
+
+use crate::socket::Socket;
+
+/// The pause after a failed `accept`, which usually means that no file descriptor is free.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+struct InboxState {
+    connection_count: AtomicUsize,
+    is_closed: AtomicBool,
+}
+
+/// Counts one connection of an event loop until it is dropped.
+pub(crate) struct Permit(Arc<InboxState>);
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.0.connection_count.fetch_sub(1, Relaxed);
+    }
+}
+
+/// The new connections of one event loop. `max_connections` of the [`Acceptor`] bounds them.
+pub struct Inbox {
+    receiver: Receiver<Socket>,
+    state: Arc<InboxState>,
+}
+
+impl Inbox {
+    /// Returns the next new connection.
+    pub fn pop_socket(&self) -> Option<Socket> {
+        self.receiver.try_recv().ok()
+    }
+
+    /// Returns whether the [`InboxSender`] was dropped, which tells the event loop to stop.
+    pub fn is_closed(&self) -> bool {
+        self.state.is_closed.load(Acquire)
+    }
+}
+
+/// The acceptor's end of an [`Inbox`].
+pub struct InboxSender {
+    sender: Sender<Socket>,
+    state: Arc<InboxState>,
+    wake: Box<dyn Fn() + Send>,
+}
+
+impl InboxSender {
+    fn get_connection_count(&self) -> usize {
+        self.state.connection_count.load(Relaxed)
+    }
+
+    fn send_stream(&self, stream: TcpStream) -> io::Result<()> {
+        self.state.connection_count.fetch_add(1, Relaxed);
+        let socket = Socket::new(stream, Permit(self.state.clone()))?;
+        self.sender.send(socket).map_err(|_| io::Error::other("the event loop has stopped"))?;
+        (self.wake)();
+        Ok(())
+    }
+}
+
+impl Drop for InboxSender {
+    fn drop(&mut self) {
+        self.state.is_closed.store(true, Release);
+        (self.wake)();
+    }
+}
+
+/// Creates an inbox. `wake` is called after each new connection, and when the inbox closes.
+pub fn create_inbox(wake: impl Fn() + Send + 'static) -> (InboxSender, Inbox) {
+    let (sender, receiver) = channel();
+    let state = Arc::<InboxState>::default();
+    (InboxSender { sender, state: state.clone(), wake: Box::new(wake) }, Inbox { receiver, state })
+}
+
+/// A running accept loop. Dropping it stops listening and closes every inbox.
+pub struct Acceptor {
+    listener: Arc<TcpListener>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Acceptor {
+    /// Starts the thread. A connection beyond `max_connections` is sent `refusal` and closed.
+    pub fn start(
+        listener: TcpListener,
+        inboxes: Vec<InboxSender>,
+        max_connections: usize,
+        refusal: &'static [u8],
+    ) -> io::Result<Self> {
+        let listener = Arc::new(listener);
+        let thread = std::thread::Builder::new().name("acceptor".to_owned()).spawn({
+            let listener = listener.clone();
+            move || accept_connections(&listener, &inboxes, max_connections, refusal)
+        })?;
+        Ok(Self { listener, thread: Some(thread) })
+    }
+}
+
+impl Drop for Acceptor {
+    fn drop(&mut self) {
+        // On Linux this ends a blocked `accept` with EINVAL.
+        if SockRef::from(&*self.listener).shutdown(std::net::Shutdown::Both).is_ok()
+            && let Some(thread) = self.thread.take()
+        {
+            let _ = thread.join();
+        }
+    }
+}
+
+fn accept_connections(
+    listener: &TcpListener,
+    inboxes: &[InboxSender],
+    max_connections: usize,
+    refusal: &[u8],
+) {
+    loop {
+        let mut stream = match listener.accept() {
+            Ok((stream, _)) => stream,
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                std::thread::sleep(ACCEPT_RETRY_DELAY);
+                continue;
+            }
+        };
+        let total: usize = inboxes.iter().map(InboxSender::get_connection_count).sum();
+        let result = match inboxes.iter().min_by_key(|inbox| inbox.get_connection_count()) {
+            Some(inbox) if total < max_connections => inbox.send_stream(stream),
+            _ => {
+                tracing::warn!(max_connections, "refused a connection at the limit");
+                // This does not block, since the send buffer of a new socket is empty.
+                stream.write_all(refusal)
+            }
+        };
+        if let Err(error) = result {
+            tracing::debug!(%error, "dropped a new connection");
+        }
+    }
+}

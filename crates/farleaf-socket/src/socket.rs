@@ -1,0 +1,180 @@
+//! A non-blocking TCP connection with buffers, for an edge-triggered event loop.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use rustix::buffer::spare_capacity;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
+use socket2::{SockRef, TcpKeepalive};
+
+use crate::acceptor::Permit;
+
+/// The least room that the input buffer offers to one `recv`.
+const MIN_READ_BYTES: usize = 16 << 10;
+/// [`Socket::shrink_buffers`] keeps this much of each buffer.
+const RETAINED_BYTES: usize = 128 << 10;
+/// The kernel probes a connection that was idle this long, and closes it if the peer is gone.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
+
+/// An accepted connection. Its owner bounds the buffers, by when it receives and sends.
+pub struct Socket {
+    stream: TcpStream,
+    peer_address: SocketAddr,
+    input: Vec<u8>,
+    consumed_length: usize,
+    unsent: VecDeque<u8>,
+    is_readable: bool,
+    is_writable: bool,
+    /// The end of the stream has arrived, and raises no further event.
+    has_hangup: bool,
+    is_at_end: bool,
+    _permit: Permit,
+}
+
+impl Socket {
+    pub(crate) fn new(stream: std::net::TcpStream, permit: Permit) -> io::Result<Self> {
+        stream.set_nonblocking(true)?;
+        stream.set_nodelay(true)?;
+        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME);
+        SockRef::from(&stream).set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_TIME / 6))?;
+        Ok(Self {
+            peer_address: stream.peer_addr()?,
+            stream: TcpStream::from_std(stream),
+            input: Vec::new(),
+            consumed_length: 0,
+            unsent: VecDeque::new(),
+            is_readable: false,
+            is_writable: true,
+            has_hangup: false,
+            is_at_end: false,
+            _permit: permit,
+        })
+    }
+
+    /// Registers the socket. Pass each of its events to [`Socket::handle_event`].
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// Returns the address of the peer.
+    pub fn get_peer_address(&self) -> SocketAddr {
+        self.peer_address
+    }
+
+    /// Records what `event` reports.
+    #[inline]
+    pub fn handle_event(&mut self, event: &Event) {
+        self.has_hangup |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.has_hangup;
+        self.is_writable |= event.is_writable() || event.is_write_closed();
+    }
+
+    /// Makes the next [`Socket::receive`] ask the kernel, even if no event came.
+    pub fn mark_readable(&mut self) {
+        self.is_readable = true;
+    }
+
+    /// Returns whether [`Socket::receive`] may make progress without another event.
+    #[inline]
+    pub fn is_readable(&self) -> bool {
+        self.is_readable && !self.is_at_end
+    }
+
+    /// Returns whether the peer has finished sending, and all of its bytes were received.
+    #[inline]
+    pub fn is_at_end(&self) -> bool {
+        self.is_at_end
+    }
+
+    /// Appends to the input with at most one system call.
+    pub fn receive(&mut self) -> io::Result<()> {
+        if !self.is_readable() {
+            return Ok(());
+        }
+        // Moving the rest costs no more than consuming the start did.
+        if self.consumed_length * 2 >= self.input.len() {
+            self.input.drain(..self.consumed_length);
+            self.consumed_length = 0;
+        }
+        self.input.reserve(MIN_READ_BYTES);
+        let room = self.input.capacity() - self.input.len();
+        match recv(&self.stream, spare_capacity(&mut self.input), RecvFlags::empty()) {
+            Ok((0, _)) => self.is_at_end = true,
+            // A short read has emptied the socket, so new bytes raise a new event. This saves the
+            // call that would return EAGAIN.
+            Ok((length, _)) => self.is_readable = length == room || self.has_hangup,
+            Err(Errno::AGAIN) => self.is_readable = false,
+            Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    /// Returns the bytes that were received and not consumed.
+    #[inline]
+    pub fn get_input(&self) -> &[u8] {
+        &self.input[self.consumed_length..]
+    }
+
+    /// Removes the first `length` bytes of the input.
+    #[inline]
+    pub fn consume_input(&mut self, length: usize) {
+        debug_assert!(length <= self.get_input().len());
+        self.consumed_length += length;
+    }
+
+    /// Sends `bytes`, and buffers what the kernel does not take.
+    pub fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let mut sent_length = 0;
+        if self.unsent.is_empty() && self.is_writable && !bytes.is_empty() {
+            sent_length = write_once(&self.stream, bytes)?;
+            self.is_writable = sent_length == bytes.len();
+        }
+        self.unsent.extend(&bytes[sent_length..]);
+        Ok(())
+    }
+
+    /// Sends buffered bytes while the kernel takes them.
+    #[inline]
+    pub fn flush(&mut self) -> io::Result<()> {
+        while self.is_writable && !self.unsent.is_empty() {
+            let bytes = self.unsent.as_slices().0;
+            let sent_length = write_once(&self.stream, bytes)?;
+            self.is_writable = sent_length == bytes.len();
+            self.unsent.drain(..sent_length);
+        }
+        Ok(())
+    }
+
+    /// Returns the number of buffered bytes that the kernel has not taken.
+    #[inline]
+    pub fn get_unsent_length(&self) -> usize {
+        self.unsent.len()
+    }
+
+    /// Frees the memory that a burst left in empty buffers.
+    pub fn shrink_buffers(&mut self) {
+        if self.get_input().is_empty() {
+            self.input.clear();
+            self.input.shrink_to(RETAINED_BYTES);
+            self.consumed_length = 0;
+        }
+        if self.unsent.is_empty() {
+            self.unsent.shrink_to(RETAINED_BYTES);
+        }
+    }
+}
+
+/// Returns the number of bytes written. After a short write, a writable event follows.
+fn write_once(mut stream: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    match stream.write(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
+        result => result,
+    }
+}
