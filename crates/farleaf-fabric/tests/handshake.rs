@@ -1,0 +1,80 @@
+//! Authentication and version checks of the handshake.
+
+use farleaf_fabric::Token;
+use farleaf_fabric::handshake::{ClientHandshake, HandshakeError, Message, ServerHandshake};
+use farleaf_fabric::wire::WIRE_VERSION;
+
+/// Runs a handshake, applying `alter` to each message with its index. Returns the client's result.
+fn run_handshake(
+    client_secret: &str,
+    server_secret: &str,
+    mut alter: impl FnMut(usize, &mut Message),
+) -> Result<(), HandshakeError> {
+    let mut client = ClientHandshake::new(Token::new(client_secret), [1; 16]);
+    let (server, mut first) = ServerHandshake::start(Token::new(server_secret), [2; 16]);
+    alter(0, &mut first);
+    let mut second = client.handle_message(&first)?.unwrap();
+    alter(1, &mut second);
+    let (mut third, server_result) = server.finish(&second);
+    alter(2, &mut third);
+    assert_eq!(client.handle_message(&third)?, None);
+    assert_eq!(server_result, Ok(()), "the client accepted a server that refused it");
+    Ok(())
+}
+
+#[test]
+fn each_combination_of_tokens_has_its_own_result() {
+    for (client_secret, server_secret, expected) in [
+        ("", "", Ok(())),
+        ("secret\r\n", " secret", Ok(())),
+        ("", "secret", Err(HandshakeError::MissingToken)),
+        ("secret", "", Err(HandshakeError::UnexpectedToken)),
+        ("Secret", "secret", Err(HandshakeError::WrongToken)),
+    ] {
+        assert_eq!(run_handshake(client_secret, server_secret, |_, _| {}), expected);
+    }
+}
+
+#[test]
+fn the_token_is_neither_sent_nor_printed() {
+    let check_message = |_, message: &mut Message| {
+        assert!(!message.windows(6).any(|window| window == b"secret"));
+    };
+    run_handshake("secret", "secret", check_message).unwrap();
+    assert_eq!(format!("{:?}", Token::new("secret").unwrap()), "Token(<redacted>)");
+}
+
+#[test]
+fn a_changed_nonce_or_proof_fails() {
+    for (target, offsets) in [(0, 16..32), (1, 16..64), (2, 32..64)] {
+        for offset in offsets {
+            let flip_bit =
+                |index, message: &mut Message| message[offset] ^= u8::from(index == target);
+            assert_eq!(
+                run_handshake("secret", "secret", flip_bit),
+                Err(HandshakeError::WrongToken)
+            );
+        }
+    }
+}
+
+#[test]
+fn the_proof_of_the_client_is_not_a_proof_of_the_server() {
+    let mut client_message = [0; 64];
+    let reflect_proof = |index, message: &mut Message| match index {
+        1 => client_message = *message,
+        2 => message[32..].copy_from_slice(&client_message[32..]),
+        _ => {}
+    };
+    assert_eq!(run_handshake("secret", "secret", reflect_proof), Err(HandshakeError::WrongToken));
+}
+
+#[test]
+fn another_protocol_or_version_is_named() {
+    let result = run_handshake("", "", |_, message| message[..8].copy_from_slice(b"HTTP/1.1"));
+    assert_eq!(result, Err(HandshakeError::WrongProtocol));
+    let error = run_handshake("", "", |_, message| message[8] = 99).unwrap_err();
+    let expected =
+        format!("the peer has wire version 99, and this process has wire version {WIRE_VERSION}");
+    assert_eq!(error.to_string(), expected);
+}

@@ -1,0 +1,96 @@
+//! Batching, reply matching and failure of a `Link`, with the test as its driver.
+
+use std::rc::Rc;
+
+use farleaf_fabric::control::{Answer, Call};
+use farleaf_fabric::wire::{MAX_BODY_BYTES, MAX_VERB_BYTES, ReplyHeader};
+use farleaf_fabric::{Address, Fabric, Link, LinkError, Region, Ticket, Traffic};
+use futures::FutureExt;
+
+const ADDRESS: Address = Address { region: Region::Data, offset: 8 };
+
+fn create_link() -> Rc<Link> {
+    Fabric::new(1).connect("server")
+}
+
+fn encode_reply(body: &[u8], is_rejected: bool) -> Vec<u8> {
+    let header = ReplyHeader { body_length: body.len(), is_rejected, lease_table_version: 7 };
+    [&header.encode(), body].concat()
+}
+
+fn get_error(ticket: Ticket) -> Option<LinkError> {
+    ticket.now_or_never()?.err()
+}
+
+#[test]
+fn verbs_share_a_frame_and_each_ticket_gets_its_own_bytes() {
+    let fabric = Fabric::new(1);
+    let link = fabric.connect("server");
+    let tickets =
+        [link.read(ADDRESS, 16), link.write_word(ADDRESS, 5), link.fetch_and_add(ADDRESS, 2)];
+    let body = [0x0100_0020u64, 0x0100_0011, 5, 0x0100_0013, 2].map(u64::to_le_bytes).concat();
+    assert_eq!(link.take_request().unwrap(), [&[40, 0, 0, 0], &body[..]].concat());
+    let later = link.ping();
+    assert_eq!(link.get_expected_reply_length(), Some(32));
+    assert_eq!(tickets[0].get_data(), None);
+
+    link.deliver_reply(encode_reply(b"0123456789abcdefPREVIOUS", false));
+    let results = tickets.each_ref().map(|ticket| ticket.get_data().unwrap());
+    assert_eq!(results, [&b"0123456789abcdef"[..], b"", b"PREVIOUS"]);
+    assert_eq!((later.get_data(), link.get_lease_table_version()), (None, 7));
+    let expected = Traffic { frame_count: 1, verb_count: 3, sent_bytes: 44, received_bytes: 32 };
+    assert_eq!(fabric.get_traffic(), expected);
+}
+
+#[test]
+fn a_control_call_has_its_own_frame_in_order() {
+    let link = create_link();
+    let (_before, answer, _after) = (link.ping(), link.call(&Call::ListLeases), link.ping());
+    let requests: Vec<_> = std::iter::from_fn(|| link.take_request()).collect();
+    assert_eq!(requests, [&[0, 0, 0, 0][..], &[1, 0, 0, 1, 4], &[0, 0, 0, 0]]);
+    link.deliver_reply(encode_reply(&[], false));
+    link.deliver_reply(encode_reply(&[3], false));
+    assert_eq!(answer.now_or_never(), Some(Ok(Answer::Done)));
+}
+
+#[test]
+fn no_request_or_reply_exceeds_the_body_limit() {
+    let (link, data) = (create_link(), vec![0; MAX_VERB_BYTES]);
+    for length in [200 << 10, MAX_VERB_BYTES, MAX_VERB_BYTES, MAX_VERB_BYTES] {
+        link.read(ADDRESS, length);
+        link.write(ADDRESS, &data[..length]);
+    }
+    while let Some(request) = link.take_request() {
+        let reply_length = link.get_expected_reply_length().unwrap() - ReplyHeader::BYTES;
+        assert!(request.len().max(reply_length) <= MAX_BODY_BYTES);
+        link.deliver_reply(encode_reply(&vec![0; reply_length], false));
+    }
+    assert_eq!(link.get_error(), None);
+}
+
+#[test]
+fn a_rejection_fails_sent_unsent_and_later_verbs() {
+    let link = create_link();
+    let sent = link.read(ADDRESS, 8);
+    link.take_request();
+    let unsent = link.ping();
+    link.deliver_reply(encode_reply(&[], true));
+    for ticket in [sent, unsent, link.read(ADDRESS, 8)] {
+        assert_eq!(get_error(ticket), Some(LinkError::LeaseEnded));
+    }
+    assert!(link.take_request().is_none() && link.is_finished());
+}
+
+#[test]
+fn a_reply_of_the_wrong_length_or_without_a_request_fails_the_link() {
+    for reply in [vec![], vec![0xff; 16], encode_reply(&[0; 16], false)] {
+        let link = create_link();
+        let ticket = link.read(ADDRESS, 8);
+        link.take_request();
+        link.deliver_reply(reply);
+        assert!(matches!(get_error(ticket), Some(LinkError::Disconnected(_))));
+    }
+    let link = create_link();
+    link.deliver_reply(encode_reply(&[], false));
+    assert!(link.get_error().is_some());
+}

@@ -1,0 +1,9 @@
+//! Tests of the memory server through its public API.
+
+mod barriers;
+mod control_calls;
+mod frame_parser;
+mod steps;
+mod support;
+mod tcp;
+mod verbs;
