@@ -1,3 +1,48 @@
 //! The `farleaf` command.
 
-fn main() {}
+mod arguments;
+mod commands;
+mod logging;
+mod secrets;
+mod signals;
+
+use std::io;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::arguments::UsageError;
+use crate::commands::Command;
+use crate::logging::LogArguments;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated, ordered key index on passive memory servers.
+#[derive(Debug, Parser)]
+#[command(name = "farleaf", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    log: LogArguments,
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, log } = Arguments::parse();
+    log.install_subscriber(command.get_default_log_level());
+    match command.run() {
+        Ok(exit_code) => exit_code,
+        // The reader of standard output, such as `head`, has all that it asked for.
+        Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            if error.is::<UsageError>() { ExitCode::from(2) } else { ExitCode::FAILURE }
+        }
+    }
+}
+
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    let io_error = error.chain().next().and_then(|outermost| outermost.downcast_ref::<io::Error>());
+    io_error.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}

@@ -1,0 +1,56 @@
+//! `farleaf memory`
+
+use std::io::{self, Write};
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use farleaf_memory::{Server, ServerOptions};
+
+use crate::arguments::{parse_capacity, parse_duration};
+use crate::secrets::TokenArguments;
+use crate::signals::StopSignals;
+
+#[derive(Debug, Args)]
+pub(crate) struct Arguments {
+    /// The address to listen on. Port 0 chooses a free port
+    #[arg(long, value_name = "ADDR")]
+    listen: String,
+    /// The node space, 16MiB or more. All of it is allocated at start
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_capacity)]
+    capacity: u64,
+    /// The number of event loops [default: one per core, at most 8]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// The delay injected before each frame
+    #[arg(long, value_name = "DURATION", default_value = "5us", value_parser = parse_duration)]
+    latency: Duration,
+    #[command(flatten)]
+    token: TokenArguments,
+    /// A random extra delay of up to this much
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
+    #[arg(help_heading = "Testing")]
+    jitter: Duration,
+    /// Copy the words of each READ and WRITE in random order, interleaved with other connections
+    #[arg(long, help_heading = "Testing")]
+    force_torn_reads: bool,
+}
+
+impl Arguments {
+    pub(crate) fn run(self) -> Result<()> {
+        let defaults = ServerOptions::new(self.listen, self.capacity);
+        let server = Server::start(ServerOptions {
+            token: self.token.read_token()?,
+            thread_count: self.threads.map_or(defaults.thread_count, usize::from),
+            latency: self.latency,
+            jitter: self.jitter,
+            force_torn_reads: self.force_torn_reads,
+            ..defaults
+        })?;
+        let mut signals = StopSignals::register()?;
+        writeln!(io::stdout(), "listening on {}", server.get_address())?;
+        signals.wait_for_signal();
+        Ok(())
+    }
+}

@@ -1,0 +1,46 @@
+//! Secrets, which come from a file or the environment and never from process arguments.
+
+use std::env;
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use farleaf::TOKEN_VARIABLE;
+use farleaf_fabric::Token;
+
+const MAX_FILE_BYTES: u64 = 4096;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+#[derive(Debug, Args)]
+pub(crate) struct TokenArguments {
+    /// A file with the secret of the pool [default: the value of FARLEAF_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+impl TokenArguments {
+    pub(crate) fn read_token(&self) -> Result<Option<Token>> {
+        read_secret(self.token_file.as_deref(), TOKEN_VARIABLE)
+    }
+}
+
+/// Returns the content of `file` if it is given, and otherwise the value of `variable`.
+pub(crate) fn read_secret(file: Option<&Path>, variable: &str) -> Result<Option<Token>> {
+    match file {
+        Some(path) => read_secret_file(path)
+            .map(Some)
+            .with_context(|| format!("cannot read a secret from {}", path.display())),
+        None => Ok(env::var_os(variable).and_then(|value| Token::new(value.into_vec()))),
+    }
+}
+
+fn read_secret_file(path: &Path) -> Result<Token> {
+    let mut bytes = Vec::new();
+    File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
+    ensure!(!bytes.contains(&0), "the file holds a zero byte; save the secret as UTF-8 text");
+    Token::new(bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes)).context("the file is empty")
+}
