@@ -1,4 +1,5 @@
 //! Replicated, lockable nodes on passive memory servers.
 
+pub mod cluster;
 pub mod layout;
 pub mod table;

@@ -1,0 +1,36 @@
+//! Membership: which memory servers form the pool, and where the replicas of each shard are.
+//!
+//! A [`Configuration`] holds for one epoch. A worker obtains a [`Lease`] on all of its members from
+//! a [`Joiner`], and runs a [`Supervisor`] for as long as it uses that lease. There is no
+//! coordinator: the workers detect failures, choose each next configuration by Paxos over words in
+//! the members' metadata regions, and copy shards. docs/membership.md gives the protocol.
+
+mod acceptor;
+mod admin;
+mod admission;
+mod attempt;
+mod change;
+mod configuration;
+mod consensus;
+mod contact;
+mod copy;
+mod error;
+mod eviction;
+mod format;
+mod heartbeat;
+mod joiner;
+mod lease;
+mod metadata;
+mod placement;
+mod status;
+mod supervisor;
+mod transfers;
+
+pub use admin::{add_server, drain_server, replace_server};
+pub use configuration::{Configuration, Member, Replica, Shard};
+pub use error::{AdminError, ChangeError, FormatError, JoinError, SessionEnd};
+pub use format::format;
+pub use joiner::{Joiner, observe};
+pub use lease::Lease;
+pub use status::{MemberState, MemberStatus, Status, get_status};
+pub use supervisor::Supervisor;

@@ -1,0 +1,166 @@
+//! Adds and drains servers.
+//!
+//! These functions copy shards and propose changes themselves, so they need no compute server and
+//! no engine beside them. Running compute servers share the work, and finish it if the caller
+//! stops after the first change.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::Fabric;
+use futures::future::{Either, select};
+
+use super::admission::prepare_admission;
+use super::change::Change;
+use super::error::{AdminError, ChangeError, JoinError};
+use super::heartbeat::TICK;
+use super::joiner::Joiner;
+use super::lease::Lease;
+use super::supervisor::Supervisor;
+
+/// An operation fails when the pool is unavailable for this long.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What an operation needs from the current configuration.
+enum Step {
+    Propose(Change),
+    Wait,
+    Done,
+}
+
+/// Adds the empty or drained server at `address` to the pool that `addresses` lead to. Returns when
+/// the server holds its share of the replicas and its capacity has become new shards.
+pub async fn add_server(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    address: &str,
+) -> Result<(), AdminError> {
+    let joiner = Rc::new(Joiner::new(fabric.clone(), addresses.to_vec()));
+    run_steps(&joiner, async |lease| plan_addition(lease, address, true).await).await
+}
+
+/// Moves every replica off the member at `address` and removes it, after which it can be stopped.
+/// For the address of an evicted server, it stops the pool from admitting that server again.
+///
+/// Shards are never removed, so this uses the room that is reserved for a lost server.
+pub async fn drain_server(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    address: &str,
+) -> Result<(), AdminError> {
+    drain_member(&Rc::new(Joiner::new(fabric.clone(), addresses.to_vec())), address).await
+}
+
+/// Adds the server at `new_address` without adding shards, and drains the one at `old_address`.
+/// The room that is reserved for a lost server remains.
+pub async fn replace_server(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    old_address: &str,
+    new_address: &str,
+) -> Result<(), AdminError> {
+    let joiner = Rc::new(Joiner::new(fabric.clone(), addresses.to_vec()));
+    let plan_step = async |lease: &Lease| {
+        if !is_known(lease, old_address) {
+            return Err(ChangeError::NotMember { address: old_address.to_owned() }.into());
+        }
+        match plan_addition(lease, new_address, false).await? {
+            Step::Wait if lease.configuration.find_address(new_address).is_some() => Ok(Step::Done),
+            step => Ok(step),
+        }
+    };
+    run_steps(&joiner, plan_step).await?;
+    drain_member(&joiner, old_address).await
+}
+
+fn is_known(lease: &Lease, address: &str) -> bool {
+    lease.configuration.find_address(address).is_some()
+        || lease.configuration.evicted_addresses.iter().any(|evicted| evicted == address)
+}
+
+async fn plan_addition(
+    lease: &Lease,
+    address: &str,
+    adds_shards: bool,
+) -> Result<Step, AdminError> {
+    if lease.configuration.find_address(address).is_some() {
+        return Ok(if lease.configuration.has_unfinished_plan() { Step::Wait } else { Step::Done });
+    }
+    match prepare_admission(lease, address, adds_shards).await {
+        // Another worker is admitting or resetting the same server.
+        Err(AdminError::Unavailable(JoinError::Reconfiguring | JoinError::Restarted { .. })) => {
+            Ok(Step::Wait)
+        }
+        result => result.map(Step::Propose),
+    }
+}
+
+async fn drain_member(joiner: &Rc<Joiner>, address: &str) -> Result<(), AdminError> {
+    let mut was_known = false;
+    let plan_step = async |lease: &Lease| {
+        let configuration = &lease.configuration;
+        if was_known && !is_known(lease, address) {
+            return Ok(Step::Done);
+        }
+        was_known = true;
+        if configuration.find_address(address).is_some_and(|m| configuration.members[m].is_draining)
+        {
+            return Ok(Step::Wait);
+        }
+        let change = Change::Drain { address: address.to_owned() };
+        configuration.apply(&change)?;
+        Ok(Step::Propose(change))
+    };
+    run_steps(joiner, plan_step).await
+}
+
+/// Runs one session per epoch, and consults `plan_step` in each once its transfers are complete.
+async fn run_steps(
+    joiner: &Rc<Joiner>,
+    mut plan_step: impl AsyncFnMut(&Lease) -> Result<Step, AdminError>,
+) -> Result<(), AdminError> {
+    loop {
+        let lease = join_with_timeout(joiner).await?;
+        let supervisor = Supervisor::new(joiner.clone(), lease.clone());
+        let advance = async {
+            supervisor.wait_for_transfers().await;
+            loop {
+                match plan_step(&lease).await? {
+                    Step::Done => return Ok(()),
+                    Step::Wait => joiner.fabric.sleep(TICK).await,
+                    Step::Propose(change) => {
+                        supervisor.propose_change(change);
+                        return std::future::pending().await;
+                    }
+                }
+            }
+        };
+        let wait_for_end = async {
+            select(pin!(supervisor.clone().run()), pin!(supervisor.wait_for_planned_change()))
+                .await;
+        };
+        if let Either::Left((result, _)) = select(pin!(advance), pin!(wait_for_end)).await {
+            lease.release().await;
+            return result;
+        }
+        lease.links.iter().for_each(|link| link.close());
+        joiner.abandon_lease(lease.id);
+    }
+}
+
+/// Fails at once if the pool was never reached, since then the addresses are probably wrong.
+async fn join_with_timeout(joiner: &Joiner) -> Result<Rc<Lease>, JoinError> {
+    let deadline = joiner.fabric.get_time() + JOIN_TIMEOUT;
+    let mut join = pin!(joiner.join());
+    loop {
+        if let Some(lease) = joiner.fabric.run_with_timeout(TICK, join.as_mut()).await {
+            return Ok(lease);
+        }
+        match joiner.get_last_error() {
+            Some(JoinError::Reconfiguring) | None if joiner.fabric.get_time() < deadline => {}
+            Some(_) if joiner.fabric.get_time() < deadline && joiner.has_found_pool() => {}
+            error => return Err(error.unwrap_or(JoinError::Reconfiguring)),
+        }
+    }
+}

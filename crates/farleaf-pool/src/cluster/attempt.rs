@@ -1,0 +1,411 @@
+//! One attempt to open one lease id on the members of one configuration.
+//!
+//! A task per member connects until the lease is open there, and then sends heartbeats. Meanwhile
+//! the attempt waits for all members, or works to evict the only one that is missing.
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use farleaf_fabric::{Fabric, Notify, SeededBug};
+use futures::StreamExt;
+use futures::future::{Either, select, try_join_all};
+use futures::stream::FuturesUnordered;
+
+use super::change::Change;
+use super::configuration::Member;
+use super::contact::{
+    Contact, count_live_leases, describe_server, limit_request, list_leases, raise_epoch,
+    sleep_randomly,
+};
+use super::error::JoinError;
+use super::eviction::abstain_from_votes;
+use super::heartbeat::{get_silence_timeout, monitor_link};
+use super::joiner::{Discovery, Joiner};
+use super::lease::{Lease, OpenLink, PartialLease};
+use super::metadata::Record;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(400);
+/// A connection that has no reply after this time gets a second one beside it.
+const PARALLEL_CONNECT_DELAY: Duration = Duration::from_millis(400);
+/// The other workers get this long to open their leases before the first count of a vote.
+const VOTE_DELAY: Duration = Duration::from_millis(40);
+const MAX_VOTE_INTERVAL: Duration = Duration::from_secs(2);
+/// With several members missing, the servers are surveyed again after this time.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(3);
+/// A member that stays in an older epoch is raised after a random time below this.
+const REPAIR_DELAY: Duration = Duration::from_millis(200);
+
+/// Whether an attempt may change the pool.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Mode {
+    Participant,
+    Observer,
+}
+
+/// The failed connections to a member on which the lease is not open.
+#[derive(Clone, Default)]
+struct Failures {
+    count: u32,
+    latest: Option<JoinError>,
+}
+
+pub(super) struct Attempt<'a> {
+    joiner: &'a Joiner,
+    fabric: &'a Fabric,
+    mode: Mode,
+    lease: RefCell<PartialLease>,
+    /// The connections that the survey has left, by member.
+    contacts: RefCell<Vec<Option<Contact>>>,
+    failures: RefCell<Vec<Failures>>,
+    changed: Notify,
+}
+
+impl<'a> Attempt<'a> {
+    pub(super) fn new(joiner: &'a Joiner, discovery: Discovery, mode: Mode) -> Self {
+        let Discovery { lease_id, configuration, contacts: found } = discovery;
+        let member_count = configuration.members.len();
+        let (mut contacts, mut members) = (vec![None; member_count], vec![None; member_count]);
+        for (contact, open_link) in found.into_iter().rev() {
+            if let Some(member) = configuration.find_member(contact.info.incarnation) {
+                (contacts[member], members[member]) = (Some(contact), open_link);
+            }
+        }
+        let fabric = joiner.fabric.clone();
+        Self {
+            joiner,
+            fabric: &joiner.fabric,
+            mode,
+            lease: RefCell::new(PartialLease { id: lease_id, fabric, configuration, members }),
+            contacts: RefCell::new(contacts),
+            failures: RefCell::new(vec![Failures::default(); member_count]),
+            changed: Notify::default(),
+        }
+    }
+
+    /// Returns the lease when it is open on every member.
+    pub(super) async fn open_everywhere(&self) -> Result<Lease, JoinError> {
+        let result = match self.mode {
+            Mode::Participant => self.run_with_members(self.participate()).await,
+            Mode::Observer => self.run_with_members(self.observe()).await,
+        };
+        if result.is_err() {
+            self.close().await;
+        }
+        result
+    }
+
+    /// Returns the lease when each member has opened it, has failed or has timed out, with the
+    /// error of each member that is missing.
+    pub(super) async fn open_reachable(
+        &self,
+    ) -> Result<(PartialLease, Vec<Option<JoinError>>), JoinError> {
+        let wait_for_members = async {
+            self.wait_until_settled().await;
+            Ok(())
+        };
+        if let Err(error) = self.run_with_members(wait_for_members).await {
+            self.close().await;
+            return Err(error);
+        }
+        let lease = self.get_lease();
+        let get_error =
+            |member: usize| lease.members[member].is_none().then(|| self.get_error(member));
+        let errors = (0..lease.members.len()).map(get_error).collect();
+        Ok((lease, errors))
+    }
+
+    async fn close(&self) {
+        let lease = self.get_lease();
+        match self.mode {
+            Mode::Observer => lease.release().await,
+            Mode::Participant => {
+                lease.list_links().for_each(|(_, link)| link.close());
+                self.joiner.abandon_lease(lease.id);
+            }
+        }
+    }
+
+    fn get_lease(&self) -> PartialLease {
+        self.lease.borrow().clone()
+    }
+
+    fn get_member(&self, member: usize) -> Member {
+        self.lease.borrow().configuration.members[member].clone()
+    }
+
+    fn get_error(&self, member: usize) -> JoinError {
+        let latest = self.failures.borrow()[member].latest.clone();
+        latest.unwrap_or_else(|| JoinError::from_silence(&self.get_member(member).address))
+    }
+
+    async fn run_with_members<T>(
+        &self,
+        work: impl Future<Output = Result<T, JoinError>>,
+    ) -> Result<T, JoinError> {
+        let member_count = self.failures.borrow().len();
+        let mut tasks: FuturesUnordered<_> =
+            (0..member_count).map(|member| self.run_member(member)).collect();
+        match select(tasks.select_next_some(), pin!(work)).await {
+            Either::Left((Err(error), _)) => Err(error),
+            Either::Right((result, _)) => result,
+        }
+    }
+
+    /// Opens the lease on `member` and keeps it alive. An error ends the attempt.
+    async fn run_member(&self, member: usize) -> Result<Infallible, JoinError> {
+        let PartialLease { id, mut members, .. } = self.get_lease();
+        let open = match members[member].take() {
+            Some(open) => open,
+            None => {
+                let contact = self.connect_member(member).await?;
+                OpenLink { slot: contact.open_lease(id).await?, link: contact.link }
+            }
+        };
+        if self.mode == Mode::Observer {
+            abstain_from_votes(id, &open);
+        }
+        if self.joiner.is_suspect(&self.get_member(member).address) {
+            self.joiner.clear_suspect();
+        }
+        self.lease.borrow_mut().members[member] = Some(open.clone());
+        self.changed.notify_all();
+        let end = monitor_link(self.fabric, id, &open.link).await;
+        self.joiner.record_session_end(&end);
+        Err(end.into())
+    }
+
+    /// Returns a connection to `member` in the epoch of the attempt, however long that takes.
+    async fn connect_member(&self, member: usize) -> Result<Contact, JoinError> {
+        let Member { address, incarnation, .. } = self.get_member(member);
+        let epoch = self.lease.borrow().configuration.epoch;
+        let mut surveyed = self.contacts.borrow_mut()[member].take();
+        let mut retry_delay = RECONNECT_DELAY;
+        loop {
+            let contact = match surveyed.take() {
+                Some(contact) => Ok(contact),
+                None => connect_persistently(self.fabric, &address).await,
+            };
+            let error = match contact {
+                Ok(contact)
+                    if contact.info.incarnation != incarnation
+                        && !self.fabric.has_bug(SeededBug("ignore-incarnation")) =>
+                {
+                    JoinError::Restarted { address: address.clone() }
+                }
+                Ok(contact) if contact.info.epoch > epoch => return Err(JoinError::Reconfiguring),
+                Ok(contact) if contact.info.epoch == epoch => return Ok(contact),
+                Ok(contact) => {
+                    match limit_request(self.fabric, &address, self.await_epoch(contact)).await {
+                        Ok(contact) => {
+                            surveyed = Some(contact);
+                            continue;
+                        }
+                        Err(error) => error,
+                    }
+                }
+                Err(error) => error,
+            };
+            let count = self.failures.borrow()[member].count + 1;
+            self.failures.borrow_mut()[member] = Failures { count, latest: Some(error) };
+            self.changed.notify_all();
+            self.fabric.sleep(retry_delay).await;
+            retry_delay = (retry_delay * 3 / 2).min(MAX_RECONNECT_DELAY);
+        }
+    }
+
+    /// Waits for a member in an older epoch to be raised, and raises it if nobody else does.
+    async fn await_epoch(&self, mut contact: Contact) -> Result<Contact, JoinError> {
+        let configuration = self.lease.borrow().configuration.clone();
+        let poll_epoch = async {
+            while contact.info.epoch < configuration.epoch {
+                self.fabric.sleep(POLL_INTERVAL / 2).await;
+                contact.info = describe_server(&contact.link).await?;
+            }
+            Ok(())
+        };
+        match select(pin!(poll_epoch), pin!(sleep_randomly(self.fabric, REPAIR_DELAY))).await {
+            Either::Left((Err(error), _)) => return Err(error),
+            Either::Left((Ok(()), _)) | Either::Right(_) => {}
+        }
+        if contact.info.epoch >= configuration.epoch {
+            return Ok(contact);
+        }
+        if self.mode == Mode::Observer {
+            return Err(JoinError::Reconfiguring);
+        }
+        self.fabric.count_event("lagging-member-raised");
+        let record = Record::from_configuration(&configuration);
+        contact.run_with_lease(self.fabric, record.write_if_absent(&contact.link)).await?;
+        raise_epoch(&contact.link, contact.info.incarnation, configuration.epoch).await?;
+        Contact::connect(self.fabric, contact.link.get_address()).await
+    }
+
+    async fn wait_until_settled(&self) {
+        let is_settled = || {
+            let missing = self.lease.borrow().list_missing();
+            missing.iter().all(|&member| self.failures.borrow()[member].count > 0)
+        };
+        let timeout = 2 * get_silence_timeout(self.fabric);
+        self.fabric.run_with_timeout(timeout, self.changed.wait_until(is_settled)).await;
+    }
+
+    async fn observe(&self) -> Result<Lease, JoinError> {
+        self.wait_until_settled().await;
+        let lease = self.get_lease();
+        lease.to_complete().ok_or_else(|| self.get_error(lease.list_missing()[0]))
+    }
+
+    async fn participate(&self) -> Result<Lease, JoinError> {
+        let count_missing = || self.lease.borrow().list_missing().len();
+        let started_at = self.fabric.get_time();
+        while count_missing() > 1 {
+            self.fabric.run_with_timeout(POLL_INTERVAL, self.changed.wait()).await;
+            let missing = self.lease.borrow().list_missing();
+            let elapsed = self.fabric.get_time() - started_at;
+            if missing.len() > 1 && elapsed > get_silence_timeout(self.fabric) / 2 {
+                // The failure that ended the last lease was probably on this worker's side.
+                self.joiner.clear_suspect();
+                self.joiner.set_last_error(self.get_error(missing[0]));
+                if elapsed > SURVEY_INTERVAL + 2 * get_silence_timeout(self.fabric) {
+                    return Err(self.get_error(missing[0]));
+                }
+            }
+        }
+        let lease = self.get_lease();
+        if let [suspect] = lease.list_missing()[..] {
+            let all_open = self.changed.wait_until(|| count_missing() == 0);
+            if let Either::Right((Err(error), _)) =
+                select(pin!(all_open), pin!(self.evict_member(&lease, suspect))).await
+            {
+                return Err(error);
+            }
+            lease.report_suspect(suspect, false);
+        }
+        self.start_session().await
+    }
+
+    /// Returns the complete lease, unless the configuration is about to change.
+    async fn start_session(&self) -> Result<Lease, JoinError> {
+        let lease = self.get_lease();
+        let epoch = lease.configuration.epoch;
+        let record = Record::from_configuration(&lease.configuration);
+        let repairs =
+            try_join_all(lease.list_links().map(|(_, link)| record.write_if_absent(link)));
+        let (_, is_changing) = futures::try_join!(repairs, lease.has_accepted_change())?;
+        if is_changing {
+            if self.joiner.has_awaited_change(epoch) {
+                self.fabric.count_event("interrupted-change-resumed");
+                self.install_next(&lease, None).await?;
+            } else {
+                self.joiner.record_pending_change(epoch, None);
+            }
+            return Err(JoinError::Reconfiguring);
+        }
+        let lease = lease.to_complete().expect("no member is missing");
+        // Only a live lease can recover an ended one. If live leases took every slot, an epoch
+        // change would end them all and leave no slot for that.
+        let (link, max_live_count) = (&lease.links[0], lease.scratch_slot_count * 3 / 4);
+        if lease.slots[0] >= max_live_count
+            && count_live_leases(&list_leases(link).await?) > max_live_count as usize
+        {
+            return Err(JoinError::NoFreeSlot { address: link.get_address().to_owned() });
+        }
+        Ok(lease)
+    }
+
+    /// Returns an error once the next configuration is installed, and `Ok` after a lost ballot.
+    async fn install_next(
+        &self,
+        lease: &PartialLease,
+        change: Option<&Change>,
+    ) -> Result<(), JoinError> {
+        let Some(next) = lease.decide_next(change).await? else { return Ok(()) };
+        self.joiner.set_configuration(next.clone());
+        lease.raise_epochs(&next).await?;
+        Err(JoinError::Reconfiguring)
+    }
+
+    /// Reports the only missing member, and evicts it when most live leases agree.
+    async fn evict_member(
+        &self,
+        lease: &PartialLease,
+        suspect: usize,
+    ) -> Result<Infallible, JoinError> {
+        self.wait_until_suspected(suspect).await;
+        self.fabric.count_event("suspect-reported");
+        self.joiner.set_last_error(self.get_error(suspect));
+        lease.report_suspect(suspect, true);
+        let mut is_due = false;
+        loop {
+            let tally = lease.count_reports(suspect).await?;
+            let mut error = self.get_error(suspect);
+            // Another incarnation at the address is proof of the loss.
+            let is_lost = tally.has_majority || matches!(error, JoinError::Restarted { .. });
+            if is_lost && (is_due || tally.rank == 0) {
+                match lease.prepare_eviction(suspect).await {
+                    Ok(change) => self.install_next(lease, Some(&change)).await?,
+                    Err(refusal @ JoinError::CannotEvict(_)) => {
+                        error = refusal;
+                        if lease.has_accepted_change().await? {
+                            self.install_next(lease, None).await?;
+                        }
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            self.joiner.set_last_error(error);
+            is_due = is_lost;
+            // The interval grows with the rank, so the total work is logarithmic in the number of
+            // workers, and one of them is normally done before the next one starts.
+            let step = 2 * POLL_INTERVAL + 12 * self.fabric.get_round_trip();
+            self.fabric.sleep((step * 2 * tally.rank).min(MAX_VOTE_INTERVAL)).await;
+            sleep_randomly(self.fabric, step).await;
+        }
+    }
+
+    /// Waits until there is evidence against `member`, gathered while all others were reachable.
+    async fn wait_until_suspected(&self, member: usize) {
+        let address = self.get_member(member).address;
+        let initial_count = self.failures.borrow()[member].count;
+        let mut elapsed = Duration::ZERO;
+        loop {
+            // Sleeps are counted instead of time, so a pause of this worker does not count.
+            self.fabric.sleep(POLL_INTERVAL).await;
+            elapsed += POLL_INTERVAL;
+            let failures = self.failures.borrow()[member].clone();
+            let has_failed = match failures.latest {
+                Some(JoinError::Restarted { .. }) => return,
+                Some(JoinError::Unreachable { .. }) => failures.count > initial_count + 1,
+                Some(error @ (JoinError::Reconfiguring | JoinError::NoFreeSlot { .. })) => {
+                    self.joiner.set_last_error(error);
+                    elapsed = Duration::ZERO;
+                    false
+                }
+                Some(_) | None => false,
+            };
+            let is_due = elapsed >= VOTE_DELAY + 4 * self.fabric.get_round_trip();
+            if is_due && (has_failed || self.joiner.is_suspect(&address))
+                || elapsed >= 2 * get_silence_timeout(self.fabric)
+            {
+                return;
+            }
+        }
+    }
+}
+
+/// Returns the first outcome of overlapping connections to `address`. A slow server has time to
+/// answer an early one, and a healed network is noticed by a late one.
+async fn connect_persistently(fabric: &Fabric, address: &str) -> Result<Contact, JoinError> {
+    let mut connections = FuturesUnordered::new();
+    loop {
+        connections.push(Contact::connect(fabric, address));
+        let first = fabric.run_with_timeout(PARALLEL_CONNECT_DELAY, connections.select_next_some());
+        if let Some(result) = first.await {
+            return result;
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! The values that consensus chooses, and the configuration that follows from each.
+
+use farleaf_fabric::control::ServerInfo;
+use farleaf_fabric::{Epoch, Incarnation};
+use serde::{Deserialize, Serialize};
+
+use super::configuration::{
+    Configuration, MAX_ADDRESS_BYTES, MAX_EVICTED_ADDRESSES, MAX_MEMBERS, MAX_SHARDS, MIN_MEMBERS,
+    Member, Purpose, Replica, Role, Shard, Transfer,
+};
+use super::error::ChangeError;
+use super::metadata::MAX_SCRATCH_SLOTS;
+use super::placement::{Extents, Load, PlannedMove, choose_geometry};
+
+/// The shards of one batch of moves take no writes while this many bytes are copied.
+const MOVE_BATCH_BYTES: u64 = 128 << 20;
+const MAX_MOVES_PER_BATCH: u64 = 16;
+/// Bounds the size of a configuration.
+const MAX_STAGED_SHARDS: usize = 2048;
+
+/// The difference between one configuration and the next.
+///
+/// Every change but `Evict` is *planned*. Its proposer has seen every transfer complete, so it also
+/// finishes the current batch of moves and names the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Change {
+    /// Removes a member. Its proposer has seen a complete backup for each of its primaries.
+    Evict { incarnation: Incarnation },
+    /// Adds an empty server. With `adds_shards`, its capacity becomes new shards.
+    Admit { address: String, info: ServerInfo, adds_shards: bool },
+    /// Starts to empty the member at `address`, or forgets that evicted address.
+    Drain { address: String },
+    /// Continues a drain, a rebalancing or a growth.
+    Advance,
+}
+
+impl Configuration {
+    /// Returns the first configuration of a pool of `servers`.
+    pub(super) fn create(
+        pool_id: u64,
+        servers: &[(&str, ServerInfo)],
+    ) -> Result<Self, ChangeError> {
+        if servers.len() < MIN_MEMBERS {
+            return Err(ChangeError::TooFewMembers { member_count: servers.len() });
+        }
+        let capacities: Vec<_> = servers.iter().map(|(_, info)| info.capacity_bytes).collect();
+        let mut configuration = Self {
+            epoch: Epoch(1),
+            pool_id,
+            geometry: choose_geometry(&capacities),
+            members: Vec::new(),
+            shards: Vec::new(),
+            scratch_slot_count: servers[0].1.scratch_slot_count,
+            scratch_slot_bytes: servers[0].1.scratch_slot_bytes,
+            transfers: Vec::new(),
+            staged_shards: Vec::new(),
+            evicted_addresses: Vec::new(),
+            is_rebalancing: false,
+            is_growing: false,
+        };
+        for (address, info) in servers {
+            configuration.add_member(address, info)?;
+        }
+        configuration.stage_shards(MAX_SHARDS);
+        configuration.finish_transfers();
+        Ok(configuration)
+    }
+
+    /// Returns the next configuration. A proposer proposes only a change that this accepts.
+    pub(super) fn apply(&self, change: &Change) -> Result<Self, ChangeError> {
+        let mut next = self.clone();
+        next.epoch = self.get_next_epoch();
+        match change {
+            Change::Evict { incarnation } => next.evict_member(*incarnation)?,
+            Change::Admit { address, info, adds_shards } => {
+                next.finish_transfers();
+                next.add_member(address, info)?;
+                next.is_rebalancing = true;
+                next.is_growing |= adds_shards;
+            }
+            Change::Drain { address } => {
+                next.finish_transfers();
+                next.start_drain(address)?;
+            }
+            Change::Advance => {
+                // A member leaves only from an epoch in which it had no replica. Its epoch was
+                // raised to that one, so no lease can still read a replica on it.
+                let load = Load::new(self);
+                let drained = self.find_draining().filter(|&m| load.get_replica_count(m) == 0);
+                next.finish_transfers();
+                if let Some(member) = drained {
+                    next.remove_member(member);
+                }
+            }
+        }
+        next.assign_backups();
+        if next.transfers.is_empty() && !matches!(change, Change::Evict { .. }) {
+            next.plan_transfers();
+        }
+        Ok(next)
+    }
+
+    fn find_draining(&self) -> Option<usize> {
+        self.members.iter().position(|member| member.is_draining)
+    }
+
+    fn add_member(&mut self, address: &str, info: &ServerInfo) -> Result<(), ChangeError> {
+        let member = Member::new(address, info, self.geometry);
+        let address = address.to_owned();
+        if address.len() > MAX_ADDRESS_BYTES {
+            return Err(ChangeError::AddressTooLong { address });
+        }
+        if self.find_address(&address).or(self.find_member(info.incarnation)).is_some() {
+            return Err(ChangeError::DuplicateServer { address });
+        }
+        if self.members.len() == MAX_MEMBERS {
+            return Err(ChangeError::TooManyMembers);
+        }
+        if member.extent_count == 0 {
+            let extent_bytes = self.geometry.get_extent_bytes();
+            return Err(ChangeError::ServerTooSmall { address, extent_bytes });
+        }
+        if !self.matches_scratch(info) || info.scratch_slot_count > MAX_SCRATCH_SLOTS {
+            return Err(ChangeError::ScratchMismatch { address });
+        }
+        self.evicted_addresses.retain(|evicted| *evicted != address);
+        self.members.push(member);
+        Ok(())
+    }
+
+    fn start_drain(&mut self, address: &str) -> Result<(), ChangeError> {
+        if self.evicted_addresses.iter().any(|evicted| evicted == address) {
+            self.evicted_addresses.retain(|evicted| evicted != address);
+            return Ok(());
+        }
+        let address = address.to_owned();
+        let Some(member) = self.find_address(&address) else {
+            return Err(ChangeError::NotMember { address });
+        };
+        if let Some(other) = self.find_draining() {
+            return Err(ChangeError::DrainRunning { address: self.members[other].address.clone() });
+        }
+        if self.members.len() <= MIN_MEMBERS {
+            return Err(ChangeError::TooFewMembers { member_count: self.members.len() - 1 });
+        }
+        if !Load::new(self).can_replace(member) {
+            return Err(ChangeError::NoRoom { address });
+        }
+        self.members[member].is_draining = true;
+        Ok(())
+    }
+
+    /// Promotes the backups of a lost member, and cancels every move and drain.
+    fn evict_member(&mut self, incarnation: Incarnation) -> Result<(), ChangeError> {
+        let member = self.find_member(incarnation).expect("only a member is suspected");
+        if self.members.len() < MIN_MEMBERS {
+            return Err(ChangeError::TooFewMembers { member_count: self.members.len() - 1 });
+        }
+        self.transfers.retain(|transfer| {
+            transfer.purpose == Purpose::Replicate
+                && self.shards[transfer.shard].get_role(member).is_none()
+        });
+        self.is_growing |= !std::mem::take(&mut self.staged_shards).is_empty();
+        for shard in &mut self.shards {
+            if let Some(role) = shard.get_role(member) {
+                if !shard.has_backup() {
+                    let address = self.members[member].address.clone();
+                    return Err(ChangeError::OnlyCopy { address });
+                }
+                let survivor = shard.get_partner(role);
+                *shard = Shard { primary: survivor, backup: survivor };
+            }
+        }
+        let evicted = self.remove_member(member);
+        self.members.iter_mut().for_each(|member| member.is_draining = false);
+        if !evicted.is_draining {
+            self.evicted_addresses.push(evicted.address);
+        }
+        if self.evicted_addresses.len() > MAX_EVICTED_ADDRESSES {
+            self.evicted_addresses.remove(0);
+        }
+        Ok(())
+    }
+
+    /// Removes a member that has no replica, and renumbers the later ones.
+    fn remove_member(&mut self, member: usize) -> Member {
+        let replicas = self.shards.iter_mut().flat_map(|s| [&mut s.primary, &mut s.backup]);
+        for replica in replicas.chain(self.transfers.iter_mut().map(|t| &mut t.target)) {
+            assert_ne!(replica.get_member_index(), member, "a removed member has a replica");
+            replica.member -= u16::from(replica.get_member_index() > member);
+        }
+        self.members.remove(member)
+    }
+
+    fn finish_transfers(&mut self) {
+        for transfer in self.transfers.drain(..) {
+            match transfer.purpose {
+                Purpose::Move(Role::Primary) => {
+                    self.shards[transfer.shard].primary = transfer.target
+                }
+                Purpose::Move(Role::Backup) => self.shards[transfer.shard].backup = transfer.target,
+                Purpose::Replicate | Purpose::Clear => {}
+            }
+        }
+        self.shards.append(&mut self.staged_shards);
+    }
+
+    /// Assigns an extent of `member` to `shard`, with the transfer that fills it.
+    fn add_transfer(
+        &mut self,
+        extents: &mut Extents,
+        shard: usize,
+        purpose: Purpose,
+        member: usize,
+    ) -> Replica {
+        let (target, is_dirty) = extents.assign_extent(&mut self.members, member);
+        if is_dirty || purpose != Purpose::Clear {
+            self.transfers.push(Transfer { shard, purpose, target, epoch: self.epoch, is_dirty });
+        }
+        target
+    }
+
+    /// Gives each shard without a backup an incomplete one, as far as there is room.
+    fn assign_backups(&mut self) {
+        let (shards, primaries): (Vec<_>, Vec<_>) = (self.shards.iter().enumerate())
+            .filter(|(_, shard)| !shard.has_backup())
+            .map(|(index, shard)| (index, shard.primary.get_member_index()))
+            .unzip();
+        let destinations = Load::new(self).choose_destinations(&primaries, self.find_draining());
+        let mut extents = Extents::new(self);
+        for (shard, destination) in shards.into_iter().zip(destinations) {
+            if let Some(member) = destination {
+                self.shards[shard].backup =
+                    self.add_transfer(&mut extents, shard, Purpose::Replicate, member);
+            }
+        }
+    }
+
+    /// Names the next batch of the drain, else of the rebalancing, else of the growth.
+    fn plan_transfers(&mut self) {
+        let limit = MOVE_BATCH_BYTES / self.geometry.get_extent_bytes();
+        let limit = limit.clamp(1, MAX_MOVES_PER_BATCH) as usize;
+        if let Some(member) = self.find_draining() {
+            match Load::new(self).plan_drain(&self.shards, member, limit) {
+                Some(moves) => return self.add_moves(&moves),
+                None => self.members[member].is_draining = false,
+            }
+        }
+        if self.is_rebalancing {
+            self.add_moves(&Load::new(self).plan_rebalancing(&self.shards, limit));
+            self.is_rebalancing = !self.transfers.is_empty();
+        }
+        if self.is_growing && !self.is_rebalancing {
+            self.stage_shards(MAX_STAGED_SHARDS);
+            self.is_growing = self.staged_shards.len() == MAX_STAGED_SHARDS;
+        }
+    }
+
+    fn add_moves(&mut self, moves: &[PlannedMove]) {
+        let mut extents = Extents::new(self);
+        for planned in moves {
+            let purpose = Purpose::Move(planned.role);
+            self.add_transfer(&mut extents, planned.shard, purpose, planned.destination);
+        }
+    }
+
+    /// Reserves extents for up to `limit` new shards. The shards are appended only after both
+    /// replicas hold zeros, so that a new shard never has a single complete copy.
+    fn stage_shards(&mut self, limit: usize) {
+        let mut extents = Extents::new(self);
+        for members in Load::new(self).plan_new_shards(self.geometry, limit) {
+            let shard = self.shards.len() + self.staged_shards.len();
+            let [primary, backup] = members
+                .map(|member| self.add_transfer(&mut extents, shard, Purpose::Clear, member));
+            self.staged_shards.push(Shard { primary, backup });
+        }
+    }
+}

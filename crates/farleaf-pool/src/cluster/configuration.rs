@@ -1,0 +1,195 @@
+//! The members of a pool and the replicas of its shards, in one epoch.
+
+use farleaf_fabric::control::ServerInfo;
+use farleaf_fabric::{Epoch, Incarnation};
+use serde::{Deserialize, Serialize};
+
+use crate::layout::Geometry;
+
+/// With fewer members, the loss of one leaves no majority to evict it.
+pub(super) const MIN_MEMBERS: usize = 3;
+pub(super) const MAX_MEMBERS: usize = 128;
+pub(super) const MAX_SHARDS: usize = 12_288;
+pub(super) const MAX_EXTENTS: u32 = 16_384;
+/// Beyond this many evicted addresses, the oldest is forgotten.
+pub(super) const MAX_EVICTED_ADDRESSES: usize = 32;
+/// A host name of 253 bytes, a colon and a port.
+pub(super) const MAX_ADDRESS_BYTES: usize = 259;
+
+/// One incarnation of a memory server that belongs to the pool.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Where workers connect to it.
+    pub address: String,
+    /// A server that reports another incarnation is not this member.
+    pub incarnation: Incarnation,
+    /// Number of extents in its data region.
+    pub extent_count: u32,
+    /// Whether its replicas are being moved to the other members, after which it leaves.
+    pub is_draining: bool,
+    /// The extents from this index on were never assigned, so they hold only zeros.
+    pub(super) clean_extent_start: u32,
+}
+
+impl Member {
+    pub(super) fn new(address: &str, info: &ServerInfo, geometry: Geometry) -> Self {
+        let extent_count = info.capacity_bytes / geometry.get_extent_bytes();
+        Self {
+            address: address.to_owned(),
+            incarnation: info.incarnation,
+            extent_count: extent_count.min(MAX_EXTENTS.into()) as u32,
+            is_draining: false,
+            clean_extent_start: 0,
+        }
+    }
+}
+
+/// The location of one copy of a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    /// Index into [`Configuration::members`].
+    pub member: u16,
+    /// Index of the extent in that member's data region.
+    pub extent: u32,
+}
+
+impl Replica {
+    pub(super) fn get_member_index(self) -> usize {
+        self.member.into()
+    }
+}
+
+/// The replicas of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    /// Serves reads and holds the lock words. It is always complete.
+    pub primary: Replica,
+    /// Takes each write first. It equals `primary` if no member has room for a second copy: the
+    /// shard is then readable and not writable.
+    pub backup: Replica,
+}
+
+impl Shard {
+    /// Returns whether a second replica is assigned. It may be incomplete.
+    pub fn has_backup(&self) -> bool {
+        self.backup != self.primary
+    }
+
+    /// Returns the role of `member` in this shard.
+    pub(super) fn get_role(&self, member: usize) -> Option<Role> {
+        [Role::Primary, Role::Backup]
+            .into_iter()
+            .find(|&role| self.get_replica(role).get_member_index() == member)
+    }
+
+    pub(super) fn get_replica(&self, role: Role) -> Replica {
+        match role {
+            Role::Primary => self.primary,
+            Role::Backup => self.backup,
+        }
+    }
+
+    /// Returns the replica that does not have `role`.
+    pub(super) fn get_partner(&self, role: Role) -> Replica {
+        match role {
+            Role::Primary => self.backup,
+            Role::Backup => self.primary,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Role {
+    Primary,
+    Backup,
+}
+
+/// Why an extent is being filled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Purpose {
+    /// The target is the shard's backup. Writes resume as soon as the transfer is complete.
+    Replicate,
+    /// The target takes this role in the next configuration. Writes resume only then.
+    Move(Role),
+    /// The target is a replica of a staged shard, and is filled with zeros.
+    Clear,
+}
+
+/// An extent that is incomplete until its marker is set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Transfer {
+    pub(super) shard: usize,
+    pub(super) purpose: Purpose,
+    pub(super) target: Replica,
+    /// The epoch that assigned the target.
+    pub(super) epoch: Epoch,
+    /// Whether the target may hold the bytes of an earlier assignment.
+    pub(super) is_dirty: bool,
+}
+
+impl Transfer {
+    /// Returns the marker word that declares this transfer complete. No other assignment of the
+    /// target extent has the same marker.
+    pub(super) fn get_marker(&self) -> u64 {
+        self.epoch.0 << 16 | self.shard as u64
+    }
+}
+
+/// The members and the placement of a pool in one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Configuration {
+    /// The number of this configuration. The first is 1.
+    pub epoch: Epoch,
+    /// The identity of the pool, which never changes.
+    pub pool_id: u64,
+    /// The shard size, which never changes.
+    pub geometry: Geometry,
+    /// The members. An index is valid in this epoch only.
+    pub members: Vec<Member>,
+    /// The shards. Later epochs may append shards, and never remove one.
+    pub shards: Vec<Shard>,
+    pub(super) scratch_slot_count: u32,
+    pub(super) scratch_slot_bytes: u32,
+    pub(super) transfers: Vec<Transfer>,
+    /// The shards that the next planned change appends.
+    pub(super) staged_shards: Vec<Shard>,
+    /// Servers at these addresses are admitted again when they answer.
+    pub(super) evicted_addresses: Vec<String>,
+    /// Whether replicas are moved until the members are equally full.
+    pub(super) is_rebalancing: bool,
+    /// Whether shards are staged after rebalancing, to use the capacity of an added server.
+    pub(super) is_growing: bool,
+}
+
+impl Configuration {
+    pub(super) fn find_member(&self, incarnation: Incarnation) -> Option<usize> {
+        self.members.iter().position(|member| member.incarnation == incarnation)
+    }
+
+    pub(super) fn find_address(&self, address: &str) -> Option<usize> {
+        self.members.iter().position(|member| member.address == address)
+    }
+
+    pub(super) fn get_next_epoch(&self) -> Epoch {
+        Epoch(self.epoch.0 + 1)
+    }
+
+    /// Returns the number of members that form a majority.
+    pub(super) fn get_quorum_size(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    /// Returns whether a drain, a rebalancing or a growth needs another configuration.
+    pub(super) fn has_unfinished_plan(&self) -> bool {
+        self.is_rebalancing
+            || self.is_growing
+            || !self.staged_shards.is_empty()
+            || self.members.iter().any(|member| member.is_draining)
+    }
+
+    /// Returns whether `info` has the scratch layout of the members.
+    pub(super) fn matches_scratch(&self, info: &ServerInfo) -> bool {
+        (info.scratch_slot_count, info.scratch_slot_bytes)
+            == (self.scratch_slot_count, self.scratch_slot_bytes)
+    }
+}

@@ -1,0 +1,143 @@
+//! Single-decree Paxos among the members of one epoch, and the installation of its result.
+//!
+//! The caller's lease is open on all members but at most one, which is the one that it evicts. So
+//! every member that stays has reached an epoch before a later one is proposed.
+
+use std::rc::Rc;
+
+use farleaf_fabric::{Link, SeededBug};
+use futures::future::try_join_all;
+
+use super::acceptor::{AcceptorState, MAX_BALLOT, find_latest_accepted};
+use super::change::Change;
+use super::configuration::Configuration;
+use super::contact::raise_epoch;
+use super::error::JoinError;
+use super::lease::PartialLease;
+use super::metadata::{
+    ACCEPTOR_WORD, PROPOSAL_SLOT_COUNT, Record, RecordSlot, read_word, wait_for_verb,
+};
+
+type Promise<'a> = (&'a Rc<Link>, AcceptorState);
+
+impl PartialLease {
+    async fn read_acceptor_words(&self) -> Result<Vec<u64>, JoinError> {
+        try_join_all(self.list_links().map(|(_, link)| read_word(link, ACCEPTOR_WORD))).await
+    }
+
+    /// Returns whether a member has accepted a change. Such a change is completed promptly: an
+    /// eviction that surfaced much later, beside a real loss, would be a second loss.
+    pub(super) async fn has_accepted_change(&self) -> Result<bool, JoinError> {
+        let decode = |word| AcceptorState::decode(word, self.configuration.epoch);
+        Ok(self.read_acceptor_words().await?.into_iter().map(decode).any(|s| s.has_accepted()))
+    }
+
+    /// Runs one ballot for `change`, or only for an accepted change if it is `None`. Returns the
+    /// next configuration once it is chosen and stored on the open members, and `None` if another
+    /// proposer interfered. The result may follow from another proposer's change.
+    pub(super) async fn decide_next(
+        &self,
+        change: Option<&Change>,
+    ) -> Result<Option<Rc<Configuration>>, JoinError> {
+        let next = match self.read_stored_next().await? {
+            Some(next) => next,
+            None => {
+                let Some(chosen) = self.run_ballot(change).await? else {
+                    self.fabric.count_event("ballot-preempted");
+                    return Ok(None);
+                };
+                let next = self.configuration.apply(&chosen).expect("its proposer validated it");
+                tracing::info!(epoch = next.epoch.0, change = ?chosen, "chose a configuration");
+                self.fabric.count_event(get_event_name(&chosen));
+                next
+            }
+        };
+        let record = Record::from_configuration(&next);
+        try_join_all(self.list_links().map(|(_, link)| record.write_if_absent(link))).await?;
+        Ok(Some(Rc::new(next)))
+    }
+
+    /// Only a chosen configuration is ever stored, so finding one replaces a ballot.
+    async fn read_stored_next(&self) -> Result<Option<Configuration>, JoinError> {
+        let links: Vec<_> = self.list_links().collect();
+        let (_, link) = links[self.fabric.choose_index(links.len())];
+        let next = RecordSlot::for_configuration(self.configuration.get_next_epoch()).read(link);
+        Ok(next.await?.inspect(|_| self.fabric.count_event("stored-configuration-adopted")))
+    }
+
+    /// Returns the change that a majority has accepted in a new ballot.
+    async fn run_ballot(&self, change: Option<&Change>) -> Result<Option<Change>, JoinError> {
+        let (epoch, quorum_size) = (self.configuration.epoch, self.configuration.get_quorum_size());
+        let Some((ballot, promises)) = self.collect_promises().await? else { return Ok(None) };
+        if promises.len() < quorum_size {
+            return Ok(None);
+        }
+        let latest = find_latest_accepted(&promises);
+        let change = match latest.filter(|_| !self.fabric.has_bug(SeededBug("ignore-accepted"))) {
+            Some((link, state)) => {
+                self.fabric.count_event("accepted-change-adopted");
+                RecordSlot::for_proposal(epoch, state.accepted).read(link).await?
+            }
+            None => change.cloned(),
+        };
+        let Some(change) = change else { return Ok(None) };
+        let record = RecordSlot::for_proposal(epoch, ballot).encode(&change);
+        let acceptances = promises.iter().map(|&(link, state)| {
+            record.write(link);
+            swap_word(link, state.encode(epoch), state.accept_promised().encode(epoch))
+        });
+        let accepted_count = try_join_all(acceptances).await?.into_iter().filter(|&x| x).count();
+        Ok((accepted_count >= quorum_size).then_some(change))
+    }
+
+    /// Returns a new ballot and the members that have promised it to this proposer.
+    async fn collect_promises<'a>(&'a self) -> Result<Option<(u32, Vec<Promise<'a>>)>, JoinError> {
+        let epoch = self.configuration.epoch;
+        let words = self.read_acceptor_words().await?;
+        let states: Vec<_> = words.iter().map(|&word| AcceptorState::decode(word, epoch)).collect();
+        let first_ballot = states.iter().map(|state| state.promised + 1).max().unwrap_or(1);
+        // The proposal slot of the new ballot must not hold an accepted value.
+        let has_free_slot = |ballot: &u32| {
+            states
+                .iter()
+                .all(|state| !(ballot - state.accepted).is_multiple_of(PROPOSAL_SLOT_COUNT))
+        };
+        let Some(ballot) = (first_ballot..=MAX_BALLOT).find(has_free_slot) else { return Ok(None) };
+        let request_promise = async |((_, link), word): ((usize, &'a Rc<Link>), u64)| {
+            let promised = AcceptorState::decode(word, epoch).promise_ballot(ballot);
+            let promised = promised.expect("the ballot exceeds every promise that was read");
+            let is_granted = swap_word(link, word, promised.encode(epoch)).await?;
+            Ok::<_, JoinError>(is_granted.then_some((link, promised)))
+        };
+        let promises = try_join_all(self.list_links().zip(words).map(request_promise)).await?;
+        Ok(Some((ballot, promises.into_iter().flatten().collect())))
+    }
+
+    /// Raises the open members that stay to the epoch of `next`, which they have stored.
+    pub(super) async fn raise_epochs(&self, next: &Configuration) -> Result<(), JoinError> {
+        let raises = self.list_links().filter_map(|(member, link)| {
+            let incarnation = self.configuration.members[member].incarnation;
+            next.find_member(incarnation).map(|_| raise_epoch(link, incarnation, next.epoch))
+        });
+        try_join_all(raises).await.map(drop)
+    }
+}
+
+/// Posts a `CAS` on the acceptor word at once, and returns whether it succeeded.
+fn swap_word(
+    link: &Link,
+    expected: u64,
+    new: u64,
+) -> impl Future<Output = Result<bool, JoinError>> {
+    let ticket = link.compare_and_swap(ACCEPTOR_WORD, expected, new);
+    async move { Ok(wait_for_verb(link, ticket).await?.get_word(0) == expected) }
+}
+
+fn get_event_name(change: &Change) -> &'static str {
+    match change {
+        Change::Evict { .. } => "eviction-chosen",
+        Change::Admit { .. } => "admission-chosen",
+        Change::Drain { .. } => "drain-chosen",
+        Change::Advance => "advance-chosen",
+    }
+}

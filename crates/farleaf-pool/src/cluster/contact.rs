@@ -1,0 +1,140 @@
+//! Control calls, and connections that have no lease yet.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::control::{Answer, Call, LeaseTable, Refusal, ServerInfo};
+use farleaf_fabric::{Epoch, Fabric, Incarnation, LeaseId, Link};
+
+use super::error::JoinError;
+
+const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Posts `call` at once, and returns its answer.
+pub(super) fn send_call(
+    link: &Rc<Link>,
+    call: &Call,
+) -> impl Future<Output = Result<Answer, JoinError>> + use<> {
+    let (link, answer) = (link.clone(), link.call(call));
+    async move {
+        match answer.await.map_err(|error| JoinError::from_link_error(&link, error))? {
+            Answer::Refused(refusal) => Err(match refusal {
+                Refusal::NoFreeSlot => JoinError::NoFreeSlot { address: link.get_address().into() },
+                Refusal::WrongIncarnation => {
+                    JoinError::Restarted { address: link.get_address().into() }
+                }
+                Refusal::WrongEpoch | Refusal::LeaseUnavailable => JoinError::Reconfiguring,
+            }),
+            answer => Ok(answer),
+        }
+    }
+}
+
+fn reject_answer(link: &Link) -> JoinError {
+    let reason = "the answer does not match the call".to_owned();
+    JoinError::Unreachable { address: link.get_address().to_owned(), reason }
+}
+
+pub(super) async fn describe_server(link: &Rc<Link>) -> Result<ServerInfo, JoinError> {
+    match send_call(link, &Call::Describe).await? {
+        Answer::Server(info) => Ok(info),
+        _ => Err(reject_answer(link)),
+    }
+}
+
+pub(super) async fn list_leases(link: &Rc<Link>) -> Result<LeaseTable, JoinError> {
+    match send_call(link, &Call::ListLeases).await? {
+        Answer::Leases(table) => Ok(table),
+        _ => Err(reject_answer(link)),
+    }
+}
+
+pub(super) fn count_live_leases(table: &LeaseTable) -> usize {
+    table.leases.iter().filter(|lease| lease.ended_for_ms.is_none()).count()
+}
+
+pub(super) async fn raise_epoch(
+    link: &Rc<Link>,
+    incarnation: Incarnation,
+    epoch: Epoch,
+) -> Result<(), JoinError> {
+    send_call(link, &Call::RaiseEpoch { incarnation, epoch }).await.map(drop)
+}
+
+/// Posts the calls that end `lease` and free its slot. The lease must have taken no node lock,
+/// since nobody recovers it afterwards.
+pub(super) fn release_lease(link: &Rc<Link>, lease: LeaseId) -> impl Future + use<> {
+    drop(link.call(&Call::Revoke { lease }));
+    link.call(&Call::Release { lease })
+}
+
+pub(super) fn generate_lease_id(fabric: &Fabric) -> LeaseId {
+    // Allocation tables give the owners 0 and 1 a meaning of their own.
+    LeaseId((fabric.generate_random() >> 1).max(2))
+}
+
+/// Sleeps for a random time below `limit`.
+pub(super) async fn sleep_randomly(fabric: &Fabric, limit: Duration) {
+    let delay_us = fabric.choose_index(limit.as_micros() as usize + 1);
+    fabric.sleep(Duration::from_micros(delay_us as u64)).await;
+}
+
+/// Returns the time allowed for a few round trips on a link that has no heartbeat.
+pub(super) fn get_request_timeout(fabric: &Fabric) -> Duration {
+    MIN_REQUEST_TIMEOUT + 40 * fabric.get_round_trip()
+}
+
+/// Fails `request`, which goes to `address`, after the request timeout.
+pub(super) async fn limit_request<T>(
+    fabric: &Fabric,
+    address: &str,
+    request: impl Future<Output = Result<T, JoinError>>,
+) -> Result<T, JoinError> {
+    let result = fabric.run_with_timeout(get_request_timeout(fabric), request).await;
+    result.unwrap_or_else(|| Err(JoinError::from_silence(address)))
+}
+
+/// A connection to a server that has described itself.
+#[derive(Clone)]
+pub(super) struct Contact {
+    pub(super) link: Rc<Link>,
+    pub(super) info: ServerInfo,
+}
+
+impl Contact {
+    pub(super) async fn connect(fabric: &Fabric, address: &str) -> Result<Self, JoinError> {
+        let link = fabric.connect(address);
+        let info = limit_request(fabric, address, describe_server(&link)).await?;
+        Ok(Self { link, info })
+    }
+
+    pub(super) fn get_address(&self) -> String {
+        self.link.get_address().to_owned()
+    }
+
+    /// Opens `lease` in the epoch that the server described, and returns its scratch slot.
+    pub(super) async fn open_lease(&self, lease: LeaseId) -> Result<u32, JoinError> {
+        let ServerInfo { incarnation, epoch, .. } = self.info;
+        match send_call(&self.link, &Call::Open { incarnation, epoch, lease }).await? {
+            Answer::Opened { slot } => Ok(slot),
+            _ => Err(reject_answer(&self.link)),
+        }
+    }
+
+    /// Runs `work` under a temporary lease on this server alone, within the request timeout. The
+    /// connection cannot open another lease afterwards.
+    pub(super) async fn run_with_lease<T>(
+        &self,
+        fabric: &Fabric,
+        work: impl Future<Output = Result<T, JoinError>>,
+    ) -> Result<T, JoinError> {
+        let request = async {
+            let lease = generate_lease_id(fabric);
+            self.open_lease(lease).await?;
+            let result = work.await;
+            release_lease(&self.link, lease).await;
+            result
+        };
+        limit_request(fabric, self.link.get_address(), request).await
+    }
+}

@@ -1,0 +1,151 @@
+//! The errors of membership operations.
+
+use std::time::Duration;
+
+use farleaf_fabric::{Epoch, Link, LinkError};
+
+use super::configuration::{MAX_ADDRESS_BYTES, MAX_MEMBERS, MIN_MEMBERS};
+use super::metadata::{MAX_SCRATCH_SLOTS, POOL_FORMAT_VERSION};
+
+/// Why a worker has no lease on the pool. Only a permanent error outlasts every retry.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum JoinError {
+    #[error("no memory server address was given")]
+    NoAddress,
+    #[error("unreachable memory server {address}: {reason}")]
+    Unreachable { address: String, reason: String },
+    #[error("memory server {address} refused the connection: {reason}")]
+    Incompatible { address: String, reason: String },
+    #[error("memory server {address} is not formatted: run `farleaf init`")]
+    NotFormatted { address: String },
+    #[error(
+        "memory server {address} has pool format version {version}, and this program needs version \
+         {POOL_FORMAT_VERSION}"
+    )]
+    FormatVersion { address: String, version: u32 },
+    #[error("memory server {address} has no valid configuration for epoch {}", epoch.0)]
+    DamagedConfiguration { address: String, epoch: Epoch },
+    #[error("memory server {address} belongs to another pool")]
+    OtherPool { address: String },
+    #[error("memory server {address} has restarted and lost its data")]
+    Restarted { address: String },
+    #[error("memory server {address} has no scratch slot for another lease")]
+    NoFreeSlot { address: String },
+    #[error("the pool is changing its configuration")]
+    Reconfiguring,
+    #[error("the pool is stopped, since a lost memory server cannot be evicted: {0}")]
+    CannotEvict(ChangeError),
+}
+
+impl JoinError {
+    /// Returns whether the cause is a wrong token, a mismatched version or an empty address list.
+    pub fn is_permanent(&self) -> bool {
+        matches!(self, Self::NoAddress | Self::Incompatible { .. } | Self::FormatVersion { .. })
+    }
+
+    pub(super) fn from_link_error(link: &Link, error: LinkError) -> Self {
+        let address = link.get_address().to_owned();
+        match error {
+            LinkError::Incompatible(reason) => Self::Incompatible { address, reason },
+            LinkError::Disconnected(reason) => Self::Unreachable { address, reason },
+            LinkError::LeaseEnded => Self::Reconfiguring,
+        }
+    }
+
+    pub(super) fn from_silence(address: &str) -> Self {
+        Self::Unreachable { address: address.to_owned(), reason: "no reply".to_owned() }
+    }
+}
+
+/// Why a session has ended.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum SessionEnd {
+    #[error("memory server {address}: {error}")]
+    LinkFailed { address: String, error: LinkError },
+    #[error("memory server {address} has not replied for {duration:?}")]
+    Silent { address: String, duration: Duration },
+    #[error("the pool is changing its configuration")]
+    Reconfiguration,
+}
+
+impl SessionEnd {
+    /// Returns the address of the member that may be lost.
+    pub(super) fn get_suspect(&self) -> Option<&str> {
+        match self {
+            Self::LinkFailed { error: LinkError::LeaseEnded, .. } | Self::Reconfiguration => None,
+            Self::LinkFailed { address, .. } | Self::Silent { address, .. } => Some(address),
+        }
+    }
+}
+
+impl From<SessionEnd> for JoinError {
+    fn from(end: SessionEnd) -> Self {
+        match end {
+            SessionEnd::LinkFailed { address, error: LinkError::Disconnected(reason) } => {
+                Self::Unreachable { address, reason }
+            }
+            SessionEnd::Silent { address, .. } => Self::from_silence(&address),
+            SessionEnd::LinkFailed { .. } | SessionEnd::Reconfiguration => Self::Reconfiguring,
+        }
+    }
+}
+
+/// Why a set of members is not a valid pool.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ChangeError {
+    #[error("the pool would have {member_count} memory servers, and needs at least {MIN_MEMBERS}")]
+    TooFewMembers { member_count: usize },
+    #[error("a pool has at most {MAX_MEMBERS} memory servers")]
+    TooManyMembers,
+    #[error("address {address} is longer than {MAX_ADDRESS_BYTES} bytes")]
+    AddressTooLong { address: String },
+    #[error("memory server {address} would be in the pool twice")]
+    DuplicateServer { address: String },
+    #[error("the capacity of memory server {address} is below one shard of {extent_bytes} bytes")]
+    ServerTooSmall { address: String, extent_bytes: u64 },
+    #[error(
+        "the scratch slots of memory server {address} differ in count or size from those of the \
+         other servers, or are more than {MAX_SCRATCH_SLOTS}"
+    )]
+    ScratchMismatch { address: String },
+    #[error("{address} is not the address of a member of the pool")]
+    NotMember { address: String },
+    #[error("memory server {address} is still draining")]
+    DrainRunning { address: String },
+    #[error("the other memory servers have no room for the shards of {address}")]
+    NoRoom { address: String },
+    #[error("memory server {address} holds the only complete copy of a shard")]
+    OnlyCopy { address: String },
+}
+
+/// Why a pool was not formatted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum FormatError {
+    #[error("memory server {address} already belongs to a formatted pool")]
+    AlreadyFormatted { address: String },
+    #[error(
+        "memory server {address} is claimed by an unfinished `init` or `add` with other servers: \
+         restart it"
+    )]
+    Claimed { address: String },
+    #[error(transparent)]
+    Invalid(#[from] ChangeError),
+    /// Formatting again, with the same servers, resumes the work.
+    #[error(transparent)]
+    Unavailable(#[from] JoinError),
+}
+
+/// Why a server was not added or drained.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum AdminError {
+    #[error(transparent)]
+    Invalid(#[from] ChangeError),
+    /// The change may have begun. Repeating the call resumes it.
+    #[error(transparent)]
+    Unavailable(#[from] JoinError),
+}

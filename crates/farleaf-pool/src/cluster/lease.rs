@@ -1,0 +1,121 @@
+//! A lease on all members, or on some of them.
+
+use std::pin::pin;
+use std::rc::Rc;
+
+use farleaf_fabric::{Fabric, LeaseId, Link};
+use futures::StreamExt;
+use futures::future::{Either, join_all, select};
+use futures::stream::FuturesUnordered;
+
+use super::configuration::Configuration;
+use super::contact::release_lease;
+use super::error::SessionEnd;
+use super::heartbeat::{get_silence_timeout, monitor_link};
+
+/// One lease, open on every member in one epoch.
+pub struct Lease {
+    /// The id, which is the same on every member.
+    pub id: LeaseId,
+    /// The fabric of the links.
+    pub fabric: Rc<Fabric>,
+    /// The configuration of the lease's epoch.
+    pub configuration: Rc<Configuration>,
+    /// The connection to each member.
+    pub links: Vec<Rc<Link>>,
+    /// The scratch slot on each member.
+    pub slots: Vec<u32>,
+    /// Number of scratch slots of every member.
+    pub scratch_slot_count: u32,
+    /// Size of a scratch slot.
+    pub scratch_slot_bytes: u32,
+}
+
+impl Lease {
+    /// Runs `work` while renewing the lease, for a user that has no
+    /// [`Supervisor`](super::Supervisor). It stops when a link fails or a member is silent.
+    pub async fn run_with_heartbeats<F: Future>(&self, work: F) -> Result<F::Output, SessionEnd> {
+        self.to_partial().run_with_heartbeats(work).await
+    }
+
+    /// Ends the lease and frees its scratch slots without recovery, so it must never have taken a
+    /// node lock.
+    pub async fn release(&self) {
+        self.to_partial().release().await;
+    }
+
+    pub(super) fn to_partial(&self) -> PartialLease {
+        let open_link = |(link, &slot): (&Rc<Link>, _)| Some(OpenLink { link: link.clone(), slot });
+        PartialLease {
+            id: self.id,
+            fabric: self.fabric.clone(),
+            configuration: self.configuration.clone(),
+            members: self.links.iter().zip(&self.slots).map(open_link).collect(),
+        }
+    }
+}
+
+/// A connection on which a lease is open.
+#[derive(Clone)]
+pub(super) struct OpenLink {
+    pub(super) link: Rc<Link>,
+    pub(super) slot: u32,
+}
+
+/// A lease that may be missing on some members. It gives access to metadata only.
+#[derive(Clone)]
+pub(super) struct PartialLease {
+    pub(super) id: LeaseId,
+    pub(super) fabric: Rc<Fabric>,
+    pub(super) configuration: Rc<Configuration>,
+    /// Indexed like the members of the configuration.
+    pub(super) members: Vec<Option<OpenLink>>,
+}
+
+impl PartialLease {
+    pub(super) fn get_link(&self, member: usize) -> Option<&Rc<Link>> {
+        self.members[member].as_ref().map(|open| &open.link)
+    }
+
+    /// Returns the index and the link of each member on which the lease is open.
+    pub(super) fn list_links(&self) -> impl Iterator<Item = (usize, &Rc<Link>)> {
+        (0..self.members.len()).filter_map(|member| Some((member, self.get_link(member)?)))
+    }
+
+    pub(super) fn list_missing(&self) -> Vec<usize> {
+        (0..self.members.len()).filter(|&member| self.members[member].is_none()).collect()
+    }
+
+    /// Returns the complete lease, if no member is missing.
+    pub(super) fn to_complete(&self) -> Option<Lease> {
+        let split = |open: &Option<OpenLink>| open.clone().map(|open| (open.link, open.slot));
+        let (links, slots) = self.members.iter().map(split).collect::<Option<_>>()?;
+        Some(Lease {
+            id: self.id,
+            fabric: self.fabric.clone(),
+            configuration: self.configuration.clone(),
+            links,
+            slots,
+            scratch_slot_count: self.configuration.scratch_slot_count,
+            scratch_slot_bytes: self.configuration.scratch_slot_bytes,
+        })
+    }
+
+    pub(super) async fn run_with_heartbeats<F: Future>(
+        &self,
+        work: F,
+    ) -> Result<F::Output, SessionEnd> {
+        let mut monitors: FuturesUnordered<_> =
+            self.list_links().map(|(_, link)| monitor_link(&self.fabric, self.id, link)).collect();
+        match select(monitors.select_next_some(), pin!(work)).await {
+            Either::Left((end, _)) => Err(end),
+            Either::Right((output, _)) => Ok(output),
+        }
+    }
+
+    pub(super) async fn release(&self) {
+        let releases = join_all(self.list_links().map(|(_, link)| release_lease(link, self.id)));
+        self.fabric.run_with_timeout(get_silence_timeout(&self.fabric), releases).await;
+        self.list_links().for_each(|(_, link)| link.close());
+    }
+}

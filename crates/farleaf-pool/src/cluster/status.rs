@@ -1,0 +1,205 @@
+//! A read-only summary of a pool.
+
+use std::rc::Rc;
+
+use farleaf_fabric::Fabric;
+use farleaf_fabric::wire::WORD_BYTES;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::attempt::{Attempt, Mode};
+use super::configuration::Purpose;
+use super::contact::{count_live_leases, list_leases, sleep_randomly};
+use super::error::JoinError;
+use super::heartbeat::TICK;
+use super::joiner::Joiner;
+use super::lease::PartialLease;
+use super::metadata::wait_for_verb;
+use super::placement::Load;
+use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId};
+
+/// The number of times that [`get_status`] starts again because the epoch changed.
+const MAX_RESTARTS: u32 = 16;
+
+/// Whether a member answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MemberState {
+    /// It answers in the current epoch.
+    Up,
+    /// It answers, and its replicas are being moved away.
+    Draining,
+    /// It answers, and has not reached the current epoch.
+    Joining,
+    /// It does not answer.
+    Unreachable,
+    /// Another incarnation answers at its address.
+    Restarted,
+}
+
+/// One member in a [`Status`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// The address in the configuration.
+    pub address: String,
+    /// Whether it answers.
+    pub state: MemberState,
+    /// Node space, including the room reserved for the replicas of a lost server.
+    pub capacity_bytes: u64,
+    /// Size of the allocated nodes in its replicas.
+    pub used_bytes: u64,
+    /// Number of shards whose primary it holds.
+    pub primary_shards: u64,
+    /// Number of shards whose backup it holds.
+    pub backup_shards: u64,
+}
+
+/// The state of a pool. Byte counts are raw: they count both copies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The number of the configuration.
+    pub epoch: u64,
+    /// The members.
+    pub memory_servers: Vec<MemberStatus>,
+    /// Addresses at which a server is admitted again when it answers.
+    pub evicted_servers: Vec<String>,
+    /// Live leases, without the one that read this status.
+    pub live_leases: u64,
+    /// Number of shards.
+    pub shards: u64,
+    /// Size of one copy of a shard.
+    pub shard_bytes: u64,
+    /// Shards with fewer than two complete and reachable replicas.
+    pub degraded_shards: u64,
+    /// Degraded shards for which no member has room. They take no writes until one is added.
+    pub shards_without_backup: u64,
+    /// Shards whose new backup is incomplete.
+    pub copying_shards: u64,
+    /// Shards whose new backup, since the last planned change, is complete.
+    pub copied_shards: u64,
+    /// Shards in the current batch of moves. They take no writes in this epoch.
+    pub moving_shards: u64,
+    /// Whether a drain, a rebalancing or another configuration change is unfinished.
+    pub is_reconfiguring: bool,
+    /// Whether the members have room to re-replicate any one of them.
+    pub has_reserve: bool,
+    /// Size of the allocated nodes.
+    pub used_bytes: u64,
+    /// Size of all shards, which is the limit of `used_bytes`.
+    pub capacity_bytes: u64,
+}
+
+/// Returns the status of the pool that `addresses` lead to. It works while members are
+/// unreachable, and changes nothing.
+pub async fn get_status(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<Status, JoinError> {
+    let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
+    for _ in 0..MAX_RESTARTS {
+        match read_status_once(&joiner).await {
+            Err(error) if joiner.has_found_pool() && !error.is_permanent() => {
+                sleep_randomly(fabric, TICK).await;
+            }
+            result => return result,
+        }
+    }
+    read_status_once(&joiner).await
+}
+
+async fn read_status_once(joiner: &Joiner) -> Result<Status, JoinError> {
+    let attempt = Attempt::new(joiner, joiner.discover_pool().await?, Mode::Observer);
+    let (lease, errors) = attempt.open_reachable().await?;
+    if lease.list_links().next().is_none() {
+        return Err(errors[0].clone().expect("a missing member has an error"));
+    }
+    let status = lease.run_with_heartbeats(read_status(&lease, &errors)).await;
+    lease.release().await;
+    status?
+}
+
+async fn read_status(
+    lease: &PartialLease,
+    errors: &[Option<JoinError>],
+) -> Result<Status, JoinError> {
+    let configuration = &lease.configuration;
+    let (shards, transfers) = (&configuration.shards, &configuration.transfers);
+    let (_, link) = lease.list_links().next().expect("the caller checked for an open link");
+    let (table, progress, has_accepted_change, used_counts) = futures::try_join!(
+        list_leases(link),
+        lease.read_progress(transfers),
+        lease.has_accepted_change(),
+        try_join_all((0..shards.len()).map(|shard| count_used_nodes(lease, shard))),
+    )?;
+
+    let is_missing = |member: u16| errors[usize::from(member)].is_some();
+    let mut is_degraded: Vec<_> = (shards.iter())
+        .map(|s| !s.has_backup() || is_missing(s.primary.member) || is_missing(s.backup.member))
+        .collect();
+    let (mut copying_shards, mut copied_shards, mut moving_shards) = (0, 0, 0);
+    for (transfer, progress) in transfers.iter().zip(progress) {
+        match transfer.purpose {
+            Purpose::Replicate if progress.is_complete => copied_shards += 1,
+            Purpose::Replicate => {
+                copying_shards += 1;
+                is_degraded[transfer.shard] = true;
+            }
+            Purpose::Move(_) => moving_shards += 1,
+            Purpose::Clear => {}
+        }
+    }
+
+    let load = Load::new(configuration);
+    let shard_bytes = u64::from(configuration.geometry.get_shard_nodes()) * NODE_BYTES as u64;
+    let describe_member = |index: usize| {
+        let member = &configuration.members[index];
+        let replicas = shards.iter().zip(&used_counts).filter(|(s, _)| s.get_role(index).is_some());
+        MemberStatus {
+            address: member.address.clone(),
+            state: match errors[index] {
+                None if member.is_draining => MemberState::Draining,
+                None => MemberState::Up,
+                Some(JoinError::Reconfiguring) => MemberState::Joining,
+                Some(JoinError::Restarted { .. }) => MemberState::Restarted,
+                Some(_) => MemberState::Unreachable,
+            },
+            capacity_bytes: u64::from(member.extent_count) * shard_bytes,
+            used_bytes: replicas.map(|(_, count)| count * NODE_BYTES as u64).sum(),
+            primary_shards: load.get_primary_count(index),
+            backup_shards: load.get_replica_count(index) - load.get_primary_count(index),
+        }
+    };
+    Ok(Status {
+        epoch: configuration.epoch.0,
+        memory_servers: (0..configuration.members.len()).map(describe_member).collect(),
+        evicted_servers: configuration.evicted_addresses.clone(),
+        live_leases: count_live_leases(&table).saturating_sub(1) as u64,
+        shards: shards.len() as u64,
+        shard_bytes,
+        degraded_shards: is_degraded.iter().filter(|&&is_degraded| is_degraded).count() as u64,
+        shards_without_backup: shards.iter().filter(|shard| !shard.has_backup()).count() as u64,
+        copying_shards,
+        copied_shards,
+        moving_shards,
+        is_reconfiguring: has_accepted_change || configuration.has_unfinished_plan(),
+        has_reserve: load.has_reserve(),
+        used_bytes: 2 * used_counts.iter().sum::<u64>() * NODE_BYTES as u64,
+        capacity_bytes: 2 * shards.len() as u64 * shard_bytes,
+    })
+}
+
+/// Sums the used counts of the allocation tables of `shard`, or returns 0 if it is unreachable.
+async fn count_used_nodes(lease: &PartialLease, shard: usize) -> Result<u64, JoinError> {
+    let (geometry, replicas) = (lease.configuration.geometry, lease.configuration.shards[shard]);
+    let reachable = [replicas.primary, replicas.backup]
+        .into_iter()
+        .find_map(|replica| Some((replica, lease.get_link(replica.get_member_index())?)));
+    let Some((replica, link)) = reachable else { return Ok(0) };
+    let first = geometry.get_first_node(shard).0;
+    let tickets: Vec<_> = (first..first + geometry.get_shard_nodes())
+        .step_by(GROUP_NODES as usize)
+        .map(|table| link.read(geometry.locate_image(replica.extent, NodeId(table)), WORD_BYTES))
+        .collect();
+    let mut used_count = 0;
+    for ticket in tickets {
+        used_count += wait_for_verb(link, ticket).await?.get_word(0).min(GROUP_NODES.into());
+    }
+    Ok(used_count)
+}
