@@ -56,3 +56,6 @@ pub(super) fn find_latest_accepted<T>(
         .filter(|(_, state)| state.has_accepted())
         .max_by_key(|(_, state)| state.accepted)
 }
+
+#[cfg(test)]
+mod model;

@@ -149,7 +149,6 @@ async fn run_steps(
     }
 }
 
-/// Fails at once if the pool was never reached, since then the addresses are probably wrong.
 async fn join_with_timeout(joiner: &Joiner) -> Result<Rc<Lease>, JoinError> {
     let deadline = joiner.fabric.get_time() + JOIN_TIMEOUT;
     let mut join = pin!(joiner.join());
@@ -157,10 +156,9 @@ async fn join_with_timeout(joiner: &Joiner) -> Result<Rc<Lease>, JoinError> {
         if let Some(lease) = joiner.fabric.run_with_timeout(TICK, join.as_mut()).await {
             return Ok(lease);
         }
-        match joiner.get_last_error() {
-            Some(JoinError::Reconfiguring) | None if joiner.fabric.get_time() < deadline => {}
-            Some(_) if joiner.fabric.get_time() < deadline && joiner.has_found_pool() => {}
-            error => return Err(error.unwrap_or(JoinError::Reconfiguring)),
+        let error = joiner.get_last_error().unwrap_or(JoinError::Reconfiguring);
+        if !joiner.is_retryable(&error) || joiner.fabric.get_time() >= deadline {
+            return Err(error);
         }
     }
 }

@@ -36,7 +36,8 @@ const VOTE_DELAY: Duration = Duration::from_millis(40);
 const MAX_VOTE_INTERVAL: Duration = Duration::from_secs(2);
 /// With several members missing, the servers are surveyed again after this time.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(3);
-/// A member that stays in an older epoch is raised after a random time below this.
+/// The installer of a configuration raises a member that is in an older epoch, such as a new one.
+/// The other workers do so after a random time below this.
 const REPAIR_DELAY: Duration = Duration::from_millis(200);
 
 /// Whether an attempt may change the pool.
@@ -162,7 +163,9 @@ impl<'a> Attempt<'a> {
             Some(open) => open,
             None => {
                 let contact = self.connect_member(member).await?;
-                OpenLink { slot: contact.open_lease(id).await?, link: contact.link }
+                let address = contact.get_address();
+                let slot = limit_request(self.fabric, &address, contact.open_lease(id)).await?;
+                OpenLink { slot, link: contact.link }
             }
         };
         if self.mode == Mode::Observer {
@@ -227,9 +230,14 @@ impl<'a> Attempt<'a> {
             }
             Ok(())
         };
-        match select(pin!(poll_epoch), pin!(sleep_randomly(self.fabric, REPAIR_DELAY))).await {
-            Either::Left((Err(error), _)) => return Err(error),
-            Either::Left((Ok(()), _)) | Either::Right(_) => {}
+        let wait_for_turn = async {
+            if self.joiner.get_installed_epoch() != configuration.epoch {
+                self.fabric.sleep(2 * POLL_INTERVAL + 16 * self.fabric.get_round_trip()).await;
+                sleep_randomly(self.fabric, REPAIR_DELAY).await;
+            }
+        };
+        if let Either::Left((Err(error), _)) = select(pin!(poll_epoch), pin!(wait_for_turn)).await {
+            return Err(error);
         }
         if contact.info.epoch >= configuration.epoch {
             return Ok(contact);
@@ -293,6 +301,9 @@ impl<'a> Attempt<'a> {
         let lease = self.get_lease();
         let epoch = lease.configuration.epoch;
         let record = Record::from_configuration(&lease.configuration);
+        if self.joiner.has_seen_damage.take() {
+            lease.list_links().for_each(|(_, link)| drop(record.write(link)));
+        }
         let repairs =
             try_join_all(lease.list_links().map(|(_, link)| record.write_if_absent(link)));
         let (_, is_changing) = futures::try_join!(repairs, lease.has_accepted_change())?;
@@ -324,7 +335,7 @@ impl<'a> Attempt<'a> {
         change: Option<&Change>,
     ) -> Result<(), JoinError> {
         let Some(next) = lease.decide_next(change).await? else { return Ok(()) };
-        self.joiner.set_configuration(next.clone());
+        self.joiner.record_installation(next.clone());
         lease.raise_epochs(&next).await?;
         Err(JoinError::Reconfiguring)
     }

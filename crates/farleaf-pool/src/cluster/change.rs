@@ -276,3 +276,6 @@ impl Configuration {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use farleaf_fabric::{Link, SeededBug};
+use farleaf_fabric::Link;
 use futures::future::try_join_all;
 
 use super::acceptor::{AcceptorState, MAX_BALLOT, find_latest_accepted};
@@ -72,8 +72,7 @@ impl PartialLease {
         if promises.len() < quorum_size {
             return Ok(None);
         }
-        let latest = find_latest_accepted(&promises);
-        let change = match latest.filter(|_| !self.fabric.has_bug(SeededBug("ignore-accepted"))) {
+        let change = match find_latest_accepted(&promises) {
             Some((link, state)) => {
                 self.fabric.count_event("accepted-change-adopted");
                 RecordSlot::for_proposal(epoch, state.accepted).read(link).await?

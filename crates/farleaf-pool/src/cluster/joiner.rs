@@ -1,6 +1,6 @@
 //! Finds the current configuration and obtains a lease in it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
@@ -55,11 +55,14 @@ pub struct Joiner {
     pub(super) fabric: Rc<Fabric>,
     seed_addresses: Vec<String>,
     configuration: RefCell<Option<Rc<Configuration>>>,
+    installed_epoch: Cell<Epoch>,
     /// The address of the member whose failure ended the last lease.
     suspect: RefCell<Option<String>>,
     pending_change: RefCell<Option<PendingChange>>,
     /// Own leases that took no node lock, to release through the next connections.
     abandoned_leases: RefCell<Vec<LeaseId>>,
+    /// Whether some member's copy of the configuration failed its checksum.
+    pub(super) has_seen_damage: Cell<bool>,
     last_error: RefCell<Option<JoinError>>,
 }
 
@@ -70,9 +73,11 @@ impl Joiner {
             fabric,
             seed_addresses: addresses,
             configuration: RefCell::default(),
+            installed_epoch: Cell::default(),
             suspect: RefCell::default(),
             pending_change: RefCell::default(),
             abandoned_leases: RefCell::default(),
+            has_seen_damage: Cell::new(false),
             last_error: RefCell::default(),
         }
     }
@@ -112,13 +117,21 @@ impl Joiner {
         Attempt::new(self, self.discover_pool().await?, mode).open_everywhere().await.map(Rc::new)
     }
 
-    pub(super) fn has_found_pool(&self) -> bool {
-        self.configuration.borrow().is_some()
+    /// Returns whether a short command should retry after `error`. If the pool was never reached,
+    /// the addresses are probably wrong.
+    pub(super) fn is_retryable(&self, error: &JoinError) -> bool {
+        *error == JoinError::Reconfiguring
+            || self.configuration.borrow().is_some() && !error.is_permanent()
     }
 
-    /// Remembers a configuration that is chosen and stored.
-    pub(super) fn set_configuration(&self, configuration: Rc<Configuration>) {
+    /// Remembers a chosen configuration that this worker has stored and raises the members to.
+    pub(super) fn record_installation(&self, configuration: Rc<Configuration>) {
+        self.installed_epoch.set(configuration.epoch);
         self.configuration.replace(Some(configuration));
+    }
+
+    pub(super) fn get_installed_epoch(&self) -> Epoch {
+        self.installed_epoch.get()
     }
 
     pub(super) fn record_session_end(&self, end: &SessionEnd) {
@@ -180,7 +193,7 @@ impl Joiner {
             match self.read_configuration(contact, lease_id).await {
                 Ok((configuration, slot)) => {
                     *open_link = Some(OpenLink { link: contact.link.clone(), slot });
-                    self.set_configuration(configuration.clone());
+                    self.configuration.replace(Some(configuration.clone()));
                     return Ok(Discovery { lease_id, configuration, contacts });
                 }
                 Err(cause) => error = cause,
@@ -213,6 +226,7 @@ impl Joiner {
             limit_request(&self.fabric, &address, request).await?;
         let Some(configuration) = configuration else {
             self.fabric.count_event("configuration-damaged");
+            self.has_seen_damage.set(true);
             return Err(JoinError::DamagedConfiguration { address, epoch });
         };
         match &*self.configuration.borrow() {
@@ -250,7 +264,7 @@ impl Joiner {
             is_pending[index] = false;
             match reply {
                 Ok(contact) => contacts.push(contact),
-                Err(cause) if error.is_permanent() && error != JoinError::NoAddress => drop(cause),
+                Err(_) if matches!(error, JoinError::Incompatible { .. }) => {}
                 Err(cause) => error = cause,
             }
             if contacts.iter().any(|contact| contact.info.epoch > Epoch(0)) {
@@ -261,7 +275,9 @@ impl Joiner {
                 }
             }
         }
-        if contacts.is_empty() {
+        let is_refused = matches!(error, JoinError::Incompatible { .. })
+            && contacts.iter().all(|contact| contact.info.epoch == Epoch(0));
+        if contacts.is_empty() || is_refused {
             self.clear_suspect();
             return Err(error);
         }
@@ -309,7 +325,7 @@ impl Joiner {
             contact.info = info.flatten().unwrap_or(contact.info);
         }
         if let Some(next) = pending.stored {
-            self.set_configuration(next);
+            self.record_installation(next);
         }
     }
 }

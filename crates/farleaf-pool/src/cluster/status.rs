@@ -95,7 +95,7 @@ pub async fn get_status(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<Sta
     let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
     for _ in 0..MAX_RESTARTS {
         match read_status_once(&joiner).await {
-            Err(error) if joiner.has_found_pool() && !error.is_permanent() => {
+            Err(error) if joiner.is_retryable(&error) => {
                 sleep_randomly(fabric, TICK).await;
             }
             result => return result,

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Notify, SeededBug};
-use futures::future::{join_all, select};
+use futures::future::{Either, join_all, select, try_join};
 
 use super::acceptor::AcceptorState;
 use super::admission::prepare_admission;
@@ -57,17 +57,14 @@ impl Supervisor {
     /// session must end. It closes no link.
     pub async fn run(self: Rc<Self>) -> SessionEnd {
         let work = async {
-            let copies =
-                select(pin!(self.transfers.run_urgent_copies()), pin!(self.maintain_pool()))
-                    .await
-                    .factor_first()
-                    .0;
-            copies.map(|never| match never {})
-        };
-        let work = async {
-            let result = select(pin!(work), pin!(self.watch_changes())).await.factor_first().0;
+            let (copies, upkeep) = (self.transfers.run_urgent_copies(), self.maintain_pool());
+            let has_failed =
+                match select(pin!(self.watch_changes()), pin!(try_join(copies, upkeep))).await {
+                    Either::Left((result, _)) => result.is_err(),
+                    Either::Right((Err(_), _)) => true,
+                };
             // Every error here is the failure of a link, which its monitor reports.
-            if result.is_err() {
+            if has_failed {
                 self.lease.fabric.sleep(TICK).await;
             }
         };

@@ -256,7 +256,7 @@ impl Transfers {
             || is_live_in(&*self.refresh_lease_table(member).await?))
     }
 
-    /// Returns the lease table of `member`, as of at most two ticks ago.
+    /// Returns the lease table of `member`, as of the last reply or at most one tick ago.
     pub(super) async fn get_lease_table(&self, member: usize) -> Result<Rc<LeaseTable>, JoinError> {
         let cached = self.lease_tables.borrow().get(&member).cloned();
         match cached {

@@ -1,0 +1,187 @@
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+
+use super::*;
+use crate::cluster::metadata::{Record, RecordSlot};
+
+fn describe_server(index: usize, capacity_bytes: u64) -> (String, ServerInfo) {
+    let info = ServerInfo {
+        incarnation: Incarnation(u64::MAX - index as u64),
+        epoch: Epoch(0),
+        capacity_bytes,
+        scratch_slot_count: 64,
+        scratch_slot_bytes: 4096,
+    };
+    (format!("{index:0MAX_ADDRESS_BYTES$}"), info)
+}
+
+fn create_pool(capacities: &[u64]) -> Configuration {
+    let servers: Vec<_> = capacities
+        .iter()
+        .enumerate()
+        .map(|(index, &bytes)| describe_server(index, bytes))
+        .collect();
+    let servers: Vec<_> = servers.iter().map(|(address, info)| (address.as_str(), *info)).collect();
+    Configuration::create(1, &servers).unwrap()
+}
+
+fn create_admission(index: usize, capacity_bytes: u64, adds_shards: bool) -> Change {
+    let (address, info) = describe_server(index, capacity_bytes);
+    Change::Admit { address, info, adds_shards }
+}
+
+fn create_eviction(configuration: &Configuration, member: usize) -> Change {
+    Change::Evict { incarnation: configuration.members[member].incarnation }
+}
+
+/// Applies `change`, and checks what must hold between any two configurations.
+fn apply_checked(old: &Configuration, change: &Change) -> Result<Configuration, ChangeError> {
+    let new = old.apply(change)?;
+    Record::from_configuration(&new);
+    RecordSlot::for_proposal(old.epoch, 1).encode(change);
+    let identify = |it: &Configuration, replica: Replica| {
+        let member = &it.members[replica.get_member_index()];
+        assert!(replica.extent < member.extent_count && replica.extent < member.clean_extent_start);
+        (member.incarnation, replica.extent)
+    };
+    let mut assigned = BTreeSet::new();
+    for shard in new.shards.iter().chain(&new.staged_shards) {
+        assert!(assigned.insert(identify(&new, shard.primary)));
+        assert!(!shard.has_backup() || assigned.insert(identify(&new, shard.backup)));
+        assert!(!shard.has_backup() || shard.primary.member != shard.backup.member);
+    }
+    for transfer in new.transfers.iter().filter(|it| matches!(it.purpose, Purpose::Move(_))) {
+        assert!(assigned.insert(identify(&new, transfer.target)));
+        assert_eq!(new.shards[transfer.shard].get_role(transfer.target.get_member_index()), None);
+    }
+    let is_planned = !matches!(change, Change::Evict { .. });
+    for (index, (before, after)) in old.shards.iter().zip(&new.shards).enumerate() {
+        let moved = old.transfers.iter().find(|it| it.shard == index && is_planned);
+        let complete: Vec<_> = [before.primary, before.backup]
+            .into_iter()
+            .chain(moved.map(|transfer| transfer.target))
+            .map(|replica| identify(old, replica))
+            .collect();
+        assert!(complete.contains(&identify(&new, after.primary)));
+        if after.has_backup() && !complete.contains(&identify(&new, after.backup)) {
+            assert!(!is_planned || !before.has_backup(), "a planned change lowered the copy count");
+            assert!(new.transfers.iter().any(|it| it.target == after.backup));
+        }
+        assert!(!after.has_backup() || identify(&new, after.backup) != complete[0]);
+    }
+    Ok(new)
+}
+
+fn finish_plan(mut configuration: Configuration) -> Configuration {
+    while configuration.has_unfinished_plan() {
+        configuration = apply_checked(&configuration, &Change::Advance).unwrap();
+    }
+    configuration
+}
+
+fn get_spread(counts: impl Iterator<Item = u64> + Clone) -> u64 {
+    counts.clone().max().unwrap() - counts.min().unwrap()
+}
+
+/// Returns the largest differences between members in replicas and in primaries.
+fn get_imbalance(configuration: &Configuration) -> (u64, u64) {
+    let (load, members) = (Load::new(configuration), 0..configuration.members.len());
+    (
+        get_spread(members.clone().map(|member| load.get_replica_count(member))),
+        get_spread(members.map(|member| load.get_primary_count(member))),
+    )
+}
+
+#[test]
+fn the_shard_size_follows_the_capacity() {
+    for (capacity_bytes, server_count, shard_mib, shard_count) in [
+        (3 << 20, 3, 1, 2),
+        (256 << 20, 3, 4, 63),
+        (4 << 30, 12, 16, 1402),
+        (64 << 30, 12, 64, 5621),
+        (32 << 30, 24, 64, 5876),
+    ] {
+        let pool = create_pool(&vec![capacity_bytes; server_count]);
+        assert_eq!(
+            (pool.geometry.get_shard_nodes() >> 8, pool.shards.len()),
+            (shard_mib, shard_count)
+        );
+    }
+}
+
+#[test]
+fn a_lost_server_is_replaced_by_all_others_equally() {
+    let pool = create_pool(&[64 << 30; 12]);
+    assert!(get_imbalance(&pool) <= (2, 1), "{:?}", get_imbalance(&pool));
+    let next = apply_checked(&pool, &create_eviction(&pool, 5)).unwrap();
+    let count_transfers = |member, get_replica: &dyn Fn(&Transfer) -> Replica| {
+        next.transfers.iter().filter(|it| get_replica(it).member == member).count() as u64
+    };
+    let get_source = |transfer: &Transfer| next.shards[transfer.shard].primary;
+    assert!(get_spread((0..11).map(|member| count_transfers(member, &get_source))) <= 2);
+    assert!(get_spread((0..11).map(|member| count_transfers(member, &|it| it.target))) <= 2);
+    assert!(next.shards.iter().all(Shard::has_backup));
+}
+
+#[test]
+fn equal_servers_regain_balance_and_reserve_after_each_restart() {
+    let mut random = Rng::with_seed(1);
+    for server_count in 3..=9 {
+        for capacity_mib in [3, 4, 5, 8, 16, 50] {
+            let mut pool = create_pool(&vec![capacity_mib << 20; server_count]);
+            let extent_count = pool.members[0].extent_count as usize;
+            assert!(pool.shards.len() + 1 >= (server_count - 1) * extent_count / 2);
+            for index in server_count..server_count + 30 {
+                let eviction = create_eviction(&pool, random.usize(..server_count));
+                pool = apply_checked(&pool, &eviction).unwrap();
+                assert!(
+                    pool.shards.iter().all(Shard::has_backup),
+                    "{server_count} x {capacity_mib}"
+                );
+                let admission = create_admission(index, capacity_mib << 20, false);
+                pool = finish_plan(apply_checked(&pool, &admission).unwrap());
+                let (replica_spread, primary_spread) = get_imbalance(&pool);
+                assert!(
+                    replica_spread <= 1 && primary_spread <= 6,
+                    "{server_count} x {capacity_mib}: {primary_spread}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn random_changes_of_unequal_servers_keep_two_copies() {
+    for seed in 0..300 {
+        let mut random = Rng::with_seed(seed);
+        let capacities: Vec<_> = (0..random.usize(3..8)).map(|_| random.u64(2..40) << 20).collect();
+        let mut pool = create_pool(&capacities);
+        assert!(Load::new(&pool).has_reserve() && !pool.shards.is_empty(), "seed {seed}");
+        for index in 10..50 {
+            let member = random.usize(..pool.members.len());
+            let change = match random.u8(..6) {
+                0 => create_eviction(&pool, member),
+                1 => Change::Drain { address: pool.members[member].address.clone() },
+                2 => create_admission(index, random.u64(2..40) << 20, random.bool()),
+                _ => Change::Advance,
+            };
+            let had_reserve = Load::new(&pool).has_reserve();
+            pool = apply_checked(&pool, &change).unwrap_or(pool);
+            assert!(!had_reserve || pool.shards.iter().all(Shard::has_backup), "seed {seed}");
+        }
+        finish_plan(pool);
+    }
+}
+
+#[test]
+fn the_largest_configurations_fit_their_slot() {
+    for capacities in [vec![1 << 40; 3], vec![128 << 30; MAX_MEMBERS - 1]] {
+        let mut pool = create_pool(&capacities);
+        pool.epoch = Epoch(1 << 30);
+        pool = apply_checked(&pool, &create_eviction(&pool, 0)).unwrap();
+        assert!(
+            pool.shards.len() > 4000 && pool.shards.len() << pool.geometry.shard_shift < 1 << 32
+        );
+    }
+}

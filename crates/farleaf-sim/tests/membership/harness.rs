@@ -1,0 +1,321 @@
+//! A pool without a tree. Each worker keeps a counter in every shard, and checks before each write
+//! that both replicas still hold the last value that was acknowledged.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use farleaf_fabric::control::{Answer, Call};
+use farleaf_fabric::{Address, Fabric, Link, LinkError, ReplyData, Timestamp};
+use farleaf_pool::cluster::{
+    self, Configuration, JoinError, Joiner, Lease, Replica, Status, Supervisor,
+};
+use farleaf_pool::layout::NodeId;
+use farleaf_pool::table::{NodeState, Table, TableEntry};
+use farleaf_sim::{HostId, Network, NetworkOptions, ServerId};
+use futures::future::{join_all, select};
+
+/// Workers beyond this many only hold leases.
+const MAX_WRITERS: u32 = 8;
+const WRITE_INTERVAL: Duration = Duration::from_millis(10);
+
+pub const fn milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub struct Worker {
+    index: u32,
+    joiner: Rc<Joiner>,
+    pub lease: RefCell<Option<Rc<Lease>>>,
+    pub session_count: Cell<u32>,
+    /// Sessions that ended while a write may have been in flight.
+    pub interrupted_count: Cell<u32>,
+    acknowledged: RefCell<BTreeMap<usize, u64>>,
+    /// When every shard last took a write within one session.
+    pub last_round_at: Cell<Timestamp>,
+    pub lost_write_count: Cell<u32>,
+}
+
+impl Worker {
+    pub fn get_configuration(&self) -> Option<Rc<Configuration>> {
+        self.lease.borrow().as_ref().map(|lease| lease.configuration.clone())
+    }
+
+    pub fn get_last_error(&self) -> Option<JoinError> {
+        self.joiner.get_last_error()
+    }
+
+    async fn run(self: Rc<Self>) {
+        loop {
+            let lease = self.joiner.join().await;
+            self.lease.replace(Some(lease.clone()));
+            self.session_count.update(|count| count + 1);
+            let supervisor = Supervisor::new(self.joiner.clone(), lease.clone());
+            let is_closed = Cell::new(false);
+            let work = async {
+                select(
+                    pin!(self.write(&lease, &supervisor)),
+                    pin!(supervisor.wait_for_planned_change()),
+                )
+                .await;
+                is_closed.set(true);
+            };
+            select(pin!(supervisor.clone().run()), pin!(work)).await;
+            self.interrupted_count.update(|count| count + u32::from(!is_closed.get()));
+            self.lease.take();
+            lease.links.iter().for_each(|link| link.close());
+        }
+    }
+
+    async fn write(&self, lease: &Lease, supervisor: &Rc<Supervisor>) {
+        release_ended_leases(lease, self.index).await;
+        while self.index < MAX_WRITERS {
+            let write_shard = async |shard| {
+                if self.increment_counter(lease, supervisor, shard).await.is_err() {
+                    std::future::pending::<()>().await;
+                }
+            };
+            join_all((0..lease.configuration.shards.len()).map(write_shard)).await;
+            self.last_round_at.set(lease.fabric.get_time());
+            lease.fabric.sleep(WRITE_INTERVAL).await;
+            release_ended_leases(lease, self.index).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn increment_counter(
+        &self,
+        lease: &Lease,
+        supervisor: &Rc<Supervisor>,
+        shard: usize,
+    ) -> Result<(), LinkError> {
+        let configuration = &lease.configuration;
+        let replicas = configuration.shards[shard];
+        let table_node = configuration.geometry.get_first_node(shard);
+        let locate =
+            |replica: Replica, node| configuration.geometry.locate_image(replica.extent, node);
+        let get_link = |replica: Replica| &lease.links[usize::from(replica.member)];
+        let node = NodeId(table_node.0 + 1 + self.index);
+        let acknowledged = self.acknowledged.borrow().get(&shard).copied().unwrap_or(0);
+        let has_complete_backup = supervisor.is_writable(shard);
+        let read_node = |replica| get_link(replica).read(locate(replica, node), 16);
+        let (primary, backup) = (read_node(replicas.primary), read_node(replicas.backup));
+        let (primary, backup) = (primary.await?, backup.await?);
+        let is_lost = |copy: &ReplyData| {
+            copy.get_word(0) < acknowledged || ![0, u64::from(node.0)].contains(&copy.get_word(1))
+        };
+        if is_lost(&primary) || has_complete_backup && is_lost(&backup) {
+            self.lost_write_count.update(|count| count + 1);
+        }
+        let value = primary.get_word(0);
+        supervisor.clone().wait_until_writable(shard).await;
+        for replica in [replicas.backup, replicas.primary] {
+            if value == 0 {
+                get_link(replica).write(locate(replica, table_node), create_table().as_bytes());
+            }
+            let words = [value + 1, node.0.into()].map(u64::to_le_bytes);
+            get_link(replica).write(locate(replica, node), words.as_flattened()).await?;
+        }
+        self.acknowledged.borrow_mut().insert(shard, value + 1);
+        Ok(())
+    }
+}
+
+/// Returns a table in which the counters of all writers are in use.
+fn create_table() -> Table {
+    let mut table = Table::default();
+    for index in 1..=MAX_WRITERS {
+        table.set_entry(NodeId(index), TableEntry { generation: 1, state: NodeState::InUse });
+    }
+    table
+}
+
+/// No worker takes node locks, so the writers free the slots of ended leases without recovery.
+async fn release_ended_leases(lease: &Lease, worker_index: u32) {
+    let release_on = async |link: &Rc<Link>| {
+        if let Ok(Answer::Leases(table)) = link.call(&Call::ListLeases).await {
+            for ended in table.leases.iter().filter(|lease| lease.ended_for_ms.is_some()) {
+                drop(link.call(&Call::Release { lease: ended.id }));
+            }
+        }
+    };
+    if worker_index < MAX_WRITERS {
+        join_all(lease.links.iter().map(release_on)).await;
+    }
+}
+
+pub struct Pool {
+    pub network: Network,
+    pub servers: Vec<ServerId>,
+    pub workers: Vec<(HostId, Rc<Worker>)>,
+}
+
+impl Pool {
+    /// Starts servers of 12 MiB, and formats them.
+    pub fn new(seed: u64, server_count: usize, mut options: NetworkOptions) -> Self {
+        options.memory.capacity_bytes = 12 << 20;
+        let mut network = Network::new(seed, options);
+        let servers = (0..server_count).map(|_| network.add_server()).collect();
+        let mut pool = Self { network, servers, workers: Vec::new() };
+        let addresses = pool.get_addresses();
+        let format = async move |fabric| cluster::format(&fabric, &addresses, &[]).await;
+        pool.network.run_task(format).unwrap();
+        pool
+    }
+
+    /// Returns a pool whose workers have each written to every shard.
+    pub fn with_workers(seed: u64, server_count: usize, worker_count: usize) -> Self {
+        let options = NetworkOptions { jitter_percent: 50, ..NetworkOptions::default() };
+        let mut pool = Self::new(seed, server_count, options);
+        pool.start_workers(worker_count);
+        pool
+    }
+
+    pub fn get_addresses(&self) -> Vec<String> {
+        self.servers.iter().map(|server| server.get_address()).collect()
+    }
+
+    pub fn start_workers(&mut self, count: usize) {
+        (0..count).for_each(|_| self.start_worker());
+        self.wait_for_writes();
+    }
+
+    pub fn start_worker(&mut self) {
+        let (addresses, index) = (self.get_addresses(), self.workers.len() as u32);
+        let mut worker = None;
+        let host = self.network.spawn_host(|fabric: Rc<Fabric>| {
+            let new_worker = Rc::new(Worker {
+                index,
+                joiner: Rc::new(Joiner::new(fabric, addresses)),
+                lease: RefCell::default(),
+                session_count: Cell::default(),
+                interrupted_count: Cell::default(),
+                acknowledged: RefCell::default(),
+                last_round_at: Cell::default(),
+                lost_write_count: Cell::default(),
+            });
+            worker.insert(new_worker).clone().run()
+        });
+        self.workers.push((host, worker.unwrap()));
+    }
+
+    fn list_running(&self) -> Vec<(HostId, Rc<Worker>)> {
+        let is_running = |(host, _): &&(HostId, _)| self.network.is_host_running(*host);
+        self.workers.iter().filter(is_running).cloned().collect()
+    }
+
+    /// Waits until `condition` holds for every running worker, and returns how long that took.
+    #[track_caller]
+    pub fn wait_for_workers(&mut self, condition: impl Fn(HostId, &Worker) -> bool) -> Duration {
+        let (started_at, mut waiting) = (self.network.get_time(), self.list_running());
+        let is_met = self.network.run_until(Duration::from_secs(30), |_| {
+            while waiting.pop_if(|(host, worker)| condition(*host, worker)).is_some() {}
+            waiting.is_empty()
+        });
+        let errors: Vec<_> = waiting.iter().map(|(_, worker)| worker.get_last_error()).collect();
+        assert!(is_met, "no progress: {errors:?}, {:?}", self.network.get_event_counts());
+        self.network.get_time() - started_at
+    }
+
+    /// Waits until every running worker has a session with `member_count` members.
+    #[track_caller]
+    pub fn wait_for_members(&mut self, member_count: usize) -> Duration {
+        self.wait_for_workers(|_, worker| {
+            worker.get_configuration().is_some_and(|it| it.members.len() == member_count)
+        })
+    }
+
+    /// Waits until every running worker has a session, and each writer has written to every shard.
+    #[track_caller]
+    pub fn wait_for_writes(&mut self) {
+        for _ in 0..2 {
+            let get_round =
+                |(host, worker): &(HostId, Rc<Worker>)| (*host, worker.last_round_at.get());
+            let rounds: BTreeMap<_, _> = self.workers.iter().map(get_round).collect();
+            self.wait_for_workers(|host, worker| {
+                worker.lease.borrow().is_some()
+                    && (worker.index >= MAX_WRITERS || worker.last_round_at.get() > rounds[&host])
+            });
+        }
+    }
+
+    pub fn get_status(&mut self) -> Status {
+        let addresses = self.get_addresses();
+        let get_status = async move |fabric| cluster::get_status(&fabric, &addresses).await;
+        self.network.run_task(get_status).unwrap()
+    }
+
+    /// Waits until the pool has `member_count` members, full redundancy and nothing left to move.
+    #[track_caller]
+    pub fn wait_until_stable(&mut self, member_count: usize) -> Status {
+        for _ in 0..300 {
+            let status = self.get_status();
+            if (status.memory_servers.len(), status.degraded_shards) == (member_count, 0)
+                && !status.is_reconfiguring
+            {
+                return status;
+            }
+            self.network.run_for(milliseconds(100));
+        }
+        panic!("not stable: {:?}, {:?}", self.get_status(), self.network.get_event_counts());
+    }
+
+    pub fn get_event_count(&self, name: &str) -> u64 {
+        self.network.get_event_counts().get(name).copied().unwrap_or(0)
+    }
+
+    pub fn count_lost_writes(&self) -> u32 {
+        self.workers.iter().map(|(_, worker)| worker.lost_write_count.get()).sum()
+    }
+
+    /// Checks that every shard takes writes and that no acknowledged write is lost.
+    #[track_caller]
+    pub fn check_writes(&mut self) {
+        self.wait_for_writes();
+        assert_eq!(self.count_lost_writes(), 0);
+    }
+
+    fn get_word(
+        &self,
+        configuration: &Configuration,
+        replica: Replica,
+        address: Address,
+    ) -> &AtomicU64 {
+        let member = &configuration.members[usize::from(replica.member)];
+        let memory = self.network.get_memory(ServerId::from_address(&member.address).unwrap());
+        &memory.unwrap().get_words(address, 8).unwrap()[0]
+    }
+
+    /// Leaves the node at `offset` of every shard as a crashed commit does: locked, with a newer backup.
+    pub fn interrupt_commits(&self, configuration: &Configuration, offset: u32) {
+        let geometry = configuration.geometry;
+        for (index, shard) in configuration.shards.iter().enumerate() {
+            let node = NodeId(geometry.get_first_node(index).0 + offset);
+            let lock = geometry.locate_lock(shard.primary.extent, node);
+            self.get_word(configuration, shard.primary, lock).store(12_345, Relaxed);
+            let image = geometry.locate_image(shard.backup.extent, node).add_offset(64);
+            self.get_word(configuration, shard.backup, image).store(1, Relaxed);
+        }
+    }
+
+    /// Counts the shards whose node at `offset` is unlocked and differs between the replicas.
+    pub fn count_unlocked_mismatches(&self, configuration: &Configuration, offset: u32) -> usize {
+        let geometry = configuration.geometry;
+        let is_mismatch = |&index: &usize| {
+            let shard = configuration.shards[index];
+            let node = NodeId(geometry.get_first_node(index).0 + offset);
+            let load =
+                |replica, address| self.get_word(configuration, replica, address).load(Relaxed);
+            let load_image = |replica: Replica| {
+                load(replica, geometry.locate_image(replica.extent, node).add_offset(64))
+            };
+            load(shard.primary, geometry.locate_lock(shard.primary.extent, node)) == 0
+                && load_image(shard.primary) != load_image(shard.backup)
+        };
+        (0..configuration.shards.len()).filter(is_mismatch).count()
+    }
+}

@@ -1,0 +1,7 @@
+//! Scenarios of the membership protocol, on a pool without a tree. Durations are virtual time.
+
+mod failures;
+mod formatting;
+mod harness;
+mod moves;
+mod random;
