@@ -1,5 +1,6 @@
 //! A lease on all members, or on some of them.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 
@@ -8,9 +9,9 @@ use futures::StreamExt;
 use futures::future::{Either, join_all, select};
 use futures::stream::FuturesUnordered;
 
-use super::configuration::Configuration;
-use super::contact::release_lease;
-use super::error::SessionEnd;
+use super::configuration::{Configuration, Purpose, Shard};
+use super::contact::{list_leases, release_lease};
+use super::error::{JoinError, SessionEnd};
 use super::heartbeat::{get_silence_timeout, monitor_link};
 
 /// One lease, open on every member in one epoch.
@@ -42,6 +43,25 @@ impl Lease {
     /// node lock.
     pub async fn release(&self) {
         self.to_partial().release().await;
+    }
+
+    /// Returns, for each shard, whether it has a complete backup.
+    pub async fn find_complete_backups(&self) -> Result<Vec<bool>, JoinError> {
+        let Configuration { shards, transfers, .. } = &*self.configuration;
+        let mut is_complete: Vec<_> = shards.iter().map(Shard::has_backup).collect();
+        let progress = self.to_partial().read_progress(transfers).await?;
+        for (transfer, progress) in transfers.iter().zip(progress) {
+            if transfer.purpose == Purpose::Replicate {
+                is_complete[transfer.shard] = progress.is_complete;
+            }
+        }
+        Ok(is_complete)
+    }
+
+    /// Returns the leases that are live on the first member.
+    pub async fn list_live_leases(&self) -> Result<BTreeSet<LeaseId>, JoinError> {
+        let leases = list_leases(&self.links[0]).await?.leases.into_iter();
+        Ok(leases.filter(|lease| lease.ended_for_ms.is_none()).map(|lease| lease.id).collect())
     }
 
     pub(super) fn to_partial(&self) -> PartialLease {

@@ -72,8 +72,11 @@ impl Worker {
     }
 
     async fn write(&self, lease: &Lease, supervisor: &Rc<Supervisor>) {
-        release_ended_leases(lease, self.index).await;
-        while self.index < MAX_WRITERS {
+        if self.index >= MAX_WRITERS {
+            return std::future::pending().await;
+        }
+        loop {
+            release_ended_leases(lease).await;
             let write_shard = async |shard| {
                 if self.increment_counter(lease, supervisor, shard).await.is_err() {
                     std::future::pending::<()>().await;
@@ -82,9 +85,7 @@ impl Worker {
             join_all((0..lease.configuration.shards.len()).map(write_shard)).await;
             self.last_round_at.set(lease.fabric.get_time());
             lease.fabric.sleep(WRITE_INTERVAL).await;
-            release_ended_leases(lease, self.index).await;
         }
-        std::future::pending().await
     }
 
     async fn increment_counter(
@@ -135,7 +136,7 @@ fn create_table() -> Table {
 }
 
 /// No worker takes node locks, so the writers free the slots of ended leases without recovery.
-async fn release_ended_leases(lease: &Lease, worker_index: u32) {
+async fn release_ended_leases(lease: &Lease) {
     let release_on = async |link: &Rc<Link>| {
         if let Ok(Answer::Leases(table)) = link.call(&Call::ListLeases).await {
             for ended in table.leases.iter().filter(|lease| lease.ended_for_ms.is_some()) {
@@ -143,9 +144,7 @@ async fn release_ended_leases(lease: &Lease, worker_index: u32) {
             }
         }
     };
-    if worker_index < MAX_WRITERS {
-        join_all(lease.links.iter().map(release_on)).await;
-    }
+    join_all(lease.links.iter().map(release_on)).await;
 }
 
 pub struct Pool {

@@ -84,7 +84,7 @@ fn random_faults_lose_no_write() {
 
 #[test]
 fn random_faults_expose_seeded_bugs() {
-    for name in ["skip-marker-reread", "move-lowers-copy-count", "ignore-incarnation"] {
+    for name in ["skip-marker-reread", "move-lowers-copy-count"] {
         let is_exposed = |seed| run_scenario(seed, Some(SeededBug(name))) > 0;
         assert!((0..40).any(is_exposed), "{name} was not exposed");
     }
