@@ -52,7 +52,7 @@ impl Drop for TaskSet {
     fn drop(&mut self) {
         self.running.clear();
         // Tasks hold spawners, so tasks that never started would form a reference cycle.
-        drop(self.spawner.0.take());
+        while !self.spawner.0.take().is_empty() {}
     }
 }
 

@@ -1,5 +1,24 @@
-//! Replicated, lockable nodes on passive memory servers.
+//! Replicated, lockable nodes on passive memory servers. This crate knows nothing of keys.
+//!
+//! [`cluster`] decides which servers hold which shards and opens a lease on all of them. A
+//! [`Session`] then reads, locks and commits nodes under that lease until anything fails.
 
+mod allocator;
 pub mod cluster;
+mod directory;
 pub mod layout;
+mod lock;
+mod lock_list;
+mod mailbox;
+mod recovery;
+mod scratch;
+mod session;
 pub mod table;
+
+pub use allocator::{Allocator, PoolFull, Priority, SpareNode};
+pub use directory::Directory;
+pub use lock::{Lock, LockAttempt};
+pub use lock_list::Intent;
+pub use mailbox::{Mailbox, Receiver};
+pub use recovery::Repairer;
+pub use session::{Patch, PendingRead, Session, wait_for_reply};

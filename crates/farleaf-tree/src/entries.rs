@@ -1,5 +1,9 @@
 //! A list of keys and values in one buffer.
 
+use std::ops::Range;
+
+use crate::key::compare_keys;
+
 /// The position of one entry in the buffer. The value follows the key.
 #[derive(Clone, Copy, Debug)]
 struct Slot {
@@ -107,6 +111,71 @@ impl Entries {
         self.bytes.extend_from_slice(prefix);
         self.bytes.extend_from_slice(suffix);
         self.bytes.extend_from_slice(value.bytes);
+    }
+
+    /// Returns the key at `index`, followed by its value.
+    #[inline]
+    pub(crate) fn get_key_and_value(&self, index: usize) -> &[u8] {
+        let slot = self.slots[index];
+        &self.bytes[slot.offset as usize..][..(slot.key_length + slot.value_length) as usize]
+    }
+
+    /// Returns the number of leading keys for which `is_left` holds.
+    #[inline]
+    pub(crate) fn partition_keys(&self, is_left: impl Fn(&[u8]) -> bool) -> usize {
+        self.slots.partition_point(|slot| {
+            is_left(&self.bytes[slot.offset as usize..][..slot.key_length as usize])
+        })
+    }
+
+    /// Searches ascending keys, as [`slice::binary_search`] does.
+    #[inline]
+    pub(crate) fn search_key(&self, key: &[u8]) -> Result<usize, usize> {
+        let index = self.partition_keys(|other| compare_keys(other, key).is_lt());
+        if index < self.len() && compare_keys(self.get_key(index), key).is_eq() {
+            Ok(index)
+        } else {
+            Err(index)
+        }
+    }
+
+    #[inline]
+    pub(crate) fn insert(&mut self, index: usize, key: &[u8], value: StoredValue<'_>) {
+        self.push_stored(&[], key, value);
+        let slot = self.slots.pop().expect("a slot was pushed");
+        self.slots.insert(index, slot);
+    }
+
+    /// The bytes of the old entry stay in the buffer until [`Entries::compact`].
+    pub(crate) fn replace_value(&mut self, index: usize, value: StoredValue<'_>) {
+        let slot = &mut self.slots[index];
+        let key_range = slot.offset as usize..(slot.offset + slot.key_length) as usize;
+        slot.offset = self.bytes.len() as u32;
+        (slot.value_length, slot.is_reference) = (value.bytes.len() as u32, value.is_reference);
+        self.bytes.extend_from_within(key_range);
+        self.bytes.extend_from_slice(value.bytes);
+    }
+
+    pub(crate) fn remove(&mut self, indexes: Range<usize>) {
+        self.slots.drain(indexes);
+    }
+
+    pub(crate) fn reverse_from(&mut self, start: usize) {
+        self.slots[start..].reverse();
+    }
+
+    pub(crate) fn extend_from(&mut self, other: &Self, indexes: Range<usize>) {
+        self.slots.reserve(indexes.len());
+        for index in indexes {
+            self.slots.push(Slot { offset: self.bytes.len() as u32, ..other.slots[index] });
+            self.bytes.extend_from_slice(other.get_key_and_value(index));
+        }
+    }
+
+    /// Drops the bytes of replaced and removed entries.
+    pub(crate) fn compact(&mut self) {
+        let old = std::mem::take(self);
+        self.extend_from(&old, 0..old.len());
     }
 }
 

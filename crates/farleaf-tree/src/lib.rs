@@ -1,9 +1,27 @@
 //! The B+tree of Farleaf, without I/O.
+//!
+//! An [`Engine`] is one worker of a compute server. It runs [`Request`]s on the nodes of a pool,
+//! and a driver, which is the TCP event loop or the simulator, moves its frames.
 
+mod cache;
+mod engine;
 mod entries;
+mod format;
+mod key;
 mod options;
+mod pending;
+mod range_map;
+mod read;
 mod request;
+mod setup;
+mod statistics;
+mod tree;
+mod write;
 
+pub use engine::{Engine, EngineState};
 pub use entries::Entries;
+pub use farleaf_pool::cluster::{FormatError, JoinError};
 pub use options::{EngineOptions, WriteMode};
 pub use request::*;
+pub use setup::format_pool;
+pub use statistics::Statistics;

@@ -5,6 +5,7 @@ use std::ops::Bound;
 use smallvec::SmallVec;
 
 use crate::entries::Entries;
+use crate::key::{compare_keys, join_key};
 
 /// Largest key.
 pub const MAX_KEY_BYTES: usize = 256;
@@ -49,6 +50,30 @@ pub struct KeyRange {
     pub end: Bound<Bytes>,
 }
 
+/// A range as an inclusive low key and an exclusive high key, which is empty for infinity.
+#[derive(Clone)]
+pub(crate) struct Span {
+    pub(crate) low: Bytes,
+    pub(crate) high: Bytes,
+}
+
+impl KeyRange {
+    /// Returns `None` if the range is empty.
+    pub(crate) fn to_span(&self) -> Option<Span> {
+        let low = match &self.start {
+            Bound::Unbounded => Bytes::new(),
+            Bound::Included(key) => Bytes::from_slice(key),
+            Bound::Excluded(key) => join_key(key, &[0]),
+        };
+        let high = match &self.end {
+            Bound::Unbounded => return Some(Span { low, high: Bytes::new() }),
+            Bound::Included(key) => join_key(key, &[0]),
+            Bound::Excluded(key) => Bytes::from_slice(key),
+        };
+        (low < high).then_some(Span { low, high })
+    }
+}
+
 /// One operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -71,6 +96,48 @@ pub enum Request {
     /// Stores entries whose keys ascend strictly, not atomically, in dense leaves. It replaces
     /// existing values. The response is [`Response::Loaded`]. About 1 MiB per request is efficient.
     Load(Entries),
+}
+
+impl Request {
+    #[inline]
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        let check_key = |key: &[u8]| match key.len() {
+            0..=MAX_KEY_BYTES => Ok(()),
+            length => Err(Error::KeyTooLarge(length)),
+        };
+        let check_value = |value: &[u8]| match value.len() {
+            0..=MAX_VALUE_BYTES => Ok(()),
+            length => Err(Error::ValueTooLarge(length)),
+        };
+        match self {
+            Self::Get(key) => check_key(key),
+            Self::Write(write) => {
+                check_key(&write.key)?;
+                if let Condition::Equals(expected) = &write.condition {
+                    check_value(expected)?;
+                }
+                write.value.as_deref().map_or(Ok(()), check_value)
+            }
+            Self::Scan { limit: 0, .. } => Err(Error::InvalidRequest("the limit of a scan is 0")),
+            Self::Scan { range, .. } | Self::DeleteRange(range) => {
+                [&range.start, &range.end].into_iter().try_for_each(|bound| match bound {
+                    Bound::Included(key) | Bound::Excluded(key) => check_key(key),
+                    Bound::Unbounded => Ok(()),
+                })
+            }
+            Self::Load(entries) => {
+                entries
+                    .iter()
+                    .try_for_each(|(key, value)| check_key(key).and(check_value(value)))?;
+                let is_sorted = entries
+                    .iter()
+                    .is_sorted_by(|left, right| compare_keys(left.0, right.0).is_lt());
+                is_sorted
+                    .then_some(())
+                    .ok_or(Error::InvalidRequest("the keys of a load do not ascend strictly"))
+            }
+        }
+    }
 }
 
 /// The result of a successful [`Request`].

@@ -1,0 +1,384 @@
+//! Allocation of nodes from the replicated tables.
+//!
+//! A worker claims free nodes in batches and locks them ahead of need. A claim names its lease
+//! until the node is known to be linked, so a crash leaks nothing: recovery settles each claim.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::{LeaseId, Notify, Timestamp};
+use futures::future::join_all;
+
+use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
+use crate::lock::Lock;
+use crate::lock_list::Intent;
+use crate::session::{Patch, Session, wait_for_reply};
+use crate::table::{ENTRY_BYTES, GROUP_CAPACITY, NodeState, Table, TableEntry, get_entry_offset};
+
+/// Nodes of each group that only [`Priority::Structure`] may take.
+const RESERVED_NODES: u32 = 4;
+/// Consecutive leaves come from one claim, hence one server, so claims stay small.
+const MAX_CLAIM_NODES: usize = 48;
+const PROBE_COUNT: usize = 16;
+const TIDY_INTERVAL: Duration = Duration::from_millis(250);
+/// The stock of spare nodes covers the demand of this long, or of `STOCK_ROUND_TRIPS`.
+const STOCK_DURATION: Duration = Duration::from_millis(25);
+const STOCK_ROUND_TRIPS: u32 = 24;
+/// After a search of all tables has failed, allocations fail without one for this long.
+const FULL_DURATION: Duration = Duration::from_millis(100);
+
+/// No node is free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PoolFull;
+
+/// Whether an allocation may use the reserve.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    /// For new data.
+    Growth,
+    /// For deletes, merges and inner nodes, which must work in a full pool.
+    Structure,
+}
+
+/// A claimed and locked node that nothing points to. Its user ends the claim with
+/// [`Allocator::settle`].
+pub struct SpareNode {
+    /// The node and its new generation.
+    pub pointer: Pointer,
+    /// Its lock.
+    pub lock: Lock,
+}
+
+/// This lease's claims in one table.
+struct TableClaims {
+    _intent: Intent,
+    /// Claims whose settlement is not in the table yet.
+    open_count: usize,
+    settlements: Vec<(Pointer, NodeState)>,
+}
+
+/// The allocator of one session.
+pub struct Allocator {
+    session: Rc<Session>,
+    stock: RefCell<VecDeque<SpareNode>>,
+    claims: RefCell<BTreeMap<NodeId, TableClaims>>,
+    /// Nodes handed out in the current and in the previous `TIDY_INTERVAL`.
+    demand: Cell<(usize, usize)>,
+    /// Nodes that callers wait for.
+    shortage: Cell<usize>,
+    is_refilling: Cell<bool>,
+    full_until: Cell<Timestamp>,
+    changed: Notify,
+}
+
+impl Allocator {
+    /// Starts the allocator.
+    pub fn start(session: Rc<Session>) -> Rc<Self> {
+        let allocator = Rc::new(Self {
+            session,
+            stock: RefCell::default(),
+            claims: RefCell::default(),
+            demand: Cell::default(),
+            shortage: Cell::default(),
+            is_refilling: Cell::default(),
+            full_until: Cell::default(),
+            changed: Notify::default(),
+        });
+        allocator.session.spawner.spawn(allocator.clone().tidy_periodically());
+        allocator
+    }
+
+    /// Returns `count` spare nodes.
+    pub async fn allocate(
+        self: &Rc<Self>,
+        count: usize,
+        priority: Priority,
+    ) -> Result<Vec<SpareNode>, PoolFull> {
+        let mut nodes = Vec::with_capacity(count);
+        self.shortage.set(self.shortage.get() + count);
+        while self.stock.borrow().len() < count && (self.is_refilling.get() || !self.is_full()) {
+            self.start_refill();
+            self.changed.wait().await;
+        }
+        self.shortage.set(self.shortage.get() - count);
+        if self.stock.borrow().len() >= count {
+            nodes.extend(self.stock.borrow_mut().drain(..count));
+            self.demand.set((self.demand.get().0 + count, self.demand.get().1));
+            if self.stock.borrow().len() < self.get_stock_target() / 2 && !self.is_full() {
+                self.start_refill();
+            }
+        }
+        while nodes.len() < count {
+            let claimed = match priority {
+                Priority::Growth => None,
+                Priority::Structure => self.claim_nodes(count - nodes.len(), 0).await,
+            };
+            let Some(claimed) = claimed else {
+                self.session.fabric.count_event("pool_full");
+                self.return_unused(nodes);
+                return Err(PoolFull);
+            };
+            nodes.extend(claimed);
+        }
+        Ok(nodes)
+    }
+
+    /// Frees spare nodes that were not linked.
+    pub fn return_unused(self: &Rc<Self>, nodes: impl IntoIterator<Item = SpareNode>) {
+        nodes.into_iter().for_each(|node| self.settle(node.pointer, NodeState::Free));
+    }
+
+    /// Ends a claim of this lease, in the background. `state` is `InUse` for a node that is linked
+    /// and needs no repair, and `Free` for one that is not linked.
+    pub fn settle(self: &Rc<Self>, pointer: Pointer, state: NodeState) {
+        let table = pointer.node.get_table();
+        let mut claims = self.claims.borrow_mut();
+        let table_claims = claims.get_mut(&table).expect("the node is claimed");
+        table_claims.settlements.push((pointer, state));
+        if table_claims.settlements.len() == table_claims.open_count {
+            let allocator = self.clone();
+            self.session.spawner.spawn(async move { allocator.write_settlements(table).await });
+        }
+    }
+
+    /// Claims linked nodes that the next commit unlinks, so that a crash after it leaks nothing.
+    pub async fn claim_linked(&self, pointers: &[Pointer]) {
+        let state = NodeState::Claimed(self.session.lease.id);
+        join_all(group_by_table(pointers, state).into_iter().map(async |(table, changes)| {
+            self.open_claims(table, changes.len()).await;
+            // An earlier claim of this lease on the same node must not be settled after this one.
+            self.write_settlements(table).await;
+            self.session.set_node_states(table, &changes, None).await;
+        }))
+        .await;
+    }
+
+    /// Frees the nodes that are still allocated under these generations.
+    pub async fn free_nodes(&self, pointers: &[Pointer]) {
+        let tables = group_by_table(pointers, NodeState::Free);
+        let free = async |(table, changes): (_, Vec<_>)| {
+            self.session.set_node_states(table, &changes, None).await
+        };
+        join_all(tables.into_iter().map(free)).await;
+        self.full_until.set(Timestamp(0));
+    }
+
+    /// Returns whether `pointer` has not been freed.
+    pub async fn check_allocated(&self, pointer: Pointer) -> bool {
+        let offset = get_entry_offset(pointer.node);
+        let entry = self.session.read(pointer.node.get_table(), offset, ENTRY_BYTES).wait().await;
+        TableEntry::decode(&entry).is_allocated_as(pointer)
+    }
+
+    /// Returns the stock and waits until every claim is settled.
+    pub async fn close(self: &Rc<Self>) {
+        while self.is_refilling.get() || !self.claims.borrow().is_empty() {
+            if self.shortage.get() == 0 {
+                self.return_unused(self.stock.take());
+            }
+            self.changed.wait().await;
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.session.fabric.get_time() < self.full_until.get()
+    }
+
+    fn get_stock_target(&self) -> usize {
+        let (current, previous) = self.demand.get();
+        let duration = STOCK_DURATION.max(self.session.fabric.get_round_trip() * STOCK_ROUND_TRIPS);
+        let demand = current.max(previous) as f64 * duration.div_duration_f64(TIDY_INTERVAL);
+        (demand.ceil() as usize * 2 + 1).min(self.session.get_lock_budget() / 4)
+    }
+
+    fn start_refill(self: &Rc<Self>) {
+        if self.is_refilling.replace(true) {
+            return;
+        }
+        let allocator = self.clone();
+        self.session.spawner.spawn(async move {
+            allocator.refill_stock().await;
+            allocator.is_refilling.set(false);
+            allocator.changed.notify_all();
+        });
+    }
+
+    async fn refill_stock(&self) {
+        let target = self.get_stock_target() + self.shortage.get();
+        let count = target.min(self.session.get_lock_budget() / 2);
+        let count = count.saturating_sub(self.stock.borrow().len()).max(1);
+        let claim = async |start: usize| {
+            match self.claim_nodes((count - start).min(MAX_CLAIM_NODES), RESERVED_NODES).await {
+                Some(nodes) => self.stock.borrow_mut().extend(nodes),
+                None => self.full_until.set(self.session.fabric.get_time() + FULL_DURATION),
+            }
+            self.changed.notify_all();
+        };
+        join_all((0..count).step_by(MAX_CLAIM_NODES).map(claim)).await;
+    }
+
+    async fn tidy_periodically(self: Rc<Self>) {
+        loop {
+            self.session.fabric.sleep(TIDY_INTERVAL).await;
+            if self.demand.get() == (0, 0) && self.shortage.get() == 0 {
+                self.return_unused(self.stock.take());
+            }
+            self.demand.set((0, self.demand.get().0));
+            let tables: Vec<NodeId> = self.claims.borrow().keys().copied().collect();
+            join_all(tables.into_iter().map(|table| self.write_settlements(table))).await;
+        }
+    }
+
+    /// Claims and locks up to `count` nodes of one table, leaving `reserve` nodes free in it.
+    /// Returns `None` if no table has a node to give.
+    async fn claim_nodes(&self, count: usize, reserve: u32) -> Option<Vec<SpareNode>> {
+        let table_node = self.find_table(count, reserve).await?;
+        self.open_claims(table_node, count).await;
+        let state = NodeState::Claimed(self.session.lease.id);
+        let mut pointers = Vec::new();
+        let claim = |table: &mut Table| {
+            let available = (GROUP_CAPACITY - table.get_used_count()).saturating_sub(reserve);
+            for node in Table::list_nodes(table_node) {
+                let entry = table.get_entry(node);
+                if entry.state == NodeState::Free && pointers.len() < count.min(available as usize)
+                {
+                    let generation = entry.generation % ((1 << Pointer::GENERATION_BITS) - 1) + 1;
+                    table.set_entry(node, TableEntry { generation, state });
+                    pointers.push(Pointer { node, generation });
+                }
+            }
+        };
+        self.session.update_table(table_node, claim).await;
+        self.close_claims(table_node, count - pointers.len());
+        let lock = async |pointer: Pointer| SpareNode {
+            pointer,
+            lock: self.session.wait_for_lock(pointer.node, 0).await.0,
+        };
+        Some(join_all(pointers.into_iter().map(lock)).await)
+    }
+
+    /// Reads the used counts of ever more tables, from a random start, until one has room.
+    async fn find_table(&self, count: usize, reserve: u32) -> Option<NodeId> {
+        let configuration = &self.session.lease.configuration;
+        let groups_per_shard = (configuration.geometry.get_shard_nodes() / GROUP_NODES) as usize;
+        let table_count = configuration.shards.len() * groups_per_shard;
+        let first = self.session.fabric.choose_index(table_count);
+        // A stride that is a large prime visits every table, and different shards in turn.
+        let get_table = |step: usize| {
+            let index = (first as u64 + step as u64 * 2_147_483_647) % table_count as u64;
+            NodeId(index as u32 * GROUP_NODES)
+        };
+        let mut probed_count = 0;
+        while probed_count < table_count {
+            let end = (probed_count * 4 + PROBE_COUNT).min(table_count);
+            let probe = |table| (table, self.session.read(table, 0, 8));
+            let probes: Vec<_> = (probed_count..end).map(get_table).map(probe).collect();
+            let mut best = None;
+            for (table, read) in probes {
+                let used_count = read.wait().await.get_word(0) as u32;
+                let available = GROUP_CAPACITY.saturating_sub(used_count + reserve) as usize;
+                // A claim in a shard that is being copied would wait for the copy.
+                let score = (self.session.is_writable(table), available.min(count));
+                if available > 0 && best.is_none_or(|(best_score, _)| score > best_score) {
+                    best = Some((score, table));
+                }
+            }
+            if let Some((_, table)) = best {
+                return Some(table);
+            }
+            probed_count = end;
+        }
+        None
+    }
+
+    async fn open_claims(&self, table: NodeId, count: usize) {
+        if let Some(claims) = self.claims.borrow_mut().get_mut(&table) {
+            claims.open_count += count;
+            return;
+        }
+        let intent = self.session.record_intent(Pointer { node: table, generation: 0 }).await;
+        let new = TableClaims { _intent: intent, open_count: 0, settlements: Vec::new() };
+        self.claims.borrow_mut().entry(table).or_insert(new).open_count += count;
+    }
+
+    fn close_claims(&self, table: NodeId, count: usize) {
+        let mut claims = self.claims.borrow_mut();
+        if let Some(table_claims) = claims.get_mut(&table) {
+            table_claims.open_count -= count;
+            if table_claims.open_count == 0 {
+                claims.remove(&table);
+                self.changed.notify_all();
+            }
+        }
+    }
+
+    /// Writes the queued settlements of `table`. They are taken under its lock, so they reach the
+    /// table in the order in which they were queued.
+    async fn write_settlements(&self, table_node: NodeId) {
+        let is_idle = |claims: &TableClaims| claims.settlements.is_empty();
+        if self.claims.borrow().get(&table_node).is_none_or(is_idle) {
+            return;
+        }
+        let mut settlements = Vec::new();
+        let settle = |table: &mut Table| {
+            if let Some(claims) = self.claims.borrow_mut().get_mut(&table_node) {
+                settlements = std::mem::take(&mut claims.settlements);
+            }
+            apply_states(table, &settlements, Some(self.session.lease.id));
+        };
+        self.session.update_table(table_node, settle).await;
+        self.close_claims(table_node, settlements.len());
+    }
+}
+
+fn group_by_table(
+    pointers: &[Pointer],
+    state: NodeState,
+) -> BTreeMap<NodeId, Vec<(Pointer, NodeState)>> {
+    let mut tables = BTreeMap::<_, Vec<_>>::new();
+    for &pointer in pointers {
+        tables.entry(pointer.node.get_table()).or_default().push((pointer, state));
+    }
+    tables
+}
+
+fn apply_states(table: &mut Table, changes: &[(Pointer, NodeState)], claimant: Option<LeaseId>) {
+    for &(pointer, state) in changes {
+        let entry = table.get_entry(pointer.node);
+        if entry.is_allocated_as(pointer)
+            && claimant.is_none_or(|lease| entry.state == NodeState::Claimed(lease))
+        {
+            table.set_entry(pointer.node, TableEntry { state, ..entry });
+        }
+    }
+}
+
+impl Session {
+    /// Changes the states of the nodes that are allocated under these generations and, if a
+    /// `claimant` is given, claimed by it.
+    pub(crate) async fn set_node_states(
+        self: &Rc<Self>,
+        table_node: NodeId,
+        changes: &[(Pointer, NodeState)],
+        claimant: Option<LeaseId>,
+    ) {
+        self.update_table(table_node, |table| apply_states(table, changes, claimant)).await;
+    }
+
+    async fn update_table(self: &Rc<Self>, table_node: NodeId, update: impl FnOnce(&mut Table)) {
+        self.wait_until_writable(table_node).await;
+        let (lock, image) = self.wait_for_lock(table_node, NODE_BYTES).await;
+        let mut table = Table::decode(&image);
+        update(&mut table);
+        let is_changed = |(new, old): (&u8, &u8)| new != old;
+        if let Some(last) = table.as_bytes().iter().zip(image.iter()).rposition(is_changed) {
+            let patches = [Patch::new(0, &table.as_bytes()[..(last + 1).next_multiple_of(8)])];
+            wait_for_reply(self.replicate(&lock, &patches)).await;
+            let published = self.publish(&lock, &patches);
+            drop(lock);
+            wait_for_reply(published).await;
+        }
+    }
+}

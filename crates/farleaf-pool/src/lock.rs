@@ -1,0 +1,123 @@
+//! Node locks. A lock word is on the primary only, and holds 0 or the id of a lease.
+
+use std::rc::Rc;
+
+use farleaf_fabric::{Address, LeaseId, ReplyData, SeededBug, Ticket};
+
+use crate::layout::{NODE_BYTES, NodeId};
+use crate::lock_list::{ListedRecord, Record};
+use crate::session::{Patch, Session, wait_for_reply};
+
+/// Set in a lock word while its holder rolls back the previous holder's commit.
+pub(crate) const ROLLBACK_BIT: u64 = 1 << 63;
+
+/// The lock of a node, whose replicas are equal. Dropping it unlocks the node.
+///
+/// A task must not be cancelled between the halves of a commit while its session lives.
+pub struct Lock {
+    node: NodeId,
+    record: ListedRecord,
+}
+
+impl Lock {
+    /// Returns the locked node.
+    pub fn get_node(&self) -> NodeId {
+        self.node
+    }
+}
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        let session = &self.record.session;
+        session.swap_lock_word(self.node, session.lease.id.0, 0);
+    }
+}
+
+/// The outcome of [`Session::try_lock`].
+pub struct LockAttempt {
+    /// The lock, or the live lease that has it, which may be this one.
+    pub lock: Result<Lock, LeaseId>,
+    /// The requested part of the image. It is exact only if the lock was taken.
+    pub image: ReplyData,
+}
+
+impl Session {
+    fn locate_lock_word(&self, node: NodeId) -> Address {
+        self.lease.configuration.geometry.locate_lock(self.get_shard(node).primary.extent, node)
+    }
+
+    /// Posts a read of the lock word of `node`, which is 0 if the node is unlocked.
+    pub fn read_lock_word(&self, node: NodeId) -> Ticket {
+        self.get_link(self.get_shard(node).primary).read(self.locate_lock_word(node), 8)
+    }
+
+    fn swap_lock_word(&self, node: NodeId, expected: u64, new: u64) -> Ticket {
+        let link = self.get_link(self.get_shard(node).primary);
+        link.compare_and_swap(self.locate_lock_word(node), expected, new)
+    }
+
+    /// Tries to lock `node` and reads its first `read_length` bytes, in one round trip. A lock of
+    /// an ended lease is taken over, after that lease is fenced and its commit rolled back.
+    pub async fn try_lock(self: &Rc<Self>, node: NodeId, read_length: usize) -> LockAttempt {
+        let shard = self.get_shard(node);
+        let is_unlisted = self.fabric.has_bug(SeededBug("lock-without-list"));
+        let listed_node = if is_unlisted { NodeId(0) } else { node };
+        let record = self.list_record(shard.primary, Record::Lock(listed_node)).await;
+        let own_word = self.lease.id.0;
+        let mut expected_word = 0;
+        loop {
+            let (new_word, length) = match expected_word {
+                0 => (own_word, read_length),
+                _ => (own_word | ROLLBACK_BIT, NODE_BYTES),
+            };
+            let swap = self.swap_lock_word(node, expected_word, new_word);
+            let address = self.locate_image(shard.primary, node, 0);
+            let image = wait_for_reply(self.get_link(shard.primary).read(address, length)).await;
+            let previous_word = wait_for_reply(swap).await.get_word(0);
+            if previous_word == expected_word {
+                if expected_word != 0 {
+                    self.roll_back(node, &image).await;
+                }
+                return LockAttempt { lock: Ok(Lock { node, record }), image };
+            }
+            if previous_word != 0 {
+                let holder = LeaseId(previous_word & !ROLLBACK_BIT);
+                if self.directory.check_live(holder).await {
+                    return LockAttempt { lock: Err(holder), image };
+                }
+                if !self.fabric.has_bug(SeededBug("steal-without-revoke")) {
+                    self.directory.revoke_everywhere(holder).await;
+                }
+            }
+            expected_word = previous_word;
+        }
+    }
+
+    /// Locks a node that nobody holds for long, and reads its first `read_length` bytes.
+    pub(crate) async fn wait_for_lock(
+        self: &Rc<Self>,
+        node: NodeId,
+        read_length: usize,
+    ) -> (Lock, ReplyData) {
+        let mut attempt = 0;
+        loop {
+            if let LockAttempt { lock: Ok(lock), image } = self.try_lock(node, read_length).await {
+                return (lock, image);
+            }
+            self.back_off(attempt).await;
+            attempt += 1;
+        }
+    }
+
+    /// Overwrites the backup with the primary's `image`. No reader has seen what only the backup
+    /// holds, so discarding it is safe. During a re-replication the copier writes the same bytes.
+    async fn roll_back(&self, node: NodeId, image: &[u8]) {
+        self.fabric.count_event("lock_rolled_back");
+        if !self.fabric.has_bug(SeededBug("steal-without-rollback")) {
+            let patches = [Patch::new(0, image)];
+            wait_for_reply(self.write_patches(self.get_shard(node).backup, node, patches.iter()))
+                .await;
+        }
+        self.swap_lock_word(node, self.lease.id.0 | ROLLBACK_BIT, self.lease.id.0);
+    }
+}

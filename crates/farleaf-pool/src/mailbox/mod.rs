@@ -1,0 +1,114 @@
+//! Reliable, ordered byte streams between workers, through the memory servers.
+//!
+//! Each lease has a *home* member. A sender writes into a ring in its own scratch slot on the
+//! receiver's home, and then sets its doorbell word in the receiver's slot there. The receiver
+//! polls all of its doorbells with one `READ`. Each word has a single writer, so nothing is lost
+//! or overwritten, and no atomic is needed.
+//!
+//! The receiver records how far it is *about to* read, ahead of the read. After it has been
+//! fenced, that mark tells a sender exactly which bytes it cannot have seen.
+
+mod inbox;
+mod outbox;
+mod ring;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use farleaf_fabric::{LeaseId, Notify, Timestamp};
+
+use self::outbox::Outbox;
+use self::ring::RingSpace;
+use crate::session::Session;
+
+/// A worker that holds an uncontended lock polls as if it had been idle for this long.
+const CONTENTION_IDLE_TIME: std::time::Duration = std::time::Duration::from_millis(8);
+
+/// The consumer of a [`Mailbox`].
+pub trait Receiver {
+    /// Handles the unconsumed bytes from `sender`, and returns how many it consumed.
+    fn receive_bytes(self: Rc<Self>, sender: LeaseId, bytes: &[u8]) -> usize;
+
+    /// Reports that `peer` is fenced, after everything it sent was received. It has seen none of
+    /// the bytes sent to it from stream offset `unread_offset` on.
+    fn handle_peer_end(self: Rc<Self>, peer: LeaseId, unread_offset: u64);
+}
+
+/// The streams of one session.
+pub struct Mailbox {
+    session: Rc<Session>,
+    outboxes: RefCell<BTreeMap<LeaseId, Rc<Outbox>>>,
+    /// Outboxes with bytes that are not in their ring yet.
+    dirty_outboxes: RefCell<Vec<Rc<Outbox>>>,
+    ring_spaces: RefCell<Vec<RingSpace>>,
+    chunk_buffer: RefCell<Vec<u8>>,
+    /// The poll interval is a fraction of the time since then.
+    active_at: Cell<Timestamp>,
+    is_sleeping: Cell<bool>,
+    activated: Notify,
+    poll_count: Cell<u64>,
+    polled: Notify,
+    has_peers: Cell<bool>,
+    is_closed: Cell<bool>,
+}
+
+impl Mailbox {
+    /// Creates a mailbox. It receives nothing until [`Mailbox::start`].
+    pub fn new(session: Rc<Session>) -> Rc<Self> {
+        let create_space = |_| RingSpace::new(session.scratch.get_ring_pages());
+        Rc::new(Self {
+            ring_spaces: RefCell::new((0..session.get_member_count()).map(create_space).collect()),
+            session,
+            outboxes: RefCell::default(),
+            dirty_outboxes: RefCell::default(),
+            chunk_buffer: RefCell::default(),
+            active_at: Cell::default(),
+            is_sleeping: Cell::default(),
+            activated: Notify::default(),
+            poll_count: Cell::default(),
+            polled: Notify::default(),
+            has_peers: Cell::default(),
+            is_closed: Cell::default(),
+        })
+    }
+
+    /// Starts delivering to `receiver`.
+    pub fn start(self: &Rc<Self>, receiver: Rc<dyn Receiver>) {
+        self.session.spawner.spawn(self.clone().poll_doorbells(receiver.clone()));
+        self.session.spawner.spawn(self.clone().watch_peers(receiver));
+    }
+
+    /// Returns whether this session has sent or received anything.
+    pub fn has_peers(&self) -> bool {
+        self.has_peers.get()
+    }
+
+    /// Stops reading rings, and waits until everything that was read has been delivered.
+    pub async fn stop_receiving(&self) {
+        self.is_closed.set(true);
+        if self.has_peers.get() {
+            self.wait_for_polls(2).await;
+        }
+    }
+
+    /// Keeps polling at a moderate rate, because this worker holds a lock that others may need.
+    pub fn expect_contention(&self) {
+        let now = self.session.fabric.get_time();
+        let was_slow = now - self.active_at.get() > CONTENTION_IDLE_TIME * 2;
+        let active_at = Timestamp(now.0.saturating_sub(CONTENTION_IDLE_TIME.as_nanos() as u64));
+        self.active_at.set(active_at.max(self.active_at.get()));
+        if was_slow && self.is_sleeping.replace(false) {
+            self.activated.notify_all();
+        }
+    }
+
+    /// Makes polling frequent for a while, because a message is likely.
+    #[inline]
+    pub fn expect_messages(&self) {
+        self.active_at.set(self.session.fabric.get_time());
+        if self.is_sleeping.replace(false) {
+            self.activated.notify_all();
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The format of a ring and of the words that describe it.
+//!
+//! A ring carries a byte stream in chunks. A chunk is one header word (16 bits of length, 48 of
+//! checksum) and its bytes, padded to a word. Positions count ring bytes and never wrap.
+//!
+//! Scratch slots are reused, so every word and chunk is bound to its pair of leases.
+
+use std::ops::Range;
+
+use farleaf_fabric::LeaseId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::scratch::PAGE_BYTES;
+
+pub(super) const CHUNK_HEADER_BYTES: usize = 8;
+pub(super) const MAX_CHUNK_BYTES: usize = 0xfff8;
+const TAG_SHIFT: u32 = 40;
+/// A doorbell has 24 bits for a position in words.
+const DOORBELL_POSITION_MASK: u64 = (1 << 24) - 1;
+const MARK_POSITION_MASK: u64 = (1 << TAG_SHIFT) - 1;
+
+/// Where a ring is in its sender's scratch slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Ring {
+    pub(super) first_page: usize,
+    /// A power of two.
+    pub(super) page_count: usize,
+}
+
+impl Ring {
+    pub(super) fn get_capacity(self) -> u64 {
+        self.page_count as u64 * PAGE_BYTES
+    }
+
+    /// Returns the one or two contiguous pieces of `positions`, as slot offsets and lengths.
+    pub(super) fn split_range(self, positions: Range<u64>) -> impl Iterator<Item = (u64, usize)> {
+        let base = self.first_page as u64 * PAGE_BYTES;
+        let start = positions.start % self.get_capacity();
+        let length = positions.end - positions.start;
+        let first_length = length.min(self.get_capacity() - start);
+        [(base + start, first_length as usize), (base, (length - first_length) as usize)]
+            .into_iter()
+            .filter(|piece| piece.1 > 0)
+    }
+}
+
+/// The identity of the stream from one lease to another.
+#[derive(Clone, Copy)]
+pub(super) struct StreamId(u64);
+
+impl StreamId {
+    pub(super) fn new(sender: LeaseId, receiver: LeaseId) -> Self {
+        Self(xxh3_64_with_seed(&sender.0.to_le_bytes(), receiver.0) | 1 << 63)
+    }
+
+    fn add_tag(self, payload: u64) -> u64 {
+        self.0 >> TAG_SHIFT << TAG_SHIFT | payload
+    }
+
+    fn matches_tag(self, word: u64) -> bool {
+        word >> TAG_SHIFT == self.0 >> TAG_SHIFT
+    }
+
+    pub(super) fn encode_doorbell(self, ring: Ring, written_position: u64) -> u64 {
+        let size_shift = u64::from(ring.page_count.trailing_zeros());
+        let position = (written_position / 8) & DOORBELL_POSITION_MASK;
+        self.add_tag(size_shift << 36 | (ring.first_page as u64) << 24 | position)
+    }
+
+    /// Returns the ring and how far it is written, given how far the receiver has read it.
+    pub(super) fn decode_doorbell(self, word: u64, read_position: u64) -> Option<(Ring, u64)> {
+        let ring =
+            Ring { first_page: (word >> 24 & 0xfff) as usize, page_count: 1 << (word >> 36 & 15) };
+        let unread = (word.wrapping_sub(read_position / 8) & DOORBELL_POSITION_MASK) * 8;
+        (self.matches_tag(word) && unread <= ring.get_capacity())
+            .then_some((ring, read_position + unread))
+    }
+
+    pub(super) fn encode_mark(self, position: u64) -> u64 {
+        self.add_tag((position / 8) & MARK_POSITION_MASK)
+    }
+
+    /// Returns the position of a read mark, which is at most `written_position`.
+    pub(super) fn decode_mark(self, word: u64, written_position: u64) -> u64 {
+        let lag = ((written_position / 8).wrapping_sub(word) & MARK_POSITION_MASK) * 8;
+        if self.matches_tag(word) { written_position.saturating_sub(lag) } else { 0 }
+    }
+
+    fn compute_chunk_header(self, position: u64, bytes: &[u8]) -> u64 {
+        let checksum = xxhash_rust::xxh3::xxh3_64(bytes) ^ self.0.wrapping_add(position << 16);
+        checksum >> 16 << 16 | bytes.len() as u64
+    }
+
+    /// Replaces `chunk` with the chunk that holds `bytes` at `position`.
+    pub(super) fn encode_chunk(self, position: u64, bytes: &[u8], chunk: &mut Vec<u8>) {
+        chunk.clear();
+        chunk.extend_from_slice(&self.compute_chunk_header(position, bytes).to_le_bytes());
+        chunk.extend_from_slice(bytes);
+        chunk.resize(chunk.len().next_multiple_of(8), 0);
+    }
+
+    /// Appends the bytes of `chunks`, which start at `position`, to `stream`. Returns `None` if
+    /// one of them does not belong to this stream.
+    pub(super) fn decode_chunks(
+        self,
+        mut position: u64,
+        mut chunks: &[u8],
+        stream: &mut Vec<u8>,
+    ) -> Option<()> {
+        while let Some((header, rest)) = chunks.split_first_chunk::<CHUNK_HEADER_BYTES>() {
+            let header = u64::from_le_bytes(*header);
+            let bytes = rest.get(..header as u16 as usize)?;
+            (header == self.compute_chunk_header(position, bytes)).then_some(())?;
+            stream.extend_from_slice(bytes);
+            let padded_length = bytes.len().next_multiple_of(8);
+            chunks = rest.get(padded_length..)?;
+            position += (CHUNK_HEADER_BYTES + padded_length) as u64;
+        }
+        Some(())
+    }
+}
+
+/// The free pages of this lease's scratch slot on one member.
+pub(super) struct RingSpace {
+    is_free: Vec<bool>,
+}
+
+impl RingSpace {
+    const MAX_RING_PAGES: usize = 64;
+
+    pub(super) fn new(pages: Range<usize>) -> Self {
+        Self { is_free: (0..pages.end).map(|page| pages.contains(&page)).collect() }
+    }
+
+    /// Allocates a ring of a size that leaves room for `peer_count` others.
+    pub(super) fn allocate(&mut self, peer_count: usize) -> Option<Ring> {
+        let free_count = self.is_free.iter().filter(|&&is_free| is_free).count();
+        let share = (self.is_free.len() / (2 * peer_count.max(1))).min(free_count / 8);
+        let max_shift = share.clamp(1, Self::MAX_RING_PAGES).ilog2();
+        let ring = (0..=max_shift).rev().find_map(|shift| {
+            let is_available = |pages: &[bool]| pages.iter().all(|&is_free| is_free);
+            let first_page = self.is_free.windows(1 << shift).position(is_available)?;
+            Some(Ring { first_page, page_count: 1 << shift })
+        })?;
+        self.is_free[ring.first_page..][..ring.page_count].fill(false);
+        Some(ring)
+    }
+
+    pub(super) fn free(&mut self, ring: Ring) {
+        self.is_free[ring.first_page..][..ring.page_count].fill(true);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn words_and_chunks_decode_only_in_their_own_stream() {
+        let own = StreamId::new(LeaseId(5), LeaseId(6));
+        let other = StreamId::new(LeaseId(6), LeaseId(5));
+        let ring = Ring { first_page: 77, page_count: 4 };
+        let position = (1 << 43) + 24;
+        let doorbell = own.encode_doorbell(ring, position);
+        assert_eq!(own.decode_doorbell(doorbell, position - 800), Some((ring, position)));
+        assert_eq!(other.decode_doorbell(doorbell, position - 800), None);
+        assert_eq!(own.decode_mark(own.encode_mark(position - 800), position), position - 800);
+        assert_eq!(other.decode_mark(own.encode_mark(position), position), 0);
+
+        let (mut chunk, mut stream) = (Vec::new(), Vec::new());
+        own.encode_chunk(position, b"parcel", &mut chunk);
+        assert_eq!(other.decode_chunks(position, &chunk, &mut stream), None);
+        assert_eq!(own.decode_chunks(position + 16_384, &chunk, &mut stream), None);
+        assert_eq!(own.decode_chunks(position, &chunk, &mut stream), Some(()));
+        assert_eq!(stream, b"parcel");
+    }
+}

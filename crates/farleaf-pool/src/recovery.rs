@@ -1,0 +1,240 @@
+//! Recovery of ended leases. Every step is idempotent, so any number of workers may run it.
+//!
+//! 1. Revoke the lease on every member.
+//! 2. Roll back and unlock each node in its lock lists.
+//! 3. Finish its splits and merges, and free the nodes that it claimed and never linked.
+//! 4. Release its scratch slots, once its mailbox peers have had time to read them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::control::Call;
+use farleaf_fabric::{LeaseId, Ticket, Timestamp};
+use futures::future::{LocalBoxFuture, join_all};
+use futures::{StreamExt, stream};
+
+use crate::layout::{NODE_BYTES, NodeId, Pointer};
+use crate::lock::ROLLBACK_BIT;
+use crate::lock_list::Record;
+use crate::scratch::RecoveryStage;
+use crate::session::{Session, wait_for_reply};
+use crate::table::{NodeState, Table};
+
+/// Live leases take turns, in an order that depends on the ended lease, so that usually one of
+/// them does the work and a few confirm it.
+const ROLLBACK_TURN: Duration = Duration::from_millis(40);
+const SETTLEMENT_TURN: Duration = Duration::from_millis(500);
+const RELEASE_DELAY: Duration = Duration::from_secs(3);
+const ROLLBACK_CONCURRENCY: usize = 256;
+const REPAIR_CONCURRENCY: usize = 64;
+
+/// What recovery needs from the data structure in the nodes.
+pub trait Repairer {
+    /// Finishes any split or merge at `pointer`, and returns whether the node is linked. The lease
+    /// that last worked on the node is rolled back.
+    fn repair_node(self: Rc<Self>, pointer: Pointer) -> LocalBoxFuture<'static, bool>;
+}
+
+struct EndedLease {
+    detected_at: Timestamp,
+    age_at_detection: Duration,
+    is_started: bool,
+}
+
+/// The slots of one lease: pairs of a member and a slot.
+type Slots = [(usize, u32)];
+
+impl Session {
+    /// Recovers ended leases for as long as the session lives. `own_lease` is this worker's
+    /// previous lease, which it recovers without waiting for its turn.
+    pub async fn recover_leases(
+        self: Rc<Self>,
+        repairer: Rc<dyn Repairer>,
+        own_lease: Option<LeaseId>,
+    ) {
+        let mut known = BTreeMap::<LeaseId, EndedLease>::new();
+        loop {
+            let ended = self.directory.list_ended();
+            known.retain(|id, _| ended.contains_key(id));
+            let own_id = self.lease.id;
+            let mut live: Vec<LeaseId> =
+                self.directory.get_table(self.directory.get_home(own_id)).keys().copied().collect();
+            live.retain(|id| !ended.contains_key(id));
+            let own_position = live.partition_point(|&id| id < own_id);
+            let now = self.fabric.get_time();
+            for (&id, &age) in ended.iter().filter(|(id, _)| **id != own_id) {
+                let new = EndedLease { detected_at: now, age_at_detection: age, is_started: false };
+                let state = known.entry(id).or_insert(new);
+                let distance =
+                    own_position + live.len() - live.partition_point(|&other| other < id);
+                let turn = if Some(id) == own_lease { 0 } else { distance % live.len().max(1) };
+                if !state.is_started && now >= state.detected_at + ROLLBACK_TURN * turn as u32 {
+                    state.is_started = true;
+                    let release_at =
+                        state.detected_at + RELEASE_DELAY.saturating_sub(state.age_at_detection);
+                    let task = self.clone().recover_lease(id, turn, release_at, repairer.clone());
+                    self.spawner.spawn(task);
+                }
+            }
+            let updated = self.directory.updated.wait();
+            if known.values().all(|state| state.is_started) {
+                updated.await;
+            } else {
+                self.fabric.sleep(ROLLBACK_TURN).await;
+            }
+        }
+    }
+
+    async fn recover_lease(
+        self: Rc<Self>,
+        id: LeaseId,
+        turn: usize,
+        release_at: Timestamp,
+        repairer: Rc<dyn Repairer>,
+    ) {
+        if !self.check_stage(id, RecoveryStage::RolledBack).await {
+            let (slots, records) = self.read_lock_lists(id).await;
+            let nodes = records.iter().filter_map(|record| match record {
+                Record::Lock(node) => Some(*node),
+                Record::Intent(_) => None,
+            });
+            stream::iter(nodes)
+                .for_each_concurrent(ROLLBACK_CONCURRENCY, |node| self.free_lock(node, id))
+                .await;
+            self.complete_stage(id, &slots, RecoveryStage::RolledBack).await;
+            self.fabric.count_event("lease_rolled_back");
+            tracing::info!(
+                lease = id.0,
+                record_count = records.len(),
+                "rolled back an ended lease"
+            );
+        }
+        self.fabric.sleep(SETTLEMENT_TURN * turn as u32).await;
+        if !self.check_stage(id, RecoveryStage::Settled).await {
+            let (slots, records) = self.read_lock_lists(id).await;
+            for record in records {
+                match record {
+                    Record::Intent(Pointer { node, .. }) if node == node.get_table() => {
+                        self.settle_claims(node, id, &repairer).await;
+                    }
+                    Record::Intent(pointer) => _ = repairer.clone().repair_node(pointer).await,
+                    Record::Lock(_) => {}
+                }
+            }
+            self.complete_stage(id, &slots, RecoveryStage::Settled).await;
+            self.fabric.count_event("lease_settled");
+        }
+        self.fabric.sleep(release_at - self.fabric.get_time()).await;
+        if !self.list_slots(id).is_empty() {
+            self.directory.call_everywhere(&Call::Release { lease: id }).await;
+        }
+    }
+
+    fn list_slots(&self, id: LeaseId) -> Vec<(usize, u32)> {
+        (0..self.get_member_count())
+            .filter_map(|member| Some((member, self.directory.get_slot(member, id)?)))
+            .collect()
+    }
+
+    /// Returns whether `stage` is complete on every member, or the lease is released.
+    async fn check_stage(&self, id: LeaseId, stage: RecoveryStage) -> bool {
+        let reads = self.list_slots(id).into_iter().map(|(member, slot)| {
+            wait_for_reply(self.lease.links[member].read(self.scratch.locate_flag(slot, stage), 8))
+        });
+        join_all(reads).await.iter().all(|flag| flag.get_word(0) == id.0)
+    }
+
+    async fn complete_stage(&self, id: LeaseId, slots: &Slots, stage: RecoveryStage) {
+        join_all(self.write_flags(id, slots, stage).into_iter().map(wait_for_reply)).await;
+    }
+
+    fn write_flags(&self, id: LeaseId, slots: &Slots, stage: RecoveryStage) -> Vec<Ticket> {
+        let write_flag = |&(member, slot): &(usize, u32)| {
+            self.lease.links[member].write_word(self.scratch.locate_flag(slot, stage), id.0)
+        };
+        slots.iter().map(write_flag).collect()
+    }
+
+    /// Fences `id` and reads its records. If it was released meanwhile, they may be those of
+    /// another lease, which is harmless: every step checks that `id` owns what it changes.
+    async fn read_lock_lists(&self, id: LeaseId) -> (Vec<(usize, u32)>, BTreeSet<Record>) {
+        self.directory.revoke_everywhere(id).await;
+        if self.list_slots(id).len() < self.get_member_count() {
+            self.directory.refresh_all_tables().await;
+        }
+        let slots = self.list_slots(id);
+        let length = self.scratch.get_lock_list_capacity() * 8;
+        let reads = slots.iter().map(|&(member, slot)| {
+            let address = self.scratch.locate_lock_list(slot, 0);
+            wait_for_reply(self.lease.links[member].read(address, length))
+        });
+        let lists = join_all(reads).await;
+        let words = lists.iter().flat_map(|list| list.as_chunks().0);
+        (slots, words.filter_map(|word| Record::decode(u64::from_le_bytes(*word))).collect())
+    }
+
+    /// Returns once `id` does not hold `node` and no rollback of the node is in progress. Only
+    /// then does the primary decide for good whether the last commit of `id` took effect.
+    async fn free_lock(self: &Rc<Self>, node: NodeId, id: LeaseId) {
+        let link = self.get_link(self.get_shard(node).primary);
+        for attempt in 0.. {
+            let word = wait_for_reply(self.read_lock_word(node)).await.get_word(0);
+            if word != id.0 && word & ROLLBACK_BIT == 0 {
+                return;
+            }
+            if let Ok(lock) = self.try_lock(node, 0).await.lock {
+                drop(lock);
+                wait_for_reply(link.ping()).await;
+                return;
+            }
+            self.back_off(attempt).await;
+        }
+    }
+
+    async fn settle_claims(
+        self: &Rc<Self>,
+        table_node: NodeId,
+        id: LeaseId,
+        repairer: &Rc<dyn Repairer>,
+    ) {
+        // Entries that `id` owns change only when they are settled, so no lock is needed to read.
+        let table = Table::decode(&self.read(table_node, 0, NODE_BYTES).wait().await);
+        let claimed = Table::list_nodes(table_node)
+            .filter(|&node| table.get_entry(node).state == NodeState::Claimed(id))
+            .map(|node| Pointer { node, generation: table.get_entry(node).generation });
+        let decide = async |pointer| match repairer.clone().repair_node(pointer).await {
+            true => (pointer, NodeState::InUse),
+            false => {
+                self.fabric.count_event("unlinked_node_freed");
+                (pointer, NodeState::Free)
+            }
+        };
+        let decisions: Vec<_> =
+            stream::iter(claimed).map(decide).buffered(REPAIR_CONCURRENCY).collect().await;
+        if !decisions.is_empty() {
+            self.set_node_states(table_node, &decisions, Some(id)).await;
+        }
+    }
+
+    /// Waits until the session has no lock, claim or intent, and marks its lease as recovered.
+    /// `has_peers` keeps the slots for the workers that may still read its mailbox.
+    pub async fn end_lease(&self, has_peers: bool) {
+        self.lock_lists.close().await;
+        // Every unlock must have been executed before any member carries a flag.
+        join_all(self.lease.links.iter().map(|link| wait_for_reply(link.ping()))).await;
+        let id = self.lease.id;
+        let slots: Vec<_> = self.lease.slots.iter().copied().enumerate().collect();
+        self.write_flags(id, &slots, RecoveryStage::RolledBack);
+        self.complete_stage(id, &slots, RecoveryStage::Settled).await;
+        if !has_peers {
+            let calls = [Call::Revoke { lease: id }, Call::Release { lease: id }];
+            let answers = self
+                .lease
+                .links
+                .iter()
+                .flat_map(|link| calls.each_ref().map(|call| link.call(call)));
+            join_all(answers).await;
+        }
+    }
+}

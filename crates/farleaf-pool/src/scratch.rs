@@ -1,0 +1,82 @@
+//! The layout of a scratch slot. A lease has one slot on each member.
+//!
+//! | Part | Written by | Purpose |
+//! | --- | --- | --- |
+//! | Flags | recoverers | How far the recovery of this lease has come |
+//! | Lock list | the owner | The nodes that it may have locked, and its unfinished work |
+//! | Doorbells | senders | One word per slot: how far that sender has written |
+//! | Read marks | the owner | Two words per slot: how far it has read from that sender |
+//! | Rings | the owner | Its outgoing messages |
+
+use std::ops::Range;
+
+use farleaf_fabric::{Address, Region};
+
+use crate::cluster::Lease;
+
+/// Rings are allocated in pages of this size.
+pub(crate) const PAGE_BYTES: u64 = 4096;
+/// A doorbell has 12 bits for the first page of a ring.
+const MAX_PAGES: u64 = 1 << 12;
+const LOCK_LIST_OFFSET: u64 = 64;
+const MAX_LOCK_LIST_ENTRIES: u64 = 8192;
+
+/// A stage of recovery. Its flag word holds the id of the lease once the stage is complete, so a
+/// late write to a reused slot sets no flag of the new owner.
+#[derive(Clone, Copy)]
+pub(crate) enum RecoveryStage {
+    /// No lock is held, and the replicas of every node that was locked are equal.
+    RolledBack = 0,
+    /// Splits and merges are finished, and no node is claimed.
+    Settled = 1,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ScratchLayout {
+    slot_bytes: u64,
+    slot_count: u64,
+}
+
+impl ScratchLayout {
+    pub(crate) fn new(lease: &Lease) -> Self {
+        Self {
+            slot_bytes: lease.scratch_slot_bytes.into(),
+            slot_count: lease.scratch_slot_count.into(),
+        }
+    }
+
+    pub(crate) fn locate(self, slot: u32, offset: u64) -> Address {
+        Address { region: Region::Scratch, offset: u64::from(slot) * self.slot_bytes + offset }
+    }
+
+    pub(crate) fn locate_flag(self, slot: u32, stage: RecoveryStage) -> Address {
+        self.locate(slot, stage as u64 * 8)
+    }
+
+    pub(crate) fn get_lock_list_capacity(self) -> usize {
+        (self.slot_bytes / 256).min(MAX_LOCK_LIST_ENTRIES) as usize
+    }
+
+    pub(crate) fn locate_lock_list(self, slot: u32, index: usize) -> Address {
+        self.locate(slot, LOCK_LIST_OFFSET + index as u64 * 8)
+    }
+
+    fn get_doorbells_offset(self) -> u64 {
+        LOCK_LIST_OFFSET + self.get_lock_list_capacity() as u64 * 8
+    }
+
+    pub(crate) fn locate_doorbell(self, slot: u32, sender_slot: u32) -> Address {
+        self.locate(slot, self.get_doorbells_offset() + u64::from(sender_slot) * 8)
+    }
+
+    /// The first word is set before a read of the ring, and the second after it.
+    pub(crate) fn locate_read_marks(self, slot: u32, sender_slot: u32) -> Address {
+        let marks_offset = self.get_doorbells_offset() + self.slot_count * 8;
+        self.locate(slot, marks_offset + u64::from(sender_slot) * 16)
+    }
+
+    pub(crate) fn get_ring_pages(self) -> Range<usize> {
+        let start = (self.get_doorbells_offset() + self.slot_count * 24).div_ceil(PAGE_BYTES);
+        start as usize..(self.slot_bytes / PAGE_BYTES).min(MAX_PAGES) as usize
+    }
+}

@@ -1,0 +1,229 @@
+//! Reads and commits of replicated nodes under one lease.
+//!
+//! No method here returns an error. When a link fails, the futures that depend on it stay pending,
+//! and the owner of the session drops all of its tasks. What they left behind is then recovered
+//! exactly as after a crash.
+
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use farleaf_fabric::{Address, Fabric, LeaseId, Link, ReplyData, SeededBug, Spawner, Ticket};
+
+use crate::cluster::{Lease, Replica, Shard, Supervisor};
+use crate::directory::Directory;
+use crate::layout::{NODE_BYTES, NodeId};
+use crate::lock::Lock;
+use crate::lock_list::LockLists;
+use crate::scratch::ScratchLayout;
+
+const MAX_BACKOFF: Duration = Duration::from_millis(50);
+
+/// One worker's access to the pool, from joining until the first failure.
+pub struct Session {
+    /// The clock and the randomness.
+    pub fabric: Rc<Fabric>,
+    /// Starts tasks that end with the session.
+    pub spawner: Spawner,
+    /// The other leases.
+    pub directory: Directory,
+    pub(crate) lease: Rc<Lease>,
+    pub(crate) scratch: ScratchLayout,
+    pub(crate) lock_lists: LockLists,
+    supervisor: Rc<Supervisor>,
+}
+
+/// One `WRITE` of a commit.
+#[derive(Clone, Copy)]
+pub struct Patch<'a> {
+    /// Offset in the node.
+    pub offset: usize,
+    /// The new bytes.
+    pub bytes: &'a [u8],
+    /// The patch only guards concurrent readers, and a later patch overwrites it.
+    pub is_primary_only: bool,
+}
+
+impl<'a> Patch<'a> {
+    /// Creates a patch for both replicas.
+    pub fn new(offset: usize, bytes: &'a [u8]) -> Self {
+        Self { offset, bytes, is_primary_only: false }
+    }
+}
+
+/// A posted read of a node.
+pub struct PendingRead {
+    data: Ticket,
+    /// A deposed primary may still answer. Its successor is the backup, whose epoch is raised
+    /// before it takes a write, so a frame that the backup accepts proves the data current.
+    confirmation: Ticket,
+}
+
+impl PendingRead {
+    /// Returns the bytes if they have arrived and are confirmed. Otherwise the waker of `context`
+    /// is woken when that may have changed.
+    #[inline]
+    pub fn poll_data(&self, context: &mut Context<'_>) -> Option<&[u8]> {
+        if !self.data.poll_completion(context) || !self.confirmation.poll_completion(context) {
+            return None;
+        }
+        self.confirmation.get_data().and(self.data.get_data())
+    }
+
+    /// Waits for the bytes.
+    pub async fn wait(self) -> ReplyData {
+        poll_fn(|context| self.poll_data(context).map_or(Poll::Pending, |_| Poll::Ready(()))).await;
+        wait_for_reply(self.data).await
+    }
+}
+
+/// Returns the result of a verb, and stays pending if its link has failed.
+pub async fn wait_for_reply(ticket: Ticket) -> ReplyData {
+    match ticket.await {
+        Ok(data) => data,
+        Err(_) => std::future::pending().await,
+    }
+}
+
+impl Session {
+    /// Starts a session. The caller runs [`Supervisor::run`] and ends the session when it returns.
+    pub fn start(lease: Rc<Lease>, supervisor: Rc<Supervisor>, spawner: Spawner) -> Rc<Self> {
+        let scratch = ScratchLayout::new(&lease);
+        let session = Rc::new(Self {
+            fabric: lease.fabric.clone(),
+            spawner,
+            directory: Directory::new(lease.clone()),
+            lock_lists: LockLists::new(lease.links.len(), scratch.get_lock_list_capacity()),
+            lease,
+            scratch,
+            supervisor,
+        });
+        let watcher = session.clone();
+        session.spawner.spawn(async move { watcher.directory.watch_tables().await });
+        session
+    }
+
+    /// Returns the id of this session's lease.
+    pub fn get_lease_id(&self) -> LeaseId {
+        self.lease.id
+    }
+
+    /// Returns the number of members.
+    pub fn get_member_count(&self) -> usize {
+        self.lease.links.len()
+    }
+
+    /// Returns the index of the member that holds the primary replica of `node`.
+    #[inline]
+    pub fn get_primary_index(&self, node: NodeId) -> usize {
+        self.get_shard(node).primary.member.into()
+    }
+
+    #[inline]
+    pub(crate) fn get_shard(&self, node: NodeId) -> &Shard {
+        let configuration = &self.lease.configuration;
+        &configuration.shards[configuration.geometry.get_shard(node)]
+    }
+
+    #[inline]
+    pub(crate) fn get_link(&self, replica: Replica) -> &Link {
+        &self.lease.links[usize::from(replica.member)]
+    }
+
+    #[inline]
+    pub(crate) fn locate_image(&self, replica: Replica, node: NodeId, offset: usize) -> Address {
+        let geometry = self.lease.configuration.geometry;
+        geometry.locate_image(replica.extent, node).add_offset(offset as u64)
+    }
+
+    /// Posts a read of `length` bytes at `offset` of `node`. It may be torn by a concurrent write.
+    #[inline]
+    pub fn read(&self, node: NodeId, offset: usize, length: usize) -> PendingRead {
+        debug_assert!(offset + length <= NODE_BYTES);
+        let shard = self.get_shard(node);
+        let address = self.locate_image(shard.primary, node, offset);
+        let data = self.get_link(shard.primary).read(address, length);
+        let confirmation = if self.fabric.has_bug(SeededBug("read-without-backup")) {
+            data.clone()
+        } else {
+            self.get_link(shard.backup).ping()
+        };
+        PendingRead { data, confirmation }
+    }
+
+    /// Proves that `lock` was still held, on the current primary, at some moment after this call.
+    /// An answer that writes nothing needs this.
+    pub async fn confirm_lock(&self, lock: &Lock) {
+        self.read(lock.get_node(), 0, 0).wait().await;
+    }
+
+    pub(crate) fn is_writable(&self, node: NodeId) -> bool {
+        self.supervisor.is_writable(self.lease.configuration.geometry.get_shard(node))
+    }
+
+    /// Waits until the shard of `node` has two complete replicas and is not being moved.
+    pub async fn wait_until_writable(&self, node: NodeId) {
+        if !self.is_writable(node) && !self.fabric.has_bug(SeededBug("write-with-one-copy")) {
+            let shard = self.lease.configuration.geometry.get_shard(node);
+            self.supervisor.clone().wait_until_writable(shard).await;
+        }
+    }
+
+    /// Posts the first half of a commit, to the backup. From now on the write may take effect.
+    /// The caller has awaited [`Session::wait_until_writable`].
+    pub fn replicate(&self, lock: &Lock, patches: &[Patch<'_>]) -> Ticket {
+        let shard = self.get_shard(lock.get_node());
+        if self.fabric.has_bug(SeededBug("primary-first")) {
+            return self.write_patches(shard.primary, lock.get_node(), patches.iter());
+        }
+        let patches = patches.iter().filter(|patch| !patch.is_primary_only);
+        self.write_patches(shard.backup, lock.get_node(), patches)
+    }
+
+    /// Posts the second half of a commit, to the primary, where readers see it. The caller has
+    /// awaited [`Session::replicate`], unless the node is not reachable yet. It may drop the lock
+    /// at once, since the unlock follows on the same connection.
+    pub fn publish(&self, lock: &Lock, patches: &[Patch<'_>]) -> Ticket {
+        let shard = self.get_shard(lock.get_node());
+        let is_reversed = self.fabric.has_bug(SeededBug("primary-first"));
+        let replica = if is_reversed { shard.backup } else { shard.primary };
+        self.write_patches(replica, lock.get_node(), patches.iter())
+    }
+
+    /// Writes the images of nodes that nothing points to yet, to both replicas at once.
+    pub async fn write_unreachable(&self, nodes: &[(&Lock, &[u8])]) {
+        let mut tickets = Vec::with_capacity(nodes.len() * 2);
+        for &(lock, image) in nodes {
+            self.wait_until_writable(lock.get_node()).await;
+            let patches = [Patch::new(0, image)];
+            tickets.extend([self.replicate(lock, &patches), self.publish(lock, &patches)]);
+        }
+        if self.fabric.has_bug(SeededBug("link-before-write")) {
+            return;
+        }
+        for ticket in tickets {
+            wait_for_reply(ticket).await;
+        }
+    }
+
+    pub(crate) fn write_patches<'a>(
+        &self,
+        replica: Replica,
+        node: NodeId,
+        patches: impl Iterator<Item = &'a Patch<'a>>,
+    ) -> Ticket {
+        let link = self.get_link(replica);
+        let write = |patch: &Patch<'_>| {
+            link.write(self.locate_image(replica, node, patch.offset), patch.bytes)
+        };
+        patches.map(write).last().unwrap_or_else(|| link.ping())
+    }
+
+    /// Sleeps for a random time that starts at one round trip and doubles with `attempt`.
+    pub async fn back_off(&self, attempt: u32) {
+        let bound = (self.fabric.get_round_trip() * (1 << attempt.min(16))).min(MAX_BACKOFF);
+        let delay_ns = self.fabric.choose_index(bound.as_nanos() as usize + 1);
+        self.fabric.sleep(Duration::from_nanos(delay_ns as u64)).await;
+    }
+}

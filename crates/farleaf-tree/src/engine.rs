@@ -1,0 +1,276 @@
+//! One worker: it joins the pool, runs requests, and starts over whenever its session ends.
+//!
+//! Every failure has the same handling. The links are closed, all tasks are dropped, and the old
+//! lease is recovered like that of a crashed worker.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use farleaf_fabric::{Epoch, Fabric, LeaseId, Notify, Sleep, TaskSet};
+use farleaf_pool::Session;
+use farleaf_pool::cluster::{JoinError, Joiner, Lease, Supervisor};
+use futures::FutureExt;
+use futures::future::{Either, LocalBoxFuture, select};
+
+use crate::cache::Cache;
+use crate::options::EngineOptions;
+use crate::pending::{PendingTable, RequestId};
+use crate::request::{Cause, Completion, Error, Request};
+use crate::statistics::Statistics;
+use crate::tree::{Tree, WorkerState};
+
+const TIMEOUT_CHECKS_PER_TIMEOUT: u32 = 32;
+/// A graceful end that takes longer than this becomes an abrupt one.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Requests beyond this many wait in order of arrival. That bounds the size of frames, and with it
+/// the round trip of the heartbeats, however large the backlog is.
+const MAX_RUNNING_REQUESTS: usize = 16_384;
+
+/// What an [`Engine`] is doing.
+#[derive(Clone, Debug)]
+pub enum EngineState {
+    /// It has no lease. Requests wait for one until they time out.
+    Joining {
+        /// Why the last attempt failed.
+        last_error: Option<JoinError>,
+    },
+    /// It runs requests.
+    Ready {
+        /// The epoch of the lease.
+        epoch: Epoch,
+        /// The lease.
+        lease: LeaseId,
+    },
+    /// [`Engine::close`] has finished.
+    Closed,
+}
+
+struct RunningSession {
+    lease: Rc<Lease>,
+    tree: Rc<Tree>,
+    tasks: TaskSet,
+    /// Completes when the session must end.
+    end: LocalBoxFuture<'static, ()>,
+    control: Rc<SessionControl>,
+}
+
+#[derive(Default)]
+struct SessionControl {
+    /// The session starts no more requests, and ends once the running ones have finished.
+    is_draining: std::cell::Cell<bool>,
+    changed: Notify,
+}
+
+impl Drop for RunningSession {
+    fn drop(&mut self) {
+        // This precedes the drop of the tasks, so the unlock of an unfinished commit is never sent.
+        self.lease.links.iter().for_each(|link| link.close());
+    }
+}
+
+enum Phase {
+    Joining(LocalBoxFuture<'static, Rc<Lease>>),
+    Running(RunningSession),
+    Closed,
+}
+
+/// A compute server on one thread, without I/O. A driver moves the frames of its [`Fabric`].
+pub struct Engine {
+    fabric: Rc<Fabric>,
+    joiner: Rc<Joiner>,
+    worker: Rc<WorkerState>,
+    phase: Phase,
+    waiting: VecDeque<RequestId>,
+    timeout_check: Option<Sleep>,
+    /// The lease of the last session, and the id of its pool.
+    previous: Option<(LeaseId, u64)>,
+    is_closing: bool,
+}
+
+impl Engine {
+    /// Creates an engine that starts to join the pool at the first [`Engine::poll`].
+    pub fn new(fabric: Rc<Fabric>, options: EngineOptions) -> Self {
+        let joiner = Rc::new(Joiner::new(fabric.clone(), options.memory_servers.clone()));
+        let worker = Rc::new(WorkerState {
+            pending: PendingTable::new(fabric.clone()),
+            cache: RefCell::new(Cache::new(options.cache_bytes)),
+            statistics: RefCell::default(),
+            options,
+        });
+        let phase = start_joining(&joiner);
+        Self {
+            fabric,
+            joiner,
+            worker,
+            phase,
+            waiting: VecDeque::new(),
+            timeout_check: None,
+            previous: None,
+            is_closing: false,
+        }
+    }
+
+    /// Starts a request. Exactly one [`Completion`] with `tag` follows. Concurrent requests take
+    /// effect in any order.
+    #[inline]
+    pub fn submit(&mut self, tag: u64, request: Request) {
+        let pending = &self.worker.pending;
+        if let Err(error) = request.validate() {
+            pending.refuse(tag, error);
+        } else if self.is_closing {
+            pending.refuse(tag, Error::NotApplied(Cause::Closed));
+        } else if pending.get_request_count() >= self.worker.options.max_pending {
+            pending.refuse(tag, Error::NotApplied(Cause::Overloaded));
+        } else {
+            self.waiting.push_back(pending.add_request(tag, request));
+        }
+    }
+
+    /// Returns the next finished request.
+    #[inline]
+    pub fn pop_completion(&mut self) -> Option<Completion> {
+        self.worker.pending.pop_completion()
+    }
+
+    /// Runs everything that is ready. Call it after [`Engine::submit`], after the driver has moved
+    /// the time or delivered replies, and whenever the waker of `context` has been woken.
+    pub fn poll(&mut self, context: &mut Context<'_>) {
+        self.check_timeouts(context);
+        while self.poll_phase(context).is_ready() {}
+    }
+
+    /// Returns `Ready` after a change of the phase.
+    fn poll_phase(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let is_finished = self.is_closing && self.worker.pending.get_request_count() == 0;
+        match &mut self.phase {
+            Phase::Closed => return Poll::Pending,
+            Phase::Joining(_) if is_finished => self.phase = Phase::Closed,
+            Phase::Joining(join) => {
+                let lease = std::task::ready!(join.poll_unpin(context));
+                self.phase = Phase::Running(self.start_session(lease));
+            }
+            Phase::Running(session) => {
+                let (tree, pending) = (&session.tree, &self.worker.pending);
+                tree.poll_lookups(context);
+                // Replies are handled before new requests, which then see the freshest state.
+                session.tasks.poll_tasks(context);
+                while !session.control.is_draining.get()
+                    && pending.get_running_count() < MAX_RUNNING_REQUESTS
+                    && let Some(id) = self.waiting.pop_front()
+                {
+                    if pending.mark_running(id) {
+                        tree.start_request(id);
+                    }
+                }
+                if self.is_closing
+                    && pending.get_request_count() == 0
+                    && !session.control.is_draining.replace(true)
+                {
+                    session.control.changed.notify_all();
+                }
+                let end = session.end.poll_unpin(context);
+                session.tasks.poll_tasks(context);
+                tree.mailbox.flush();
+                std::task::ready!(end);
+                self.phase = start_joining(&self.joiner);
+                self.waiting = self.worker.pending.reset_running().into();
+                self.worker.statistics.borrow_mut().sessions_lost += u64::from(!self.is_closing);
+            }
+        }
+        Poll::Ready(())
+    }
+
+    fn start_session(&mut self, lease: Rc<Lease>) -> RunningSession {
+        let pool_id = lease.configuration.pool_id;
+        let previous = self.previous.replace((lease.id, pool_id));
+        if previous.is_some_and(|previous| previous.1 != pool_id) {
+            self.worker.cache.replace(Cache::new(self.worker.options.cache_bytes));
+        }
+        let tasks = TaskSet::default();
+        let supervisor = Supervisor::new(self.joiner.clone(), lease.clone());
+        let session = Session::start(lease.clone(), supervisor.clone(), tasks.get_spawner());
+        let tree = Tree::start(self.worker.clone(), session, previous.map(|previous| previous.0));
+        let control = Rc::<SessionControl>::default();
+        // A task of its own is polled only when it is woken.
+        let (sender, receiver) = futures::channel::oneshot::channel();
+        let supervision = supervise_session(tree.clone(), supervisor, control.clone());
+        tasks.get_spawner().spawn(supervision.map(|()| _ = sender.send(())));
+        RunningSession { lease, tree, tasks, end: receiver.map(|_| ()).boxed_local(), control }
+    }
+
+    fn check_timeouts(&mut self, context: &mut Context<'_>) {
+        let (pending, timeout) = (&self.worker.pending, self.worker.options.timeout);
+        if self
+            .timeout_check
+            .as_mut()
+            .is_some_and(|sleep| Pin::new(sleep).poll(context).is_pending())
+        {
+            return;
+        }
+        if self.timeout_check.take().is_some() {
+            pending.fail_older_than(timeout, Cause::Timeout);
+            self.waiting.retain(|&id| pending.is_pending(id));
+        }
+        if pending.get_request_count() > 0 {
+            let interval = (timeout / TIMEOUT_CHECKS_PER_TIMEOUT).max(Duration::from_micros(100));
+            _ = Pin::new(self.timeout_check.insert(self.fabric.sleep(interval))).poll(context);
+        }
+    }
+
+    /// Refuses new requests, finishes the pending ones, and leaves the pool without work for a
+    /// recoverer. Poll until the state is [`EngineState::Closed`].
+    pub fn close(&mut self) {
+        self.is_closing = true;
+    }
+
+    /// Returns what the engine is doing.
+    pub fn get_state(&self) -> EngineState {
+        match &self.phase {
+            Phase::Joining(_) => EngineState::Joining { last_error: self.joiner.get_last_error() },
+            Phase::Running(RunningSession { lease, .. }) => {
+                EngineState::Ready { epoch: lease.configuration.epoch, lease: lease.id }
+            }
+            Phase::Closed => EngineState::Closed,
+        }
+    }
+
+    /// Returns the number of requests without a result.
+    pub fn get_pending_count(&self) -> usize {
+        self.worker.pending.get_request_count()
+    }
+
+    /// Returns the counters.
+    pub fn get_statistics(&self) -> Statistics {
+        let cache_bytes = self.worker.cache.borrow().get_used_bytes() as u64;
+        Statistics { cache_bytes, ..*self.worker.statistics.borrow() }
+    }
+}
+
+fn start_joining(joiner: &Rc<Joiner>) -> Phase {
+    let joiner = joiner.clone();
+    Phase::Joining(Box::pin(async move { joiner.join().await }))
+}
+
+/// Returns when the session has failed, or has ended gracefully for a close or a planned change.
+async fn supervise_session(
+    tree: Rc<Tree>,
+    supervisor: Rc<Supervisor>,
+    control: Rc<SessionControl>,
+) {
+    let drain = async {
+        let close = control.changed.wait_until(|| control.is_draining.get());
+        select(pin!(close), pin!(supervisor.wait_for_planned_change())).await;
+        control.is_draining.set(true);
+        tree.fabric.run_with_timeout(CLOSE_TIMEOUT, tree.close()).await;
+    };
+    if let Either::Right((end, _)) = select(pin!(drain), pin!(supervisor.clone().run())).await
+        && !tree.is_closing.get()
+    {
+        tree.fabric.count_event("session_failed");
+        tracing::warn!(lease = tree.session.get_lease_id().0, "the session has ended: {end}");
+    }
+}

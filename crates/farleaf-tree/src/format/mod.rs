@@ -1,0 +1,9 @@
+//! The bytes of nodes. Nothing here does I/O.
+
+pub(crate) mod block;
+pub(crate) mod image;
+pub(crate) mod node;
+pub(crate) mod overflow;
+mod packing;
+pub(crate) mod split;
+pub(crate) mod varint;

@@ -1,0 +1,111 @@
+//! A node in decoded form.
+//!
+//! The tree is a mirrored B-link tree: a split moves the *lower* entries to a new node, and each
+//! node links to its *left* sibling. The address and the high fence of a node never change, so the
+//! newest leaf of an ascending run stays where caches and lock holders expect it.
+
+use std::ops::Range;
+
+use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
+
+use super::block::{MAX_SIZE_SHIFT, UNIT_BYTES};
+use crate::entries::{Entries, StoredValue};
+use crate::key::{Probe, count_common_bytes};
+use crate::request::Bytes;
+
+/// The root never moves. It grows by moving its entries down, and never shrinks.
+pub(crate) const ROOT: Pointer = Pointer { node: NodeId(1), generation: 1 };
+
+/// A reference from a parent or a right sibling.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Child {
+    pub(crate) pointer: Pointer,
+    /// The block size of the node when the reference was written. It is a hint for readers.
+    pub(crate) size_shift: u8,
+    /// The node is being merged into its right sibling. A mark is irrevocable.
+    pub(crate) is_marked: bool,
+}
+
+impl Child {
+    pub(crate) fn new(pointer: Pointer, size_shift: u8) -> Self {
+        Self { pointer, size_shift, is_marked: false }
+    }
+
+    pub(crate) fn encode(self) -> [u8; 8] {
+        let flags = u64::from(self.size_shift) << 60 | u64::from(self.is_marked) << 63;
+        (self.pointer.to_word() | flags).to_le_bytes()
+    }
+
+    #[inline]
+    pub(crate) fn decode(bytes: &[u8]) -> Self {
+        let word = bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
+        let size_shift = (word >> 60 & 7).min(MAX_SIZE_SHIFT.into()) as u8;
+        Self { pointer: Pointer::from_word(word), size_shift, is_marked: word >> 63 == 1 }
+    }
+}
+
+/// A node that covers `[low, high)`.
+///
+/// The key of an inner entry is the high fence of the previous child, or `low` for the first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Node {
+    pub(crate) level: u8,
+    pub(crate) low: Bytes,
+    pub(crate) high: Bytes,
+    pub(crate) left: Option<Child>,
+    /// The node never changes again, and its right sibling takes, or has taken, its entries.
+    pub(crate) is_frozen: bool,
+    pub(crate) entries: Entries,
+}
+
+impl Node {
+    pub(crate) fn covers(&self, probe: Probe<'_>) -> bool {
+        probe.is_within(&self.low, &self.high)
+    }
+
+    /// Returns the fence between the entries at `index - 1` and `index`.
+    #[inline]
+    pub(crate) fn get_separator(&self, index: usize) -> &[u8] {
+        let key = self.entries.get_key(index);
+        match self.level {
+            0 => &key[..=count_common_bytes(self.entries.get_key(index - 1), key)],
+            _ => key,
+        }
+    }
+
+    pub(crate) fn get_child(&self, index: usize) -> Child {
+        Child::decode(self.entries.get_value(index))
+    }
+
+    pub(crate) fn set_child(&mut self, index: usize, child: Child) {
+        self.entries.replace_value(index, StoredValue::from_inline(&child.encode()));
+    }
+
+    pub(crate) fn get_child_high(&self, index: usize) -> &[u8] {
+        if index + 1 < self.entries.len() { self.entries.get_key(index + 1) } else { &self.high }
+    }
+
+    /// Returns the index of the child whose range holds `probe`, which the node covers.
+    pub(crate) fn find_child(&self, probe: Probe<'_>) -> usize {
+        self.entries.partition_keys(|key| !probe.is_before(key)).saturating_sub(1)
+    }
+
+    /// Returns a node with the entries at `indexes` and the given fences, and no link.
+    pub(crate) fn copy_part(&self, indexes: Range<usize>, low: &[u8], high: &[u8]) -> Self {
+        let mut entries = Entries::with_capacity(indexes.len().max(128), NODE_BYTES * 5 / 4);
+        entries.extend_from(&self.entries, indexes);
+        let (low, high) = (Bytes::from_slice(low), Bytes::from_slice(high));
+        Self { level: self.level, low, high, left: None, is_frozen: false, entries }
+    }
+
+    /// Estimates the share of the node's capacity that its entries take.
+    pub(crate) fn estimate_fill(&self, max_entries: Option<usize>) -> f32 {
+        let Some(last_key) = self.entries.get_last_key() else { return 0.0 };
+        let prefix_length = count_common_bytes(self.entries.get_key(0), last_key);
+        let size = |(key, value): (&[u8], &[u8])| key.len() - prefix_length + value.len() + 1;
+        let byte_count: usize = self.entries.iter().map(size).sum();
+        // Block headers and padding take about an eighth of each unit.
+        let byte_fill = byte_count as f32 / (NODE_BYTES - NODE_BYTES * 32 / UNIT_BYTES) as f32;
+        byte_fill.max(max_entries.map_or(0.0, |max| self.entries.len() as f32 / max as f32))
+    }
+}

@@ -1,0 +1,142 @@
+//! Comparison of keys and fences, and their positions on a number line.
+//!
+//! A range is `[low, high)`. An empty `high` stands for infinity.
+
+use std::cmp::Ordering;
+
+use crate::request::Bytes;
+
+/// A position in the key space.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Probe<'a> {
+    pub(crate) key: &'a [u8],
+    /// The position is just below `key`, which is then a high fence.
+    pub(crate) is_below: bool,
+}
+
+impl<'a> Probe<'a> {
+    pub(crate) fn at(key: &'a [u8]) -> Self {
+        Self { key, is_below: false }
+    }
+
+    pub(crate) fn below(high: &'a [u8]) -> Self {
+        Self { key: high, is_below: true }
+    }
+
+    #[inline]
+    pub(crate) fn is_infinite(self) -> bool {
+        self.is_below && self.key.is_empty()
+    }
+
+    /// Returns whether the position is left of a range that starts at `low`.
+    #[inline]
+    pub(crate) fn is_before(self, low: &[u8]) -> bool {
+        !self.is_infinite() && self.is_before_ordering(compare_keys(self.key, low))
+    }
+
+    /// As [`Probe::is_before`] for a finite position, given how its key compares with `low`.
+    #[inline]
+    pub(crate) fn is_before_ordering(self, ordering: Ordering) -> bool {
+        ordering.is_lt() || (self.is_below && ordering.is_eq())
+    }
+
+    /// Returns whether the position is right of a range that ends at `high`.
+    #[inline]
+    pub(crate) fn is_after(self, high: &[u8]) -> bool {
+        !high.is_empty() && !self.is_before(high)
+    }
+
+    #[inline]
+    pub(crate) fn is_within(self, low: &[u8], high: &[u8]) -> bool {
+        !self.is_before(low) && !self.is_after(high)
+    }
+}
+
+/// Returns the first eight bytes as a big-endian number, padded with zeros.
+#[inline]
+pub(crate) fn load_word(bytes: &[u8]) -> u64 {
+    let length = bytes.len();
+    if let Some(word) = bytes.first_chunk() {
+        u64::from_be_bytes(*word)
+    } else if let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) {
+        let (first, last) = (u32::from_be_bytes(*first), u32::from_be_bytes(*last));
+        u64::from(first) << 32 | u64::from(last) << (64 - 8 * length)
+    } else if length > 0 {
+        let place_byte = |index: usize| u64::from(bytes[index]) << (56 - 8 * index);
+        place_byte(0) | place_byte(length / 2) | place_byte(length - 1)
+    } else {
+        0
+    }
+}
+
+/// Returns the length of the longest common prefix.
+#[inline]
+pub(crate) fn count_common_bytes(left: &[u8], right: &[u8]) -> usize {
+    let limit = left.len().min(right.len());
+    let mut offset = 0;
+    while offset < limit {
+        let difference = load_word(&left[offset..]) ^ load_word(&right[offset..]);
+        if difference != 0 {
+            return limit.min(offset + difference.leading_zeros() as usize / 8);
+        }
+        offset += 8;
+    }
+    limit
+}
+
+/// Compares by unsigned bytes. For short keys this is faster than a call of `memcmp`.
+#[inline]
+pub(crate) fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
+    let limit = left.len().min(right.len());
+    let mut offset = 0;
+    while offset < limit {
+        let (left_word, right_word) = (load_word(&left[offset..]), load_word(&right[offset..]));
+        if left_word != right_word {
+            return left_word.cmp(&right_word);
+        }
+        offset += 8;
+    }
+    left.len().cmp(&right.len())
+}
+
+/// Returns the eight bytes after the first `skip_count` as a number.
+#[inline]
+pub(crate) fn get_coordinate(key: &[u8], skip_count: usize) -> u64 {
+    load_word(key.get(skip_count..).unwrap_or_default())
+}
+
+/// Returns `(key - low) / (high - low)`, with keys read as fractions in base 256.
+#[inline]
+pub(crate) fn interpolate(key: &[u8], low: &[u8], high: &[u8]) -> f32 {
+    let skip_count = count_common_bytes(low, high).min(count_common_bytes(low, key));
+    let origin = get_coordinate(low, skip_count);
+    let end = if high.is_empty() { u64::MAX } else { get_coordinate(high, skip_count) };
+    let distance = get_coordinate(key, skip_count).saturating_sub(origin);
+    distance as f32 / end.saturating_sub(origin).max(1) as f32
+}
+
+/// Returns the concatenation of `prefix` and `suffix`.
+#[inline]
+pub(crate) fn join_key(prefix: &[u8], suffix: &[u8]) -> Bytes {
+    let mut key = Bytes::from_slice(prefix);
+    key.extend_from_slice(suffix);
+    key
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn word_comparison_agrees_with_slice_comparison() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut generate_key =
+            || (0..random.usize(..20)).map(|_| random.u8(..9) / 8 * 255).collect::<Vec<u8>>();
+        for _ in 0..100_000 {
+            let (left, right) = (generate_key(), generate_key());
+            assert_eq!(compare_keys(&left, &right), left.cmp(&right), "{left:?} {right:?}");
+            let expected = left.iter().zip(&right).take_while(|(a, b)| a == b).count();
+            assert_eq!(count_common_bytes(&left, &right), expected, "{left:?} {right:?}");
+        }
+    }
+}

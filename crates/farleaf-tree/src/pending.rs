@@ -1,0 +1,196 @@
+//! The requests that have no result yet. They outlive sessions, so that they can run again.
+
+use std::cell::{Ref, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::{Fabric, SeededBug, Timestamp};
+use slab::Slab;
+
+use crate::request::{Cause, Completion, Error, Request, Response};
+
+/// Names a request for as long as it is pending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RequestId {
+    index: u32,
+    serial: u32,
+}
+
+struct PendingRequest {
+    tag: u64,
+    request: Request,
+    serial: u32,
+    /// When the request was submitted, or last made progress.
+    started_at: Timestamp,
+    is_running: bool,
+    may_have_applied: bool,
+}
+
+#[derive(Default)]
+struct State {
+    requests: Slab<PendingRequest>,
+    completions: VecDeque<Completion>,
+    next_serial: u32,
+    running_count: usize,
+}
+
+impl State {
+    #[inline]
+    fn find_mut(&mut self, id: RequestId) -> Option<&mut PendingRequest> {
+        self.requests.get_mut(id.index as usize).filter(|pending| pending.serial == id.serial)
+    }
+
+    fn list_ids(&self, is_selected: impl Fn(&PendingRequest) -> bool) -> Vec<RequestId> {
+        let selected = self.requests.iter().filter(|(_, pending)| is_selected(pending));
+        selected
+            .map(|(index, pending)| RequestId { index: index as u32, serial: pending.serial })
+            .collect()
+    }
+}
+
+pub(crate) struct PendingTable {
+    fabric: Rc<Fabric>,
+    state: RefCell<State>,
+}
+
+impl PendingTable {
+    pub(crate) fn new(fabric: Rc<Fabric>) -> Self {
+        Self { fabric, state: RefCell::default() }
+    }
+
+    pub(crate) fn get_request_count(&self) -> usize {
+        self.state.borrow().requests.len()
+    }
+
+    pub(crate) fn get_running_count(&self) -> usize {
+        self.state.borrow().running_count
+    }
+
+    #[inline]
+    pub(crate) fn add_request(&self, tag: u64, request: Request) -> RequestId {
+        let mut state = self.state.borrow_mut();
+        state.next_serial = state.next_serial.wrapping_add(1);
+        let (serial, started_at) = (state.next_serial, self.fabric.get_time());
+        let pending = PendingRequest {
+            tag,
+            request,
+            serial,
+            started_at,
+            is_running: false,
+            may_have_applied: false,
+        };
+        RequestId { index: state.requests.insert(pending) as u32, serial }
+    }
+
+    /// Hands a request to the current session. Returns `false` if it is no longer pending.
+    #[inline]
+    pub(crate) fn mark_running(&self, id: RequestId) -> bool {
+        let mut state = self.state.borrow_mut();
+        let is_pending = state.find_mut(id).map(|pending| pending.is_running = true).is_some();
+        state.running_count += usize::from(is_pending);
+        is_pending
+    }
+
+    /// Returns the request, unless it has timed out.
+    #[inline]
+    pub(crate) fn get_request(&self, id: RequestId) -> Option<Ref<'_, Request>> {
+        Ref::filter_map(self.state.borrow(), |state| {
+            let pending = state.requests.get(id.index as usize)?;
+            (pending.serial == id.serial).then_some(&pending.request)
+        })
+        .ok()
+    }
+
+    pub(crate) fn is_pending(&self, id: RequestId) -> bool {
+        self.get_request(id).is_some()
+    }
+
+    /// Records whether the request may take effect. It must be set before that is possible.
+    /// Returns `false` if the request has already failed, in which case it must not take effect.
+    #[inline]
+    #[must_use]
+    pub(crate) fn set_may_have_applied(&self, id: RequestId, may_have_applied: bool) -> bool {
+        let mut state = self.state.borrow_mut();
+        state.find_mut(id).map(|pending| pending.may_have_applied = may_have_applied).is_some()
+    }
+
+    /// Restarts the timeout of a request of several steps.
+    pub(crate) fn record_progress(&self, id: RequestId) {
+        if let Some(pending) = self.state.borrow_mut().find_mut(id) {
+            pending.started_at = self.fabric.get_time();
+        }
+    }
+
+    pub(crate) fn refuse(&self, tag: u64, error: Error) {
+        self.state.borrow_mut().completions.push_back(Completion {
+            tag,
+            result: Err(error),
+            round_trips: 0,
+        });
+    }
+
+    /// Completes a request. Without a count of `round_trips`, they are derived from its latency.
+    #[inline]
+    pub(crate) fn complete(
+        &self,
+        id: RequestId,
+        result: Result<Response, Error>,
+        round_trips: Option<u32>,
+    ) {
+        let state = &mut *self.state.borrow_mut();
+        let Some(&mut PendingRequest { tag, started_at, is_running, .. }) = state.find_mut(id)
+        else {
+            return;
+        };
+        state.requests.remove(id.index as usize);
+        state.running_count -= usize::from(is_running);
+        let round_trips = round_trips.unwrap_or_else(|| {
+            let latency_ns = (self.fabric.get_time().0 - started_at.0) as f32;
+            (latency_ns / self.fabric.get_round_trip().as_nanos() as u64 as f32 + 0.5) as u32
+        });
+        state.completions.push_back(Completion { tag, result, round_trips });
+    }
+
+    /// Fails a request with the error that says whether it may have taken effect.
+    pub(crate) fn fail(&self, id: RequestId, cause: Cause) {
+        let error = match self.state.borrow_mut().find_mut(id) {
+            None => return,
+            Some(PendingRequest { may_have_applied: false, .. }) if cause == Cause::PoolFull => {
+                Error::PoolFull
+            }
+            Some(PendingRequest { may_have_applied: false, .. }) => Error::NotApplied(cause),
+            Some(PendingRequest { request: Request::Write(_), .. }) => Error::OutcomeUnknown(cause),
+            Some(_) => Error::Incomplete(cause),
+        };
+        self.complete(id, Err(error), None);
+    }
+
+    #[inline]
+    pub(crate) fn pop_completion(&self) -> Option<Completion> {
+        self.state.borrow_mut().completions.pop_front()
+    }
+
+    pub(crate) fn fail_older_than(&self, timeout: Duration, cause: Cause) {
+        let now = self.fabric.get_time();
+        let expired = self.state.borrow().list_ids(|pending| now >= pending.started_at + timeout);
+        expired.into_iter().for_each(|id| self.fail(id, cause));
+        let requests = &mut self.state.borrow_mut().requests;
+        if requests.is_empty() {
+            requests.shrink_to_fit();
+        }
+    }
+
+    /// After the end of a session: fails the requests that may have taken effect, since a write
+    /// never runs twice, and returns the others.
+    pub(crate) fn reset_running(&self) -> Vec<RequestId> {
+        let uncertain = self.state.borrow().list_ids(|pending| pending.may_have_applied);
+        if !self.fabric.has_bug(SeededBug("rerun-uncertain-writes")) {
+            uncertain.into_iter().for_each(|id| self.fail(id, Cause::LeaseLost));
+        }
+        let mut state = self.state.borrow_mut();
+        state.running_count = 0;
+        state.requests.iter_mut().for_each(|(_, pending)| pending.is_running = false);
+        state.list_ids(|_| true)
+    }
+}

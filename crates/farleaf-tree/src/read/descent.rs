@@ -1,0 +1,149 @@
+//! Reads of inner nodes. They yield hints only, so concurrent readers share them.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use farleaf_pool::layout::Pointer;
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, Shared, WeakShared};
+use rustc_hash::FxHashMap;
+
+use super::guess::align_extent;
+use super::window::{ALL_UNITS, Extent, Search, Window, WindowData};
+use crate::cache::{Route, route_in_block};
+use crate::format::node::{Child, ROOT};
+use crate::key::Probe;
+use crate::request::Bytes;
+use crate::tree::Tree;
+
+/// After this many failed descents, the unreadable node is rewritten under its lock.
+const REPAIR_ATTEMPT: u32 = 4;
+
+type InnerRead = LocalBoxFuture<'static, Rc<Window>>;
+
+/// The reads of inner nodes that are in flight, by pointer and units.
+#[derive(Default)]
+pub(super) struct InnerReads(RefCell<FxHashMap<(Pointer, usize, usize), WeakShared<InnerRead>>>);
+
+impl Tree {
+    /// Reads an extent of an inner node, and caches its blocks.
+    fn read_inner(self: &Rc<Self>, extent: Extent) -> Shared<InnerRead> {
+        let key = (extent.pointer, extent.units.start, extent.units.end);
+        let mut in_flight = self.reads.inner_reads.0.borrow_mut();
+        if let Some(shared) = in_flight.get(&key).and_then(WeakShared::upgrade) {
+            return shared;
+        }
+        let (tree, read) = (self.clone(), extent.post_read(&self.session));
+        let receive = async move {
+            let data = read.wait().await;
+            tree.reads.inner_reads.0.borrow_mut().remove(&key);
+            let mut cache = tree.worker.cache.borrow_mut();
+            for (unit, block) in extent.iterate_blocks(&data) {
+                cache.insert_block(extent.pointer, unit, &block);
+            }
+            Rc::new(Window { extent, data: WindowData::Read(data) })
+        };
+        let shared = receive.boxed_local().shared();
+        in_flight.extend(shared.downgrade().map(|weak| (key, weak)));
+        shared
+    }
+
+    /// Reads the parent of the leaf at `probe` again, starting with the blocks that were cached.
+    /// The route passes over marked children.
+    pub(crate) async fn refresh_route(
+        self: &Rc<Self>,
+        probe: Probe<'_>,
+        round_trips: &mut u32,
+    ) -> Route {
+        let source = self.worker.cache.borrow().find_source(0, probe);
+        if let Some(source) = source {
+            let (start, child) =
+                (usize::from(source.unit), Child::new(source.pointer, source.size_shift));
+            *round_trips += 1;
+            let window =
+                self.read_inner(align_extent(child, start..start + (2 << source.size_shift))).await;
+            if let Some((1, route)) = route_in_window(&window, probe) {
+                return route;
+            }
+        }
+        let route = Box::pin(self.descend(0, probe, true, round_trips)).await;
+        route.expect("the root is not a leaf")
+    }
+
+    /// Returns the route to the leaf at `probe` from the cache, or else from its parent.
+    pub(crate) async fn find_route(
+        self: &Rc<Self>,
+        probe: Probe<'_>,
+        round_trips: &mut u32,
+    ) -> Route {
+        let cached = self.worker.cache.borrow().find_unmarked_route(0, probe);
+        match cached {
+            Some(route) => route,
+            None => self.refresh_route(probe, round_trips).await,
+        }
+    }
+
+    /// Returns a node at `level` from which left links lead to `probe`, by a fresh read of its
+    /// parent. Returns `None` if the root is below `level`.
+    pub(crate) async fn descend(
+        self: &Rc<Self>,
+        level: u8,
+        probe: Probe<'_>,
+        use_cache: bool,
+        round_trips: &mut u32,
+    ) -> Option<Route> {
+        let mut pointer = ROOT;
+        if use_cache {
+            let cache = self.worker.cache.borrow();
+            let find_start = |start_level| cache.find_unmarked_route(start_level, probe);
+            pointer = (level + 1..cache.get_top_level())
+                .find_map(find_start)
+                .map_or(ROOT, |route| route.child.pointer);
+        }
+        let mut attempt = 0;
+        loop {
+            *round_trips += 1;
+            let window = self.read_inner(Extent { pointer, units: ALL_UNITS }).await;
+            pointer = match route_in_window(&window, probe) {
+                Some((node_level, _)) if node_level < level => return None,
+                Some((node_level, _)) if node_level == level => {
+                    return Some(Route {
+                        child: Child::new(ROOT, 0),
+                        low: Bytes::new(),
+                        high: Bytes::new(),
+                    });
+                }
+                Some((node_level, route)) if node_level == level + 1 => return Some(route),
+                Some((_, route)) => route.child.pointer,
+                None => match window.extent.search(&window.data, probe) {
+                    Search::Left(_, left) => left.pointer,
+                    _ => {
+                        self.fabric.count_event("descent_restarted");
+                        attempt += 1;
+                        if attempt % REPAIR_ATTEMPT == 0 {
+                            Box::pin(self.repair_image(pointer)).await;
+                        } else if attempt > 1 {
+                            self.session.back_off(attempt - 2).await;
+                        }
+                        ROOT
+                    }
+                },
+            };
+        }
+    }
+}
+
+/// Returns the level of an inner node and its first unmarked child at or right of `probe`.
+fn route_in_window(window: &Window, probe: Probe<'_>) -> Option<(u8, Route)> {
+    let find_route = |probe: Probe<'_>| match window.extent.search(&window.data, probe) {
+        Search::Found(_, block) if block.get_level() > 0 => {
+            Some((block.get_level(), route_in_block(&block, probe)?))
+        }
+        _ => None,
+    };
+    let (level, mut route) = find_route(probe)?;
+    while route.child.is_marked && !route.high.is_empty() {
+        route = find_route(Probe::at(&route.high)).filter(|found| found.0 == level)?.1;
+    }
+    Some((level, route))
+}

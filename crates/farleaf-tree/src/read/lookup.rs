@@ -1,0 +1,291 @@
+//! Finding the block that covers a key: one read if the cache and the guess are right.
+
+use std::cmp::Ordering;
+use std::rc::Rc;
+use std::task::Context;
+
+use farleaf_fabric::SeededBug;
+use farleaf_pool::PendingRead;
+use futures::future::join;
+
+use super::guess::{Demand, Guess, GuessKind, align_extent};
+use super::window::{ALL_UNITS, Extent, Hit, Search, Window, WindowData};
+use crate::cache::{Route, TailHint};
+use crate::format::block::Block;
+use crate::format::node::Child;
+use crate::key::{Probe, interpolate};
+use crate::pending::RequestId;
+use crate::request::{Bytes, Request, Response};
+use crate::tree::Tree;
+
+/// A reader asks the holder of the lock after this many reads. That ends the chase of a leaf that
+/// moves faster than it can be followed, and repairs a node that a crash left unreadable.
+const MAX_READ_ATTEMPTS: u32 = 8;
+/// Blocks added to a read that was just beside the probe.
+const CORRECTION_BLOCKS: usize = 2;
+
+/// A posted read of a leaf.
+pub(super) struct Attempt {
+    pub(super) guess: Guess,
+    pub(super) extent: Extent,
+    pub(super) read: PendingRead,
+    /// The leaf was reached by a left link that this request has read.
+    pub(super) is_via_link: bool,
+}
+
+pub(super) struct PostedLookup {
+    id: RequestId,
+    attempt: Attempt,
+}
+
+impl Tree {
+    #[inline]
+    pub(super) fn post_attempt(&self, guess: Guess, demand: Demand, is_via_link: bool) -> Attempt {
+        let extent = self.choose_extent(guess, demand);
+        Attempt { guess, read: extent.post_read(&self.session), extent, is_via_link }
+    }
+
+    #[inline]
+    pub(super) fn guess_from_cache(&self, probe: Probe<'_>) -> Option<(Route, Guess)> {
+        let cache = self.worker.cache.borrow();
+        let route = cache.find_route(0, probe);
+        self.update_statistics(|statistics| match route {
+            Some(_) => statistics.cache_hits += 1,
+            None => statistics.cache_misses += 1,
+        });
+        route.map(|route| {
+            let guess = self.guess_position(&cache, &route, probe);
+            (route, guess)
+        })
+    }
+
+    /// Posts the first read of a lookup. It needs a task only if that read does not answer it.
+    #[inline]
+    pub(crate) fn start_lookup(self: &Rc<Self>, id: RequestId, key: &[u8]) {
+        match self.guess_from_cache(Probe::at(key)) {
+            Some((_, guess)) if guess.kind != GuessKind::Stale => {
+                let member = self.session.get_primary_index(guess.child.pointer.node);
+                let attempt = self.post_attempt(guess, Demand::One, false);
+                self.reads.lookups[member].borrow_mut().push_back(PostedLookup { id, attempt });
+            }
+            _ => self.spawner.spawn(self.clone().finish_lookup(id, Bytes::from_slice(key), None)),
+        }
+    }
+
+    /// Handles the lookups whose first read has returned.
+    pub(crate) fn poll_lookups(self: &Rc<Self>, context: &mut Context<'_>) {
+        for queue in &self.reads.lookups {
+            let mut queue = queue.borrow_mut();
+            while let Some(PostedLookup { id, attempt }) = queue.front()
+                && let Some(bytes) = attempt.read.poll_data(context)
+            {
+                let retry_key = self.answer_lookup(*id, attempt, bytes);
+                if let (Some(lookup), Some(key)) = (queue.pop_front(), retry_key) {
+                    self.spawner.spawn(self.clone().finish_lookup(
+                        lookup.id,
+                        key,
+                        Some(lookup.attempt),
+                    ));
+                }
+            }
+        }
+    }
+
+    /// Completes a lookup from `bytes`, or returns its key if it needs more reads.
+    #[inline]
+    fn answer_lookup(&self, id: RequestId, attempt: &Attempt, bytes: &[u8]) -> Option<Bytes> {
+        let request = self.worker.pending.get_request(id)?;
+        let Request::Get(key) = &*request else { return None };
+        let search = attempt.extent.search(bytes, Probe::at(key));
+        if attempt.guess.kind == GuessKind::Interpolated && attempt.guess.child.size_shift < 4 {
+            self.record_guess(matches!(search, Search::Found(..) | Search::Left(..)));
+        }
+        let value = match search {
+            Search::Found(_, block) if self.is_current(&block, false) => block.find_value(key),
+            Search::Left(..) if self.fabric.has_bug(SeededBug("mismatch-means-absent")) => None,
+            _ => return Some(key.clone()),
+        };
+        if value.is_some_and(|value| value.is_reference) {
+            return Some(key.clone());
+        }
+        let value = value.map(|value| Bytes::from_slice(value.bytes));
+        drop(request);
+        self.worker.pending.complete(id, Ok(Response::Value(value)), Some(1));
+        None
+    }
+
+    async fn finish_lookup(self: Rc<Self>, id: RequestId, key: Bytes, mut first: Option<Attempt>) {
+        let mut round_trips = 0;
+        while self.worker.pending.is_pending(id) {
+            let hit =
+                self.find_block(Probe::at(&key), Demand::One, first.take(), &mut round_trips).await;
+            let value = match hit.get_block().find_value(&key) {
+                Some(value) if value.is_reference => {
+                    round_trips += 1;
+                    let Some(value) = self.read_overflow(&key, value.bytes).await else { continue };
+                    Some(Bytes::from_vec(value))
+                }
+                value => value.map(|value| Bytes::from_slice(value.bytes)),
+            };
+            return self.worker.pending.complete(id, Ok(Response::Value(value)), Some(round_trips));
+        }
+    }
+
+    /// Returns whether a reader may answer from `block`.
+    ///
+    /// A frozen leaf may have been absorbed and changed in its sibling since. A left link to it
+    /// proves that it had not been when the link was read.
+    #[inline]
+    pub(super) fn is_current(&self, block: &Block<'_>, is_via_link: bool) -> bool {
+        block.get_level() == 0
+            && (!block.is_frozen()
+                || is_via_link
+                || self.fabric.has_bug(SeededBug("read-frozen-node")))
+    }
+
+    /// Returns a leaf block that covered `probe` at some moment after `first` was posted, or after
+    /// this call. The window around it probably serves `demand`.
+    pub(super) async fn find_block(
+        self: &Rc<Self>,
+        probe: Probe<'_>,
+        demand: Demand,
+        first: Option<Attempt>,
+        round_trips: &mut u32,
+    ) -> Hit {
+        let mut attempt = match first {
+            Some(attempt) => attempt,
+            None => {
+                let route = self.refresh_route(probe, round_trips).await;
+                self.post_routed_attempt(&route, probe, demand)
+            }
+        };
+        let mut correction_count = 0;
+        for _ in 0..MAX_READ_ATTEMPTS {
+            let Attempt { guess, extent, read, is_via_link } = attempt;
+            let data = read.wait().await;
+            *round_trips += 1;
+            let search = extent.search(&data, probe);
+            if matches!(guess.kind, GuessKind::Tail | GuessKind::Stale)
+                && let Some(block) = extent.get_block(&data, 0)
+            {
+                let hint = block.get_left().map(|left| TailHint { low: block.get_low(), left });
+                self.worker.cache.borrow_mut().set_tail_hint(extent.pointer, hint);
+            }
+            attempt = match search {
+                Search::Found(unit, block) if self.is_current(&block, is_via_link) => {
+                    return Hit {
+                        window: Window { extent, data: WindowData::Read(data) },
+                        unit,
+                        is_via_link,
+                    };
+                }
+                Search::Left(low, left) => {
+                    correction_count = 0;
+                    let is_link_current = extent
+                        .get_block(&data, 0)
+                        .is_some_and(|block| self.is_current(&block, is_via_link));
+                    Box::pin(self.step_left(
+                        probe,
+                        demand,
+                        (low, left),
+                        is_link_current,
+                        round_trips,
+                    ))
+                    .await
+                }
+                Search::Outside(_) | Search::Unknown if extent.units != ALL_UNITS => {
+                    self.fabric.count_event("read_widened");
+                    correction_count += 1;
+                    let is_near = correction_count == 1 && guess.kind != GuessKind::Stale;
+                    let step =
+                        (CORRECTION_BLOCKS << guess.child.size_shift).max(extent.units.len());
+                    let units = match search {
+                        Search::Outside(Ordering::Less) if is_near => {
+                            extent.units.start.saturating_sub(step)..extent.units.start
+                        }
+                        Search::Outside(Ordering::Greater) if is_near => {
+                            extent.units.end..extent.units.end + step
+                        }
+                        _ => ALL_UNITS,
+                    };
+                    let is_empty = units.start >= units.end.min(ALL_UNITS.end);
+                    let extent =
+                        align_extent(guess.child, if is_empty { ALL_UNITS } else { units });
+                    Attempt { guess, read: extent.post_read(&self.session), extent, is_via_link }
+                }
+                _ => {
+                    self.fabric.count_event("read_rerouted");
+                    self.forget_tail_hint(probe);
+                    let route = self.refresh_route(probe, round_trips).await;
+                    let guess =
+                        Guess { child: route.child, position: 0.5, kind: GuessKind::Interpolated };
+                    self.post_attempt(guess, Demand::Whole, false)
+                }
+            };
+        }
+        self.fabric.count_event("read_sent_to_holder");
+        let started_at = self.fabric.get_time();
+        let block = Box::pin(self.read_from_holder(probe)).await;
+        *round_trips += (self.fabric.get_time() - started_at)
+            .div_duration_f32(self.fabric.get_round_trip()) as u32;
+        let extent = Extent { pointer: attempt.extent.pointer, units: 0..0 };
+        Hit {
+            window: Window { extent, data: WindowData::Received(block) },
+            unit: 0,
+            is_via_link: false,
+        }
+    }
+
+    fn forget_tail_hint(&self, probe: Probe<'_>) {
+        let mut cache = self.worker.cache.borrow_mut();
+        if let Some(route) = cache.find_route(0, probe) {
+            cache.set_tail_hint(route.child.pointer, None);
+        }
+    }
+
+    fn post_routed_attempt(&self, route: &Route, probe: Probe<'_>, demand: Demand) -> Attempt {
+        let guess = self.guess_position(&self.worker.cache.borrow(), route, probe);
+        self.post_attempt(guess, demand, false)
+    }
+
+    /// Continues from a leaf whose low fence is above `probe`. It reads the parent and the head of
+    /// the left sibling at once, and follows whichever leads further.
+    async fn step_left(
+        self: &Rc<Self>,
+        probe: Probe<'_>,
+        demand: Demand,
+        (low, left): (Bytes, Child),
+        is_link_current: bool,
+        round_trips: &mut u32,
+    ) -> Attempt {
+        self.fabric.count_event("read_stepped_left");
+        let head = align_extent(left, 0..1);
+        let (data, route) =
+            join(head.post_read(&self.session).wait(), self.refresh_route(probe, round_trips))
+                .await;
+        if !route.high.is_empty() && route.high < low {
+            return self.post_routed_attempt(&route, probe, demand);
+        }
+        let (child, position, demand) = match head.get_block(&data, 0) {
+            Some(block) => match block.get_left().filter(|_| block.locate_probe(probe).is_lt()) {
+                Some(next) => (next, 0.0, Demand::Whole),
+                None => (left, interpolate(probe.key, &block.get_low(), &low), demand),
+            },
+            None => (left, 0.0, Demand::Whole),
+        };
+        self.post_attempt(
+            Guess { child, position, kind: GuessKind::Interpolated },
+            demand,
+            is_link_current,
+        )
+    }
+
+    /// Returns the stored form of the value of `key`, if it is a reference to overflow nodes.
+    pub(crate) async fn read_reference(self: &Rc<Self>, key: &[u8]) -> Option<Vec<u8>> {
+        let hit = self.find_block(Probe::at(key), Demand::One, None, &mut 0).await;
+        hit.get_block()
+            .find_value(key)
+            .filter(|value| value.is_reference)
+            .map(|value| value.bytes.to_vec())
+    }
+}

@@ -1,0 +1,134 @@
+//! A part of a node as one read returned it.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use farleaf_fabric::ReplyData;
+use farleaf_pool::layout::Pointer;
+use farleaf_pool::{PendingRead, Session};
+
+use crate::format::block::{Block, UNIT_BYTES, UNIT_COUNT};
+use crate::format::node::Child;
+use crate::key::Probe;
+use crate::request::Bytes;
+
+/// The units of a whole node.
+pub(crate) const ALL_UNITS: Range<usize> = 0..UNIT_COUNT;
+
+/// Some units of a node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Extent {
+    pub(crate) pointer: Pointer,
+    pub(crate) units: Range<usize>,
+}
+
+/// What the valid blocks of a read say about a probe.
+pub(crate) enum Search<'a> {
+    /// This block, at this unit, covers the probe.
+    Found(usize, Block<'a>),
+    /// The probe is left of the node, which has this low fence and this left sibling.
+    Left(Bytes, Child),
+    /// The probe is in a unit that was not read, below or above the extent.
+    Outside(Ordering),
+    /// The node is torn, retired, reused, or not where the probe is.
+    Unknown,
+}
+
+impl Extent {
+    #[inline]
+    pub(crate) fn post_read(&self, session: &Session) -> PendingRead {
+        session.read(
+            self.pointer.node,
+            self.units.start * UNIT_BYTES,
+            self.units.len() * UNIT_BYTES,
+        )
+    }
+
+    /// Returns the valid block at `unit` of `bytes`, which were read from this extent.
+    #[inline]
+    pub(crate) fn get_block<'a>(&self, bytes: &'a [u8], unit: usize) -> Option<Block<'a>> {
+        Block::validate(
+            self.pointer,
+            unit,
+            bytes.get(unit.checked_sub(self.units.start)? * UNIT_BYTES..)?,
+        )
+    }
+
+    /// Iterates over the valid blocks in `bytes`, with their units.
+    #[inline]
+    pub(crate) fn iterate_blocks<'a>(
+        &self,
+        bytes: &'a [u8],
+    ) -> impl Iterator<Item = (usize, Block<'a>)> {
+        let mut unit = self.units.start;
+        std::iter::from_fn(move || {
+            let found =
+                (unit..self.units.end).find_map(|unit| Some((unit, self.get_block(bytes, unit)?)));
+            unit = match found {
+                Some((unit, block)) if !block.is_last() => block.get_next_unit().max(unit + 1),
+                _ => self.units.end,
+            };
+            found
+        })
+    }
+
+    /// Looks for the block that covers `probe`.
+    #[inline]
+    pub(crate) fn search<'a>(&self, bytes: &'a [u8], probe: Probe<'_>) -> Search<'a> {
+        let mut result = Search::Unknown;
+        for (unit, block) in self.iterate_blocks(bytes) {
+            match block.locate_probe(probe) {
+                Ordering::Equal => return Search::Found(unit, block),
+                Ordering::Greater if block.is_last() => return Search::Unknown,
+                Ordering::Greater => result = Search::Outside(Ordering::Greater),
+                Ordering::Less => {
+                    return match (block.get_left(), result) {
+                        (Some(left), _) => Search::Left(block.get_low(), left),
+                        (None, Search::Unknown) => Search::Outside(Ordering::Less),
+                        (None, _) => Search::Unknown,
+                    };
+                }
+            }
+        }
+        result
+    }
+}
+
+/// The bytes of an extent.
+pub(crate) struct Window {
+    pub(crate) extent: Extent,
+    pub(crate) data: WindowData,
+}
+
+pub(crate) enum WindowData {
+    Read(ReplyData),
+    /// A block that the holder of the lock has sent.
+    Received(Vec<u8>),
+}
+
+impl std::ops::Deref for WindowData {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Read(data) => data,
+            Self::Received(data) => data,
+        }
+    }
+}
+
+/// A window with a valid leaf block that covers a probe.
+pub(crate) struct Hit {
+    pub(crate) window: Window,
+    pub(crate) unit: usize,
+    /// The leaf was reached by a left link that this request has read.
+    pub(crate) is_via_link: bool,
+}
+
+impl Hit {
+    pub(crate) fn get_block(&self) -> Block<'_> {
+        let offset = (self.unit - self.window.extent.units.start) * UNIT_BYTES;
+        Block::parse(&self.window.data[offset..]).expect("the block was validated")
+    }
+}

@@ -1,0 +1,26 @@
+//! The counters of one worker.
+
+use serde::{Deserialize, Serialize};
+
+/// Totals since the engine was created. Uncommon events are in `Fabric::get_event_counts`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statistics {
+    /// Reads whose leaf was named by the cache.
+    pub cache_hits: u64,
+    /// Reads that first had to read an inner node.
+    pub cache_misses: u64,
+    /// Current size of the cache.
+    pub cache_bytes: u64,
+    /// Commits of tree nodes.
+    pub commits: u64,
+    /// Nodes created by splits.
+    pub splits: u64,
+    /// Nodes removed by merges.
+    pub merges: u64,
+    /// Operations sent to the holder of a leaf.
+    pub delegated_sent: u64,
+    /// Operations received from other workers.
+    pub delegated_served: u64,
+    /// Sessions that ended by a failure or a change of the configuration.
+    pub sessions_lost: u64,
+}

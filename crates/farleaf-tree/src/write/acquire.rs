@@ -1,0 +1,139 @@
+//! Locking a node, by pointer or by level and key.
+
+use std::rc::Rc;
+
+use farleaf_fabric::{LeaseId, ReplyData};
+use farleaf_pool::LockAttempt;
+use farleaf_pool::layout::{NODE_BYTES, Pointer};
+
+use super::held::{Guard, LockedNode, Turn};
+use crate::format::image::Image;
+use crate::key::Probe;
+use crate::read::window::{ALL_UNITS, Extent, Search};
+use crate::tree::Tree;
+
+/// A waiter repeats its request for the lock after this many attempts.
+const ASK_INTERVAL: u32 = 12;
+
+pub(super) enum LockOutcome {
+    Locked(Guard),
+    /// Another lease, or this one under another generation, has the lock.
+    Busy {
+        holder: LeaseId,
+        image: ReplyData,
+    },
+    /// The node has been reused.
+    Gone,
+}
+
+impl Tree {
+    /// Takes over the lock from the previous turn, or tries once to lock the node.
+    pub(super) async fn try_lock_node(self: &Rc<Self>, turn: Turn) -> LockOutcome {
+        let turn = match turn.into_guard() {
+            Ok(guard) => return LockOutcome::Locked(guard),
+            Err(turn) => turn,
+        };
+        let (pointer, yield_until) = (turn.slot.pointer, turn.slot.yield_until.get());
+        if self.fabric.get_time() < yield_until {
+            self.fabric.sleep(yield_until - self.fabric.get_time()).await;
+        }
+        let LockAttempt { lock, image } = self.session.try_lock(pointer.node, NODE_BYTES).await;
+        match lock.map(|lock| (lock, Image::decode_locked(pointer, &image))) {
+            Ok((lock, Some((node, image)))) => {
+                self.mailbox.expect_contention();
+                LockOutcome::Locked(turn.attach_lock(LockedNode { lock, node, image }))
+            }
+            Ok((_, None)) => LockOutcome::Gone,
+            Err(holder) => {
+                self.unindex_leaf(&turn.slot);
+                LockOutcome::Busy { holder, image }
+            }
+        }
+    }
+
+    /// Waits before attempt `attempt + 1` on a busy node, and asks its holder to unlock it. Returns
+    /// `false` if the node has been freed, since a spare node stays locked indefinitely.
+    pub(super) async fn wait_for_holder(
+        self: &Rc<Self>,
+        pointer: Pointer,
+        holder: LeaseId,
+        attempt: u32,
+    ) -> bool {
+        self.fabric.count_event("lock_retried");
+        if attempt.is_multiple_of(ASK_INTERVAL) && holder != self.session.get_lease_id() {
+            self.send_release(holder, pointer);
+        }
+        if attempt % ASK_INTERVAL == 2 {
+            return self.allocator.check_allocated(pointer).await;
+        }
+        self.session.back_off(attempt / (2 * ASK_INTERVAL)).await;
+        true
+    }
+
+    /// Locks the node at `pointer`, unless it has been freed. It may be frozen.
+    pub(super) async fn lock_node(self: &Rc<Self>, pointer: Pointer) -> Option<Guard> {
+        self.lock_node_unless(pointer, |_| false).await
+    }
+
+    /// As [`Tree::lock_node`], and gives up if `is_unwanted` holds for the image of the busy node.
+    async fn lock_node_unless(
+        self: &Rc<Self>,
+        pointer: Pointer,
+        mut is_unwanted: impl FnMut(&[u8]) -> bool,
+    ) -> Option<Guard> {
+        for attempt in 0.. {
+            match self.try_lock_node(self.wait_for_turn(self.get_slot(pointer)).await).await {
+                LockOutcome::Locked(guard) => return Some(guard),
+                LockOutcome::Busy { holder, image } if !is_unwanted(&image) => {
+                    drop(image);
+                    self.wait_for_holder(pointer, holder, attempt).await.then_some(())?;
+                }
+                _ => break,
+            }
+        }
+        None
+    }
+
+    /// Locks the live node at `level` that covers `probe`. The root must not be below `level`.
+    pub(super) async fn acquire_node(self: &Rc<Self>, level: u8, probe: Probe<'_>) -> Guard {
+        let mut next = match self.find_held_leaf(probe).filter(|_| level == 0) {
+            Some(slot) => Some(slot.pointer),
+            None => self
+                .worker
+                .cache
+                .borrow()
+                .find_unmarked_route(level, probe)
+                .map(|route| route.child.pointer),
+        };
+        let mut descent_count = 0;
+        loop {
+            let pointer = match next.take() {
+                Some(pointer) => pointer,
+                None => {
+                    descent_count += 1;
+                    let route =
+                        Box::pin(self.descend(level, probe, descent_count == 1, &mut 0)).await;
+                    route.expect("the root never shrinks").child.pointer
+                }
+            };
+            let mut left = None;
+            let is_left_of_image = |image: &[u8]| {
+                if let Search::Left(_, child) =
+                    (Extent { pointer, units: ALL_UNITS }).search(image, probe)
+                {
+                    left = Some(child);
+                }
+                left.is_some()
+            };
+            match self.lock_node_unless(pointer, is_left_of_image).await {
+                Some(guard) if guard.node.level != level => {}
+                Some(guard) if probe.is_before(&guard.node.low) => left = guard.node.left,
+                Some(guard) if guard.node.is_frozen => self.help_merge(guard).await,
+                Some(guard) if guard.node.covers(probe) => return guard,
+                _ => {}
+            }
+            // A cached parent can be many splits behind, so it is read again before links are used.
+            next = left.filter(|_| descent_count > 0).map(|left| left.pointer);
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! Loads and range deletes, which change many entries of a leaf in one commit.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_pool::layout::NODE_BYTES;
+use farleaf_pool::{PoolFull, Priority};
+use futures::{StreamExt, stream};
+
+use super::held::Guard;
+use super::leaf::MAX_NODES_PER_COMMIT;
+use super::merge::MAX_MARKED_RUN;
+use super::overflow::OverflowChanges;
+use crate::entries::{Entries, StoredValue};
+use crate::format::overflow::MAX_INLINE_BYTES;
+use crate::format::split::SplitHint;
+use crate::key::Probe;
+use crate::pending::RequestId;
+use crate::request::{Bytes, Cause, Request, Response, Span};
+use crate::tree::Tree;
+
+/// Parents whose children one range delete empties at the same time.
+const MAX_PARALLEL_PARENTS: usize = 4;
+/// A range delete waits this long for its last merges, so that its space is free when it returns.
+const COMPACTION_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What is left of the entries that one commit may add.
+pub(super) struct CommitBudget {
+    entry_count: usize,
+    byte_count: usize,
+}
+
+impl CommitBudget {
+    #[inline]
+    pub(super) fn admit_entry(&mut self, key: &[u8], value: &[u8]) -> bool {
+        let is_admitted = self.entry_count > 0 && self.byte_count > 0;
+        self.entry_count = self.entry_count.saturating_sub(1);
+        self.byte_count = self.byte_count.saturating_sub(key.len() + value.len() + 2);
+        is_admitted
+    }
+}
+
+impl Tree {
+    pub(super) fn get_commit_budget(&self) -> CommitBudget {
+        let entry_count = self
+            .worker
+            .options
+            .max_node_entries
+            .map_or(usize::MAX, |max| max * MAX_NODES_PER_COMMIT / 2);
+        CommitBudget { entry_count, byte_count: MAX_NODES_PER_COMMIT * NODE_BYTES }
+    }
+
+    /// Calls `read` with the entries of a load, unless it has timed out.
+    fn with_load<T>(&self, id: RequestId, read: impl FnOnce(&Entries) -> T) -> Option<T> {
+        match &*self.worker.pending.get_request(id)? {
+            Request::Load(entries) => Some(read(entries)),
+            _ => None,
+        }
+    }
+
+    pub(crate) async fn load_entries(self: Rc<Self>, id: RequestId) {
+        let (pending, mut start) = (&self.worker.pending, 0);
+        let get_first_key = |start| {
+            self.with_load(id, |input| {
+                (start < input.len()).then(|| Bytes::from_slice(input.get_key(start)))
+            })
+        };
+        while let Some(Some(key)) = get_first_key(start) {
+            self.wait_for_post_backlog().await;
+            let mut guard = self.acquire_node(0, Probe::at(&key)).await;
+            self.session.wait_until_writable(guard.get_slot().pointer.node).await;
+            let mut budget = self.get_commit_budget();
+            let copy_batch = |input: &Entries| {
+                let end = input.partition_keys(|key| !Probe::at(key).is_after(&guard.node.high));
+                let count = (start..end)
+                    .take_while(|&index| {
+                        budget.admit_entry(input.get_key(index), input.get_value(index))
+                    })
+                    .count();
+                let mut batch =
+                    Entries::with_capacity(count, (MAX_NODES_PER_COMMIT + 1) * NODE_BYTES);
+                batch.extend_from(input, start..start + count);
+                batch
+            };
+            let Some(batch) = self.with_load(id, copy_batch) else { return };
+            let count = batch.len();
+            _ = pending.set_may_have_applied(id, true);
+            if self.commit_load(&mut guard, batch).await.is_err() {
+                _ = pending.set_may_have_applied(id, start > 0);
+                return pending.fail(id, Cause::PoolFull);
+            }
+            pending.record_progress(id);
+            start += count;
+        }
+        pending.complete(id, Ok(Response::Loaded), None);
+    }
+
+    /// Merges `batch`, which the leaf covers, into the leaf.
+    async fn commit_load(
+        self: &Rc<Self>,
+        guard: &mut Guard,
+        mut batch: Entries,
+    ) -> Result<(), PoolFull> {
+        let mut changes = OverflowChanges::default();
+        for index in 0..batch.len() {
+            if batch.get_value(index).len() > MAX_INLINE_BYTES {
+                match self
+                    .write_overflow(batch.get_key(index), batch.get_value(index), &mut changes)
+                    .await
+                {
+                    Ok(reference) => batch.replace_value(
+                        index,
+                        StoredValue { bytes: &reference, is_reference: true },
+                    ),
+                    Err(error) => {
+                        self.abandon_overflow(changes);
+                        return Err(error);
+                    }
+                }
+            }
+        }
+        let old = std::mem::take(&mut guard.node.entries);
+        let mut merged = Entries::with_capacity(
+            old.len() + batch.len(),
+            old.get_byte_count() + batch.get_byte_count(),
+        );
+        let mut start = 0;
+        for index in 0..old.len() {
+            let position = batch.search_key(old.get_key(index));
+            let end = position.unwrap_or_else(|end| end);
+            merged.extend_from(&batch, start..end);
+            start = end;
+            match position {
+                Ok(_) => changes.unlink_value(Some(old.get_stored(index))),
+                Err(_) => merged.extend_from(&old, index..index + 1),
+            }
+        }
+        merged.extend_from(&batch, start..batch.len());
+        let [first, last] =
+            [0, batch.len() - 1].map(|index| merged.search_key(batch.get_key(index)).unwrap_or(0));
+        guard.node.entries = merged;
+        let hint = SplitHint { inserted: Some(first..=last), density: None, is_load: true };
+        self.commit_leaf(guard, &hint, Priority::Growth, changes).await
+    }
+
+    pub(crate) async fn delete_range(self: Rc<Self>, id: RequestId, span: Option<Span>) {
+        let next_parent = async |span: Option<Span>| {
+            let span = span.filter(|_| self.worker.pending.is_pending(id))?;
+            let parent = self.read_covering_node(1, Probe::at(&span.low)).await?;
+            let rest = Probe::below(&span.high)
+                .is_after(&parent.high)
+                .then(|| Span { low: parent.high.clone(), high: span.high.clone() });
+            Some(((parent, span), rest))
+        };
+        let delete_children = async |(parent, span): (crate::format::node::Node, Span)| {
+            let indexes = parent.find_child(Probe::at(&span.low))
+                ..parent.find_child(Probe::below(&span.high)) + 1;
+            let delete_child = |index: usize| {
+                let (low, high) = (parent.entries.get_key(index), parent.get_child_high(index));
+                let high = if Probe::below(&span.high).is_after(high) { high } else { &span.high };
+                self.delete_span(id, low.max(&span.low), high)
+            };
+            let deletes =
+                stream::iter(indexes.clone()).map(delete_child).buffer_unordered(MAX_MARKED_RUN);
+            let counts: Vec<_> = deletes.collect().await;
+            self.compact_children(
+                &parent,
+                indexes.start.saturating_sub(1)..parent.entries.len().min(indexes.end + 1),
+            )
+            .await;
+            counts.into_iter().sum::<Result<u64, PoolFull>>()
+        };
+        let counts: Vec<_> = stream::unfold(span, next_parent)
+            .map(delete_children)
+            .buffer_unordered(MAX_PARALLEL_PARENTS)
+            .collect()
+            .await;
+        self.worker.pending.record_progress(id);
+        let timeout = COMPACTION_TIMEOUT.min(self.worker.options.timeout / 2);
+        self.fabric.run_with_timeout(timeout, self.wait_for_compactions()).await;
+        match counts.into_iter().sum() {
+            Ok(count) => self.worker.pending.complete(id, Ok(Response::Deleted(count)), None),
+            Err(PoolFull) => self.worker.pending.fail(id, Cause::PoolFull),
+        }
+    }
+
+    /// Deletes `[low, high)` leaf by leaf, from the right, and returns the number of keys.
+    async fn delete_span(
+        self: &Rc<Self>,
+        id: RequestId,
+        low: &[u8],
+        high: &[u8],
+    ) -> Result<u64, PoolFull> {
+        let (mut high, mut deleted_count) = (Bytes::from_slice(high), 0);
+        loop {
+            let mut guard = self.acquire_node(0, Probe::below(&high)).await;
+            self.session.wait_until_writable(guard.get_slot().pointer.node).await;
+            if !self.worker.pending.set_may_have_applied(id, true) {
+                return Ok(deleted_count);
+            }
+            let (leaf_low, entries) = (guard.node.low.clone(), &mut guard.node.entries);
+            let indexes = entries.partition_keys(|key| key < low)
+                ..entries.partition_keys(|key| !Probe::at(key).is_after(&high));
+            let mut changes = OverflowChanges::default();
+            indexes.clone().for_each(|index| changes.unlink_value(Some(entries.get_stored(index))));
+            deleted_count += indexes.len() as u64;
+            entries.remove(indexes);
+            self.commit_leaf(&mut guard, &SplitHint::default(), Priority::Structure, changes)
+                .await?;
+            // The compaction that follows leaves locked nodes alone.
+            guard.unlock();
+            self.worker.pending.record_progress(id);
+            if leaf_low[..] <= *low {
+                return Ok(deleted_count);
+            }
+            high = leaf_low;
+        }
+    }
+}

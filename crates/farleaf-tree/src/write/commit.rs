@@ -1,0 +1,197 @@
+//! The commit of a changed node, with its split or the growth of the root.
+//!
+//! 1. New nodes go to both of their replicas. Nothing points to them yet.
+//! 2. The node goes to its backup. No reader sees it there unless the primary is lost.
+//! 3. The node goes to its primary, and is visible.
+//! 4. The new nodes are posted in their parent. Until then, left links lead to them.
+
+use std::rc::Rc;
+
+use farleaf_pool::table::NodeState;
+use farleaf_pool::{PoolFull, Priority, SpareNode, wait_for_reply};
+
+use super::held::{Guard, LockedNode};
+use crate::entries::{Entries, StoredValue};
+use crate::format::image::{Image, Layout};
+use crate::format::node::{Child, Node, ROOT};
+use crate::format::split::{SplitHint, split_node};
+use crate::tree::Tree;
+
+/// The buffer of a node is compacted when replaced entries have grown it to this size.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+
+/// A node that the commit will link.
+struct NewNode {
+    spare: SpareNode,
+    node: Node,
+    image: Image,
+}
+
+impl Tree {
+    /// Makes `guard.node` durable and visible. If it is unchanged, this proves that the lock was
+    /// held. On failure nothing is written, and `guard.node` is restored.
+    pub(super) async fn commit_node(
+        self: &Rc<Self>,
+        guard: &mut Guard,
+        hint: &SplitHint,
+        priority: Priority,
+    ) -> Result<(), PoolFull> {
+        let (pointer, max_entries) =
+            (guard.get_slot().pointer, self.worker.options.max_node_entries);
+        let mut layout = Layout::plan(&guard.node, max_entries);
+        if layout.is_none() && priority == Priority::Structure && hint.inserted.is_none() {
+            // A node that has not grown is split only if no block size holds it.
+            layout = Layout::plan_any_size(&guard.node);
+        }
+        let (layout, shed) = match layout {
+            Some(layout) => (layout, Vec::new()),
+            None => Box::pin(self.shed_nodes(guard, hint, priority)).await.inspect_err(|_| {
+                let restored = Image::decode_locked(pointer, &guard.image.bytes);
+                guard.node = restored.expect("the image was decoded before").0;
+            })?,
+        };
+        if guard.node.entries.get_byte_count() > MAX_BUFFER_BYTES {
+            guard.node.entries.compact();
+        }
+        self.write_image(guard, Image::encode(pointer, &guard.node, &layout)).await;
+        if pointer == ROOT {
+            shed.iter().for_each(|guard| {
+                self.allocator.settle(guard.get_slot().pointer, NodeState::InUse)
+            });
+        } else {
+            self.start_posting(&shed, true);
+        }
+        Ok(())
+    }
+
+    /// Commits a change that adds no bytes to the node.
+    pub(super) async fn commit_shrunk(self: &Rc<Self>, guard: &mut Guard) -> Result<(), PoolFull> {
+        self.commit_node(guard, &SplitHint::default(), Priority::Structure).await
+    }
+
+    async fn write_image(&self, guard: &mut Guard, image: Image) {
+        let pointer = guard.get_slot().pointer;
+        let Some(difference) = guard.image.compute_difference(pointer, &image) else {
+            return self.session.confirm_lock(&guard.lock).await;
+        };
+        self.session.wait_until_writable(pointer.node).await;
+        let patches = difference.list_patches(&image);
+        let skipped_count = if self.fabric.has_bug(farleaf_fabric::SeededBug("keep-moved-blocks")) {
+            patches.len() - 1
+        } else {
+            0
+        };
+        wait_for_reply(self.session.replicate(&guard.lock, &patches[skipped_count..])).await;
+        wait_for_reply(self.session.publish(&guard.lock, &patches[skipped_count..])).await;
+        drop(patches);
+        if guard.node.level > 0 {
+            let mut cache = self.worker.cache.borrow_mut();
+            image
+                .iterate_blocks()
+                .for_each(|(unit, block)| cache.insert_block(pointer, unit, &block));
+        }
+        guard.image = image;
+        self.update_statistics(|statistics| statistics.commits += 1);
+    }
+
+    /// Moves entries of `guard.node` to new nodes until it fits, and writes those. Returns its
+    /// layout and their guards, which keep other tasks out until the commit is published.
+    async fn shed_nodes(
+        self: &Rc<Self>,
+        guard: &mut Guard,
+        hint: &SplitHint,
+        priority: Priority,
+    ) -> Result<(Layout, Vec<Guard>), PoolFull> {
+        let mut new_nodes = Vec::new();
+        let result = match guard.get_slot().pointer {
+            ROOT => self.grow_root(&guard.node, hint, &mut new_nodes).await,
+            _ => self.split_off_lower(&guard.node, hint, priority, &mut new_nodes).await,
+        };
+        let Ok((node, layout)) = result else {
+            self.allocator.return_unused(new_nodes.into_iter().map(|new| new.spare));
+            return Err(PoolFull);
+        };
+        guard.node = node;
+        self.index_leaf(guard.get_slot(), &guard.node);
+        self.update_statistics(|statistics| statistics.splits += new_nodes.len() as u64);
+        let mut shed = Vec::with_capacity(new_nodes.len());
+        for NewNode { spare, node, image } in new_nodes {
+            let slot = self.get_slot(spare.pointer);
+            slot.linger_until.set(guard.get_slot().linger_until.get());
+            slot.run.replace(guard.get_slot().run.borrow().clone());
+            shed.push(self.wait_for_turn(slot).await.attach_lock(LockedNode {
+                lock: spare.lock,
+                node,
+                image,
+            }));
+        }
+        let images: Vec<_> = shed.iter().map(|new| (&new.lock, &new.image.bytes[..])).collect();
+        self.session.write_unreachable(&images).await;
+        Ok((layout, shed))
+    }
+
+    async fn split_off_lower(
+        &self,
+        node: &Node,
+        hint: &SplitHint,
+        priority: Priority,
+        new_nodes: &mut Vec<NewNode>,
+    ) -> Result<(Node, Layout), PoolFull> {
+        let mut parts = split_node(node, hint, self.worker.options.max_node_entries);
+        let (mut upper, layout) = parts.pop().expect("a split has a part");
+        upper.left = self.place_parts(parts, node.left, priority, new_nodes).await?;
+        // The link of a node takes the same space whether or not it is set.
+        Ok((upper, layout))
+    }
+
+    /// Moves all entries of the root down, by as many levels as it takes.
+    async fn grow_root(
+        &self,
+        root: &Node,
+        hint: &SplitHint,
+        new_nodes: &mut Vec<NewNode>,
+    ) -> Result<(Node, Layout), PoolFull> {
+        let max_entries = self.worker.options.max_node_entries;
+        let (mut root, mut hint) = (root.clone(), hint.clone());
+        loop {
+            self.fabric.count_event("root_grown");
+            let first_index = new_nodes.len();
+            self.place_parts(
+                split_node(&root, &hint, max_entries),
+                None,
+                Priority::Structure,
+                new_nodes,
+            )
+            .await?;
+            let mut entries = Entries::default();
+            for NewNode { spare, node, image } in &new_nodes[first_index..] {
+                let child = Child::new(spare.pointer, image.size_shift);
+                entries.push_stored(&[], &node.low, StoredValue::from_inline(&child.encode()));
+            }
+            (root.level, root.entries, hint) = (root.level + 1, entries, SplitHint::default());
+            if let Some(layout) = Layout::plan(&root, max_entries) {
+                return Ok((root, layout));
+            }
+        }
+    }
+
+    /// Allocates a node for each part and links them. Returns the link to the last one.
+    async fn place_parts(
+        &self,
+        parts: Vec<(Node, Layout)>,
+        mut left: Option<Child>,
+        priority: Priority,
+        new_nodes: &mut Vec<NewNode>,
+    ) -> Result<Option<Child>, PoolFull> {
+        let spares = self.allocator.allocate(parts.len(), priority).await?;
+        for ((mut node, layout), spare) in parts.into_iter().zip(spares) {
+            node.left = left.replace(Child::new(spare.pointer, layout.size_shift));
+            new_nodes.push(NewNode {
+                image: Image::encode(spare.pointer, &node, &layout),
+                spare,
+                node,
+            });
+        }
+        Ok(left)
+    }
+}

@@ -1,0 +1,130 @@
+//! Routing an operation to a leaf that this worker holds, to the holder of the leaf, or to a lock.
+
+use std::rc::Rc;
+
+use farleaf_pool::layout::Pointer;
+use futures::channel::oneshot;
+
+use super::held::Slot;
+use super::operation::{Action, Answer, Operation, Origin};
+use crate::format::node::Child;
+use crate::key::Probe;
+use crate::pending::RequestId;
+use crate::request::{Bytes, Write};
+use crate::tree::Tree;
+
+/// After this many detours an operation stops trusting the cache.
+const UNCACHED_DETOUR_COUNT: u8 = 3;
+/// After this many detours an operation is declined if it is remote, and otherwise not delegated.
+const MAX_DETOUR_COUNT: u8 = 12;
+
+impl Tree {
+    #[inline]
+    pub(crate) fn start_write(self: &Rc<Self>, id: RequestId, write: Write) {
+        self.delegation.count_own_operation();
+        self.dispatch_operation(Operation::new(Action::Write(write), Origin::Request(id)));
+    }
+
+    /// Returns the block that covers `probe`, from the worker that holds its lock or under the lock.
+    pub(crate) async fn read_from_holder(self: &Rc<Self>, probe: Probe<'_>) -> Vec<u8> {
+        let (sender, receiver) = oneshot::channel();
+        let action = Action::Read { key: Bytes::from_slice(probe.key), is_below: probe.is_below };
+        self.dispatch_operation(Operation::new(action, Origin::Reader(sender)));
+        match receiver.await {
+            Ok(block) => block,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    #[inline]
+    pub(super) fn dispatch_operation(self: &Rc<Self>, operation: Operation) {
+        let Some(operation) = self.dispatch_to_known_holder(operation) else { return };
+        let route = self.worker.cache.borrow().find_unmarked_route(0, operation.action.get_probe());
+        match route {
+            Some(route) => self.enqueue_operation(&self.get_slot(route.child.pointer), operation),
+            None => self.reroute_operations(vec![operation], None),
+        }
+    }
+
+    /// Returns the operation unless this worker holds its leaf or knows who does.
+    #[inline]
+    fn dispatch_to_known_holder(self: &Rc<Self>, mut operation: Operation) -> Option<Operation> {
+        let Some(slot) = self.find_held_leaf(operation.action.get_probe()) else {
+            return self.delegate_by_hint(operation);
+        };
+        if let Origin::Remote { was_held, .. } = &mut operation.origin {
+            *was_held = true;
+        }
+        self.enqueue_operation(&slot, operation);
+        None
+    }
+
+    #[inline]
+    fn enqueue_operation(self: &Rc<Self>, slot: &Rc<Slot>, operation: Operation) {
+        if operation.is_remote() && self.fabric.get_time() < slot.yield_until.get() {
+            return self.deliver_answer(operation, Answer::Declined);
+        }
+        slot.queue.borrow_mut().push(operation);
+        if !slot.has_runner.replace(true) {
+            self.spawner.spawn(self.clone().run_leaf(slot.clone()));
+        }
+    }
+
+    /// Dispatches an operation again that its holder has certainly not applied.
+    pub(super) fn retry_operation(self: &Rc<Self>, mut operation: Operation) {
+        if self.set_may_apply(&operation, false) {
+            self.fabric.count_event("operation_retried");
+            operation.detour_count = operation.detour_count.saturating_add(1);
+            operation.is_direct |= operation.detour_count >= MAX_DETOUR_COUNT;
+            self.dispatch_operation(operation);
+        }
+    }
+
+    /// Finds the leaves of operations that the cache did not route, or routed wrongly. `link` is
+    /// the low fence and the left sibling of the leaf that they were sent to.
+    pub(super) fn reroute_operations(
+        self: &Rc<Self>,
+        operations: Vec<Operation>,
+        link: Option<(Bytes, Child)>,
+    ) {
+        let mut unrouted = Vec::new();
+        for mut operation in operations {
+            operation.detour_count = operation.detour_count.saturating_add(1);
+            if operation.is_remote() && operation.detour_count >= MAX_DETOUR_COUNT {
+                self.deliver_answer(operation, Answer::Declined);
+            } else if self.set_may_apply(&operation, false) {
+                unrouted.extend(self.dispatch_to_known_holder(operation));
+            }
+        }
+        if !unrouted.is_empty() {
+            self.spawner.spawn(self.clone().route_by_parent(unrouted, link));
+        }
+    }
+
+    async fn route_by_parent(
+        self: Rc<Self>,
+        operations: Vec<Operation>,
+        link: Option<(Bytes, Child)>,
+    ) {
+        self.fabric.count_event("write_rerouted");
+        for (index, operation) in operations.into_iter().enumerate() {
+            let (probe, mut round_trips) = (operation.action.get_probe(), 0);
+            let route = if index > 0 {
+                self.find_route(probe, &mut round_trips).await
+            } else if operation.detour_count < UNCACHED_DETOUR_COUNT || link.is_some() {
+                self.refresh_route(probe, &mut round_trips).await
+            } else {
+                self.descend(0, probe, false, &mut round_trips)
+                    .await
+                    .expect("the root is not a leaf")
+            };
+            let pointer: Pointer = match &link {
+                Some((low, left)) if route.high.is_empty() || route.high > *low => left.pointer,
+                _ => route.child.pointer,
+            };
+            if let Some(operation) = self.dispatch_to_known_holder(operation) {
+                self.enqueue_operation(&self.get_slot(pointer), operation);
+            }
+        }
+    }
+}

@@ -1,0 +1,419 @@
+//! Combining: everything that is queued for a leaf becomes one commit.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::{LeaseId, Timestamp};
+use farleaf_pool::Priority;
+use farleaf_pool::layout::Pointer;
+
+use super::acquire::LockOutcome;
+use super::held::{Guard, Slot};
+use super::operation::{Action, Answer, Operation};
+use super::overflow::OverflowChanges;
+use crate::entries::StoredValue;
+use crate::format::block::Block;
+use crate::format::node::Node;
+use crate::format::overflow::MAX_INLINE_BYTES;
+use crate::format::split::{RunDensity, SplitHint};
+use crate::options::WriteMode;
+use crate::read::window::{ALL_UNITS, Extent};
+use crate::request::{Bytes, Condition, Span, Write};
+use crate::tree::Tree;
+
+/// In `handover` mode, the lock is released after this many commits, so that other workers get it.
+const MAX_HANDOVERS: u32 = 8;
+const MAX_HANDOVER_BACKOFF: u32 = 4;
+/// Bound on the nodes' worth of entries in one commit.
+pub(super) const MAX_NODES_PER_COMMIT: usize = 48;
+const DENSITY_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_DENSITY_SAMPLE: usize = 1024;
+
+/// The inserts into a contended leaf and the leaves that it has shed.
+pub(super) struct Run {
+    /// The leaf that sheds the others.
+    pub(super) tail: Pointer,
+    /// Operations since the load was last balanced.
+    pub(super) operation_count: Cell<u32>,
+    insert_count: Cell<usize>,
+    /// Inserts that came after their key had been shed, or were below an earlier commit's keys.
+    late_count: Cell<usize>,
+    /// The last two samples: a time, the newest key and `insert_count`.
+    samples: RefCell<Vec<(Timestamp, Bytes, usize)>>,
+}
+
+impl Run {
+    fn new(tail: Pointer) -> Rc<Self> {
+        let (operation_count, insert_count, late_count, samples) = Default::default();
+        Rc::new(Self { tail, operation_count, insert_count, late_count, samples })
+    }
+
+    /// Returns the density of the keys, if enough of them are late for it to matter.
+    fn measure_density(&self, now: Timestamp, newest_key: &[u8]) -> Option<RunDensity> {
+        let (mut samples, insert_count) = (self.samples.borrow_mut(), self.insert_count.get());
+        let is_complete = |(time, _, count): &(Timestamp, Bytes, usize)| {
+            now - *time >= DENSITY_INTERVAL && insert_count - count >= MIN_DENSITY_SAMPLE
+        };
+        if samples.last().is_none_or(is_complete) {
+            let expired_count = samples.len().saturating_sub(1);
+            samples.drain(..expired_count);
+            samples.push((now, Bytes::from_slice(newest_key), insert_count));
+        }
+        let (_, origin, initial_count) = &samples[0];
+        (self.late_count.get() * 32 > insert_count).then(|| RunDensity {
+            origin: origin.clone(),
+            insert_count: insert_count - initial_count,
+        })
+    }
+}
+
+/// What the operations of one commit have done to a leaf.
+#[derive(Default)]
+struct Changes {
+    hint: SplitHint,
+    insert_count: usize,
+    has_grown: bool,
+    has_shrunk: bool,
+    overflow: OverflowChanges,
+}
+
+impl Tree {
+    /// Locks the leaf of `slot` and commits its queue, until the queue is empty.
+    pub(super) async fn run_leaf(self: Rc<Self>, slot: Rc<Slot>) {
+        let (mut attempt, mut commit_count) = (0, 0);
+        let held = &self.held;
+        // Runners hold locks while they wait for spare nodes, whose locks need the same lists.
+        while held.runner_count.get() >= self.session.get_lock_budget() / 2 {
+            let (sender, receiver) = futures::channel::oneshot::channel();
+            held.waiting_runners.borrow_mut().push_back(sender);
+            _ = receiver.await;
+        }
+        held.runner_count.set(held.runner_count.get() + 1);
+        while !slot.queue.borrow().is_empty() {
+            self.wait_for_post_backlog().await;
+            match self.try_lock_node(self.wait_for_turn(slot.clone()).await).await {
+                LockOutcome::Locked(guard) if guard.node.is_frozen => {
+                    Box::pin(self.help_merge(guard)).await;
+                    self.reroute_operations(slot.queue.take(), None);
+                }
+                LockOutcome::Locked(mut guard) => {
+                    (attempt, commit_count) = (0, commit_count + 1);
+                    self.commit_queue(&mut guard).await;
+                    match self.worker.options.write_mode {
+                        WriteMode::Spin => guard.unlock(),
+                        WriteMode::Handover if commit_count % MAX_HANDOVERS == 0 => guard.unlock(),
+                        _ => {}
+                    }
+                }
+                LockOutcome::Busy { holder, image } => {
+                    self.divert_queue(&slot, holder, &image);
+                    drop(image);
+                    if !slot.queue.borrow().is_empty()
+                        && !Box::pin(self.wait_for_leaf(&slot, holder, attempt)).await
+                    {
+                        self.reroute_operations(slot.queue.take(), None);
+                    }
+                    attempt += 1;
+                }
+                LockOutcome::Gone => self.reroute_operations(slot.queue.take(), None),
+            }
+        }
+        held.runner_count.set(held.runner_count.get() - 1);
+        held.waiting_runners.borrow_mut().pop_front();
+        slot.has_runner.set(false);
+        self.settle_slot(&slot);
+    }
+
+    async fn wait_for_leaf(self: &Rc<Self>, slot: &Slot, holder: LeaseId, attempt: u32) -> bool {
+        let mode = self.worker.options.write_mode;
+        // The baselines ask only when they have waited for longer than a baseline holder would take.
+        if mode == WriteMode::Delegate || attempt % 64 >= 60 {
+            return self
+                .wait_for_holder(
+                    slot.pointer,
+                    holder,
+                    if mode == WriteMode::Delegate { attempt } else { attempt % 64 - 60 },
+                )
+                .await;
+        }
+        self.fabric.count_event("lock_retried");
+        if mode == WriteMode::Handover {
+            self.session.back_off(attempt.min(MAX_HANDOVER_BACKOFF)).await;
+        }
+        true
+    }
+
+    /// Takes out of the queue of a busy leaf the operations that need not wait for its lock.
+    fn divert_queue(self: &Rc<Self>, slot: &Slot, holder: LeaseId, image: &[u8]) {
+        let extent = Extent { pointer: slot.pointer, units: ALL_UNITS };
+        let first = extent.get_block(image, 0);
+        let last =
+            extent.iterate_blocks(image).last().map(|(_, block)| block).filter(Block::is_last);
+        let span = first
+            .zip(last)
+            .map(|(first, last)| Span { low: first.get_low(), high: last.get_high() });
+        let link = first.and_then(|block| Some((block.get_low(), block.get_left()?)));
+        let may_delegate =
+            self.worker.options.write_mode == WriteMode::Delegate && self.can_delegate_to(holder);
+        let (mut misrouted, mut waiting) = (Vec::new(), Vec::new());
+        for operation in slot.queue.take() {
+            let is_left =
+                link.as_ref().is_some_and(|(low, _)| operation.action.get_probe().is_before(low));
+            // The holder of a leaf usually holds the leaves that it has just shed, too.
+            if is_left
+                && (operation.detour_count > 0
+                    || operation.is_remote()
+                    || operation.is_direct
+                    || !may_delegate)
+            {
+                misrouted.push(operation);
+            } else if operation.is_remote() {
+                self.deliver_answer(operation, Answer::Declined);
+            } else if may_delegate && !operation.is_direct {
+                self.add_hint(holder, span.as_ref(), operation.action.get_probe());
+                self.delegate_operation(holder, operation);
+            } else if self.set_may_apply(&operation, false) {
+                waiting.push(operation);
+            }
+        }
+        slot.queue.borrow_mut().extend(waiting);
+        self.reroute_operations(misrouted, link);
+    }
+
+    /// Returns as many of the queued operations as one commit takes.
+    fn take_batch(&self, slot: &Slot) -> Vec<Operation> {
+        let mut queue = slot.queue.borrow_mut();
+        let mut budget = self.get_commit_budget();
+        let fits = |operation: &&Operation| match &operation.action {
+            Action::Write(write) => {
+                budget.admit_entry(&write.key, write.value.as_deref().unwrap_or_default())
+            }
+            Action::Read { .. } => true,
+        };
+        let count = match self.worker.options.write_mode {
+            WriteMode::Spin => queue.len().min(1),
+            _ => queue.iter().take_while(fits).count(),
+        };
+        if count == queue.len() {
+            return std::mem::replace(&mut *queue, Vec::with_capacity(count.next_power_of_two()));
+        }
+        queue.drain(..count).collect()
+    }
+
+    async fn commit_queue(self: &Rc<Self>, guard: &mut Guard) {
+        let slot = guard.get_slot().clone();
+        if slot.queue.borrow().iter().any(|operation| matches!(operation.action, Action::Write(_)))
+        {
+            // Operations that time out during this wait are still reported as not applied.
+            self.session.wait_until_writable(slot.pointer.node).await;
+        }
+        let mut batch = self.take_batch(&slot);
+        let is_elsewhere =
+            |operation: &mut Operation| !guard.node.covers(operation.action.get_probe());
+        let misrouted: Vec<_> = batch.extract_if(.., is_elsewhere).collect();
+        if !misrouted.is_empty() {
+            self.reroute_operations(
+                misrouted,
+                guard.node.left.map(|left| (guard.node.low.clone(), left)),
+            );
+        }
+        if batch.len() > 1
+            || batch.iter().any(Operation::is_remote)
+            || self.fabric.get_time() < slot.linger_until.get()
+        {
+            self.extend_linger(&slot);
+            let run = slot.run.borrow_mut().get_or_insert_with(|| Run::new(slot.pointer)).clone();
+            run.operation_count.set(run.operation_count.get().saturating_add(batch.len() as u32));
+        }
+        if !batch.is_empty() && !self.commit_batch(guard, &mut batch).await {
+            // The pool is full. The operations that need no new node can still succeed.
+            for operation in batch {
+                let mut single = vec![operation];
+                if !guard.node.covers(single[0].action.get_probe()) {
+                    self.reroute_operations(single, None);
+                } else if !Box::pin(self.commit_batch(guard, &mut single)).await {
+                    single
+                        .into_iter()
+                        .for_each(|operation| self.deliver_answer(operation, Answer::PoolFull));
+                }
+            }
+        }
+    }
+
+    /// Applies, commits and answers `batch`. Returns `false`, having changed nothing, if the pool
+    /// is full.
+    async fn commit_batch(self: &Rc<Self>, guard: &mut Guard, batch: &mut Vec<Operation>) -> bool {
+        batch.retain(|operation| {
+            self.set_may_apply(operation, matches!(operation.action, Action::Write(_)))
+        });
+        let (mut changes, mut answers) = (Changes::default(), Vec::with_capacity(batch.len()));
+        let initial_count = guard.node.entries.len();
+        for operation in batch.iter() {
+            answers.push(match &operation.action {
+                Action::Read { .. } => None,
+                Action::Write(write) => {
+                    Some(match apply_inline_write(&mut guard.node, write, &mut changes) {
+                        Some(answer) => answer,
+                        None if operation.is_remote() => Answer::NeedsLock,
+                        None => {
+                            Box::pin(self.apply_overflow_write(
+                                &mut guard.node,
+                                write,
+                                &mut changes,
+                            ))
+                            .await
+                        }
+                    })
+                }
+            });
+        }
+        self.measure_run(guard, &mut changes, initial_count);
+        let priority = if changes.has_grown { Priority::Growth } else { Priority::Structure };
+        if self.commit_leaf(guard, &changes.hint, priority, changes.overflow).await.is_err() {
+            batch.retain(|operation| self.set_may_apply(operation, false));
+            return false;
+        }
+        if changes.has_shrunk {
+            self.note_shrinkage(guard, initial_count);
+        }
+        for (operation, answer) in batch.drain(..).zip(answers) {
+            let find_block = || {
+                let mut blocks = guard.image.iterate_blocks().map(|(_, block)| block);
+                let block =
+                    blocks.find(|block| block.locate_probe(operation.action.get_probe()).is_eq());
+                block.map(|block| Answer::Block(block.bytes.to_vec()))
+            };
+            match answer.or_else(find_block) {
+                Some(answer) => self.deliver_answer(operation, answer),
+                None => self.dispatch_operation(operation),
+            }
+        }
+        true
+    }
+
+    /// Counts the inserts of a commit toward the density of their run.
+    fn measure_run(&self, guard: &Guard, changes: &mut Changes, initial_count: usize) {
+        let (slot, now) = (guard.get_slot(), self.fabric.get_time());
+        let (Some(inserted), Some(newest_key)) =
+            (&changes.hint.inserted, guard.node.entries.get_last_key())
+        else {
+            return;
+        };
+        let Some(run) = &*slot.run.borrow() else { return };
+        run.insert_count.set(run.insert_count.get() + changes.insert_count);
+        if *inserted.start() < initial_count {
+            run.late_count.set(
+                run.late_count.get() + changes.insert_count.min(initial_count - inserted.start()),
+            );
+        }
+        if crate::key::interpolate(newest_key, &guard.node.low, &guard.node.high) < 1.0 / 1024.0 {
+            changes.hint.density = run.measure_density(now, newest_key);
+        }
+    }
+
+    /// As [`apply_inline_write`], where the old or the new value is in overflow nodes.
+    async fn apply_overflow_write(
+        self: &Rc<Self>,
+        node: &mut Node,
+        write: &Write,
+        changes: &mut Changes,
+    ) -> Answer {
+        let position = node.entries.search_key(&write.key);
+        let stored = position.ok().map(|index| node.entries.get_stored(index));
+        let needs_value = write.return_previous || matches!(write.condition, Condition::Equals(_));
+        let current = match stored {
+            Some(stored) if stored.is_reference && needs_value => {
+                Some(self.read_locked_overflow(&write.key, stored.bytes).await)
+            }
+            stored => stored.map(|stored| stored.bytes.to_vec()),
+        };
+        let answer = evaluate_write(write, current.as_deref());
+        if let Answer::Written { applied: true, .. } = answer {
+            let reference = match &write.value {
+                Some(value) if value.len() > MAX_INLINE_BYTES => {
+                    match self.write_overflow(&write.key, value, &mut changes.overflow).await {
+                        Ok(reference) => Some(reference),
+                        Err(_) => return Answer::PoolFull,
+                    }
+                }
+                _ => None,
+            };
+            changes.overflow.unlink_value(stored);
+            let reference =
+                reference.as_deref().map(|bytes| StoredValue { bytes, is_reference: true });
+            store_value(
+                node,
+                position,
+                &write.key,
+                reference.or(write.value.as_deref().map(StoredValue::from_inline)),
+                changes,
+            );
+        }
+        answer
+    }
+}
+
+/// Returns the answer to `write`, given the current value of its key.
+#[inline]
+fn evaluate_write(write: &Write, current: Option<&[u8]>) -> Answer {
+    let applied = match &write.condition {
+        Condition::Always => true,
+        Condition::Absent => current.is_none(),
+        Condition::Present => current.is_some(),
+        Condition::Equals(expected) => current == Some(expected),
+    };
+    let previous = current.filter(|_| write.return_previous).map(Bytes::from_slice);
+    Answer::Written { applied, existed: current.is_some(), previous }
+}
+
+/// Applies `write` to `node`. Returns `None`, having changed nothing, if it involves an overflow value.
+#[inline]
+fn apply_inline_write(node: &mut Node, write: &Write, changes: &mut Changes) -> Option<Answer> {
+    let position = node.entries.search_key(&write.key);
+    let current = position.ok().map(|index| node.entries.get_stored(index));
+    if current.is_some_and(|value| value.is_reference)
+        || write.value.as_ref().is_some_and(|value| value.len() > MAX_INLINE_BYTES)
+    {
+        return None;
+    }
+    let answer = evaluate_write(write, current.map(|value| value.bytes));
+    if let Answer::Written { applied: true, .. } = answer {
+        store_value(
+            node,
+            position,
+            &write.key,
+            write.value.as_deref().map(StoredValue::from_inline),
+            changes,
+        );
+    }
+    Some(answer)
+}
+
+#[inline]
+fn store_value(
+    node: &mut Node,
+    position: Result<usize, usize>,
+    key: &[u8],
+    value: Option<StoredValue<'_>>,
+    changes: &mut Changes,
+) {
+    match (position, value) {
+        (Err(index), Some(value)) => {
+            node.entries.insert(index, key, value);
+            changes.hint.record_insert(index);
+            changes.insert_count += 1;
+            changes.has_grown = true;
+        }
+        (Ok(index), Some(value)) => {
+            changes.has_grown |= value.bytes.len() > node.entries.get_value(index).len();
+            node.entries.replace_value(index, value);
+        }
+        (Ok(index), None) => {
+            node.entries.remove(index..index + 1);
+            changes.hint.record_removal(index, node.entries.len());
+            changes.has_shrunk = true;
+        }
+        (Err(_), None) => {}
+    }
+}

@@ -1,0 +1,22 @@
+//! Everything that changes the tree.
+//!
+//! A lock can vanish at any moment, with its holder or its primary. So every commit leaves a valid
+//! tree, the images alone name each unfinished state, and whoever meets one can finish it.
+//!
+//! Locks are taken one at a time, except that a new node stays locked while its parent is locked,
+//! and that an allocation table may be locked last.
+
+mod acquire;
+mod bulk;
+mod commit;
+pub(crate) mod compaction;
+pub(crate) mod delegation;
+mod dispatch;
+pub(crate) mod held;
+mod leaf;
+mod merge;
+mod message;
+mod operation;
+mod overflow;
+pub(crate) mod post;
+mod repair;

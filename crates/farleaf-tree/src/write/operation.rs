@@ -1,0 +1,116 @@
+//! A single-key operation on its way to the leaf that covers it.
+
+use std::rc::Rc;
+
+use farleaf_fabric::LeaseId;
+use futures::channel::oneshot;
+
+use crate::format::overflow::MAX_INLINE_BYTES;
+use crate::key::Probe;
+use crate::pending::RequestId;
+use crate::request::{Bytes, Condition, Error, Response, Write};
+use crate::tree::Tree;
+
+pub(super) enum Action {
+    Write(Write),
+    /// Returns the block that covers a probe.
+    Read {
+        key: Bytes,
+        is_below: bool,
+    },
+}
+
+/// Who waits for the answer.
+pub(super) enum Origin {
+    Request(RequestId),
+    Reader(oneshot::Sender<Vec<u8>>),
+    Remote { sender: LeaseId, sequence: u32, was_held: bool },
+}
+
+pub(super) struct Operation {
+    pub(super) action: Action,
+    pub(super) origin: Origin,
+    /// How often the operation has been routed to the wrong leaf or declined.
+    pub(super) detour_count: u8,
+    /// The operation is not delegated: its worker takes the lock itself.
+    pub(super) is_direct: bool,
+}
+
+/// The result of an operation at the holder of its leaf.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Answer {
+    Written {
+        applied: bool,
+        existed: bool,
+        previous: Option<Bytes>,
+    },
+    Block(Vec<u8>),
+    PoolFull,
+    /// Not applied, because the receiver does not hold the leaf.
+    Declined,
+    /// Not applied, because it involves an overflow value.
+    NeedsLock,
+}
+
+impl Action {
+    #[inline]
+    pub(super) fn get_probe(&self) -> Probe<'_> {
+        match self {
+            Self::Write(write) => Probe::at(&write.key),
+            Self::Read { key, is_below } => Probe { key, is_below: *is_below },
+        }
+    }
+}
+
+impl Operation {
+    #[inline]
+    pub(super) fn new(action: Action, origin: Origin) -> Self {
+        let is_large = |value: &[u8]| value.len() > MAX_INLINE_BYTES;
+        let is_direct = matches!(&action, Action::Write(write) if write.value.as_deref().is_some_and(is_large)
+            || matches!(&write.condition, Condition::Equals(expected) if is_large(expected)));
+        Self { action, origin, detour_count: 0, is_direct }
+    }
+
+    #[inline]
+    pub(super) fn is_remote(&self) -> bool {
+        matches!(self.origin, Origin::Remote { .. })
+    }
+}
+
+impl Tree {
+    /// Records whether `operation` may take effect. Returns `false` if its caller has been told
+    /// that it will not.
+    #[inline]
+    #[must_use]
+    pub(super) fn set_may_apply(&self, operation: &Operation, may_apply: bool) -> bool {
+        match operation.origin {
+            Origin::Request(id) => self.worker.pending.set_may_have_applied(id, may_apply),
+            Origin::Reader(_) | Origin::Remote { .. } => true,
+        }
+    }
+
+    /// Passes `answer` to whoever waits for `operation`.
+    #[inline]
+    pub(super) fn deliver_answer(self: &Rc<Self>, operation: Operation, answer: Answer) {
+        match (operation.origin, answer) {
+            (Origin::Remote { sender, sequence, was_held }, answer) => {
+                self.send_answer(sender, sequence, was_held, &answer)
+            }
+            (Origin::Request(id), Answer::Written { applied, existed, previous }) => {
+                self.worker.pending.complete(
+                    id,
+                    Ok(Response::Written { applied, existed, previous }),
+                    None,
+                );
+            }
+            (Origin::Request(id), Answer::PoolFull) => {
+                self.worker.pending.complete(id, Err(Error::PoolFull), None)
+            }
+            (Origin::Reader(reader), Answer::Block(block)) => _ = reader.send(block),
+            (origin, answer) => {
+                let is_direct = operation.is_direct || answer == Answer::NeedsLock;
+                self.retry_operation(Operation { origin, is_direct, ..operation });
+            }
+        }
+    }
+}

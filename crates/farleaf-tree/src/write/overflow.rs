@@ -1,0 +1,119 @@
+//! Values in overflow nodes, and the commit of a leaf that links or unlinks them.
+
+use std::rc::Rc;
+
+use farleaf_pool::layout::Pointer;
+use farleaf_pool::table::NodeState;
+use farleaf_pool::{PoolFull, Priority};
+
+use super::held::Guard;
+use crate::entries::StoredValue;
+use crate::format::overflow::{
+    decode_node, decode_reference, encode_node, encode_reference, get_chunk_capacity,
+    get_node_length,
+};
+use crate::format::split::SplitHint;
+use crate::tree::Tree;
+
+/// The overflow nodes that one commit of a leaf links and unlinks.
+#[derive(Default)]
+pub(super) struct OverflowChanges {
+    linked: Vec<Pointer>,
+    unlinked: Vec<Pointer>,
+}
+
+impl OverflowChanges {
+    #[inline]
+    pub(super) fn unlink_value(&mut self, value: Option<StoredValue<'_>>) {
+        if let Some(value) = value.filter(|value| value.is_reference) {
+            self.unlinked.extend(decode_reference(value.bytes).1);
+        }
+    }
+}
+
+impl Tree {
+    /// Reads the value of a reference. Returns `None` if it was replaced and its nodes reused.
+    pub(crate) async fn read_overflow(&self, key: &[u8], reference: &[u8]) -> Option<Vec<u8>> {
+        let ((length, pointers), capacity) = (decode_reference(reference), get_chunk_capacity(key));
+        let post_read = |(index, pointer): (usize, Pointer)| {
+            let chunk_length = length.saturating_sub(index * capacity).min(capacity);
+            (pointer, self.session.read(pointer.node, 0, get_node_length(key, chunk_length)))
+        };
+        let mut value = Vec::with_capacity(length);
+        for (pointer, read) in pointers.enumerate().map(post_read).collect::<Vec<_>>() {
+            let image = read.wait().await;
+            let Some((_, chunk)) = decode_node(pointer, &image) else {
+                self.fabric.count_event("overflow_value_replaced");
+                return None;
+            };
+            value.extend_from_slice(chunk);
+        }
+        Some(value)
+    }
+
+    /// Reads the value of a reference in a locked leaf. That fails only if the lock has been lost,
+    /// in which case the session is about to end.
+    pub(super) async fn read_locked_overflow(&self, key: &[u8], reference: &[u8]) -> Vec<u8> {
+        match self.read_overflow(key, reference).await {
+            Some(value) => value,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Writes `value` to new overflow nodes and returns the reference to them.
+    pub(super) async fn write_overflow(
+        &self,
+        key: &[u8],
+        value: &[u8],
+        changes: &mut OverflowChanges,
+    ) -> Result<Vec<u8>, PoolFull> {
+        let chunks = value.chunks(get_chunk_capacity(key));
+        let spares = self.allocator.allocate(chunks.len(), Priority::Growth).await?;
+        let images: Vec<_> = spares
+            .iter()
+            .zip(chunks)
+            .map(|(spare, chunk)| encode_node(spare.pointer, key, chunk))
+            .collect();
+        let writes: Vec<_> =
+            spares.iter().zip(&images).map(|(spare, image)| (&spare.lock, &image[..])).collect();
+        self.session.write_unreachable(&writes).await;
+        let pointers: Vec<Pointer> = spares.iter().map(|spare| spare.pointer).collect();
+        changes.linked.extend(&pointers);
+        Ok(encode_reference(value.len(), &pointers))
+    }
+
+    /// Frees the new overflow nodes of a commit that does not take place.
+    pub(super) fn abandon_overflow(&self, changes: OverflowChanges) {
+        changes
+            .linked
+            .into_iter()
+            .for_each(|pointer| self.allocator.settle(pointer, NodeState::Free));
+    }
+
+    /// Commits a leaf. The overflow nodes on both sides of the commit are claimed across it, so
+    /// that recovery can free whichever side ends up unlinked.
+    #[inline]
+    pub(super) async fn commit_leaf(
+        self: &Rc<Self>,
+        guard: &mut Guard,
+        hint: &SplitHint,
+        priority: Priority,
+        changes: OverflowChanges,
+    ) -> Result<(), PoolFull> {
+        let OverflowChanges { mut linked, unlinked } = changes;
+        let (transient, unlinked): (Vec<_>, Vec<_>) =
+            unlinked.into_iter().partition(|pointer| linked.contains(pointer));
+        linked.retain(|pointer| !transient.contains(pointer));
+        if !unlinked.is_empty() {
+            Box::pin(self.allocator.claim_linked(&unlinked)).await;
+        }
+        let result = self.commit_node(guard, hint, priority).await;
+        let (kept, dropped) = if result.is_ok() { (linked, unlinked) } else { (unlinked, linked) };
+        kept.into_iter().for_each(|pointer| self.allocator.settle(pointer, NodeState::InUse));
+        dropped
+            .into_iter()
+            .chain(transient)
+            .for_each(|pointer| self.allocator.settle(pointer, NodeState::Free));
+        result
+    }
+}

@@ -1,0 +1,110 @@
+//! Finishing the work of failed workers: on behalf of lease recovery, and in a slow sweep.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_pool::Repairer;
+use farleaf_pool::layout::{NODE_BYTES, Pointer};
+use futures::future::LocalBoxFuture;
+
+use super::merge::list_marked_children;
+use crate::format::node::ROOT;
+use crate::format::overflow;
+use crate::key::Probe;
+use crate::request::Bytes;
+use crate::tree::Tree;
+
+/// All workers together inspect about one parent per interval.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// Bound on the children that one step of the sweep reads.
+const SWEEP_CHILD_COUNT: usize = 64;
+
+impl Repairer for Tree {
+    fn repair_node(self: Rc<Self>, pointer: Pointer) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async move {
+            let image = self.session.read(pointer.node, 0, NODE_BYTES).wait().await;
+            let Some((key, _)) = overflow::decode_node(pointer, &image) else {
+                return self.repair_tree_node(pointer).await;
+            };
+            self.fabric.count_event("overflow_node_recovered");
+            let reference = self.read_reference(key).await;
+            reference.is_some_and(|reference| {
+                overflow::decode_reference(&reference).1.any(|other| other == pointer)
+            })
+        })
+    }
+}
+
+impl Tree {
+    /// Finishes the split that created the node at `pointer`, its own merge, and the merges of its
+    /// children. Returns whether it is linked.
+    pub(super) async fn repair_tree_node(self: &Rc<Self>, pointer: Pointer) -> bool {
+        let Some(guard) = self.lock_node(pointer).await else { return false };
+        let (level, high) = (guard.node.level, guard.node.high.clone());
+        let probe = Probe::below(&high);
+        drop(guard);
+        // A node that the growth of the root never linked may be above the root.
+        if self.descend(level, probe, true, &mut 0).await.is_none() {
+            return false;
+        }
+        // This absorbs the node if it is frozen. A node that the search misses is never linked later.
+        let live = self.acquire_node(level, probe).await;
+        if live.get_slot().pointer != pointer {
+            return false;
+        }
+        let marked = if level > 0 { list_marked_children(&live.node) } else { Vec::new() };
+        if pointer == ROOT {
+            drop(live);
+        } else {
+            self.fabric.count_event("linked_node_repaired");
+            self.post_node(live).await;
+        }
+        if !marked.is_empty() {
+            self.fabric.count_event("merge_recovered");
+            _ = self.finish_merges(level - 1, &marked).await;
+        }
+        true
+    }
+
+    /// Rewrites a node that a crash may have left with retired blocks.
+    pub(crate) async fn repair_image(self: &Rc<Self>, pointer: Pointer) {
+        if let Some(mut guard) = self.lock_node(pointer).await {
+            self.fabric.count_event("image_repaired");
+            _ = self.commit_shrunk(&mut guard).await;
+        }
+    }
+
+    /// Walks every level for ever, since nothing else revisits a range whose keys were deleted. It
+    /// finishes marked merges, posts unposted nodes and merges underfull ones.
+    pub(crate) async fn sweep_periodically(self: Rc<Self>) {
+        let (mut level, mut cursor) = (1, Bytes::new());
+        let mut is_first_step = true;
+        loop {
+            let mean = SWEEP_INTERVAL * self.session.directory.get_lease_count() as u32;
+            let jitter =
+                Duration::from_nanos(self.fabric.choose_index(mean.as_nanos() as usize) as u64);
+            self.fabric.sleep(mean / 2 + jitter).await;
+            if self.is_closing.get() {
+                return;
+            }
+            if std::mem::take(&mut is_first_step) {
+                cursor = self.worker.cache.borrow().choose_key(self.fabric.generate_random());
+            }
+            let Some(parent) = self.read_covering_node(level, Probe::at(&cursor)).await else {
+                level = 1;
+                continue;
+            };
+            let marked = list_marked_children(&parent);
+            if !marked.is_empty() {
+                self.fabric.count_event("merge_swept");
+                _ = self.finish_merges(level - 1, &marked).await;
+                continue;
+            }
+            let start = parent.find_child(Probe::at(&cursor));
+            let end = parent.entries.len().min(start + SWEEP_CHILD_COUNT);
+            self.compact_children(&parent, start.saturating_sub(1)..end).await;
+            cursor = Bytes::from_slice(parent.get_child_high(end - 1));
+            level += u8::from(cursor.is_empty());
+        }
+    }
+}
