@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use farleaf_fabric::{Fabric, Notify, SeededBug};
+use farleaf_fabric::{Fabric, Notify};
 use futures::StreamExt;
 use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -193,10 +193,7 @@ impl<'a> Attempt<'a> {
                 None => connect_persistently(self.fabric, &address).await,
             };
             let error = match contact {
-                Ok(contact)
-                    if contact.info.incarnation != incarnation
-                        && !self.fabric.has_bug(SeededBug("ignore-incarnation")) =>
-                {
+                Ok(contact) if contact.info.incarnation != incarnation => {
                     JoinError::Restarted { address: address.clone() }
                 }
                 Ok(contact) if contact.info.epoch > epoch => return Err(JoinError::Reconfiguring),

@@ -61,6 +61,8 @@ pub struct Joiner {
     pending_change: RefCell<Option<PendingChange>>,
     /// Own leases that took no node lock, to release through the next connections.
     abandoned_leases: RefCell<Vec<LeaseId>>,
+    /// Whether a formatted server has ever answered.
+    has_seen_pool: Cell<bool>,
     /// Whether some member's copy of the configuration failed its checksum.
     pub(super) has_seen_damage: Cell<bool>,
     last_error: RefCell<Option<JoinError>>,
@@ -77,6 +79,7 @@ impl Joiner {
             suspect: RefCell::default(),
             pending_change: RefCell::default(),
             abandoned_leases: RefCell::default(),
+            has_seen_pool: Cell::new(false),
             has_seen_damage: Cell::new(false),
             last_error: RefCell::default(),
         }
@@ -120,8 +123,7 @@ impl Joiner {
     /// Returns whether a short command should retry after `error`. If the pool was never reached,
     /// the addresses are probably wrong.
     pub(super) fn is_retryable(&self, error: &JoinError) -> bool {
-        *error == JoinError::Reconfiguring
-            || self.configuration.borrow().is_some() && !error.is_permanent()
+        self.has_seen_pool.get() && !error.is_permanent()
     }
 
     /// Remembers a chosen configuration that this worker has stored and raises the members to.
@@ -268,6 +270,7 @@ impl Joiner {
                 Err(cause) => error = cause,
             }
             if contacts.iter().any(|contact| contact.info.epoch > Epoch(0)) {
+                self.has_seen_pool.set(true);
                 let grace = SURVEY_GRACE + 4 * self.fabric.get_round_trip();
                 deadline = deadline.min(self.fabric.get_time() + grace);
                 if !is_pending.contains(&true) {

@@ -64,16 +64,6 @@ fn a_rolling_restart_loses_nothing_and_restores_the_balance() {
 }
 
 #[test]
-fn a_restarted_server_that_passes_for_the_member_is_detected() {
-    let seeded_bug = Some(SeededBug("ignore-incarnation"));
-    let mut pool = Pool::new(1, 3, NetworkOptions { seeded_bug, ..NetworkOptions::default() });
-    pool.start_workers(1);
-    pool.network.restart_server(ServerId(0));
-    pool.network.run_for(Duration::from_secs(2));
-    assert!(pool.count_lost_writes() > 0);
-}
-
-#[test]
 fn one_bad_link_evicts_nobody() {
     let mut pool = Pool::with_workers(2, 4, 2);
     let (host, worker) = pool.workers[0].clone();

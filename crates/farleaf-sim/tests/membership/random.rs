@@ -76,7 +76,8 @@ fn run_scenario(seed: u64, seeded_bug: Option<SeededBug>) -> u32 {
 
 #[test]
 fn random_faults_lose_no_write() {
-    for seed in 0..40 {
+    // In seed 1057, `status` reads from a former member while that server is being reset.
+    for seed in (0..40).chain([1057]) {
         println!("seed {seed}");
         assert_eq!(run_scenario(seed, None), 0, "seed {seed}");
     }
