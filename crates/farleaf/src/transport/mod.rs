@@ -1,6 +1,6 @@
 //! The TCP driver of a [`Fabric`]: one event loop that moves the frames of all its links.
 //!
-//! Applications need only `Client` or `Worker`. This module is for
+//! Applications need only [`Client`](crate::Client) or [`Worker`](crate::Worker). This module is for
 //! tools that post verbs or control calls themselves.
 
 mod connection;

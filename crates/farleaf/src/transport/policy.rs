@@ -14,7 +14,7 @@ pub(super) fn should_send_frame(link: &Link) -> bool {
 }
 
 /// The longest busy poll. It covers a round trip to a sleeping server on the same machine.
-pub(super) const SPIN_DURATION: Duration = Duration::from_micros(100);
+pub(super) const SPIN_DURATION: Duration = Duration::from_micros(200);
 /// A worker is lightly loaded if it has at most this many frames in flight...
 const MAX_SPIN_FRAMES: usize = 4;
 /// ...and its latest frames held at most this many verbs together.

@@ -1,0 +1,188 @@
+//! Copies the entries of a pool to a dump file and back.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, SyncSender};
+use std::thread;
+
+use futures::executor::block_on;
+use serde::Serialize;
+
+use super::AdminError;
+use super::dump_format::{DumpFileError, DumpReader, DumpWriter, Position};
+use crate::client::ChunkLoader;
+use crate::{Options, blocking};
+
+/// An amount of dump data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct DumpSize {
+    /// Entries.
+    pub entry_count: u64,
+    /// Bytes of the file.
+    pub byte_count: u64,
+}
+
+impl From<Position> for DumpSize {
+    fn from(position: Position) -> Self {
+        Self { entry_count: position.entry_count, byte_count: position.offset }
+    }
+}
+
+/// How far [`restore`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum RestoreProgress {
+    /// The file is being checked, and the pool is unchanged.
+    Verifying { byte_count: u64, total_byte_count: u64 },
+    /// The entries are being stored.
+    Loading { entry_count: u64, total_entry_count: u64 },
+}
+
+/// Writes every entry of the pool to `path`, and calls `report_progress` after each page.
+///
+/// The pool may be in use. The dump holds every key that was acknowledged before the call and not
+/// deleted since. The file appears, readable by its owner only, once it is complete and synced. After
+/// a failure, an existing file at `path` is unchanged.
+///
+/// ```
+/// use farleaf::admin;
+///
+/// # let (cluster, other) = (farleaf::testing::TestCluster::start(), farleaf::testing::TestCluster::start());
+/// # let (options, other_options) = (cluster.get_options(), other.get_options());
+/// # let directory = tempfile::tempdir()?;
+/// # let path = directory.path().join("index.dump");
+/// # farleaf::blocking::Client::connect(&options)?.put("key", "value")?;
+/// let dumped = admin::dump(&options, &path, |size| eprintln!("{} entries", size.entry_count))?;
+/// let restored = admin::restore(&other_options, &path, |_progress| {})?;
+/// assert_eq!(dumped, restored);
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+pub fn dump(
+    options: &Options,
+    path: &Path,
+    mut report_progress: impl FnMut(DumpSize),
+) -> Result<DumpSize, AdminError> {
+    let describe_failure = |error: io::Error| describe_file_error(path, error);
+    let target_path = resolve_target(path).map_err(describe_failure)?;
+    let directory = target_path.parent().unwrap_or(&target_path);
+    let client = blocking::Client::connect(&options.clone().with_threads(1))?;
+    let file = tempfile::Builder::new().prefix(".farleaf-dump-").tempfile_in(directory);
+    let file = file.map_err(describe_failure)?;
+
+    let mut writer = DumpWriter::new(file.as_file()).map_err(describe_failure)?;
+    let mut scan = client.scan(..);
+    while let Some(page) = scan.next_page().map_err(AdminError::Scan)? {
+        let written = page.iter().try_for_each(|(key, value)| writer.write_entry(key, value));
+        written.map_err(describe_failure)?;
+        report_progress(writer.position.into());
+    }
+    let size = writer.finish().map_err(describe_failure)?.into();
+    file.as_file().sync_all().map_err(describe_failure)?;
+    file.persist(&target_path).map_err(|failure| describe_failure(failure.error))?;
+    File::open(directory).and_then(|directory| directory.sync_all()).map_err(describe_failure)?;
+    report_progress(size);
+    Ok(size)
+}
+
+/// Returns the absolute path to rename a finished dump to. A rename would replace a symbolic link or
+/// a device instead of writing to it.
+fn resolve_target(path: &Path) -> io::Result<PathBuf> {
+    match require_regular_file(path) {
+        Ok(()) => path.canonicalize(),
+        Err(error) if error.kind() == ErrorKind::NotFound => std::path::absolute(path),
+        Err(error) => Err(error),
+    }
+}
+
+fn require_regular_file(path: &Path) -> io::Result<()> {
+    if path.metadata()?.is_file() { Ok(()) } else { Err(io::Error::other("not a regular file")) }
+}
+
+fn describe_file_error(path: &Path, error: impl Into<DumpFileError>) -> AdminError {
+    AdminError::File { path: path.to_owned(), error: error.into() }
+}
+
+/// Stores the entries of the dump at `path`, in as many parallel ranges as `options` has threads.
+///
+/// It verifies the whole file first, so a truncated or damaged file changes nothing. It replaces the
+/// values of existing keys and keeps other keys, so an interrupted restore can be repeated.
+pub fn restore(
+    options: &Options,
+    path: &Path,
+    mut report_progress: impl FnMut(RestoreProgress),
+) -> Result<DumpSize, AdminError> {
+    require_regular_file(path).map_err(|error| describe_file_error(path, error))?;
+    let client = blocking::Client::connect(options)?;
+    let (blocks, size) = verify_file(path, &mut report_progress)
+        .map_err(|error| describe_file_error(path, error))?;
+
+    let has_failed = &AtomicBool::new(false);
+    let (sender, receiver) = mpsc::sync_channel(options.thread_count);
+    thread::scope(|scope| {
+        for range in blocks.chunks(blocks.len().div_ceil(options.thread_count).max(1)) {
+            let (client, sender) = (client.as_async(), sender.clone());
+            scope.spawn(move || {
+                let loading =
+                    load_blocks(ChunkLoader::new(client), path, range, has_failed, &sender);
+                if let Err(error) = block_on(loading) {
+                    has_failed.store(true, Ordering::Relaxed);
+                    sender.send(Err(error)).ok();
+                }
+            });
+        }
+        drop(sender);
+        let (mut entry_count, total_entry_count) = (0, size.entry_count);
+        for block_entry_count in receiver {
+            entry_count += block_entry_count?;
+            report_progress(RestoreProgress::Loading { entry_count, total_entry_count });
+        }
+        Ok(size)
+    })
+}
+
+/// Returns the positions of the data blocks and the size of the file.
+fn verify_file(
+    path: &Path,
+    report_progress: &mut impl FnMut(RestoreProgress),
+) -> Result<(Vec<Position>, DumpSize), DumpFileError> {
+    let file = File::open(path)?;
+    let total_byte_count = file.metadata()?.len();
+    let mut reader = DumpReader::new(file)?;
+    let mut blocks = Vec::new();
+    loop {
+        let position = reader.position;
+        let is_data = reader.visit_block(|_, _| {})?;
+        let byte_count = reader.position.offset;
+        report_progress(RestoreProgress::Verifying { byte_count, total_byte_count });
+        if !is_data {
+            return Ok((blocks, reader.position.into()));
+        }
+        blocks.push(position);
+    }
+}
+
+/// Loads the consecutive `blocks`, and sends the entry count of each to `progress`.
+async fn load_blocks(
+    mut loader: ChunkLoader<'_>,
+    path: &Path,
+    blocks: &[Position],
+    has_failed: &AtomicBool,
+    progress: &SyncSender<Result<u64, AdminError>>,
+) -> Result<(), AdminError> {
+    let open_file = || {
+        let mut file = File::open(path)?;
+        file.seek(SeekFrom::Start(blocks[0].offset))?;
+        io::Result::Ok(DumpReader::resume(file, blocks[0]))
+    };
+    let mut reader = open_file().map_err(|error| describe_file_error(path, error))?;
+    for _ in blocks.iter().take_while(|_| !has_failed.load(Ordering::Relaxed)) {
+        let entries = reader.read_entries().map_err(|error| describe_file_error(path, error))?;
+        let entries = entries.unwrap_or_default();
+        let entry_count = entries.len() as u64;
+        loader.submit_chunk(entries).await.map_err(|failure| AdminError::Load(failure.error))?;
+        progress.send(Ok(entry_count)).ok();
+    }
+    loader.wait_for_chunk().await.map(drop).map_err(|failure| AdminError::Load(failure.error))
+}

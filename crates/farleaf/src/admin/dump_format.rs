@@ -1,0 +1,315 @@
+//! The dump file format, version 1. `docs/formats.md` specifies it.
+//!
+//! A file is a header, data blocks and an end block. The checksum of each block is seeded with the
+//! previous checksum, so blocks cannot be dropped, repeated or reordered unnoticed.
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use farleaf_tree::{Entries, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const MAGIC: [u8; 12] = *b"FARLEAF-DUMP";
+const VERSION: u32 = 1;
+const FILE_HEADER_BYTES: u64 = 16;
+/// Payload length and entry count, 4 bytes each.
+const BLOCK_HEADER_BYTES: usize = 8;
+const CHECKSUM_BYTES: usize = 8;
+/// Key length in 2 bytes and value length in 4.
+const ENTRY_HEADER_BYTES: usize = 6;
+/// The writer ends a block once it has this size.
+const TARGET_BLOCK_BYTES: usize = 1 << 20;
+const MAX_PAYLOAD_BYTES: usize = 2 << 20;
+
+/// Why a dump file cannot be read.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs)]
+pub enum DumpFileError {
+    #[error("not a Farleaf dump")]
+    WrongMagic,
+    #[error("the dump has format version {0}, and this program reads version {VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("the dump is truncated in the block at byte {offset}")]
+    Truncated { offset: u64 },
+    #[error("the dump is damaged in the block at byte {offset}: {reason}")]
+    Damaged { offset: u64, reason: &'static str },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// The start of a block, with what a reader needs to resume there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Position {
+    pub(super) offset: u64,
+    /// The number of entries before the block.
+    pub(super) entry_count: u64,
+    previous_checksum: u64,
+}
+
+impl Position {
+    const FIRST: Self = Self { offset: FILE_HEADER_BYTES, entry_count: 0, previous_checksum: 0 };
+
+    /// Moves past `block`, which is a block header and its payload, and returns its checksum.
+    fn advance(&mut self, block: &[u8], entry_count: u32) -> u64 {
+        self.offset += (block.len() + CHECKSUM_BYTES) as u64;
+        self.entry_count += u64::from(entry_count);
+        self.previous_checksum = xxh3_64_with_seed(block, self.previous_checksum);
+        self.previous_checksum
+    }
+}
+
+pub(super) struct DumpWriter<W> {
+    output: W,
+    pub(super) position: Position,
+    block: Vec<u8>,
+    block_entry_count: u32,
+}
+
+impl<W: Write> DumpWriter<W> {
+    pub(super) fn new(mut output: W) -> io::Result<Self> {
+        output.write_all(&MAGIC)?;
+        output.write_all(&VERSION.to_le_bytes())?;
+        let block = vec![0; BLOCK_HEADER_BYTES];
+        Ok(Self { output, position: Position::FIRST, block, block_entry_count: 0 })
+    }
+
+    /// Appends an entry. Keys must ascend strictly.
+    #[inline]
+    pub(super) fn write_entry(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
+        self.block.extend_from_slice(&(key.len() as u16).to_le_bytes());
+        self.block.extend_from_slice(&(value.len() as u32).to_le_bytes());
+        self.block.extend_from_slice(key);
+        self.block.extend_from_slice(value);
+        self.block_entry_count += 1;
+        if self.block.len() >= TARGET_BLOCK_BYTES { self.write_block() } else { Ok(()) }
+    }
+
+    /// Writes the end block, and returns the position after it.
+    pub(super) fn finish(mut self) -> io::Result<Position> {
+        if self.block_entry_count > 0 {
+            self.write_block()?;
+        }
+        self.block.extend_from_slice(&self.position.entry_count.to_le_bytes());
+        self.write_block()?;
+        Ok(self.position)
+    }
+
+    fn write_block(&mut self) -> io::Result<()> {
+        let payload_length = (self.block.len() - BLOCK_HEADER_BYTES) as u32;
+        let entry_count = std::mem::take(&mut self.block_entry_count);
+        self.block[..4].copy_from_slice(&payload_length.to_le_bytes());
+        self.block[4..8].copy_from_slice(&entry_count.to_le_bytes());
+        let checksum = self.position.advance(&self.block, entry_count);
+        self.block.extend_from_slice(&checksum.to_le_bytes());
+        self.output.write_all(&self.block)?;
+        self.block.truncate(BLOCK_HEADER_BYTES);
+        Ok(())
+    }
+}
+
+pub(super) struct DumpReader<R> {
+    input: R,
+    pub(super) position: Position,
+    block: Vec<u8>,
+    last_key: Option<Vec<u8>>,
+}
+
+impl<R: Read> DumpReader<R> {
+    /// Reads the file header.
+    pub(super) fn new(mut input: R) -> Result<Self, DumpFileError> {
+        let mut header = Vec::new();
+        input.by_ref().take(FILE_HEADER_BYTES).read_to_end(&mut header)?;
+        let version = header.strip_prefix(&MAGIC).ok_or(DumpFileError::WrongMagic)?;
+        let version = version.try_into().map_err(|_| DumpFileError::Truncated { offset: 0 })?;
+        match u32::from_le_bytes(version) {
+            VERSION => Ok(Self::resume(input, Position::FIRST)),
+            version => Err(DumpFileError::UnsupportedVersion(version)),
+        }
+    }
+
+    /// Continues with `input`, which is at `position`.
+    pub(super) fn resume(input: R, position: Position) -> Self {
+        Self { input, position, block: Vec::new(), last_key: None }
+    }
+
+    /// Returns the entries of the next block, or `None` after a valid end of the file.
+    pub(super) fn read_entries(&mut self) -> Result<Option<Entries>, DumpFileError> {
+        let mut entries = Entries::with_capacity(0, TARGET_BLOCK_BYTES);
+        let is_data = self.visit_block(|key, value| entries.push(key, value))?;
+        Ok(is_data.then_some(entries))
+    }
+
+    /// Validates the next block and passes its entries to `visit`. Returns `false` after a valid end
+    /// of the file.
+    pub(super) fn visit_block(
+        &mut self,
+        visit: impl FnMut(&[u8], &[u8]),
+    ) -> Result<bool, DumpFileError> {
+        let offset = self.position.offset;
+        let describe_damage = |reason| DumpFileError::Damaged { offset, reason };
+        let describe_failure = |error: io::Error| match error.kind() {
+            ErrorKind::UnexpectedEof => DumpFileError::Truncated { offset },
+            _ => error.into(),
+        };
+        let mut header = [[0; 4]; 2];
+        self.input.read_exact(header.as_flattened_mut()).map_err(describe_failure)?;
+        let [payload_length, entry_count] = header.map(u32::from_le_bytes);
+        if payload_length as usize > MAX_PAYLOAD_BYTES {
+            return Err(describe_damage("the payload exceeds 2 MiB"));
+        }
+        self.block.resize(BLOCK_HEADER_BYTES + payload_length as usize + CHECKSUM_BYTES, 0);
+        self.block[..BLOCK_HEADER_BYTES].copy_from_slice(header.as_flattened());
+        self.input.read_exact(&mut self.block[BLOCK_HEADER_BYTES..]).map_err(describe_failure)?;
+        let (block, checksum) = self.block.split_at(self.block.len() - CHECKSUM_BYTES);
+        if checksum != self.position.advance(block, entry_count).to_le_bytes() {
+            return Err(describe_damage("the checksum does not match"));
+        }
+        let payload = &block[BLOCK_HEADER_BYTES..];
+        if entry_count > 0 {
+            let last_key = parse_entries(payload, entry_count, self.last_key.as_deref(), visit);
+            self.last_key = last_key.map_err(describe_damage)?.map(<[u8]>::to_vec);
+        } else if payload != self.position.entry_count.to_le_bytes() {
+            return Err(describe_damage("the total entry count does not match"));
+        } else if self.input.read(&mut [0])? > 0 {
+            return Err(describe_damage("data follows the end block"));
+        }
+        Ok(entry_count > 0)
+    }
+}
+
+/// Passes the entries of `payload` to `visit`, and returns the last key.
+fn parse_entries<'a>(
+    mut payload: &'a [u8],
+    entry_count: u32,
+    mut last_key: Option<&'a [u8]>,
+    mut visit: impl FnMut(&[u8], &[u8]),
+) -> Result<Option<&'a [u8]>, &'static str> {
+    const OVERRUN: &str = "an entry extends past the payload";
+    for _ in 0..entry_count {
+        let header = payload.split_off(..ENTRY_HEADER_BYTES).ok_or(OVERRUN)?;
+        let key_length = usize::from(u16::from_le_bytes([header[0], header[1]]));
+        let value_length =
+            u32::from_le_bytes([header[2], header[3], header[4], header[5]]) as usize;
+        if key_length > MAX_KEY_BYTES || value_length > MAX_VALUE_BYTES {
+            return Err("a key or a value exceeds its size limit");
+        }
+        let entry = payload.split_off(..key_length + value_length).ok_or(OVERRUN)?;
+        let (key, value) = entry.split_at(key_length);
+        if Some(key) <= last_key {
+            return Err("the keys do not ascend");
+        }
+        last_key = Some(key);
+        visit(key, value);
+    }
+    if payload.is_empty() { Ok(last_key) } else { Err("data follows the last entry") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Existing files must stay readable, so these bytes never change. The checksums are from the
+    /// reference implementation of XXH3.
+    const VERSION_1_FILE: &[u8] = b"FARLEAF-DUMP\x01\0\0\0\
+        \x1a\0\0\0\x03\0\0\0\
+        \0\0\0\0\0\0\
+        \x01\0\x03\0\0\0aone\
+        \x03\0\x01\0\0\0a\0\xff\0\
+        \x36\x9b\x3b\x88\xf2\xcb\x64\x4c\
+        \x08\0\0\0\0\0\0\0\
+        \x03\0\0\0\0\0\0\0\
+        \xf8\x13\x1a\xeb\x1b\x8b\x17\x0b";
+
+    fn create_fixture_entries() -> Entries {
+        let mut entries = Entries::default();
+        entries.push(b"", b"");
+        entries.push(b"a", b"one");
+        entries.push(b"a\0\xff", b"\0");
+        entries
+    }
+
+    fn write_file(entries: &Entries) -> Vec<u8> {
+        let mut file = Vec::new();
+        let mut writer = DumpWriter::new(&mut file).unwrap();
+        entries.iter().for_each(|(key, value)| writer.write_entry(key, value).unwrap());
+        assert_eq!(writer.finish().unwrap().offset, file.len() as u64);
+        file
+    }
+
+    fn read_file(file: &[u8]) -> Result<Entries, DumpFileError> {
+        let mut entries = Entries::default();
+        let mut reader = DumpReader::new(file)?;
+        while reader.visit_block(|key, value| entries.push(key, value))? {}
+        Ok(entries)
+    }
+
+    #[test]
+    fn reads_and_writes_version_1() {
+        assert_eq!(write_file(&create_fixture_entries()), VERSION_1_FILE);
+        assert_eq!(read_file(VERSION_1_FILE).unwrap(), create_fixture_entries());
+        assert_eq!(read_file(&write_file(&Entries::default())).unwrap(), Entries::default());
+    }
+
+    #[test]
+    fn refuses_every_truncation_bit_flip_and_extension() {
+        for length in 0..VERSION_1_FILE.len() {
+            let error = read_file(&VERSION_1_FILE[..length]).unwrap_err();
+            assert!(length < MAGIC.len() || matches!(error, DumpFileError::Truncated { .. }));
+        }
+        for bit in 0..VERSION_1_FILE.len() * 8 {
+            let mut file = VERSION_1_FILE.to_vec();
+            file[bit / 8] ^= 1 << (bit % 8);
+            assert!(read_file(&file).is_err(), "bit {bit}");
+        }
+        assert!(read_file(&[VERSION_1_FILE, b"\n"].concat()).is_err());
+        let error = read_file(b"FARLEAF-DUMP\x02\0\0\0").unwrap_err();
+        assert!(matches!(error, DumpFileError::UnsupportedVersion(2)));
+    }
+
+    #[test]
+    fn resumes_at_a_block_and_refuses_a_missing_one() {
+        let mut entries = Entries::default();
+        (0..40).for_each(|index| entries.push(&[index; MAX_KEY_BYTES], &[index; MAX_VALUE_BYTES]));
+        let file = write_file(&entries);
+        assert_eq!(read_file(&file).unwrap(), entries);
+
+        let mut reader = DumpReader::new(&file[..]).unwrap();
+        reader.read_entries().unwrap();
+        let second = reader.position;
+        let expected = reader.read_entries().unwrap();
+        let (head, tail) = file.split_at(second.offset as usize);
+        assert_eq!(DumpReader::resume(tail, second).read_entries().unwrap(), expected);
+        assert!(read_file(&[head, &file[reader.position.offset as usize..]].concat()).is_err());
+    }
+
+    /// Checksums are recomputed after each mutation, so that it reaches the entry parser.
+    #[test]
+    fn fuzzed_blocks_are_refused_or_canonical() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut accepted_count = 0;
+        for _ in 0..200_000 {
+            let mut file = Vec::new();
+            let mut writer = DumpWriter::new(&mut file).unwrap();
+            for (key, value) in create_fixture_entries().iter() {
+                writer.write_entry(key, value).unwrap();
+            }
+            for _ in 0..random.usize(1..4) {
+                let index = random.usize(BLOCK_HEADER_BYTES..writer.block.len());
+                match random.u8(..5) {
+                    0 => writer.block[index] = random.u8(..),
+                    1 => writer.block[index] = random.u8(..4),
+                    2 => writer.block.insert(index, random.u8(..4)),
+                    3 => drop(writer.block.remove(index)),
+                    _ => writer.block_entry_count = random.u32(..5),
+                }
+            }
+            writer.finish().unwrap();
+            if let Ok(entries) = read_file(&file) {
+                assert!(entries.iter().is_sorted_by(|left, right| left.0 < right.0));
+                assert_eq!(write_file(&entries), file);
+                accepted_count += 1;
+            }
+        }
+        assert!((1_000..100_000).contains(&accepted_count), "accepted_count is {accepted_count}");
+    }
+}

@@ -1,0 +1,142 @@
+//! Operations on a whole pool. Each function blocks the calling thread.
+//!
+//! ```
+//! use farleaf::admin;
+//!
+//! # let cluster = farleaf::testing::TestCluster::start_unformatted(3, |_| {});
+//! # let options = cluster.get_options();
+//! admin::format_pool(&options)?;
+//! assert_eq!(admin::get_status(&options)?.memory_servers.len(), 3);
+//! # Ok::<(), admin::AdminError>(())
+//! ```
+
+mod dump;
+mod dump_format;
+
+use std::io;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::Fabric;
+use farleaf_pool::cluster::{self, JoinError};
+pub use farleaf_pool::cluster::{
+    AdminError as MembershipError, ChangeError, FormatError, MemberState, MemberStatus, Status,
+};
+
+pub use self::dump::{DumpSize, RestoreProgress, dump, restore};
+pub use self::dump_format::DumpFileError;
+use crate::options::validate_address;
+use crate::transport::Driver;
+use crate::{ConnectError, Error, Options, OptionsError};
+
+const FORMAT_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Why an operation on a pool failed.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum AdminError {
+    /// The pool cannot be reached with these options.
+    #[error(transparent)]
+    Connect(#[from] ConnectError),
+    /// The pool was not formatted.
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    /// A server was not added or drained.
+    #[error(transparent)]
+    Membership(#[from] MembershipError),
+    /// A dump file cannot be read or written.
+    #[error("{}: {error}", path.display())]
+    File {
+        /// The path that the caller gave.
+        path: PathBuf,
+        /// The cause.
+        error: DumpFileError,
+    },
+    /// A dump could not read the pool.
+    #[error("no dump was written, because the scan failed: {0}")]
+    Scan(Error),
+    /// A restore stopped. Some entries may be stored, and repeating it is safe.
+    #[error("the restore is incomplete, and safe to repeat: {0}")]
+    Load(Error),
+}
+
+impl From<OptionsError> for AdminError {
+    fn from(error: OptionsError) -> Self {
+        Self::Connect(error.into())
+    }
+}
+
+impl From<JoinError> for AdminError {
+    fn from(error: JoinError) -> Self {
+        Self::Connect(error.into())
+    }
+}
+
+/// Formats all servers of `options`, at least three, as one pool with an empty tree.
+///
+/// It waits for unreachable servers for the timeout of `options`, and refuses servers that belong to
+/// a formatted pool. Repeating an interrupted call resumes it.
+pub fn format_pool(options: &Options) -> Result<(), AdminError> {
+    run_on_fabric(options, async |fabric, addresses| {
+        let deadline = fabric.get_time() + options.get_timeout();
+        loop {
+            match farleaf_tree::format_pool(fabric, addresses).await {
+                Err(FormatError::Unavailable(error))
+                    if !error.is_permanent() && fabric.get_time() < deadline => {}
+                result => return result,
+            }
+            fabric.sleep(FORMAT_RETRY_DELAY).await;
+        }
+    })
+}
+
+/// Returns the members, capacity, leases and redundancy of the pool. It changes nothing, and works
+/// while members are unreachable.
+pub fn get_status(options: &Options) -> Result<Status, AdminError> {
+    run_on_fabric(options, cluster::get_status)
+}
+
+/// Adds the empty server at `address`, and returns when it holds its share of the data. The pool may
+/// be in use.
+pub fn add_server(options: &Options, address: &str) -> Result<(), AdminError> {
+    validate_address(address)?;
+    run_on_fabric(options, async |fabric, addresses| {
+        cluster::add_server(fabric, addresses, address).await
+    })
+}
+
+/// Moves all data off the member at `address` and removes it from the pool, without lowering the copy
+/// count. It uses the room that is reserved for a lost server, which [`replace_server`] does not.
+pub fn drain_server(options: &Options, address: &str) -> Result<(), AdminError> {
+    run_on_fabric(options, async |fabric, addresses| {
+        cluster::drain_server(fabric, addresses, address).await
+    })
+}
+
+/// Moves all data from the member at `old_address` to the empty server at `new_address`, without
+/// lowering the copy count.
+pub fn replace_server(
+    options: &Options,
+    old_address: &str,
+    new_address: &str,
+) -> Result<(), AdminError> {
+    validate_address(new_address)?;
+    run_on_fabric(options, async |fabric, addresses| {
+        cluster::replace_server(fabric, addresses, old_address, new_address).await
+    })
+}
+
+/// Runs `operation` on a new driver, with the addresses of `options`.
+fn run_on_fabric<T, E: Into<AdminError>>(
+    options: &Options,
+    operation: impl AsyncFnOnce(&Rc<Fabric>, &[String]) -> Result<T, E>,
+) -> Result<T, AdminError> {
+    options.validate()?;
+    let run_driver = || -> io::Result<_> {
+        let mut driver = Driver::new(options.get_token())?;
+        let fabric = driver.get_fabric();
+        driver.block_on(operation(&fabric, options.get_memory_servers()))
+    };
+    run_driver().map_err(ConnectError::Io)?.map_err(E::into)
+}

@@ -1,0 +1,114 @@
+//! The client for code without an executor. Each method blocks the calling thread.
+//!
+//! ```
+//! # let cluster = farleaf::testing::TestCluster::start();
+//! # let options = cluster.get_options();
+//! let client = farleaf::blocking::Client::connect(&options)?;
+//! client.put("depot/7", "Leeds")?;
+//! client.put("van/3", "idle")?;
+//! for entry in client.scan_prefix("depot/") {
+//!     let (key, value) = entry?;
+//!     assert_eq!((&key[..], &value[..]), (&b"depot/7"[..], &b"Leeds"[..]));
+//! }
+//! assert_eq!(client.delete_range(..)?, 2);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+use futures::executor::block_on;
+
+use crate::{
+    BulkLoadError, Bytes, ConnectError, Entries, Error, IntoKeyRange, Metrics, Mismatch, Options,
+    Request, Response,
+};
+
+/// A blocking [`Client`](crate::Client). It is cheap to clone, and threads can share it.
+#[derive(Clone, Debug)]
+pub struct Client(crate::Client);
+
+/// Defines methods that block on the asynchronous method of the same name.
+macro_rules! define_blocking_methods {
+    ($(fn $name:ident($($parameter:ident: $type:ty),*) -> $output:ty;)*) => {$(
+        #[doc = concat!("Blocks on [`Client::", stringify!($name), "`](crate::Client::", stringify!($name), ").")]
+        pub fn $name(&self, $($parameter: $type),*) -> $output {
+            block_on(self.0.$name($($parameter),*))
+        }
+    )*};
+}
+
+impl Client {
+    /// Blocks on [`Client::connect`](crate::Client::connect).
+    pub fn connect(options: &Options) -> Result<Self, ConnectError> {
+        block_on(crate::Client::connect(options)).map(Self)
+    }
+
+    define_blocking_methods! {
+        fn get(key: impl AsRef<[u8]>) -> Result<Option<Bytes>, Error>;
+        fn put(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<(), Error>;
+        fn insert(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<bool, Error>;
+        fn update(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<bool, Error>;
+        fn delete(key: impl AsRef<[u8]>) -> Result<bool, Error>;
+        fn compare_and_swap(key: impl AsRef<[u8]>, expected: Option<&[u8]>, new: Option<&[u8]>)
+            -> Result<Result<(), Mismatch>, Error>;
+        fn delete_range(range: impl IntoKeyRange) -> Result<u64, Error>;
+        fn get_many(keys: impl IntoIterator<Item = impl AsRef<[u8]>>)
+            -> Result<Vec<Option<Bytes>>, Error>;
+        fn put_many(entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>)
+            -> Result<(), Error>;
+        fn bulk_load(entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>)
+            -> Result<u64, BulkLoadError>;
+        fn execute(request: Request) -> Result<Response, Error>;
+        fn get_metrics() -> Result<Vec<Metrics>, Error>;
+        fn close() -> ();
+    }
+
+    /// Returns an iterator over the entries in `range`, in ascending order.
+    pub fn scan(&self, range: impl IntoKeyRange) -> Scan {
+        Scan(self.0.scan(range))
+    }
+
+    /// Returns an iterator over the entries whose keys start with `prefix`, in ascending order.
+    pub fn scan_prefix(&self, prefix: impl AsRef<[u8]>) -> Scan {
+        Scan(self.0.scan_prefix(prefix))
+    }
+
+    /// Returns the asynchronous client that shares the worker threads of this one.
+    pub fn as_async(&self) -> &crate::Client {
+        &self.0
+    }
+}
+
+impl From<crate::Client> for Client {
+    fn from(client: crate::Client) -> Self {
+        Self(client)
+    }
+}
+
+/// A blocking [`Scan`](crate::Scan).
+#[must_use = "a scan reads nothing until it is iterated"]
+pub struct Scan(crate::Scan);
+
+impl Scan {
+    /// See [`Scan::reverse`](crate::Scan::reverse).
+    pub fn reverse(self) -> Self {
+        Self(self.0.reverse())
+    }
+
+    /// See [`Scan::limit`](crate::Scan::limit).
+    pub fn limit(self, entry_count: usize) -> Self {
+        Self(self.0.limit(entry_count))
+    }
+
+    /// Blocks on [`Scan::next_page`](crate::Scan::next_page).
+    pub fn next_page(&mut self) -> Result<Option<Entries>, Error> {
+        block_on(self.0.next_page())
+    }
+}
+
+impl Iterator for Scan {
+    type Item = Result<(Bytes, Bytes), Error>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        self.0.pop_entry().map(Ok).or_else(|| block_on(self.0.next_entry()).transpose())
+    }
+}

@@ -1,0 +1,223 @@
+//! The asynchronous client, which hands operations to its worker threads.
+
+mod batch;
+mod load;
+mod scan;
+mod thread;
+
+use std::cell::Cell;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use farleaf_tree::{Bytes, Condition, Error, Request, Response, Write};
+use futures::future::try_join_all;
+
+pub use self::load::BulkLoadError;
+pub(crate) use self::load::ChunkLoader;
+pub use self::scan::Scan;
+use self::thread::WorkerThread;
+use crate::{ConnectError, IntoKeyRange, Metrics, Options, keys};
+
+/// A calling thread sends this many consecutive messages to one worker, which can then batch them.
+const MESSAGES_PER_WORKER: usize = 64;
+
+/// A handle to the index. It is cheap to clone, and its futures work under any executor.
+///
+/// An operation starts when its future is first polled. Dropping the future is safe, and the
+/// operation may still take effect. Operations that are pending together take effect in any order.
+///
+/// Dropping the last handle closes the client and blocks until it is closed, which takes a few round
+/// trips. Call [`Client::close`] first to wait without blocking.
+///
+/// ```
+/// # let cluster = farleaf::testing::TestCluster::start();
+/// # let options = cluster.get_options();
+/// # futures::executor::block_on(async {
+/// let client = farleaf::Client::connect(&options).await?;
+/// assert!(client.insert("parcel", "sorted").await?);
+/// assert!(!client.insert("parcel", "lost").await?);
+/// assert_eq!(client.compare_and_swap("parcel", Some(b"sorted"), Some(b"loaded")).await?, Ok(()));
+/// assert_eq!(client.get("parcel").await?.as_deref(), Some(&b"loaded"[..]));
+/// client.close().await;
+/// # Ok::<(), Box<dyn std::error::Error>>(()) }).unwrap();
+/// ```
+#[derive(Clone)]
+pub struct Client(Arc<Workers>);
+
+struct Workers {
+    threads: Vec<WorkerThread>,
+    next_index: AtomicUsize,
+    max_pending: usize,
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        self.threads.iter().for_each(WorkerThread::begin_close);
+        self.threads.drain(..).for_each(WorkerThread::join);
+    }
+}
+
+/// The state of a key that did not have the value that [`Client::compare_and_swap`] expected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the key does not have the expected value")]
+pub struct Mismatch {
+    /// The value that the key had, or `None` if it was absent.
+    pub current: Option<Bytes>,
+}
+
+impl Client {
+    /// Starts the worker threads and joins the pool, as [`Worker::connect`](crate::Worker::connect)
+    /// does.
+    pub async fn connect(options: &Options) -> Result<Self, ConnectError> {
+        options.validate()?;
+        let start_thread = |index| WorkerThread::start(options.clone(), index);
+        let threads = try_join_all((0..options.thread_count).map(start_thread)).await?;
+        let max_pending = options.engine.max_pending;
+        Ok(Self(Arc::new(Workers { threads, next_index: AtomicUsize::new(0), max_pending })))
+    }
+
+    /// Returns the value of `key`.
+    pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>, Error> {
+        self.execute(Request::Get(copy_bytes(key))).await.map(unwrap_value)
+    }
+
+    /// Sets `key` to `value`.
+    pub async fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<(), Error> {
+        self.write_if(key, Some(copy_bytes(value)), Condition::Always).await.map(drop)
+    }
+
+    /// Sets `key` to `value` if it is absent, and returns whether it was.
+    pub async fn insert(
+        &self,
+        key: impl AsRef<[u8]>,
+        value: impl AsRef<[u8]>,
+    ) -> Result<bool, Error> {
+        self.write_if(key, Some(copy_bytes(value)), Condition::Absent).await
+    }
+
+    /// Sets `key` to `value` if it is present, and returns whether it was.
+    pub async fn update(
+        &self,
+        key: impl AsRef<[u8]>,
+        value: impl AsRef<[u8]>,
+    ) -> Result<bool, Error> {
+        self.write_if(key, Some(copy_bytes(value)), Condition::Present).await
+    }
+
+    /// Deletes `key`, and returns whether it was present.
+    pub async fn delete(&self, key: impl AsRef<[u8]>) -> Result<bool, Error> {
+        self.write_if(key, None, Condition::Present).await
+    }
+
+    /// Changes `key` from `expected` to `new`, where `None` stands for an absent key. If the key is in
+    /// another state, the inner result holds that state and nothing changes.
+    pub async fn compare_and_swap(
+        &self,
+        key: impl AsRef<[u8]>,
+        expected: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Result<Result<(), Mismatch>, Error> {
+        let condition = expected.map_or(Condition::Absent, |value| Condition::Equals(value.into()));
+        let value = new.map(Bytes::from_slice);
+        let write = Write { key: copy_bytes(key), value, condition, return_previous: true };
+        match self.execute(Request::Write(write)).await? {
+            Response::Written { applied: true, .. } => Ok(Ok(())),
+            Response::Written { previous, .. } => Ok(Err(Mismatch { current: previous })),
+            _ => unreachable!("the response to Request::Write is Response::Written"),
+        }
+    }
+
+    /// Deletes the keys in `range`, not atomically, and returns their number.
+    pub async fn delete_range(&self, range: impl IntoKeyRange) -> Result<u64, Error> {
+        match self.execute(Request::DeleteRange(range.into_key_range())).await? {
+            Response::Deleted(key_count) => Ok(key_count),
+            _ => unreachable!("the response to Request::DeleteRange is Response::Deleted"),
+        }
+    }
+
+    /// Returns a stream of the entries in `range`, in ascending order.
+    pub fn scan(&self, range: impl IntoKeyRange) -> Scan {
+        Scan::new(self.clone(), range.into_key_range())
+    }
+
+    /// Returns a stream of the entries whose keys start with `prefix`, in ascending order.
+    pub fn scan_prefix(&self, prefix: impl AsRef<[u8]>) -> Scan {
+        self.scan(keys::get_prefix_range(prefix))
+    }
+
+    /// Runs any request, such as a write that returns the previous value.
+    pub async fn execute(&self, request: Request) -> Result<Response, Error> {
+        self.choose_thread().submit_request(request).await?
+    }
+
+    /// Returns the counters of each worker thread.
+    pub async fn get_metrics(&self) -> Result<Vec<Metrics>, Error> {
+        try_join_all(self.0.threads.iter().map(WorkerThread::request_metrics)).await
+    }
+
+    /// Finishes the operations that have started, releases all locks and leaves the pool. Later
+    /// operations of every handle fail as not applied.
+    pub async fn close(&self) {
+        self.0.threads.iter().for_each(WorkerThread::begin_close);
+        for thread in &self.0.threads {
+            thread.wait_for_exit().await;
+        }
+    }
+
+    async fn write_if(
+        &self,
+        key: impl AsRef<[u8]>,
+        value: Option<Bytes>,
+        condition: Condition,
+    ) -> Result<bool, Error> {
+        let write = Write { key: copy_bytes(key), value, condition, return_previous: false };
+        let response = self.execute(Request::Write(write)).await?;
+        Ok(matches!(response, Response::Written { applied: true, .. }))
+    }
+
+    /// Chooses the worker for one message. Calling threads share no counter, and start at different
+    /// workers.
+    fn choose_thread(&self) -> &WorkerThread {
+        static CALLER_COUNT: AtomicUsize = AtomicUsize::new(0);
+        thread_local! {
+            static MESSAGE_COUNT: Cell<usize> =
+                Cell::new(CALLER_COUNT.fetch_add(1, Ordering::Relaxed) * MESSAGES_PER_WORKER);
+        }
+        let message_count = MESSAGE_COUNT.replace(MESSAGE_COUNT.get().wrapping_add(1));
+        &self.0.threads[message_count / MESSAGES_PER_WORKER % self.0.threads.len()]
+    }
+
+    /// Chooses the index of the worker for a large piece of work, in rotation.
+    fn assign_thread(&self) -> usize {
+        self.0.next_index.fetch_add(1, Ordering::Relaxed) % self.0.threads.len()
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Client").field("thread_count", &self.0.threads.len()).finish()
+    }
+}
+
+fn copy_bytes(bytes: impl AsRef<[u8]>) -> Bytes {
+    Bytes::from_slice(bytes.as_ref())
+}
+
+fn unwrap_value(response: Response) -> Option<Bytes> {
+    match response {
+        Response::Value(value) => value,
+        _ => unreachable!("the response to Request::Get is Response::Value"),
+    }
+}
+
+/// Refuses an oversized entry before any other entry of its batch or chunk is sent.
+fn validate_entry(key: &[u8], value: &[u8]) -> Result<(), Error> {
+    if key.len() > farleaf_tree::MAX_KEY_BYTES {
+        return Err(Error::KeyTooLarge(key.len()));
+    }
+    if value.len() > farleaf_tree::MAX_VALUE_BYTES {
+        return Err(Error::ValueTooLarge(value.len()));
+    }
+    Ok(())
+}

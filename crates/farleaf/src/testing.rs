@@ -1,0 +1,69 @@
+//! A formatted pool inside the test process, reached over loopback TCP. It needs the `testing`
+//! feature. Every function panics on failure.
+
+use farleaf_memory::Server;
+pub use farleaf_memory::ServerOptions;
+
+use crate::{Options, admin};
+
+/// Memory servers on threads of this process. Dropping the cluster stops them.
+pub struct TestCluster {
+    server_options: ServerOptions,
+    addresses: Vec<String>,
+    servers: Vec<Option<Server>>,
+}
+
+impl TestCluster {
+    /// Starts and formats three servers of 16 MiB.
+    pub fn start() -> Self {
+        Self::start_with(3, |_| {})
+    }
+
+    /// Starts and formats `server_count` servers. `configure` can change their settings.
+    pub fn start_with(server_count: usize, configure: impl FnOnce(&mut ServerOptions)) -> Self {
+        let cluster = Self::start_unformatted(server_count, configure);
+        admin::format_pool(&cluster.get_options()).expect("new servers can be formatted");
+        cluster
+    }
+
+    /// As [`TestCluster::start_with`], without formatting.
+    pub fn start_unformatted(
+        server_count: usize,
+        configure: impl FnOnce(&mut ServerOptions),
+    ) -> Self {
+        let mut server_options = ServerOptions::new("127.0.0.1:0", 16 << 20);
+        server_options.thread_count = 1;
+        configure(&mut server_options);
+        let mut cluster = Self { server_options, addresses: Vec::new(), servers: Vec::new() };
+        for _ in 0..server_count {
+            cluster.start_server();
+        }
+        cluster
+    }
+
+    /// Returns default client options with the addresses and the token of this cluster.
+    pub fn get_options(&self) -> Options {
+        let token = self.server_options.token.as_ref();
+        Options::new(&self.addresses)
+            .with_token(token.map_or(&[][..], |token| token.expose_secret()))
+    }
+
+    /// Returns the address of each server, stopped ones included.
+    pub fn get_addresses(&self) -> &[String] {
+        &self.addresses
+    }
+
+    /// Starts one more server, which is not a member of the pool, and returns its address.
+    pub fn start_server(&mut self) -> String {
+        let server = Server::start(self.server_options.clone()).expect("a memory server starts");
+        let address = server.get_address().to_string();
+        self.addresses.push(address.clone());
+        self.servers.push(Some(server));
+        address
+    }
+
+    /// Stops the server at `index`, as in a crash.
+    pub fn stop_server(&mut self, index: usize) {
+        self.servers[index] = None;
+    }
+}

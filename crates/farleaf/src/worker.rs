@@ -1,0 +1,232 @@
+//! One engine and its event loop, driven by the calling thread.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::Duration;
+use std::{io, iter};
+
+use farleaf_fabric::Traffic;
+use farleaf_pool::cluster::JoinError;
+use farleaf_tree::{Completion, Engine, EngineState, Request, Statistics};
+use mio::event::Event;
+use mio::{Registry, Token};
+use serde::Serialize;
+
+use crate::options::{Options, OptionsError};
+use crate::transport::{self, Driver, WorkerWaker};
+
+/// Why a client cannot join a pool.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum ConnectError {
+    /// A setting is invalid.
+    #[error(transparent)]
+    Options(#[from] OptionsError),
+    /// The pool is unreachable, unformatted or incompatible.
+    #[error(transparent)]
+    Join(#[from] JoinError),
+    /// No attempt succeeded in time.
+    #[error("could not join the pool within {timeout:?}: {reason}")]
+    Timeout {
+        /// The timeout of the options.
+        timeout: Duration,
+        /// Why the latest attempt failed.
+        reason: String,
+    },
+    /// The operating system refused a thread or a file descriptor.
+    #[error("cannot run a worker: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// The counters of one worker since it connected.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Metrics {
+    /// Work done on the tree.
+    pub statistics: Statistics,
+    /// Frames, verbs and bytes.
+    pub traffic: Traffic,
+    /// Retries and recovery steps, by name.
+    pub event_counts: BTreeMap<&'static str, u64>,
+    /// The moving average of the frame round trip.
+    pub round_trip: Duration,
+}
+
+/// A compute server on the calling thread, with no hand-off between threads.
+///
+/// The caller submits requests, polls, and pops completions. It must poll continually, even when it
+/// has no request: polling renews the lease and serves the writes that other workers delegate to
+/// this one. After a second without a poll the lease ends, and the next poll opens a new one.
+///
+/// Dropping a worker is safe, and looks like a crash to the pool. [`Worker::close`] spares the other
+/// workers that recovery.
+///
+/// ```
+/// use farleaf::{Bytes, Request, Response, Worker};
+///
+/// # let cluster = farleaf::testing::TestCluster::start();
+/// # let options = cluster.get_options();
+/// let mut worker = Worker::connect(&options)?;
+/// worker.submit(7, Request::Get(Bytes::from_slice(b"key")));
+/// let completion = loop {
+///     worker.poll(None)?;
+///     if let Some(completion) = worker.pop_completion() {
+///         break completion;
+///     }
+/// };
+/// assert_eq!((completion.tag, completion.result), (7, Ok(Response::Value(None))));
+/// worker.close();
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+pub struct Worker {
+    engine: Engine,
+    driver: Driver,
+    /// Taken from the engine in advance, to know whether a poll may wait.
+    next_completion: Option<Completion>,
+    /// Whether a request has read the clock since the last poll.
+    is_time_current: bool,
+    timeout: Duration,
+}
+
+impl Worker {
+    /// The caller's own sockets must have tokens below this one.
+    pub const FIRST_RESERVED_TOKEN: Token = transport::FIRST_RESERVED_TOKEN;
+
+    /// Joins the pool. The cache of the worker is that of `options` divided by its thread count.
+    ///
+    /// It fails at once if the pool is unreachable, unformatted or incompatible, and otherwise tries
+    /// for the timeout of `options`. After that the worker rejoins by itself whenever it must.
+    pub fn connect(options: &Options) -> Result<Self, ConnectError> {
+        options.validate()?;
+        let driver = Driver::new(options.get_token())?;
+        let mut engine_options = options.engine.clone();
+        engine_options.cache_bytes /= options.thread_count;
+        let fabric = driver.get_fabric();
+        let engine = Engine::new(fabric.clone(), engine_options);
+        let timeout = options.get_timeout();
+        let mut worker =
+            Self { engine, driver, next_completion: None, is_time_current: false, timeout };
+        let is_permanent = |error: &JoinError| match error {
+            // If any server has answered, the pool may be about to evict the unreachable one.
+            JoinError::Unreachable { .. } => fabric.get_traffic().received_bytes == 0,
+            JoinError::NotFormatted { .. } => true,
+            _ => error.is_permanent(),
+        };
+        worker.run_until(timeout, |engine| match engine.get_state() {
+            EngineState::Joining { last_error } => last_error.as_ref().is_some_and(is_permanent),
+            _ => true,
+        })?;
+        match worker.get_state() {
+            EngineState::Joining { last_error: Some(error) } if is_permanent(&error) => {
+                Err(error.into())
+            }
+            EngineState::Joining { last_error } => {
+                let silence =
+                    || format!("no answer from {}", options.get_memory_servers().join(", "));
+                let reason = last_error.map_or_else(silence, |error| error.to_string());
+                Err(ConnectError::Timeout { timeout, reason })
+            }
+            _ => Ok(worker),
+        }
+    }
+
+    /// Starts `request`. Exactly one completion with `tag` follows. Requests that are pending
+    /// together take effect in any order.
+    #[inline]
+    pub fn submit(&mut self, tag: u64, request: Request) {
+        if !self.is_time_current {
+            // The deadline of the request must not start at the last poll.
+            self.driver.update_time();
+            self.is_time_current = true;
+        }
+        self.engine.submit(tag, request);
+    }
+
+    /// Runs one turn: runs the requests, sends, waits for I/O, receives, runs again and sends.
+    ///
+    /// It waits for at most `timeout`, with sub-millisecond precision, and not at all while a
+    /// completion is ready. It may return early with no completion.
+    pub fn poll(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        self.is_time_current = false;
+        self.driver.run_turn(timeout, |context| {
+            self.engine.poll(context);
+            if self.next_completion.is_none() {
+                self.next_completion = self.engine.pop_completion();
+            }
+            self.next_completion.is_some()
+        })
+    }
+
+    /// Returns a finished request.
+    #[inline]
+    pub fn pop_completion(&mut self) -> Option<Completion> {
+        self.next_completion.take().or_else(|| self.engine.pop_completion())
+    }
+
+    /// Returns the registry for the caller's own sockets, whose events also end a poll.
+    pub fn get_registry(&self) -> &Registry {
+        self.driver.get_registry()
+    }
+
+    /// Returns the events that the latest poll collected for the caller's own sockets.
+    pub fn get_user_events(&self) -> impl Iterator<Item = &Event> {
+        self.driver.get_user_events()
+    }
+
+    /// Returns a handle that ends a poll from any thread.
+    pub fn get_waker(&self) -> WorkerWaker {
+        self.driver.get_waker()
+    }
+
+    /// Returns whether the worker has a lease.
+    pub fn get_state(&self) -> EngineState {
+        self.engine.get_state()
+    }
+
+    /// Returns the counters.
+    pub fn get_metrics(&self) -> Metrics {
+        let fabric = self.driver.get_fabric();
+        Metrics {
+            statistics: self.engine.get_statistics(),
+            traffic: fabric.get_traffic(),
+            event_counts: fabric.get_event_counts(),
+            round_trip: fabric.get_round_trip(),
+        }
+    }
+
+    /// Finishes the pending requests, releases all locks and leaves the pool.
+    pub fn close(self) {
+        self.close_with(drop);
+    }
+
+    /// As [`Worker::close`], and passes the remaining completions to `handle_completion`.
+    ///
+    /// It gives up after twice the operation timeout. The pool then recovers as from a crash, and a
+    /// range delete that is still running has no completion.
+    pub fn close_with(mut self, mut handle_completion: impl FnMut(Completion)) {
+        self.engine.close();
+        let closing = self.run_until(self.timeout.saturating_mul(2), |engine| {
+            iter::from_fn(|| engine.pop_completion()).for_each(&mut handle_completion);
+            matches!(engine.get_state(), EngineState::Closed)
+        });
+        if let Err(error) = closing {
+            tracing::warn!(%error, "the worker failed while it was closing");
+        }
+        self.next_completion.into_iter().for_each(handle_completion);
+    }
+
+    /// Runs the engine until `is_done` holds or `timeout` has passed.
+    fn run_until(
+        &mut self,
+        timeout: Duration,
+        mut is_done: impl FnMut(&mut Engine) -> bool,
+    ) -> io::Result<()> {
+        self.driver.update_time();
+        let fabric = self.driver.get_fabric();
+        let running = poll_fn(|context| {
+            self.engine.poll(context);
+            if is_done(&mut self.engine) { Poll::Ready(()) } else { Poll::Pending }
+        });
+        self.driver.block_on(fabric.run_with_timeout(timeout, running)).map(drop)
+    }
+}

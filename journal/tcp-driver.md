@@ -1,0 +1,46 @@
+# The TCP driver
+
+A worker has one connection per memory server and moves tens of thousands of frames a second, so each
+system call and copy per frame counts. An idle lookup is one round trip, of which waking a sleeping
+thread is a large part.
+
+The figures come from one driver and 12 in-process memory servers with one thread each and 5 µs of
+injected latency, on a shared 32-core virtual machine. Variants ran alternately, three times each.
+
+## System calls per frame
+
+The length of a reply is known when its frame is sent, so the driver allocates the final buffer and
+receives straight into it. With edge-triggered events, the usual loop reads until `EAGAIN`. Here a
+short read, or having no reply outstanding, proves the same. The trap is an end of stream that arrives
+in the same event as the last reply: it causes no further event, so the driver keeps reading when the
+event has the hang-up flag.
+
+`strace -c` over 60,000 frames of 128 reads of 256 bytes counted 60,036 `sendto`, 60,048 `recvfrom`
+with no error, and 5,044 `epoll_wait`.
+
+The same trace showed something unexpected: 20,003 `brk` calls. Twelve replies of 32 KiB are freed
+together, glibc trims the heap, and the next replies fault the pages in again. The driver moved 33,000
+to 39,000 frames/s, and 47,000 to 54,000 with trimming disabled (`MALLOC_TRIM_THRESHOLD_` and
+`MALLOC_TOP_PAD_`). That program had nothing else on its heap, so it is the worst case.
+
+## Timeouts below a millisecond
+
+mio rounds a timeout up to 1 ms, which is several round trips. `epoll_pwait2` would bypass mio's event
+type, which callers with their own sockets use, and `ppoll` on the epoll descriptor adds a call to
+every wait. Neither was built. A timerfd in the epoll set is set only when it must fire earlier than it
+already will. A sleep of 100 µs took 124 to 136 µs at the median.
+
+## Busy polling
+
+One `READ` at a time, to sleeping servers:
+
+| Longest poll | Median | p99 |
+| --- | --- | --- |
+| None | 93 to 106 µs | 159 to 213 µs |
+| 100 µs | 66 to 67 µs | 118 to 162 µs |
+| 200 µs (chosen) | 52 to 64 µs | 104 to 110 µs |
+
+The first guess of 100 µs was too near the tail of the round trip. A poll that ends without an event
+suspends polling for a doubling number of waits, so the driver kept turning it off. That back-off
+makes polling cost almost nothing on a slow network or a saturated machine. Polling also needs a few
+verbs outstanding, so neither an idle worker nor a loaded one does it.
