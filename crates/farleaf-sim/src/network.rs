@@ -19,6 +19,7 @@ use slab::Slab;
 
 pub use self::faults::{Crash, Cut, Direction};
 use self::fencing::FencingMonitor;
+pub use self::fencing::LockWord;
 use self::host::Host;
 use self::server::Server;
 

@@ -22,6 +22,23 @@ pub struct Cut {
     pub direction: Option<Direction>,
 }
 
+impl Cut {
+    /// Returns the cuts after which, of `hosts` and `servers`, `host` and `server` reach only each
+    /// other.
+    pub fn isolate_pair(
+        host: HostId,
+        server: ServerId,
+        hosts: &[HostId],
+        servers: &[ServerId],
+    ) -> Vec<Self> {
+        let pairs = hosts.iter().flat_map(|&it| servers.iter().map(move |&other| (it, other)));
+        pairs
+            .filter(|pair| (pair.0 == host) != (pair.1 == server))
+            .map(|pair| Self { host: Some(pair.0), server: Some(pair.1), direction: None })
+            .collect()
+    }
+}
+
 /// What the servers see of the death of a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Crash {

@@ -14,6 +14,17 @@ use super::{Network, ServerId};
 /// The bits of a lock word that name its holder.
 const LEASE_MASK: u64 = u64::MAX >> 1;
 
+/// A lock word that names a lease.
+#[derive(Clone, Copy, Debug)]
+pub struct LockWord {
+    /// The server that stores it.
+    pub server: ServerId,
+    /// Its offset in the data region.
+    pub offset: u64,
+    /// The lease.
+    pub holder: LeaseId,
+}
+
 /// A verb without the bytes that it writes.
 #[derive(Clone, Copy, Debug)]
 #[expect(dead_code, reason = "traces print the fields")]
@@ -68,14 +79,14 @@ impl FencingMonitor {
 }
 
 impl Network {
-    /// Returns the server and the offset in its data region of each lock that `lease` holds.
-    pub fn find_locks(&self, lease: LeaseId) -> Vec<(ServerId, u64)> {
-        let is_held = |&(server, offset): &(ServerId, u64)| {
+    /// Returns every lock word that is not 0.
+    pub fn list_lock_words(&self) -> Vec<LockWord> {
+        let read_word = |&(server, offset): &(ServerId, u64)| {
             let address = Address { region: Region::Data, offset };
-            let words = self.get_memory(server).and_then(|it| it.get_words(address, WORD_BYTES));
-            words.is_some_and(|words| words[0].load(Relaxed) & LEASE_MASK == lease.0)
+            let word = self.get_memory(server)?.get_words(address, WORD_BYTES)?[0].load(Relaxed);
+            (word != 0).then_some(LockWord { server, offset, holder: LeaseId(word & LEASE_MASK) })
         };
-        self.fencing.lock_words.iter().copied().filter(is_held).collect()
+        self.fencing.lock_words.iter().filter_map(read_word).collect()
     }
 
     /// Panics if `lease` was not entitled to the `access` that `server` has just executed.

@@ -1,0 +1,161 @@
+//! The faults of a random run, and how each is injected and healed.
+
+use farleaf_pool::cluster::{add_server, drain_server, replace_server};
+use fastrand::Rng;
+
+use crate::cluster::Cluster;
+use crate::network::{Crash, Cut, Direction, HostId, ServerId};
+use crate::workload::choose;
+
+const CRASHES: [Crash; 3] = [Crash::Immediate, Crash::Process, Crash::Machine];
+const DIRECTIONS: [Option<Direction>; 3] =
+    [None, Some(Direction::Requests), Some(Direction::Replies)];
+const CLOCK_SPEEDS_PERCENT: [u64; 6] = [5, 30, 80, 150, 400, 2000];
+
+/// Which part of the system a fault can remove.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FaultClass {
+    /// Workers only. Any number may overlap.
+    Compute,
+    /// It can lose or evict a memory server. The pool tolerates one at a time.
+    Memory,
+    /// A planned change of the members.
+    Membership,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Fault {
+    KillWorker(HostId, Crash),
+    CloseWorker(HostId),
+    PauseWorker(HostId),
+    ResetConnections(HostId, ServerId),
+    SkewWorkerClock(HostId, u64),
+    SkewServerClock(ServerId, u64),
+    Cut(Cut),
+    /// The process exits, and restarts empty when healed.
+    KillServer(ServerId),
+    /// The same, with no connection reset before the restart.
+    LoseMachine(ServerId),
+    PauseServer(ServerId),
+    /// The worker and the server reach only each other.
+    IsolatePair(HostId, ServerId),
+    AddServer,
+    DrainServer(ServerId),
+    ReplaceServer(ServerId),
+}
+
+/// What healing a fault must undo.
+#[derive(Default)]
+pub(crate) struct Injection {
+    cuts: Vec<Cut>,
+    /// The host that runs a membership command.
+    pub(crate) command: Option<HostId>,
+}
+
+impl Fault {
+    /// Draws a fault of `class`. The cluster must have a worker.
+    pub(crate) fn generate(class: FaultClass, cluster: &Cluster, random: &mut Rng) -> Self {
+        let worker = choose(random, &cluster.get_workers());
+        let server = choose(random, &cluster.get_servers());
+        let (crash, direction) = (choose(random, &CRASHES), choose(random, &DIRECTIONS));
+        let speed_percent = choose(random, &CLOCK_SPEEDS_PERCENT);
+        let faults: &[Self] = match class {
+            FaultClass::Compute => &[
+                Self::KillWorker(worker, crash),
+                Self::KillWorker(worker, crash),
+                Self::KillWorker(worker, crash),
+                Self::CloseWorker(worker),
+                Self::PauseWorker(worker),
+                Self::ResetConnections(worker, server),
+                Self::Cut(Cut { host: Some(worker), server: None, direction }),
+            ],
+            FaultClass::Memory => &[
+                Self::KillServer(server),
+                Self::KillServer(server),
+                Self::LoseMachine(server),
+                Self::PauseServer(server),
+                Self::IsolatePair(worker, server),
+                Self::Cut(Cut { host: None, server: Some(server), direction }),
+                Self::Cut(Cut { host: Some(worker), server: Some(server), direction }),
+                Self::SkewWorkerClock(worker, speed_percent),
+                Self::SkewServerClock(server, speed_percent),
+            ],
+            FaultClass::Membership => {
+                &[Self::AddServer, Self::DrainServer(server), Self::ReplaceServer(server)]
+            }
+        };
+        choose(random, faults)
+    }
+
+    /// Returns the worker whose lease this fault ends if it lasts long enough.
+    pub(crate) fn get_victim(self) -> Option<HostId> {
+        match self {
+            Self::KillWorker(worker, _)
+            | Self::PauseWorker(worker)
+            | Self::ResetConnections(worker, _)
+            | Self::Cut(Cut { host: Some(worker), server: None, .. }) => Some(worker),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn inject(self, cluster: &mut Cluster) -> Injection {
+        tracing::info!(time = cluster.network.get_time().0, "injecting {self:?}");
+        let mut injection = Injection::default();
+        let (workers, servers) = (cluster.get_workers(), cluster.get_servers());
+        let addresses = cluster.engine_options.memory_servers.clone();
+        let network = &mut cluster.network;
+        match self {
+            Self::KillWorker(worker, crash) => cluster.kill_worker(worker, crash),
+            Self::CloseWorker(worker) => cluster.close_worker(worker),
+            Self::PauseWorker(worker) => network.set_host_paused(worker, true),
+            Self::ResetConnections(worker, server) => network.reset_connections(worker, server),
+            Self::SkewWorkerClock(worker, speed) => network.set_host_clock_speed(worker, speed),
+            Self::SkewServerClock(server, speed) => network.set_server_clock_speed(server, speed),
+            Self::Cut(cut) => injection.cuts.push(cut),
+            Self::KillServer(server) => network.kill_server(server),
+            Self::LoseMachine(server) => {
+                injection.cuts.push(Cut { server: Some(server), ..Cut::default() });
+                network.kill_server(server);
+            }
+            Self::PauseServer(server) => network.set_server_paused(server, true),
+            Self::IsolatePair(worker, server) => {
+                injection.cuts = Cut::isolate_pair(worker, server, &workers, &servers);
+            }
+            // A command may be refused or interrupted, which the checks of the pool tolerate.
+            Self::AddServer | Self::DrainServer(_) | Self::ReplaceServer(_) => {
+                let new_address = network.add_server().get_address();
+                let (host, _) = network.spawn_task(async move |fabric| match self {
+                    Self::DrainServer(old) => {
+                        drain_server(&fabric, &addresses, &old.get_address()).await
+                    }
+                    Self::ReplaceServer(old) => {
+                        replace_server(&fabric, &addresses, &old.get_address(), &new_address).await
+                    }
+                    _ => add_server(&fabric, &addresses, &new_address).await,
+                });
+                injection.command = Some(host);
+            }
+        }
+        injection.cuts.iter().for_each(|&cut| cluster.network.add_cut(cut));
+        injection
+    }
+
+    pub(crate) fn heal(self, injection: &Injection, cluster: &mut Cluster) {
+        tracing::info!(time = cluster.network.get_time().0, "healing {self:?}");
+        let network = &mut cluster.network;
+        injection.cuts.iter().for_each(|&cut| network.heal_cut(cut));
+        match self {
+            Self::KillWorker(..) | Self::CloseWorker(_) => _ = cluster.start_worker(),
+            Self::PauseWorker(worker) => network.set_host_paused(worker, false),
+            Self::SkewWorkerClock(worker, _) => network.set_host_clock_speed(worker, 100),
+            Self::SkewServerClock(server, _) => network.set_server_clock_speed(server, 100),
+            Self::KillServer(server) | Self::LoseMachine(server) => network.restart_server(server),
+            Self::PauseServer(server) => network.set_server_paused(server, false),
+            _ => {}
+        }
+    }
+}
+
+pub(crate) fn choose_crash(random: &mut Rng) -> Crash {
+    choose(random, &CRASHES)
+}

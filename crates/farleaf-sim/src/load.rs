@@ -1,0 +1,87 @@
+//! Closed-loop clients that submit a workload to the workers of a cluster.
+
+use std::time::Duration;
+
+use farleaf_tree::Completion;
+use fastrand::Rng;
+
+use crate::cluster::Cluster;
+use crate::workload::{Workload, WorkloadShape};
+
+/// Submits requests as long as it has a budget, to random workers that have room.
+pub struct Load {
+    workload: Workload,
+    random: Rng,
+    /// A worker gets no request while it has this many pending.
+    concurrency: usize,
+    /// The number of requests that may still be submitted.
+    pub budget: usize,
+    /// The completions so far. The caller may drain them.
+    pub completions: Vec<Completion>,
+}
+
+impl Load {
+    /// Creates a load without a budget.
+    pub fn new(shape: WorkloadShape, concurrency: usize, mut random: Rng) -> Self {
+        let workload = Workload::new(shape, random.fork());
+        Self { workload, random, concurrency, budget: 0, completions: Vec::new() }
+    }
+
+    /// Runs `cluster` under this load until `condition` holds. Returns `false` if `timeout` passes
+    /// first.
+    #[must_use]
+    pub fn run_until(
+        &mut self,
+        cluster: &mut Cluster,
+        timeout: Duration,
+        mut condition: impl FnMut(&Cluster) -> bool,
+    ) -> bool {
+        let deadline = cluster.network.get_time() + timeout;
+        loop {
+            self.submit_requests(cluster);
+            let pending_count = cluster.get_pending_count(None);
+            let mut is_met = false;
+            let is_in_time = cluster.run_until(deadline - cluster.network.get_time(), |cluster| {
+                is_met = condition(cluster);
+                is_met || cluster.get_pending_count(None) != pending_count
+            });
+            self.completions.extend(cluster.take_completions());
+            if is_met || !is_in_time {
+                return is_met;
+            }
+        }
+    }
+
+    /// Runs `cluster` under this load for `duration`.
+    pub fn run_for(&mut self, cluster: &mut Cluster, duration: Duration) {
+        let _ = self.run_until(cluster, duration, |_| false);
+    }
+
+    /// Submits `request_count` requests, and waits until no request is pending.
+    pub fn run_requests(&mut self, cluster: &mut Cluster, request_count: usize) {
+        self.budget = request_count;
+        while self.budget > 0 {
+            self.submit_requests(cluster);
+            let pending_count = cluster.get_pending_count(None);
+            cluster.wait_until(|cluster| cluster.get_pending_count(None) < pending_count);
+        }
+        cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        self.completions.extend(cluster.take_completions());
+    }
+
+    fn submit_requests(&mut self, cluster: &mut Cluster) {
+        if self.budget == 0 {
+            return;
+        }
+        let mut workers = cluster.get_workers();
+        while self.budget > 0 && !workers.is_empty() {
+            let index = self.random.usize(..workers.len());
+            if cluster.get_pending_count(Some(workers[index])) < self.concurrency {
+                cluster.submit(workers[index], self.workload.generate_request());
+                self.budget -= 1;
+            } else {
+                workers.swap_remove(index);
+            }
+        }
+    }
+}

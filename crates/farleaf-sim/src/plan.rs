@@ -1,0 +1,72 @@
+//! The shape of the run that a seed stands for.
+
+use std::time::Duration;
+
+use farleaf_memory::MemoryOptions;
+use farleaf_tree::{EngineOptions, WriteMode};
+use fastrand::Rng;
+
+use crate::cluster::ClusterOptions;
+use crate::network::NetworkOptions;
+use crate::workload::{KeyOrder, WorkloadShape, choose};
+
+/// The history checker is fast up to this many overlapping writes of one key.
+const MAX_REQUESTS_PER_KEY: usize = 12;
+
+/// Everything about a run that is fixed before it starts.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The servers, the network and the options of the workers.
+    pub cluster: ClusterOptions,
+    /// The requests.
+    pub workload: WorkloadShape,
+    /// The number of workers. One that exits is replaced.
+    pub worker_count: usize,
+    /// The largest number of pending requests of a worker.
+    pub concurrency: usize,
+    /// The number of groups of overlapping faults. The pool recovers between them.
+    pub episode_count: usize,
+}
+
+impl Plan {
+    /// Draws a plan.
+    pub fn generate(random: &mut Rng) -> Self {
+        let defaults = NetworkOptions::default();
+        let network = NetworkOptions {
+            round_trip: Duration::from_micros(choose(random, &[2, 100, 500, 1000, 2000, 5000])),
+            jitter_percent: choose(random, &[0, 20, 100, 300]),
+            late_permille: choose(random, &[0, 0, 5, 30]),
+            interleave_permille: choose(random, &[0, 20, 100, 300]),
+            torn_permille: choose(random, &[0, 20, 100, 300]),
+            max_frames_in_flight: choose(random, &[1, 2, usize::MAX]),
+            memory: MemoryOptions {
+                capacity_bytes: choose(random, &[4, 4, 5, 7, 10]) << 20,
+                ..defaults.memory
+            },
+            ..defaults
+        };
+        let write_modes = [WriteMode::Spin, WriteMode::Handover];
+        let engine = EngineOptions {
+            write_mode: write_modes.get(random.usize(..8)).copied().unwrap_or_default(),
+            cache_bytes: choose(random, &[0, 4 << 10, 1 << 20, 1 << 20]),
+            timeout: Duration::from_millis(choose(random, &[5000, 5000, 5000, 400])),
+            max_node_entries: [4, 4, 5, 8, 16, 40].get(random.usize(..8)).copied(),
+            ..EngineOptions::default()
+        };
+        let workload = WorkloadShape::generate(random);
+        let worker_count = choose(random, &[1, 2, 2, 3, 3, 4, 6]);
+        let mut concurrency = choose(random, &[1, 3, 8, 24]);
+        if let KeyOrder::Random(key_count) = workload.key_order {
+            concurrency =
+                concurrency.min(MAX_REQUESTS_PER_KEY * key_count as usize / 4 / worker_count);
+        }
+        let server_count = choose(random, &[3, 3, 4, 5]);
+        Self {
+            cluster: ClusterOptions { network, server_count, engine },
+            workload,
+            worker_count,
+            concurrency,
+            episode_count: random.usize(1..=3),
+        }
+    }
+}
