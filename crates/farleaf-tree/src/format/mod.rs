@@ -6,4 +6,6 @@ pub(crate) mod node;
 pub(crate) mod overflow;
 mod packing;
 pub(crate) mod split;
+#[cfg(test)]
+mod tests;
 pub(crate) mod varint;

@@ -12,8 +12,8 @@ use farleaf_pool::Lock;
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
-use super::leaf::Run;
 use super::operation::Operation;
+use super::run::Run;
 use crate::format::image::Image;
 use crate::format::node::Node;
 use crate::key::Probe;

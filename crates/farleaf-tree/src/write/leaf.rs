@@ -1,25 +1,19 @@
 //! Combining: everything that is queued for a leaf becomes one commit.
 
-use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Timestamp};
+use farleaf_fabric::LeaseId;
 use farleaf_pool::Priority;
-use farleaf_pool::layout::Pointer;
 
 use super::acquire::LockOutcome;
+use super::apply::{Changes, apply_inline_write};
 use super::held::{Guard, Slot};
 use super::operation::{Action, Answer, Operation};
-use super::overflow::OverflowChanges;
-use crate::entries::StoredValue;
+use super::run::Run;
 use crate::format::block::Block;
-use crate::format::node::Node;
-use crate::format::overflow::MAX_INLINE_BYTES;
-use crate::format::split::{RunDensity, SplitHint};
 use crate::options::WriteMode;
 use crate::read::window::{ALL_UNITS, Extent};
-use crate::request::{Bytes, Condition, Span, Write};
+use crate::request::Span;
 use crate::tree::Tree;
 
 /// In `handover` mode, the lock is released after this many commits, so that other workers get it.
@@ -27,56 +21,6 @@ const MAX_HANDOVERS: u32 = 8;
 const MAX_HANDOVER_BACKOFF: u32 = 4;
 /// Bound on the nodes' worth of entries in one commit.
 pub(super) const MAX_NODES_PER_COMMIT: usize = 48;
-const DENSITY_INTERVAL: Duration = Duration::from_millis(200);
-const MIN_DENSITY_SAMPLE: usize = 1024;
-
-/// The inserts into a contended leaf and the leaves that it has shed.
-pub(super) struct Run {
-    /// The leaf that sheds the others.
-    pub(super) tail: Pointer,
-    /// Operations since the load was last balanced.
-    pub(super) operation_count: Cell<u32>,
-    insert_count: Cell<usize>,
-    /// Inserts that came after their key had been shed, or were below an earlier commit's keys.
-    late_count: Cell<usize>,
-    /// The last two samples: a time, the newest key and `insert_count`.
-    samples: RefCell<Vec<(Timestamp, Bytes, usize)>>,
-}
-
-impl Run {
-    fn new(tail: Pointer) -> Rc<Self> {
-        let (operation_count, insert_count, late_count, samples) = Default::default();
-        Rc::new(Self { tail, operation_count, insert_count, late_count, samples })
-    }
-
-    /// Returns the density of the keys, if enough of them are late for it to matter.
-    fn measure_density(&self, now: Timestamp, newest_key: &[u8]) -> Option<RunDensity> {
-        let (mut samples, insert_count) = (self.samples.borrow_mut(), self.insert_count.get());
-        let is_complete = |(time, _, count): &(Timestamp, Bytes, usize)| {
-            now - *time >= DENSITY_INTERVAL && insert_count - count >= MIN_DENSITY_SAMPLE
-        };
-        if samples.last().is_none_or(is_complete) {
-            let expired_count = samples.len().saturating_sub(1);
-            samples.drain(..expired_count);
-            samples.push((now, Bytes::from_slice(newest_key), insert_count));
-        }
-        let (_, origin, initial_count) = &samples[0];
-        (self.late_count.get() * 32 > insert_count).then(|| RunDensity {
-            origin: origin.clone(),
-            insert_count: insert_count - initial_count,
-        })
-    }
-}
-
-/// What the operations of one commit have done to a leaf.
-#[derive(Default)]
-struct Changes {
-    hint: SplitHint,
-    insert_count: usize,
-    has_grown: bool,
-    has_shrunk: bool,
-    overflow: OverflowChanges,
-}
 
 impl Tree {
     /// Locks the leaf of `slot` and commits its queue, until the queue is empty.
@@ -290,130 +234,5 @@ impl Tree {
             }
         }
         true
-    }
-
-    /// Counts the inserts of a commit toward the density of their run.
-    fn measure_run(&self, guard: &Guard, changes: &mut Changes, initial_count: usize) {
-        let (slot, now) = (guard.get_slot(), self.fabric.get_time());
-        let (Some(inserted), Some(newest_key)) =
-            (&changes.hint.inserted, guard.node.entries.get_last_key())
-        else {
-            return;
-        };
-        let Some(run) = &*slot.run.borrow() else { return };
-        run.insert_count.set(run.insert_count.get() + changes.insert_count);
-        if *inserted.start() < initial_count {
-            run.late_count.set(
-                run.late_count.get() + changes.insert_count.min(initial_count - inserted.start()),
-            );
-        }
-        if crate::key::interpolate(newest_key, &guard.node.low, &guard.node.high) < 1.0 / 1024.0 {
-            changes.hint.density = run.measure_density(now, newest_key);
-        }
-    }
-
-    /// As [`apply_inline_write`], where the old or the new value is in overflow nodes.
-    async fn apply_overflow_write(
-        self: &Rc<Self>,
-        node: &mut Node,
-        write: &Write,
-        changes: &mut Changes,
-    ) -> Answer {
-        let position = node.entries.search_key(&write.key);
-        let stored = position.ok().map(|index| node.entries.get_stored(index));
-        let needs_value = write.return_previous || matches!(write.condition, Condition::Equals(_));
-        let current = match stored {
-            Some(stored) if stored.is_reference && needs_value => {
-                Some(self.read_locked_overflow(&write.key, stored.bytes).await)
-            }
-            stored => stored.map(|stored| stored.bytes.to_vec()),
-        };
-        let answer = evaluate_write(write, current.as_deref());
-        if let Answer::Written { applied: true, .. } = answer {
-            let reference = match &write.value {
-                Some(value) if value.len() > MAX_INLINE_BYTES => {
-                    match self.write_overflow(&write.key, value, &mut changes.overflow).await {
-                        Ok(reference) => Some(reference),
-                        Err(_) => return Answer::PoolFull,
-                    }
-                }
-                _ => None,
-            };
-            changes.overflow.unlink_value(stored);
-            let reference =
-                reference.as_deref().map(|bytes| StoredValue { bytes, is_reference: true });
-            store_value(
-                node,
-                position,
-                &write.key,
-                reference.or(write.value.as_deref().map(StoredValue::from_inline)),
-                changes,
-            );
-        }
-        answer
-    }
-}
-
-/// Returns the answer to `write`, given the current value of its key.
-#[inline]
-fn evaluate_write(write: &Write, current: Option<&[u8]>) -> Answer {
-    let applied = match &write.condition {
-        Condition::Always => true,
-        Condition::Absent => current.is_none(),
-        Condition::Present => current.is_some(),
-        Condition::Equals(expected) => current == Some(expected),
-    };
-    let previous = current.filter(|_| write.return_previous).map(Bytes::from_slice);
-    Answer::Written { applied, existed: current.is_some(), previous }
-}
-
-/// Applies `write` to `node`. Returns `None`, having changed nothing, if it involves an overflow value.
-#[inline]
-fn apply_inline_write(node: &mut Node, write: &Write, changes: &mut Changes) -> Option<Answer> {
-    let position = node.entries.search_key(&write.key);
-    let current = position.ok().map(|index| node.entries.get_stored(index));
-    if current.is_some_and(|value| value.is_reference)
-        || write.value.as_ref().is_some_and(|value| value.len() > MAX_INLINE_BYTES)
-    {
-        return None;
-    }
-    let answer = evaluate_write(write, current.map(|value| value.bytes));
-    if let Answer::Written { applied: true, .. } = answer {
-        store_value(
-            node,
-            position,
-            &write.key,
-            write.value.as_deref().map(StoredValue::from_inline),
-            changes,
-        );
-    }
-    Some(answer)
-}
-
-#[inline]
-fn store_value(
-    node: &mut Node,
-    position: Result<usize, usize>,
-    key: &[u8],
-    value: Option<StoredValue<'_>>,
-    changes: &mut Changes,
-) {
-    match (position, value) {
-        (Err(index), Some(value)) => {
-            node.entries.insert(index, key, value);
-            changes.hint.record_insert(index);
-            changes.insert_count += 1;
-            changes.has_grown = true;
-        }
-        (Ok(index), Some(value)) => {
-            changes.has_grown |= value.bytes.len() > node.entries.get_value(index).len();
-            node.entries.replace_value(index, value);
-        }
-        (Ok(index), None) => {
-            node.entries.remove(index..index + 1);
-            changes.hint.record_removal(index, node.entries.len());
-            changes.has_shrunk = true;
-        }
-        (Err(_), None) => {}
     }
 }

@@ -7,6 +7,7 @@
 //! and that an allocation table may be locked last.
 
 mod acquire;
+mod apply;
 mod bulk;
 mod commit;
 pub(crate) mod compaction;
@@ -20,3 +21,4 @@ mod operation;
 mod overflow;
 pub(crate) mod post;
 mod repair;
+mod run;

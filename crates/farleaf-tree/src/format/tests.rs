@@ -1,0 +1,153 @@
+//! Seeded properties of the node format.
+
+use std::collections::BTreeMap;
+
+use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
+use fastrand::Rng;
+
+use super::block::{Block, CHECKSUM_BYTES, UNIT_BYTES, UNIT_COUNT, compute_checksum};
+use super::image::{Image, Layout, decode_node};
+use super::node::{Child, Node};
+use super::overflow;
+use super::split::{SplitHint, split_node};
+use crate::key::Probe;
+use crate::request::Bytes;
+
+const POINTER: Pointer = Pointer { node: NodeId(7), generation: 3 };
+
+/// Returns a leaf of any size whose keys share a prefix of random length.
+fn generate_leaf(random: &mut Rng) -> Node {
+    let max_prefix_length = random.choice([1, 12, 240]).unwrap();
+    let prefix = vec![b'p'; random.usize(..max_prefix_length)];
+    let max_value_length = random.choice([0, 16, 200, 1024]).unwrap();
+    let mut entries = BTreeMap::new();
+    for _ in 0..random.usize(..400) {
+        let suffix: Vec<u8> = (0..random.usize(..=16)).map(|_| random.u8(..)).collect();
+        let value = vec![random.u8(..); random.usize(max_value_length / 2..=max_value_length)];
+        entries.insert([&prefix[..], &suffix].concat(), value);
+    }
+    let mut node = Node::default();
+    entries.iter().for_each(|(key, value)| node.entries.push(key, value));
+    node
+}
+
+fn split_if_needed(node: Node) -> Vec<(Node, Layout)> {
+    match Layout::plan(&node, None) {
+        Some(layout) => vec![(node, layout)],
+        None => split_node(&node, &SplitHint::default(), None),
+    }
+}
+
+fn store_image(image: &Image) -> Vec<u8> {
+    let mut memory = image.bytes.clone();
+    memory.resize(NODE_BYTES, 0);
+    memory
+}
+
+fn list_valid_blocks(memory: &[u8]) -> Vec<Block<'_>> {
+    (0..UNIT_COUNT)
+        .filter_map(|unit| Block::validate(POINTER, unit, &memory[unit * UNIT_BYTES..]))
+        .collect()
+}
+
+#[test]
+fn parts_of_a_split_tile_the_range_and_survive_encoding() {
+    for seed in 0..1500 {
+        let node = generate_leaf(&mut Rng::with_seed(seed));
+        let (mut low, mut joined) = (Bytes::new(), Node::default());
+        for (part, layout) in split_if_needed(node.clone()) {
+            assert_eq!(part.low, low, "seed {seed}");
+            assert!(part.entries.iter().all(|(key, _)| part.covers(Probe::at(key))), "seed {seed}");
+            let memory = store_image(&Image::encode(POINTER, &part, &layout));
+            assert_eq!(decode_node(POINTER, &memory).as_ref(), Some(&part), "seed {seed}");
+            assert_eq!(decode_node(Pointer { generation: 4, ..POINTER }, &memory), None);
+            joined.entries.extend_from(&part.entries, 0..part.entries.len());
+            low = part.high;
+        }
+        assert!(low.is_empty());
+        assert_eq!(joined, node, "seed {seed}");
+    }
+}
+
+#[test]
+fn at_most_one_valid_block_covers_a_key_during_a_commit() {
+    for seed in 0..500 {
+        let mut random = Rng::with_seed(seed);
+        let (old, old_layout) = split_if_needed(generate_leaf(&mut random)).remove(0);
+        let mut new = old.clone();
+        for _ in 0..old.entries.len().min(3) {
+            let index = random.usize(..new.entries.len());
+            new.entries.remove(index..index + 1);
+        }
+        let old_image = Image::encode(POINTER, &old, &old_layout);
+        let new_image = Image::encode(POINTER, &new, &Layout::plan_any_size(&new).unwrap());
+        let Some(difference) = old_image.compute_difference(POINTER, &new_image) else { continue };
+        let (mut memory, patches) = (store_image(&old_image), difference.list_patches(&new_image));
+        for (index, patch) in patches.iter().enumerate() {
+            // A crash before the last patch leaves the old node to the next holder of the lock.
+            assert_eq!(
+                Image::decode_locked(POINTER, &memory).unwrap().0,
+                old,
+                "seed {seed}, patch {index}"
+            );
+            let mut pieces: Vec<_> = patch.bytes.chunks(UNIT_BYTES).enumerate().collect();
+            random.shuffle(&mut pieces);
+            for (piece_index, piece) in pieces {
+                memory[patch.offset + piece_index * UNIT_BYTES..][..piece.len()]
+                    .copy_from_slice(piece);
+                let blocks = list_valid_blocks(&memory);
+                for (key, _) in old.entries.iter() {
+                    let covering =
+                        blocks.iter().filter(|block| block.locate_probe(Probe::at(key)).is_eq());
+                    assert!(covering.count() <= 1, "seed {seed}");
+                }
+            }
+        }
+        assert_eq!(decode_node(POINTER, &memory), Some(new), "seed {seed}");
+    }
+}
+
+#[test]
+fn parsers_survive_damaged_bytes_with_a_valid_checksum() {
+    let mut decoded_count = 0;
+    for seed in 0..4000 {
+        let mut random = Rng::with_seed(seed);
+        let (node, layout) = split_if_needed(generate_leaf(&mut random)).remove(0);
+        let image = Image::encode(POINTER, &node, &layout);
+        let mut memory = store_image(&image);
+        for _ in 0..random.usize(1..4) {
+            memory[random.usize(CHECKSUM_BYTES..48)] = random.u8(..);
+        }
+        let checksum =
+            compute_checksum(POINTER, 0, &memory[CHECKSUM_BYTES..UNIT_BYTES << image.size_shift]);
+        memory[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        decoded_count += usize::from(Image::decode_locked(POINTER, &memory).is_some());
+        for block in list_valid_blocks(&memory) {
+            _ = (block.find_value(b"pp"), block.locate_probe(Probe::below(b"q")), block.get_left());
+        }
+        assert_eq!(overflow::decode_node(POINTER, &memory), None);
+    }
+    assert!((1..4000).contains(&decoded_count));
+}
+
+/// Stored pools depend on these bytes.
+#[test]
+fn format_version_1_has_fixed_bytes() {
+    let left = Some(Child::new(Pointer { node: NodeId(5), generation: 2 }, 1));
+    let mut node = Node { low: Bytes::from_slice(b"ka"), left, ..Node::default() };
+    node.entries.push(b"kb", b"1");
+    node.entries.push(b"kc", b"22");
+    let image = Image::encode(POINTER, &node, &Layout::plan(&node, None).unwrap());
+    let expected: &[&[u8]] = &[
+        &[0b1011, 0, 0, 2, 0],
+        &[5, 0, 0, 0, 2, 0, 0, 0x10],
+        b"\x01k",
+        b"\x01\x01a\x00\x00",
+        b"\x01",
+        b"\x02b1\x04c22",
+    ];
+    let mut expected = expected.concat();
+    expected.resize(UNIT_BYTES - CHECKSUM_BYTES, 0);
+    assert_eq!(image.bytes[CHECKSUM_BYTES..], expected);
+    assert_eq!(image.bytes[..CHECKSUM_BYTES], 16_047_189_180_628_119_891_u64.to_le_bytes());
+}
