@@ -1,1 +1,34 @@
 //! A Farleaf compute server for Redis clients.
+//!
+//! Each thread of a [`Server`] owns one [`farleaf::Worker`] and a share of the connections, so a
+//! command is parsed, run and answered on one core.
+//!
+//! ```
+//! use farleaf_resp::{Server, ServerOptions};
+//!
+//! # let cluster = farleaf::testing::TestCluster::start();
+//! # let options = cluster.get_options();
+//! let server = Server::start(ServerOptions::new("127.0.0.1:0", options.with_threads(2)))?;
+//! println!("listening on {}", server.get_address());
+//! server.shutdown();
+//! # Ok::<(), farleaf_resp::StartError>(())
+//! ```
+
+mod commands;
+mod connection;
+mod encoder;
+mod event_loop;
+mod exposition;
+mod http;
+mod inline;
+mod introspection;
+mod metrics;
+mod parser;
+mod pipeline;
+mod replies;
+mod requests;
+mod scheduler;
+mod server;
+mod session;
+
+pub use server::{PASSWORD_VARIABLE, Server, ServerOptions, StartError};

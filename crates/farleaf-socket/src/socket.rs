@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
 use mio::event::Event;
@@ -150,6 +150,11 @@ impl Socket {
             self.unsent.drain(..sent_length);
         }
         Ok(())
+    }
+
+    /// Ends the stream to the peer. Receiving still works.
+    pub fn finish_sending(&self) -> io::Result<()> {
+        self.stream.shutdown(Shutdown::Write)
     }
 
     /// Returns the number of buffered bytes that the kernel has not taken.

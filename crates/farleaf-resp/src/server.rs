@@ -1,0 +1,186 @@
+//! Starts and stops the threads of a RESP server.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use farleaf::{ConnectError, Options, Worker};
+use farleaf_fabric::Token;
+use farleaf_socket::{Acceptor, InboxSender, bind_listener, create_inbox};
+
+use crate::event_loop::EventLoop;
+use crate::http::HttpServer;
+use crate::metrics::Snapshot;
+
+/// The environment variable that holds the password of RESP clients.
+pub const PASSWORD_VARIABLE: &str = "FARLEAF_PASSWORD";
+
+const CONNECTION_REFUSAL: &[u8] = b"-ERR max number of clients reached\r\n";
+
+/// The settings of a [`Server`].
+#[derive(Clone, Debug)]
+pub struct ServerOptions {
+    /// The address to listen on. Port 0 chooses a free port.
+    pub listen: String,
+    /// How to reach the pool. Its thread count is the number of event loops.
+    pub client: Options,
+    /// The password of clients. Without one, `listen` must be a loopback address.
+    pub password: Option<Token>,
+    /// The address on which to serve `/metrics` and `/ready` over HTTP.
+    pub metrics_listen: Option<String>,
+    /// Connections beyond this many get an error and are closed.
+    pub max_connections: usize,
+    /// When the connections of one thread buffer more than this, the largest of them is closed.
+    pub max_buffered_bytes_per_thread: usize,
+    /// A connection is closed if it has not authenticated after this time, or if its buffers are
+    /// full and it reads nothing for this time. An idle connection stays open.
+    pub client_timeout: Duration,
+}
+
+impl ServerOptions {
+    /// Returns the default settings.
+    pub fn new(listen: impl Into<String>, client: Options) -> Self {
+        Self {
+            listen: listen.into(),
+            client,
+            password: None,
+            metrics_listen: None,
+            max_connections: 10_000,
+            max_buffered_bytes_per_thread: 256 << 20,
+            client_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+/// Why a [`Server`] did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// An address cannot be used, or a thread cannot be created.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// A worker cannot join the pool.
+    #[error(transparent)]
+    Connect(#[from] ConnectError),
+}
+
+/// What the threads of a server share.
+pub(crate) struct Shared {
+    pub(crate) options: ServerOptions,
+    pub(crate) started_at: Instant,
+    next_client_id: AtomicI64,
+    /// Each thread counts privately, and copies its counters here a few times per second.
+    snapshots: Mutex<Vec<Arc<Snapshot>>>,
+}
+
+impl Shared {
+    pub(crate) fn allocate_client_id(&self) -> i64 {
+        self.next_client_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub(crate) fn publish_snapshot(&self, thread_index: usize, snapshot: Snapshot) {
+        self.lock_snapshots()[thread_index] = Arc::new(snapshot);
+    }
+
+    pub(crate) fn copy_snapshots(&self) -> Vec<Arc<Snapshot>> {
+        self.lock_snapshots().clone()
+    }
+
+    fn lock_snapshots(&self) -> MutexGuard<'_, Vec<Arc<Snapshot>>> {
+        self.snapshots.lock().expect("no thread panics while it copies a snapshot")
+    }
+}
+
+/// A running RESP server. Dropping it is the same as [`Server::shutdown`].
+pub struct Server {
+    address: SocketAddr,
+    http_server: Option<HttpServer>,
+    acceptor: Option<Acceptor>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Server {
+    /// Listens, and returns once every thread has joined the pool.
+    pub fn start(options: ServerOptions) -> Result<Self, StartError> {
+        options.client.validate().map_err(ConnectError::from)?;
+        let secret_name = format!("a password ({PASSWORD_VARIABLE})");
+        let listener =
+            bind_listener(&options.listen, options.password.is_none().then_some(&secret_name))?;
+        // Metrics hold no key or value, so they need no secret.
+        let http_listener =
+            options.metrics_listen.as_ref().map(|address| bind_listener(address, None));
+        let http_listener = http_listener.transpose()?;
+        let thread_count = options.client.get_thread_count();
+        let shared = Arc::new(Shared {
+            options,
+            started_at: Instant::now(),
+            next_client_id: AtomicI64::new(1),
+            snapshots: Mutex::new(vec![Arc::default(); thread_count]),
+        });
+
+        let address = listener.local_addr()?;
+        let mut server = Self { address, http_server: None, acceptor: None, threads: Vec::new() };
+        let (sender, receiver) = mpsc::channel();
+        for index in 0..thread_count {
+            let (shared, sender) = (shared.clone(), sender.clone());
+            let builder = thread::Builder::new().name(format!("resp-{index}"));
+            server.threads.push(builder.spawn(move || run_thread(shared, index, sender))?);
+        }
+        drop(sender);
+        // On an error, the inbox senders are dropped before `server`, which stops their threads.
+        let inboxes = receiver.into_iter().collect::<Result<_, _>>()?;
+        let max_connections = shared.options.max_connections;
+        server.acceptor =
+            Some(Acceptor::start(listener, inboxes, max_connections, CONNECTION_REFUSAL)?);
+        server.http_server =
+            http_listener.map(|listener| HttpServer::start(listener, shared)).transpose()?;
+        Ok(server)
+    }
+
+    /// Returns the address that clients connect to.
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Returns the address of the HTTP endpoints, if they are enabled.
+    pub fn get_metrics_address(&self) -> Option<SocketAddr> {
+        self.http_server.as_ref().map(HttpServer::get_address)
+    }
+
+    /// Stops listening, finishes and answers the commands that have started, closes the
+    /// connections, releases all locks and leaves the pool. A command without a reply did not run,
+    /// unless its client stopped reading or it outlasted the operation timeout.
+    pub fn shutdown(self) {}
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.acceptor = None;
+        self.http_server = None;
+        for thread in self.threads.drain(..) {
+            // The panic of a thread was reported when it happened.
+            let _ = thread.join();
+        }
+    }
+}
+
+/// Joins the pool, reports the result to `started`, and then serves connections.
+fn run_thread(
+    shared: Arc<Shared>,
+    index: usize,
+    started: mpsc::Sender<Result<InboxSender, ConnectError>>,
+) {
+    let worker = match Worker::connect(&shared.options.client) {
+        Ok(worker) => worker,
+        Err(error) => return drop(started.send(Err(error))),
+    };
+    let waker = worker.get_waker();
+    let (inbox_sender, inbox) = create_inbox(move || waker.wake());
+    let event_loop = EventLoop::new(shared, index, worker, inbox);
+    // If the start has failed, this drops `inbox_sender`, and the loop ends at once.
+    let _ = started.send(Ok(inbox_sender));
+    drop(started);
+    event_loop.run().expect("epoll and timerfd work");
+}

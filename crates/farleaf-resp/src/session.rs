@@ -1,0 +1,203 @@
+//! The settings of one connection, and the commands that read or change them.
+
+use farleaf_fabric::Token;
+use sha2::{Digest, Sha256};
+use subtle::ConstantTimeEq;
+
+use crate::commands::{Command, LocalCommand, Quoted, Refusal, identify_command, is_keyword};
+use crate::encoder::{Encoder, Protocol};
+use crate::introspection::{COMPATIBLE_VERSION, write_commands, write_config, write_info};
+use crate::parser::Arguments;
+use crate::server::Shared;
+
+const MAX_NAME_BYTES: usize = 1024;
+
+pub(crate) struct Session {
+    id: i64,
+    name: Vec<u8>,
+    pub(crate) protocol: Protocol,
+    pub(crate) is_authenticated: bool,
+    /// A client sends `MULTI` and its commands before it reads the refusal. Running them would
+    /// apply a transaction without atomicity.
+    is_in_transaction: bool,
+}
+
+impl Session {
+    pub(crate) fn new(shared: &Shared) -> Self {
+        Self {
+            id: shared.allocate_client_id(),
+            name: Vec::new(),
+            protocol: Protocol::default(),
+            is_authenticated: shared.options.password.is_none(),
+            is_in_transaction: false,
+        }
+    }
+
+    /// Identifies the command in `arguments`, if this session may run it.
+    #[inline]
+    pub(crate) fn admit_command(&self, arguments: Arguments<'_>) -> Result<Command, Refusal> {
+        use LocalCommand::{Auth, Discard, Exec, Hello, Quit};
+        match identify_command(arguments) {
+            Ok(Command::Local(Quit)) => Ok(Command::Local(Quit)),
+            result @ Ok(Command::Local(Auth | Hello)) if !self.is_in_transaction => result,
+            _ if !self.is_authenticated => Err(Refusal::NotAuthenticated),
+            result @ Ok(Command::Local(Exec | Discard)) => result,
+            _ if self.is_in_transaction => Err(Refusal::Transaction),
+            result => result,
+        }
+    }
+
+    /// Runs `command` and appends its reply to `bytes`. A refused command appends nothing.
+    pub(crate) fn run_command(
+        &mut self,
+        command: LocalCommand,
+        arguments: Arguments<'_>,
+        shared: &Shared,
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), Refusal> {
+        let mut encoder = Encoder { bytes, protocol: self.protocol };
+        match (command, arguments.len()) {
+            (LocalCommand::Ping, 1) => encoder.write_status("PONG"),
+            (LocalCommand::Ping | LocalCommand::Echo, 2) => encoder.write_bulk(arguments.get(1)),
+            (LocalCommand::Ping | LocalCommand::Echo, _) => {
+                return Err(Refusal::WrongArity("ping"));
+            }
+            (LocalCommand::Hello, _) => {
+                self.negotiate_protocol(arguments, shared)?;
+                encoder.protocol = self.protocol;
+                self.write_hello(&mut encoder);
+            }
+            (LocalCommand::Auth, count @ (2 | 3)) => {
+                let user = if count == 3 { arguments.get(1) } else { b"default" };
+                self.authenticate(user, arguments.get(count - 1), shared)?;
+                encoder.write_status("OK");
+            }
+            (LocalCommand::Auth, _) => return Err(Refusal::WrongArity("auth")),
+            (LocalCommand::Info, _) => write_info(shared, &mut encoder),
+            (LocalCommand::Client, _) => self.run_client_command(arguments, &mut encoder)?,
+            (LocalCommand::Command, _) => write_commands(arguments, &mut encoder)?,
+            (LocalCommand::Config, _) => write_config(arguments, shared, &mut encoder)?,
+            (LocalCommand::Select, _) if arguments.get(1) != b"0" => {
+                return Err(Refusal::Invalid("DB index is out of range: SELECT accepts only 0"));
+            }
+            (LocalCommand::Select | LocalCommand::Quit, _) => encoder.write_status("OK"),
+            (LocalCommand::Discard, _) if self.is_in_transaction => {
+                self.is_in_transaction = false;
+                encoder.write_status("OK");
+            }
+            (LocalCommand::Multi | LocalCommand::Exec | LocalCommand::Discard, _) => {
+                self.is_in_transaction = command == LocalCommand::Multi;
+                return Err(Refusal::Transaction);
+            }
+        }
+        Ok(())
+    }
+
+    fn authenticate(
+        &mut self,
+        user: &[u8],
+        password: &[u8],
+        shared: &Shared,
+    ) -> Result<(), Refusal> {
+        let Some(expected) = &shared.options.password else {
+            // Clients recognize the start of this message.
+            return Err(Refusal::Invalid(
+                "AUTH <password> called without any password configured for the default user",
+            ));
+        };
+        if !is_password_equal(password, expected) || user != b"default" {
+            return Err(Refusal::WrongPassword);
+        }
+        self.is_authenticated = true;
+        Ok(())
+    }
+
+    /// `HELLO [version [AUTH user password] [SETNAME name]]`
+    fn negotiate_protocol(
+        &mut self,
+        arguments: Arguments<'_>,
+        shared: &Shared,
+    ) -> Result<(), Refusal> {
+        let mut options = arguments.iter_from(1);
+        let protocol = match options.next() {
+            None => self.protocol,
+            Some(b"2") => Protocol::Resp2,
+            Some(b"3") => Protocol::Resp3,
+            Some(_) => return Err(Refusal::UnknownProtocol),
+        };
+        let mut name = None;
+        while let Some(option) = options.next() {
+            // The message quotes no argument, since any of them could be the password.
+            let mut take_operand = || options.next().ok_or(Refusal::WrongArity("hello"));
+            if is_keyword(option, "AUTH") {
+                self.authenticate(take_operand()?, take_operand()?, shared)?;
+            } else if is_keyword(option, "SETNAME") {
+                name = Some(take_operand()?);
+            } else {
+                return Err(Refusal::Invalid(
+                    "syntax error: the options of HELLO are AUTH and SETNAME",
+                ));
+            }
+        }
+        if !self.is_authenticated {
+            return Err(Refusal::NotAuthenticated);
+        }
+        name.map(|name| self.set_name(name)).transpose()?;
+        self.protocol = protocol;
+        Ok(())
+    }
+
+    fn write_hello(&self, encoder: &mut Encoder<'_>) {
+        encoder.start_map(7);
+        for text in ["server", "farleaf", "version", COMPATIBLE_VERSION, "proto"] {
+            encoder.write_bulk(text.as_bytes());
+        }
+        encoder.write_integer(self.protocol as i64);
+        encoder.write_bulk(b"id");
+        encoder.write_integer(self.id);
+        for text in ["mode", "standalone", "role", "master", "modules"] {
+            encoder.write_bulk(text.as_bytes());
+        }
+        encoder.start_array(0);
+    }
+
+    fn run_client_command(
+        &mut self,
+        arguments: Arguments<'_>,
+        encoder: &mut Encoder<'_>,
+    ) -> Result<(), Refusal> {
+        match (arguments.get(1).to_ascii_uppercase().as_slice(), arguments.len()) {
+            (b"ID", 2) => encoder.write_integer(self.id),
+            (b"GETNAME", 2) => {
+                encoder.write_optional_bulk(Some(&*self.name).filter(|name| !name.is_empty()))
+            }
+            (b"SETNAME", 3) => {
+                self.set_name(arguments.get(2))?;
+                encoder.write_status("OK");
+            }
+            (b"SETINFO", 4) => encoder.write_status("OK"),
+            (b"ID" | b"GETNAME" | b"SETNAME" | b"SETINFO", _) => {
+                return Err(Refusal::WrongArity("client"));
+            }
+            _ => return Err(Refusal::UnknownSubcommand("CLIENT", Quoted::new(arguments.get(1)))),
+        }
+        Ok(())
+    }
+
+    fn set_name(&mut self, name: &[u8]) -> Result<(), Refusal> {
+        if name.len() > MAX_NAME_BYTES || !name.iter().all(u8::is_ascii_graphic) {
+            return Err(Refusal::Invalid(
+                "a client name is at most 1024 printable characters without spaces",
+            ));
+        }
+        name.clone_into(&mut self.name);
+        Ok(())
+    }
+}
+
+/// Compares digests, so that the time reveals neither the content nor the length of `expected`.
+/// White space around `password` is ignored, as it was around `expected`.
+fn is_password_equal(password: &[u8], expected: &Token) -> bool {
+    let digests = [password.trim_ascii(), expected.expose_secret()].map(Sha256::digest);
+    digests[0].as_slice().ct_eq(digests[1].as_slice()).into()
+}

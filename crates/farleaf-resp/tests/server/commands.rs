@@ -1,0 +1,119 @@
+//! The data commands.
+
+use redis::Commands;
+
+use crate::support::*;
+
+#[test]
+fn set_honors_each_condition() {
+    let fixture = Fixture::start();
+    fixture.connect().check_script(&[
+        ("SET k 1 XX", "$-1"),
+        ("SET k 1 IFEQ ''", "$-1"),
+        ("set k '' nx", "+OK"),
+        ("GET k", r#""""#),
+        ("SET k 2 NX", "$-1"),
+        ("SET k 2 NX GET", r#""""#),
+        ("SET k 3 IFEQ ''", "+OK"),
+        ("SET k 4 GET IFEQ 2", r#""3""#),
+        ("SET k 5 XX GET", r#""3""#),
+        ("SET other 6 GET", "$-1"),
+        ("MGET k absent other k", r#"*["5" $-1 "6" "5"]"#),
+        ("EXISTS k absent k", ":2"),
+        ("DEL k absent k other", ":2"),
+        ("GET k", "$-1"),
+    ]);
+}
+
+#[test]
+fn ranges_honor_each_bound() {
+    let fixture = Fixture::start();
+    let mut client = fixture.connect();
+    for key in ["''", "a", "b", "c", "d"] {
+        client.run_command(&format!("SET {key} v"));
+    }
+    client.check_script(&[
+        ("RANGE [a (c", r#"*[$-1 *["a" "v" "b" "v"]]"#),
+        ("RANGE (a [c rev", r#"*[$-1 *["c" "v" "b" "v"]]"#),
+        ("RANGE - + LIMIT 1", r#"*["(" *["" "v"]]"#),
+        ("RANGE ( + LIMIT 1", r#"*["(a" *["a" "v"]]"#),
+        ("RANGE - + LIMIT 1 REV", r#"*["(d" *["d" "v"]]"#),
+        ("RANGE [d + LIMIT 99999999999999999999999", r#"*[$-1 *["d" "v"]]"#),
+        ("RANGE [c [a", "*[$-1 *[]]"),
+        ("RANGE + -", "*[$-1 *[]]"),
+        ("RANGE - - REV", "*[$-1 *[]]"),
+        ("DELRANGE + +", ":0"),
+        ("DELRANGE [c [a", ":0"),
+        ("DELRANGE (a [c", ":2"),
+        ("DELRANGE - +", ":3"),
+    ]);
+}
+
+#[test]
+fn a_refused_command_names_its_cause_and_changes_nothing() {
+    let fixture = Fixture::start();
+    let (long_key, long_value) = ("k".repeat(257), "v".repeat(65_537));
+    let key_error = "-ERR the key has 257 bytes, and the limit is 256";
+    fixture.connect().check_script(&[
+        ("SET k v", "+OK"),
+        (&format!("SET {long_key} v"), key_error),
+        (&format!("DEL k {long_key}"), key_error),
+        (&format!("DELRANGE - [{long_key}"), key_error),
+        (&format!("SET k {long_value}"), "-ERR the value has 65537 bytes, and the limit is 65536"),
+        ("SET k x EX 10", "-ERR syntax error: Farleaf does not support the option 'EX' of SET"),
+        ("SET k x NX XX", "-ERR syntax error: NX, XX and IFEQ exclude each other"),
+        ("SET k x IFEQ", "-ERR syntax error: IFEQ needs a value"),
+        ("SET k", "-ERR wrong number of arguments for 'set' command"),
+        ("MSET k x", "-ERR unknown command 'MSET'"),
+        (r#""a\r\n+OK\x1b" k"#, r"-ERR unknown command 'a\r\n+OK\x1b'"),
+        ("DELRANGE a +", "-ERR min and max must each be"),
+        ("RANGE - + LIMIT 0", "-ERR LIMIT needs a positive integer"),
+        ("RANGE - + LIMIT -1", "-ERR LIMIT needs a positive integer"),
+        ("MULTI", "-ERR Farleaf does not support MULTI"),
+        ("SET k x", "-ERR Farleaf does not support MULTI"),
+        ("EXEC", "-ERR Farleaf does not support MULTI"),
+        ("RANGE - +", r#"*[$-1 *["k" "v"]]"#),
+    ]);
+}
+
+#[test]
+fn the_redis_crate_pages_binary_keys_in_both_protocols_and_directions() {
+    let fixture = Fixture::start();
+    let entries: Vec<_> = (0..2500u16)
+        .map(|index| ([&index.to_be_bytes()[..], b"\r\n"].concat(), vec![index as u8; 9]))
+        .collect();
+    for (protocol, is_reverse) in [("resp2", false), ("resp3", true)] {
+        let mut connection = fixture.connect_redis("", protocol).unwrap();
+        let mut pipeline = redis::pipe();
+        for (key, value) in &entries {
+            pipeline.set(key, value).ignore();
+        }
+        pipeline.exec(&mut connection).unwrap();
+
+        let (mut bounds, mut scanned) = ([b"-".to_vec(), b"+".to_vec()], Vec::new());
+        loop {
+            let mut command = redis::cmd("RANGE");
+            command.arg(&bounds[0]).arg(&bounds[1]).arg(is_reverse.then_some("REV"));
+            let (cursor, page): (Option<Vec<u8>>, Vec<Vec<u8>>) =
+                command.query(&mut connection).unwrap();
+            assert!(page.len() <= 2 * 1000);
+            scanned.extend(page.chunks(2).map(|pair| (pair[0].clone(), pair[1].clone())));
+            let Some(cursor) = cursor else { break };
+            bounds[usize::from(is_reverse)] = cursor;
+        }
+        if is_reverse {
+            scanned.reverse();
+        }
+        assert!(scanned == entries);
+    }
+}
+
+#[test]
+fn the_largest_key_and_value_round_trip() {
+    let fixture = Fixture::start();
+    let mut connection = fixture.connect_redis("", "resp3").unwrap();
+    let (key, value) =
+        (vec![0xff_u8; 256], (0..65_536).map(|index| index as u8).collect::<Vec<_>>());
+    connection.set::<_, _, ()>(&key, &value).unwrap();
+    assert!(connection.get::<_, Vec<u8>>(&key).unwrap() == value);
+}

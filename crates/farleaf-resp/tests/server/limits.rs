@@ -1,0 +1,119 @@
+//! Bad input and bad clients.
+
+use std::io::{ErrorKind, Write};
+use std::time::Duration;
+
+use farleaf_fabric::Token;
+
+use crate::support::*;
+
+/// Sends commands without reading a reply, and returns how the connection fails.
+fn send_until_closed(client: &mut RawClient) -> ErrorKind {
+    let commands = format!("ECHO {}\r\n", "x".repeat(1000)).repeat(1000);
+    let error = (0..200).find_map(|_| client.0.get_mut().write_all(commands.as_bytes()).err());
+    error.expect("the server buffered 200 MB").kind()
+}
+
+#[test]
+fn an_http_request_runs_no_command() {
+    let fixture = Fixture::start();
+    fixture.connect().run_command("SET / kept");
+    for start in
+        ["POST / HTTP/1.1", "GET / HTTP/1.0", "DEL / HTTP/1.1", "SET / HTTP/1.1", "Host: a"]
+    {
+        let mut client = fixture.connect();
+        client.send(format!("{start}\r\n\r\nSET / changed\r\n"));
+        assert_eq!(
+            client.read_until_close(),
+            "-ERR Protocol error: this port speaks RESP, not HTTP\r\n"
+        );
+    }
+    assert_eq!(fixture.connect().run_command("GET /"), r#""kept""#);
+}
+
+#[test]
+fn an_oversized_request_gets_its_error_after_the_earlier_replies() {
+    let fixture = Fixture::start();
+    let mut client = fixture.connect();
+    client.send(format!(
+        "SET k v\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$20000000\r\n{}\r\n",
+        "DEL k\n".repeat(3_000_000)
+    ));
+    let replies = client.read_until_close();
+    assert!(
+        replies.starts_with("+OK\r\n-ERR Protocol error: the request exceeds 4194304 bytes"),
+        "{replies}"
+    );
+    assert_eq!(fixture.connect().run_command("GET k"), r#""v""#);
+}
+
+#[test]
+fn an_unauthenticated_connection_has_a_small_request_limit_and_a_timeout() {
+    let fixture = Fixture::start_with(|options| {
+        options.password = Token::new("secret");
+        options.client_timeout = Duration::from_secs(2);
+    });
+    let [mut authenticated, idle, mut large] = [0; 3].map(|_| fixture.connect());
+    authenticated.run_command("AUTH secret");
+    large.send("*1\r\n$20000\r\n");
+    assert!(
+        large
+            .read_until_close()
+            .starts_with("-NOAUTH Protocol error: the request exceeds 16384 bytes")
+    );
+    assert_eq!(idle.read_until_close(), "");
+    assert_eq!(authenticated.run_command("PING"), "+PONG");
+}
+
+#[test]
+fn connections_beyond_the_limit_are_refused_until_one_closes() {
+    let fixture = Fixture::start_with(|options| options.max_connections = 2);
+    let [first, _second, third] = [0; 3].map(|_| fixture.connect());
+    assert_eq!(third.read_until_close(), "-ERR max number of clients reached\r\n");
+    drop(first);
+    wait_until(|| fixture.connect_redis("", "resp3").is_ok());
+}
+
+#[test]
+fn a_client_that_never_reads_is_closed_and_stalls_no_other() {
+    let fixture = Fixture::start_with(|options| options.client_timeout = Duration::from_secs(1));
+    let [mut blocked, mut other] = [0; 2].map(|_| fixture.connect());
+    std::thread::scope(|scope| {
+        let sender = scope.spawn(|| send_until_closed(&mut blocked));
+        while !sender.is_finished() {
+            other.check_script(&[("SET k v", "+OK")]);
+        }
+        assert_ne!(sender.join().unwrap(), ErrorKind::WouldBlock);
+    });
+}
+
+#[test]
+fn a_full_thread_closes_its_largest_connection() {
+    let fixture = Fixture::start_with(|options| {
+        options.max_buffered_bytes_per_thread = 1 << 20;
+        options.client_timeout = Duration::from_secs(600);
+    });
+    let [mut small, mut large] = [0; 2].map(|_| fixture.connect());
+    small.send("ECHO unfinished");
+    assert_ne!(send_until_closed(&mut large), ErrorKind::WouldBlock);
+    assert_eq!(small.run_command(""), r#""unfinished""#);
+}
+
+#[test]
+fn a_client_that_reads_late_gets_every_reply() {
+    let fixture = Fixture::start();
+    let (mut client, value) = (fixture.connect(), "v".repeat(1000));
+    client.run_command(&format!("SET k {value}"));
+    client.send(format!("GET k\r\nECHO {value}\r\n").repeat(20_000));
+    let expected = format!("{value:?}");
+    assert!((0..40_000).all(|_| client.receive_reply() == expected));
+}
+
+#[test]
+fn the_completions_of_a_closed_connection_reach_no_other() {
+    let fixture = Fixture::start();
+    for _ in 0..50 {
+        fixture.connect().send(format!("PING\r\n{}", "GET absent\r\n".repeat(2000)));
+        fixture.connect().check_script(&[("SET k v", "+OK"), ("GET k", r#""v""#)]);
+    }
+}

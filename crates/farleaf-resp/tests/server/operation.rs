@@ -1,0 +1,87 @@
+//! Start, shutdown, readiness and metrics.
+
+use std::time::Duration;
+
+use farleaf::testing::TestCluster;
+use farleaf_resp::{Server, ServerOptions, StartError};
+
+use crate::support::*;
+
+fn start_with_metrics() -> Fixture {
+    Fixture::start_with(|options| {
+        options.metrics_listen = Some("127.0.0.1:0".to_owned());
+        options.client =
+            options.client.clone().with_threads(2).with_timeout(Duration::from_secs(2));
+    })
+}
+
+fn fetch_page(fixture: &Fixture, path: &str) -> String {
+    let mut client = RawClient::connect(fixture.server.get_metrics_address().unwrap());
+    client.send(format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n"));
+    client.read_until_close()
+}
+
+#[test]
+fn an_unformatted_pool_fails_the_start() {
+    let cluster = TestCluster::start_unformatted(3, |_| {});
+    let options = cluster.get_options().with_threads(2).with_timeout(Duration::from_secs(1));
+    assert!(matches!(
+        Server::start(ServerOptions::new("127.0.0.1:0", options)),
+        Err(StartError::Connect(_))
+    ));
+}
+
+#[test]
+fn shutdown_answers_exactly_the_writes_that_it_applies() {
+    let Fixture { server, cluster } = Fixture::start();
+    let mut client = RawClient::connect(server.get_address());
+    client.send((0..20_000).map(|index| format!("SET {index} v\r\n")).collect::<String>());
+    assert_eq!(client.receive_reply(), "+OK");
+    let reader = std::thread::spawn(move || client.read_until_close());
+    server.shutdown();
+    let replies = reader.join().unwrap();
+    assert_eq!(replies.replace("+OK\r\n", ""), "");
+
+    let server = Server::start(ServerOptions::new("127.0.0.1:0", cluster.get_options())).unwrap();
+    let expected = format!(":{}", 1 + replies.lines().count());
+    assert_eq!(RawClient::connect(server.get_address()).run_command("DELRANGE - +"), expected);
+}
+
+#[test]
+fn metrics_sum_all_threads_and_hold_no_key() {
+    let fixture = start_with_metrics();
+    let mut clients = [0; 2].map(|_| fixture.connect());
+    for client in &mut clients {
+        client.check_script(&[("SET private v", "+OK"), ("EXISTS private other", ":1")]);
+    }
+    let mut page = String::new();
+    wait_until(|| {
+        page = fetch_page(&fixture, "/metrics");
+        page.contains("farleaf_operation_seconds_count{operation=\"get\"} 4\n")
+    });
+    for expected in [
+        "farleaf_operation_round_trips_bucket{operation=\"write\",le=\"+Inf\"} 2\n",
+        "farleaf_operation_failures_total{operation=\"write\",code=\"UNKNOWN\"} 0\n",
+        "farleaf_connections 2\n",
+        "farleaf_ready_workers 2\n",
+        "# TYPE farleaf_worker_cache_bytes gauge\n",
+        "farleaf_pool_memory_servers 3\n",
+        "farleaf_pool_degraded_shards 0\n",
+    ] {
+        assert!(page.contains(expected), "{expected} is not in {page}");
+    }
+    assert!(!page.contains("private"));
+    assert!(fetch_page(&fixture, "/other").starts_with("HTTP/1.1 404"));
+}
+
+#[test]
+fn a_server_without_its_pool_is_not_ready_and_applies_nothing() {
+    let mut fixture = start_with_metrics();
+    assert!(fetch_page(&fixture, "/ready").starts_with("HTTP/1.1 200"));
+    (0..3).for_each(|index| fixture.cluster.stop_server(index));
+    wait_until(|| fetch_page(&fixture, "/ready").starts_with("HTTP/1.1 503"));
+    wait_until(|| fetch_page(&fixture, "/metrics").contains("farleaf_ready_workers 0\n"));
+    let mut client = fixture.connect();
+    client.send("SET k v\r\n".repeat(500));
+    assert!((0..500).all(|_| client.receive_reply().starts_with("-TRYAGAIN not applied")));
+}

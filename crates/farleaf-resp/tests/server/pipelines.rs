@@ -1,0 +1,85 @@
+//! The order and the size of pipelines.
+
+use std::collections::BTreeMap;
+use std::net::Shutdown;
+
+use crate::support::*;
+
+/// Returns a random command, and its reply if the commands run one after another on `model`.
+fn generate_command(
+    random: &mut fastrand::Rng,
+    model: &mut BTreeMap<String, String>,
+) -> (String, String) {
+    let first = random.u8(10..60);
+    let [key, end] = [first, first + random.u8(..6)].map(|number| number.to_string());
+    let value = random.u32(..).to_string();
+    let format_value =
+        |value: Option<&String>| value.map_or("$-1".to_owned(), |value| format!("{value:?}"));
+    match random.u8(..20) {
+        0 => {
+            let count = model.extract_if(key.clone()..end.clone(), |_, _| true).count();
+            (format!("DELRANGE [{key} ({end}"), format!(":{count}"))
+        }
+        1..4 => {
+            let entries = model.range(key.clone()..=end.clone());
+            let page: Vec<_> = entries.map(|(key, value)| format!("{key:?} {value:?}")).collect();
+            (format!("RANGE [{key} [{end}"), format!("*[$-1 *[{}]]", page.join(" ")))
+        }
+        4..6 => {
+            let count = [&key, &end].into_iter().filter_map(|key| model.remove(key)).count();
+            (format!("DEL {key} {end}"), format!(":{count}"))
+        }
+        6 => (format!("ECHO {value}"), format!("{value:?}")),
+        7..14 => {
+            (format!("SET {key} {value} GET"), format_value(model.insert(key, value).as_ref()))
+        }
+        _ => (format!("GET {key}"), format_value(model.get(&key))),
+    }
+}
+
+#[test]
+fn a_pipeline_gives_the_replies_of_sequential_execution() {
+    let fixture = Fixture::start();
+    let (mut client, mut model) = (fixture.connect(), BTreeMap::new());
+    let mut random = fastrand::Rng::with_seed(1);
+    let script: Vec<_> = (0..5000).map(|_| generate_command(&mut random, &mut model)).collect();
+    client.send(script.iter().map(|(command, _)| format!("{command}\r\n")).collect::<String>());
+    for (index, (command, expected)) in script.iter().enumerate() {
+        assert_eq!(&client.receive_reply(), expected, "command {index}: {command}");
+    }
+}
+
+#[test]
+fn a_hundred_thousand_writes_sent_before_any_read_complete() {
+    let fixture = Fixture::start();
+    let mut client = fixture.connect();
+    client.send(
+        (0..100_000).map(|index| format!("SET key{index:06} {index}\r\n")).collect::<String>(),
+    );
+    client.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    assert!(client.read_until_close() == "+OK\r\n".repeat(100_000));
+
+    let keys: String = (0..100_001).map(|index| format!(" key{index:06}")).collect();
+    assert_eq!(fixture.connect().run_command(&format!("EXISTS{keys}")), ":100000");
+}
+
+#[test]
+fn connections_on_several_threads_share_one_index() {
+    let fixture =
+        Fixture::start_with(|options| options.client = options.client.clone().with_threads(3));
+    fixture.connect().run_command("SET counter 0");
+    std::thread::scope(|scope| {
+        for mut client in [0; 6].map(|_| fixture.connect()) {
+            scope.spawn(move || {
+                let mut increment_count = 0;
+                while increment_count < 20 {
+                    let old: u32 =
+                        client.run_command("GET counter").trim_matches('"').parse().unwrap();
+                    let reply = client.run_command(&format!("SET counter {} IFEQ {old}", old + 1));
+                    increment_count += usize::from(reply == "+OK");
+                }
+            });
+        }
+    });
+    assert_eq!(fixture.connect().run_command("GET counter"), r#""120""#);
+}

@@ -1,0 +1,79 @@
+"""A local cluster under `farleaf up`, and programs that run against it."""
+
+import os
+import re
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import redis
+
+ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = ROOT_DIRECTORY / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
+TIMEOUT_SECONDS = 120
+
+
+def create_environment(**variables: str) -> dict[str, str]:
+    """Return the environment without the caller's own Farleaf settings, plus `variables`."""
+    inherited = {name: text for name, text in os.environ.items() if not name.startswith("FARLEAF_")}
+    return inherited | variables
+
+
+@dataclass(frozen=True)
+class Cluster:
+    memory_servers: str
+    port: int
+    password: str | None
+
+    def connect_client(self, **options: Any) -> redis.Redis:
+        return redis.Redis("127.0.0.1", self.port, **{"password": self.password, **options})
+
+    def run_program(self, *arguments: str | Path, stdin: str = "") -> str:
+        """Run a program that must succeed, and return its standard output and standard error."""
+        environment = create_environment(
+            FARLEAF_MEMORY=self.memory_servers,
+            FARLEAF_PORT=str(self.port),
+            FARLEAF_PASSWORD=self.password or "",
+        )
+        process = subprocess.run(
+            arguments,
+            input=stdin,
+            env=environment,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            timeout=TIMEOUT_SECONDS,
+        )
+        assert process.returncode == 0, process.stdout
+        return process.stdout
+
+    def run_redis_tool(self, name: str, *arguments: str, stdin: str = "") -> str:
+        credentials = ["-a", self.password] if self.password else []
+        flags = ["--no-auth-warning"] if name == "redis-cli" else []
+        address = ["-h", "127.0.0.1", "-p", str(self.port)]
+        return self.run_program(name, *address, *credentials, *flags, *arguments, stdin=stdin)
+
+
+@contextmanager
+def start_cluster(password: str | None) -> Iterator[Cluster]:
+    with subprocess.Popen(
+        [str(BUILD_DIRECTORY / "farleaf"), "up", "--base-port", "0", "--capacity", "64MiB"],
+        env=create_environment(FARLEAF_PASSWORD=password or ""),
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as process:
+        try:
+            assert process.stdout is not None
+            output = ""
+            for line in process.stdout:
+                output += line
+                if "is ready" in line:
+                    break
+            match = re.search(r"FARLEAF_MEMORY=(\S+).*redis-cli -p (\d+)", output, re.DOTALL)
+            assert match, f"farleaf up printed no addresses: {output!r}"
+            yield Cluster(match[1], int(match[2]), password)
+        finally:
+            process.terminate()

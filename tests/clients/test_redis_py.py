@@ -1,0 +1,58 @@
+"""redis-py with its default protocol, and with RESP2."""
+
+import pytest
+import redis
+
+from cluster import Cluster
+
+
+@pytest.fixture(params=[{}, {"protocol": 2}], ids=["default", "resp2"])
+def client(cluster: Cluster, request: pytest.FixtureRequest) -> redis.Redis:
+    return cluster.connect_client(**request.param)
+
+
+def test_single_key_commands(client: redis.Redis) -> None:
+    assert client.set(b"\x00\r\n", b"") is True
+    assert client.set(b"\x00\r\n", b"other", nx=True) is None
+    assert client.set(b"\x00\r\n", b"new", ifeq=b"") is True
+    assert client.mget(b"\x00\r\n", "absent") == [b"new", None]
+    assert client.delete(b"\x00\r\n", "absent") == 1
+    assert client.exists(b"\x00\r\n") == 0
+
+
+def test_pipeline_and_paging(client: redis.Redis) -> None:
+    keys = [index.to_bytes(4) for index in range(2500)]
+    pipeline = client.pipeline(transaction=False)
+    for key in keys:
+        pipeline.set(key, key)
+    assert pipeline.execute() == [True] * len(keys)
+
+    cursor, scanned_keys = b"-", []
+    while cursor is not None:
+        cursor, fields = client.execute_command("RANGE", cursor, "+")
+        scanned_keys += fields[::2]
+    assert scanned_keys == keys
+
+
+def test_refusals_apply_nothing(client: redis.Redis) -> None:
+    transaction = client.pipeline()
+    transaction.set("key", "value")
+    with pytest.raises(redis.ResponseError, match="MULTI"):
+        transaction.execute()
+    with pytest.raises(redis.ResponseError, match="'EX'"):
+        client.set("key", "value", ex=10)
+    for size in (65_537, 10_000_000):
+        with pytest.raises(redis.ResponseError, match="65536"):
+            client.set("key", bytes(size))
+    assert client.get("key") is None
+
+
+def test_server_descriptions_parse(client: redis.Redis) -> None:
+    assert client.info()["server_name"] == "farleaf"
+    assert client.config_get("appendonly") == {"appendonly": "no"}
+    assert client.command()["range"]["arity"] == -3
+
+
+def test_wrong_password_is_an_authentication_error(cluster: Cluster) -> None:
+    with pytest.raises(redis.AuthenticationError):
+        cluster.connect_client(password="wrong", retry=None).ping()
