@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use farleaf::{Options, OptionsError};
 
 const MIN_CAPACITY: ByteSize = ByteSize::mib(16);
 
@@ -27,4 +28,8 @@ pub(crate) fn parse_capacity(text: &str) -> Result<u64, String> {
 
 pub(crate) fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
     humantime::parse_duration(&text.trim().to_lowercase())
+}
+
+pub(crate) fn parse_address(text: &str) -> Result<String, OptionsError> {
+    Options::new([text]).validate().map(|()| text.trim().to_owned())
 }

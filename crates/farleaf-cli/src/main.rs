@@ -2,7 +2,10 @@
 
 mod arguments;
 mod commands;
+mod encoding;
 mod logging;
+mod output;
+mod pool;
 mod secrets;
 mod signals;
 

@@ -1,6 +1,5 @@
 //! `farleaf memory`
 
-use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
@@ -8,14 +7,15 @@ use anyhow::Result;
 use clap::Args;
 use farleaf_memory::{Server, ServerOptions};
 
-use crate::arguments::{parse_capacity, parse_duration};
+use crate::arguments::{parse_address, parse_capacity, parse_duration};
+use crate::output::print_line;
 use crate::secrets::TokenArguments;
 use crate::signals::StopSignals;
 
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
     /// The address to listen on. Port 0 chooses a free port
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
     listen: String,
     /// The node space, 16MiB or more. All of it is allocated at start
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_capacity)]
@@ -49,7 +49,7 @@ impl Arguments {
             ..defaults
         })?;
         let mut signals = StopSignals::register()?;
-        writeln!(io::stdout(), "listening on {}", server.get_address())?;
+        print_line(format!("listening on {}", server.get_address()))?;
         signals.wait_for_signal();
         Ok(())
     }

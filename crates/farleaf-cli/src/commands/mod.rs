@@ -1,6 +1,12 @@
 //! One module per command, or per group of related commands.
 
+mod data;
+mod dump;
+mod membership;
 mod memory;
+mod serve;
+mod status;
+mod up;
 
 use std::process::ExitCode;
 
@@ -10,18 +16,58 @@ use tracing::level_filters::LevelFilter;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
+    /// Start and format a local cluster, and stop it on exit
+    Up(up::Arguments),
     /// Run a memory server
     Memory(memory::Arguments),
+    /// Format three or more empty memory servers as a pool
+    Init(membership::InitArguments),
+    /// Run a compute server for Redis clients
+    Serve(serve::Arguments),
+    /// Print the value of a key
+    Get(data::GetArguments),
+    /// Set the value of a key
+    Put(data::PutArguments),
+    /// Delete a key or a range, and print the number of keys deleted
+    Delete(data::DeleteArguments),
+    /// Print the entries of a range in order, one per line
+    Scan(data::ScanArguments),
+    /// Show members, capacity, leases, redundancy and copy progress
+    Status(status::Arguments),
+    /// Write every entry to a file
+    Dump(dump::DumpArguments),
+    /// Verify a dump, and store its entries
+    Restore(dump::RestoreArguments),
+    /// Add a memory server, and move its share of the data to it
+    Add(membership::AddArguments),
+    /// Move all data off a memory server, and remove it from the pool
+    Drain(membership::DrainArguments),
 }
 
 impl Command {
     pub(crate) fn get_default_log_level(&self) -> LevelFilter {
-        LevelFilter::INFO
+        match self {
+            Self::Memory(_) => LevelFilter::INFO,
+            Self::Serve(_) => LevelFilter::INFO,
+            _ => LevelFilter::WARN,
+        }
     }
 
     pub(crate) fn run(self) -> Result<ExitCode> {
         match self {
+            Self::Up(arguments) => arguments.run()?,
             Self::Memory(arguments) => arguments.run()?,
+            Self::Init(arguments) => arguments.run()?,
+            Self::Serve(arguments) => arguments.run()?,
+            Self::Get(arguments) => arguments.run()?,
+            Self::Put(arguments) => arguments.run()?,
+            Self::Delete(arguments) => arguments.run()?,
+            Self::Scan(arguments) => arguments.run()?,
+            Self::Status(arguments) => arguments.run()?,
+            Self::Dump(arguments) => arguments.run()?,
+            Self::Restore(arguments) => arguments.run()?,
+            Self::Add(arguments) => arguments.run()?,
+            Self::Drain(arguments) => arguments.run()?,
         }
         Ok(ExitCode::SUCCESS)
     }

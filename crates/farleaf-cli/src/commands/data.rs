@@ -1,0 +1,239 @@
+//! `farleaf get`, `put`, `delete` and `scan`
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::{ArgGroup, Args};
+use farleaf::{Bytes, KeyRange, MAX_VALUE_BYTES, keys};
+
+use crate::arguments::UsageError;
+use crate::encoding::{Encoding, KeyFormat};
+use crate::output::print_line;
+use crate::pool::PoolArguments;
+
+#[derive(Debug, Args)]
+struct Formats {
+    /// text, hex, or a tuple with its field types, such as tuple:u16,u64,str
+    #[arg(long, env = "FARLEAF_KEY_FORMAT", value_name = "FORMAT", default_value = "text")]
+    key_format: KeyFormat,
+    /// How values are written
+    #[arg(long, env = "FARLEAF_VALUE_FORMAT", value_name = "FORMAT", default_value = "text")]
+    #[arg(ignore_case = true)]
+    value_format: Encoding,
+}
+
+#[derive(Debug, Args)]
+struct RangeArguments {
+    /// Only keys that start with PREFIX, such as the leading fields of a tuple
+    #[arg(long)]
+    prefix: Option<OsString>,
+    /// Only keys at or above KEY
+    #[arg(long, value_name = "KEY", conflicts_with = "after")]
+    from: Option<OsString>,
+    /// Only keys above KEY
+    #[arg(long, value_name = "KEY")]
+    after: Option<OsString>,
+    /// Only keys below KEY
+    #[arg(long, value_name = "KEY")]
+    before: Option<OsString>,
+}
+
+impl RangeArguments {
+    fn parse_range(&self, format: &KeyFormat) -> Result<KeyRange, UsageError> {
+        let parse =
+            |key: &Option<OsString>| key.as_ref().map(|key| format.parse_key(key)).transpose();
+        let prefix = parse(&self.prefix)?.unwrap_or_default();
+        let mut range = keys::get_prefix_range(&prefix);
+        if let Some(key) = parse(&self.from)?.filter(|key| *key >= prefix) {
+            range.start = Bound::Included(key);
+        }
+        if let Some(key) = parse(&self.after)?.filter(|key| *key >= prefix) {
+            range.start = Bound::Excluded(key);
+        }
+        if let Some(key) = parse(&self.before)?
+            && !matches!(&range.end, Bound::Excluded(end) if *end < key)
+        {
+            range.end = Bound::Excluded(key);
+        }
+        Ok(range)
+    }
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct GetArguments {
+    /// The key to read
+    key: OsString,
+    /// Print the exact bytes of the value, with no escape and no line end
+    #[arg(long)]
+    raw: bool,
+    #[command(flatten)]
+    formats: Formats,
+    #[command(flatten)]
+    pool: PoolArguments,
+}
+
+impl GetArguments {
+    pub(crate) fn run(self) -> Result<()> {
+        let key = self.formats.key_format.parse_key(&self.key)?;
+        let value = self.pool.run_with_client(|client| Ok(client.get(key)?))?;
+        let value = value.context("the key is absent")?;
+        let mut line = Vec::new();
+        self.formats.value_format.print_bytes(&value, &mut line);
+        line.push(b'\n');
+        let mut output = io::stdout();
+        output.write_all(if self.raw { &value } else { &line })?;
+        Ok(output.flush()?)
+    }
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct PutArguments {
+    /// The key to write
+    key: OsString,
+    /// The new value
+    #[arg(required_unless_present = "value_file", allow_negative_numbers = true)]
+    value: Option<OsString>,
+    /// Store the exact bytes of FILE, or of standard input if FILE is -
+    #[arg(long, value_name = "FILE", conflicts_with = "value")]
+    value_file: Option<PathBuf>,
+    /// Fail if the key is present
+    #[arg(long, conflicts_with = "if_present")]
+    if_absent: bool,
+    /// Fail if the key is absent
+    #[arg(long)]
+    if_present: bool,
+    #[command(flatten)]
+    formats: Formats,
+    #[command(flatten)]
+    pool: PoolArguments,
+}
+
+impl PutArguments {
+    pub(crate) fn run(self) -> Result<()> {
+        let key = self.formats.key_format.parse_key(&self.key)?;
+        let value = match &self.value_file {
+            Some(path) => read_value(path)
+                .with_context(|| format!("cannot read a value from {}", path.display()))?,
+            None => self.formats.value_format.parse_value(&self.value.unwrap_or_default())?,
+        };
+        self.pool.run_with_client(|client| {
+            if self.if_absent {
+                ensure!(client.insert(key, value)?, "not applied: the key is present");
+            } else if self.if_present {
+                ensure!(client.update(key, value)?, "not applied: the key is absent");
+            } else {
+                client.put(key, value)?;
+            }
+            Ok(())
+        })
+    }
+}
+
+fn read_value(path: &Path) -> Result<Bytes> {
+    let input: Box<dyn Read> =
+        if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+    let mut value = Vec::new();
+    input.take(MAX_VALUE_BYTES as u64 + 1).read_to_end(&mut value)?;
+    ensure!(value.len() <= MAX_VALUE_BYTES, "it exceeds the limit of {MAX_VALUE_BYTES} bytes");
+    Ok(Bytes::from_vec(value))
+}
+
+#[derive(Debug, Args)]
+#[command(group = ArgGroup::new("selection").required(true).multiple(true)
+    .args(["key", "all", "prefix", "from", "after", "before"]))]
+pub(crate) struct DeleteArguments {
+    /// The key to delete
+    #[arg(conflicts_with_all = ["all", "RangeArguments"])]
+    key: Option<OsString>,
+    /// Delete every key
+    #[arg(long, conflicts_with = "RangeArguments")]
+    all: bool,
+    #[command(flatten)]
+    range: RangeArguments,
+    #[command(flatten)]
+    formats: Formats,
+    #[command(flatten)]
+    pool: PoolArguments,
+}
+
+impl DeleteArguments {
+    pub(crate) fn run(self) -> Result<()> {
+        let format = &self.formats.key_format;
+        let key_count = if let Some(key) = &self.key {
+            let key = format.parse_key(key)?;
+            self.pool.run_with_client(|client| Ok(u64::from(client.delete(key)?)))?
+        } else {
+            let range = self.range.parse_range(format)?;
+            // An unset shell variable must not empty the index.
+            let has_no_start = matches!(
+                &range.start, Bound::Included(key) | Bound::Excluded(key) if key.is_empty()
+            );
+            if has_no_start && range.end == Bound::Unbounded && !self.all {
+                let message = "an empty bound selects every key; use --all for that";
+                return Err(UsageError(message.to_owned()).into());
+            }
+            self.pool.run_with_client(|client| Ok(client.delete_range(range)?))?
+        };
+        print_line(key_count)
+    }
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct ScanArguments {
+    #[command(flatten)]
+    range: RangeArguments,
+    /// Descend from the highest key
+    #[arg(long)]
+    reverse: bool,
+    /// Stop after N entries
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+    /// Print no values
+    #[arg(long)]
+    keys_only: bool,
+    /// Print only the number of entries
+    #[arg(long, conflicts_with = "keys_only")]
+    count: bool,
+    #[command(flatten)]
+    formats: Formats,
+    #[command(flatten)]
+    pool: PoolArguments,
+}
+
+impl ScanArguments {
+    pub(crate) fn run(self) -> Result<()> {
+        let range = self.range.parse_range(&self.formats.key_format)?;
+        self.pool.run_with_client(|client| {
+            let scan = client.scan(range).limit(self.limit.unwrap_or(usize::MAX));
+            let mut scan = if self.reverse { scan.reverse() } else { scan };
+            let mut output = io::stdout().lock();
+            let mut lines = Vec::new();
+            let mut entry_count = 0;
+            while let Some(page) = scan.next_page()? {
+                entry_count += page.len();
+                if !self.count {
+                    lines.clear();
+                    page.iter().for_each(|(key, value)| self.print_entry(key, value, &mut lines));
+                    output.write_all(&lines)?;
+                }
+            }
+            if self.count {
+                writeln!(output, "{entry_count}")?;
+            }
+            Ok(())
+        })
+    }
+
+    fn print_entry(&self, key: &[u8], value: &[u8], lines: &mut Vec<u8>) {
+        self.formats.key_format.print_key(key, lines);
+        if !self.keys_only {
+            lines.push(b'\t');
+            self.formats.value_format.print_bytes(value, lines);
+        }
+        lines.push(b'\n');
+    }
+}

@@ -1,0 +1,76 @@
+//! `farleaf dump` and `restore`
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::Args;
+use farleaf::admin::{self, DumpSize, RestoreProgress};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+use crate::output::print_line;
+use crate::pool::PoolArguments;
+
+#[derive(Debug, Args)]
+pub(crate) struct DumpArguments {
+    /// The file to write. It is replaced only once the dump is complete
+    file: PathBuf,
+    #[command(flatten)]
+    pool: PoolArguments,
+}
+
+impl DumpArguments {
+    pub(crate) fn run(self) -> Result<()> {
+        let options = self.pool.create_options()?;
+        let bar = create_bar("{spinner} dumping: {bytes}, {bytes_per_sec}, {elapsed}");
+        let size =
+            admin::dump(&options, &self.file, move |size| bar.set_position(size.byte_count))?;
+        print_summary("dumped", size)
+    }
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct RestoreArguments {
+    /// A file that `farleaf dump` wrote
+    file: PathBuf,
+    /// The number of key ranges to load in parallel
+    #[arg(long, value_name = "N", default_value = "4")]
+    threads: NonZeroUsize,
+    #[command(flatten)]
+    pool: PoolArguments,
+}
+
+impl RestoreArguments {
+    pub(crate) fn run(self) -> Result<()> {
+        let options = self.pool.create_options()?.with_threads(self.threads.get());
+        let bar = create_bar("{msg:9} {wide_bar} {percent:>3}%, {eta} left");
+        let size = admin::restore(&options, &self.file, move |progress| {
+            let (phase, position, length) = match progress {
+                RestoreProgress::Verifying { byte_count, total_byte_count } => {
+                    ("verifying", byte_count, total_byte_count)
+                }
+                RestoreProgress::Loading { entry_count, total_entry_count } => {
+                    ("loading", entry_count, total_entry_count)
+                }
+            };
+            if bar.message() != phase {
+                bar.reset();
+                bar.set_message(phase);
+                bar.set_length(length);
+            }
+            bar.set_position(position);
+        })?;
+        print_summary("restored", size)
+    }
+}
+
+/// Returns a bar on standard error that disappears when it is dropped.
+fn create_bar(template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear)
+}
+
+fn print_summary(action: &str, DumpSize { entry_count, byte_count }: DumpSize) -> Result<()> {
+    print_line(format!("{action} {entry_count} entries ({})", ByteSize(byte_count)))
+}

@@ -1,0 +1,64 @@
+//! `farleaf serve`
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::thread;
+
+use anyhow::Result;
+use clap::Args;
+use farleaf_resp::{PASSWORD_VARIABLE, Server, ServerOptions};
+
+use crate::arguments::{parse_address, parse_size};
+use crate::output::print_line;
+use crate::pool::PoolArguments;
+use crate::secrets::read_secret;
+use crate::signals::StopSignals;
+
+const MAX_DEFAULT_THREADS: usize = 8;
+
+#[derive(Debug, Args)]
+pub(crate) struct Arguments {
+    /// The address for Redis clients. Port 0 chooses a free port
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    listen: String,
+    /// The number of workers [default: one per core, at most 8]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Serve /metrics and /ready over HTTP on this address
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    metrics: Option<String>,
+    /// The bound on cached inner nodes, for all workers together
+    #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = parse_size)]
+    cache: u64,
+    /// Refuse client connections beyond N [default: 10000]
+    #[arg(long, value_name = "N")]
+    max_connections: Option<NonZeroUsize>,
+    /// A file with the password of Redis clients [default: the value of FARLEAF_PASSWORD]
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    #[command(flatten)]
+    pool: PoolArguments,
+}
+
+impl Arguments {
+    pub(crate) fn run(self) -> Result<()> {
+        let default_threads = usize::from(thread::available_parallelism()?).min(MAX_DEFAULT_THREADS);
+        let client = (self.pool.create_options()?)
+            .with_threads(self.threads.map_or(default_threads, usize::from))
+            .with_cache_bytes(self.cache as usize);
+        let defaults = ServerOptions::new(self.listen, client);
+        let mut signals = StopSignals::register()?;
+        let server = Server::start(ServerOptions {
+            password: read_secret(self.password_file.as_deref(), PASSWORD_VARIABLE)?,
+            metrics_listen: self.metrics,
+            max_connections: self.max_connections.map_or(defaults.max_connections, usize::from),
+            ..defaults
+        })?;
+        let mut lines = format!("listening on {}", server.get_address());
+        lines.extend(server.get_metrics_address().map(|address| format!("\nmetrics on {address}")));
+        print_line(lines)?;
+        signals.wait_for_signal();
+        server.shutdown();
+        Ok(())
+    }
+}

@@ -1,0 +1,26 @@
+//! Reports on standard output.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use anyhow::Result;
+use clap::Args;
+use serde::Serialize;
+
+#[derive(Debug, Args)]
+pub(crate) struct OutputArguments {
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+impl OutputArguments {
+    pub(crate) fn print_report(&self, object: &impl Serialize, text: impl Display) -> Result<()> {
+        print_line(if self.json { serde_json::to_string(object)? } else { text.to_string() })
+    }
+}
+
+/// Unlike `println!`, returns an error if standard output is closed.
+pub(crate) fn print_line(text: impl Display) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
