@@ -38,7 +38,8 @@ impl Arguments {
         if ports.iter().sum::<u32>() > 1 << 16 {
             return Err(UsageError("--base-port leaves too few ports below 65536".into()).into());
         }
-        let get_port = |offset| (self.base_port != 0).then(|| self.base_port.saturating_add(offset));
+        let get_port =
+            |offset| (self.base_port != 0).then(|| self.base_port.saturating_add(offset));
         let token = self.token.read_token()?;
         let secret = token.as_ref().map_or(&[][..], |token| token.expose_secret());
         let launcher = Launcher::new(std::env::current_exe()?)
