@@ -99,7 +99,7 @@ impl Scrape {
                 .fold(Histogram::default(), Histogram::add_histogram);
             let bounds =
                 (0..total.buckets.len() as i32 - 1).map(|index| 2f64.powi(index) / divisor);
-            let buckets: Vec<_> = bounds.chain([f64::MAX]).zip(total.buckets).collect();
+            let buckets: Vec<_> = bounds.chain([f64::INFINITY]).zip(total.buckets).collect();
             let (sum, count) = (total.sum as f64 / divisor, total.buckets.iter().sum());
             family
                 .encode_family(&[("operation", operation)])?

@@ -60,7 +60,7 @@ fn metrics_sum_all_threads_and_hold_no_key() {
         page.contains("farleaf_operation_seconds_count{operation=\"get\"} 4\n")
     });
     for expected in [
-        "farleaf_operation_round_trips_bucket{operation=\"write\",le=\"+Inf\"} 2\n",
+        "farleaf_operation_round_trips_bucket{le=\"+Inf\",operation=\"write\"} 2\n",
         "farleaf_operation_failures_total{operation=\"write\",code=\"UNKNOWN\"} 0\n",
         "farleaf_connections 2\n",
         "farleaf_ready_workers 2\n",
