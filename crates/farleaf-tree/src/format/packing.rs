@@ -17,6 +17,8 @@ use crate::key::{count_common_bytes, get_coordinate};
 
 /// The preferred block size holds at least this many average entries, to bound its overhead.
 const MIN_ENTRIES_PER_BLOCK: usize = 7;
+/// The size of a block of one entry without its keys and its value: seven lengths of two bytes.
+const MAX_BLOCK_OVERHEAD: usize = FIXED_HEADER_BYTES + LINK_BYTES + 14;
 
 pub(super) type Blocks = SmallVec<[BlockPlan; UNIT_COUNT]>;
 
@@ -109,10 +111,12 @@ impl<'a> Packer<'a> {
         let entries = &node.entries;
         let first_key = if entries.is_empty() { &[] } else { entries.get_key(0) };
         let (mut previous_key, mut key_bytes, mut distinct_bytes) = (first_key, 0, 0);
+        let mut max_entry_bytes = 0;
         let measure_entry = |index| {
             let (key, value) = (entries.get_key(index), entries.get_stored(index));
             let shared_length = count_common_bytes(std::mem::replace(&mut previous_key, key), key);
             key_bytes += key.len();
+            max_entry_bytes = max_entry_bytes.max(key.len() + value.bytes.len());
             distinct_bytes += key.len() - shared_length + value.bytes.len() + 1;
             EntryShape {
                 key_length: key.len() as u16,
@@ -126,12 +130,22 @@ impl<'a> Packer<'a> {
         let preferred_bytes = 2 * FIXED_HEADER_BYTES
             + (key_bytes + MIN_ENTRIES_PER_BLOCK * distinct_bytes) / entries.len().max(1);
         let unit_count = preferred_bytes.div_ceil(UNIT_BYTES).next_power_of_two();
-        Self {
-            node,
-            shapes,
-            outer_fences,
-            size_shift: (unit_count.ilog2() as u8).min(MAX_SIZE_SHIFT),
+        let size_shift = (unit_count.ilog2() as u8).min(MAX_SIZE_SHIFT);
+        let mut packer = Self { node, shapes, outer_fences, size_shift };
+        // An entry far above the average would otherwise end every node that reaches it, and a
+        // level of such nodes can have as many entries as the level below.
+        let max_fence_bytes = max_entry_bytes.max(node.low.len()).max(node.high.len());
+        if MAX_BLOCK_OVERHEAD + max_entry_bytes + 2 * max_fence_bytes > UNIT_BYTES << size_shift {
+            while packer.size_shift < MAX_SIZE_SHIFT && !packer.can_hold_each_entry() {
+                packer.size_shift += 1;
+            }
         }
+        packer
+    }
+
+    fn can_hold_each_entry(&self) -> bool {
+        let mut shapes = self.shapes.iter().enumerate();
+        shapes.all(|(index, &shape)| self.can_hold(&BlockSize::new(shape), index..index + 1, true))
     }
 
     fn get_block_count(&self) -> usize {
