@@ -87,7 +87,8 @@ pub enum Request {
         range: KeyRange,
         /// Whether to start at the upper bound and descend.
         reverse: bool,
-        /// The largest number of entries, at least 1. A page also ends at about 1 MiB.
+        /// The largest number of entries, at least 1. A page also ends at about 1 MiB, or
+        /// after a quarter of the timeout.
         limit: usize,
     },
     /// Deletes a range, not atomically. The response is [`Response::Deleted`]. The timeout applies

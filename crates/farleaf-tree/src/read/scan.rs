@@ -21,6 +21,9 @@ use crate::request::{Bytes, KeyRange, Response, Span};
 use crate::tree::Tree;
 
 const MAX_PAGE_BYTES: usize = 1 << 20;
+/// A page ends early after this fraction of the timeout. Otherwise a scan with a cold cache on a
+/// slow network could time out at the same page for ever.
+const PAGES_PER_TIMEOUT: u32 = 4;
 /// Bound on the parallel reads of one scan, so that it delays other operations by little.
 const MAX_PARALLEL_LEAVES: usize = 64;
 
@@ -150,7 +153,8 @@ impl Tree {
     async fn read_blocks(self: &Rc<Self>, scan: &mut Scan, round_trips: &mut u32) {
         let mut planned = VecDeque::<(Route, Attempt)>::new();
         let mut link = None;
-        while !scan.is_finished() {
+        let deadline = self.fabric.get_time() + self.worker.options.timeout / PAGES_PER_TIMEOUT;
+        while !scan.is_finished() && (scan.entries.is_empty() || self.fabric.get_time() < deadline) {
             let (probe, demand) =
                 (scan.get_probe(), scan.get_demand(scan.limit - scan.entries.len()));
             let is_passed = |route: &Route| match scan.is_reverse {
