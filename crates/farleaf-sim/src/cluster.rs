@@ -163,8 +163,8 @@ impl Cluster {
         worker
     }
 
-    /// Kills `worker`. Its pending writes have unknown outcomes.
-    pub fn kill_worker(&mut self, worker: HostId, crash: Crash) {
+    /// Kills a worker or another host. Its pending writes have unknown outcomes.
+    pub fn kill_host(&mut self, worker: HostId, crash: Crash) {
         self.network.kill_host(worker, crash);
         self.workers.remove(&worker);
         let requests = self.pending.extract_if(.., |_, pending| pending.worker == worker);
@@ -175,6 +175,11 @@ impl Cluster {
     pub fn close_worker(&mut self, worker: HostId) {
         self.workers.remove(&worker).inspect(|worker| worker.commands.should_close.set(true));
         self.network.wake_host(worker);
+    }
+
+    /// Waits until none of `hosts` runs.
+    pub fn wait_for_exit(&mut self, hosts: &[HostId]) {
+        self.wait_until(|cluster| !hosts.iter().any(|&host| cluster.network.is_host_running(host)));
     }
 
     /// Returns the state of `worker`.
@@ -293,7 +298,7 @@ impl Cluster {
     /// Runs `task` on a new host, and returns its output.
     pub fn run_task<T: 'static>(&mut self, task: impl AsyncFnOnce(Rc<Fabric>) -> T + 'static) -> T {
         let (host, output) = self.network.spawn_task(task);
-        self.wait_until(|cluster| !cluster.network.is_host_running(host));
+        self.wait_for_exit(&[host]);
         output.take().expect("nothing kills the host of this task")
     }
 

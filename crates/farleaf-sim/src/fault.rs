@@ -48,8 +48,8 @@ pub(crate) enum Fault {
 #[derive(Default)]
 pub(crate) struct Injection {
     cuts: Vec<Cut>,
-    /// The host that runs a membership command.
-    pub(crate) command: Option<HostId>,
+    /// A host that exits by itself: a membership command or a closing worker.
+    pub(crate) exiting_host: Option<HostId>,
 }
 
 impl Fault {
@@ -105,8 +105,11 @@ impl Fault {
         let addresses = cluster.engine_options.memory_servers.clone();
         let network = &mut cluster.network;
         match self {
-            Self::KillWorker(worker, crash) => cluster.kill_worker(worker, crash),
-            Self::CloseWorker(worker) => cluster.close_worker(worker),
+            Self::KillWorker(worker, crash) => cluster.kill_host(worker, crash),
+            Self::CloseWorker(worker) => {
+cluster.close_worker(worker);
+injection.exiting_host = Some(worker);
+}
             Self::PauseWorker(worker) => network.set_host_paused(worker, true),
             Self::ResetConnections(worker, server) => network.reset_connections(worker, server),
             Self::SkewWorkerClock(worker, speed) => network.set_host_clock_speed(worker, speed),
@@ -133,7 +136,7 @@ impl Fault {
                     }
                     _ => add_server(&fabric, &addresses, &new_address).await,
                 });
-                injection.command = Some(host);
+                injection.exiting_host = Some(host);
             }
         }
         injection.cuts.iter().for_each(|&cut| cluster.network.add_cut(cut));

@@ -102,6 +102,6 @@ impl Cluster {
         self.check_history();
         let workers = self.get_workers();
         workers.iter().for_each(|&worker| self.close_worker(worker));
-        self.wait_until(|it| !workers.iter().any(|&worker| it.network.is_host_running(worker)));
+        self.wait_for_exit(&workers);
     }
 }

@@ -93,6 +93,8 @@ struct Channel {
     /// Each frame with its arrival time. `None` closes the connection.
     messages: VecDeque<(Timestamp, Option<Vec<u8>>)>,
     is_scheduled: bool,
+    /// The arrival time of the last message that was received.
+    last_arrival: Timestamp,
 }
 
 /// A connection between a host and a server.
@@ -285,8 +287,10 @@ impl Network {
 
     /// Removes the next message of a channel, if it has arrived.
     fn receive(&mut self, index: usize, direction: Direction) -> Option<Option<Vec<u8>>> {
-        let messages = &mut self.pipes[index].get_channel(direction).messages;
-        messages.pop_front_if(|(arrival, _)| *arrival <= self.now).map(|(_, message)| message)
+        let channel = self.pipes[index].get_channel(direction);
+        let (arrival, message) = channel.messages.pop_front_if(|next| next.0 <= self.now)?;
+        channel.last_arrival = arrival;
+        Some(message)
     }
 
     /// Forgets a pipe if both ends are closed and no event names it.

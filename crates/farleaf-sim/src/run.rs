@@ -116,9 +116,11 @@ impl Run {
                 _ => self.run_for_random_time(),
             }
         }
-        let command = active.iter().find_map(|(_, injection)| injection.command);
-        if let Some(command) = command.filter(|_| self.random.bool()) {
-            self.cluster.network.kill_host(command, choose_crash(&mut self.random));
+        let exiting: Vec<_> = active.iter().filter_map(|it| it.1.exiting_host).collect();
+        for &host in &exiting {
+            if self.random.bool() {
+                self.cluster.kill_host(host, choose_crash(&mut self.random));
+            }
         }
         self.random.shuffle(&mut active);
         for (fault, injection) in active {
@@ -126,9 +128,7 @@ impl Run {
             self.run_to_random_verb();
         }
         self.run_for_random_time();
-        if let Some(command) = command {
-            self.cluster.wait_until(|cluster| !cluster.network.is_host_running(command));
-        }
+        self.cluster.wait_for_exit(&exiting);
         let earlier_members = self.cluster.get_servers();
         self.cluster.wait_for_recovery();
         for server in earlier_members {

@@ -12,6 +12,8 @@ use super::fencing::Access;
 use super::{Direction, Event, Network, Pipe, ServerId};
 
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A frame stalls for at most this long in all, so that a large one does not look like a pause.
+const MAX_STALL_ROUND_TRIPS: u32 = 6;
 
 pub(super) struct Server {
     /// `None` while the process is down.
@@ -113,8 +115,10 @@ impl Network {
                 if step == Step::Torn || self.draw_permille(self.options.interleave_permille) {
                     // A long stall leaves a torn image for several round trips of its readers.
                     let max_percent = if self.random.u8(..4) == 0 { 600 } else { 30 };
-                    let delay = self.draw_delay(max_percent);
-                    self.schedule(self.now + delay, Event::Serve(index));
+                    let resume_at = self.now + self.draw_delay(max_percent);
+                    let arrival = self.pipes[index].requests.last_arrival;
+                    let limit = arrival + MAX_STALL_ROUND_TRIPS * self.options.round_trip;
+                    self.schedule(resume_at.min(limit), Event::Serve(index));
                 } else {
                     self.running_pipe = Some(index);
                 }
