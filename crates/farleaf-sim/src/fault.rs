@@ -107,9 +107,9 @@ impl Fault {
         match self {
             Self::KillWorker(worker, crash) => cluster.kill_host(worker, crash),
             Self::CloseWorker(worker) => {
-cluster.close_worker(worker);
-injection.exiting_host = Some(worker);
-}
+                cluster.close_worker(worker);
+                injection.exiting_host = Some(worker);
+            }
             Self::PauseWorker(worker) => network.set_host_paused(worker, true),
             Self::ResetConnections(worker, server) => network.reset_connections(worker, server),
             Self::SkewWorkerClock(worker, speed) => network.set_host_clock_speed(worker, speed),

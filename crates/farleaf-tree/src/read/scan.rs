@@ -154,7 +154,8 @@ impl Tree {
         let mut planned = VecDeque::<(Route, Attempt)>::new();
         let mut link = None;
         let deadline = self.fabric.get_time() + self.worker.options.timeout / PAGES_PER_TIMEOUT;
-        while !scan.is_finished() && (scan.entries.is_empty() || self.fabric.get_time() < deadline) {
+        while !scan.is_finished() && (scan.entries.is_empty() || self.fabric.get_time() < deadline)
+        {
             let (probe, demand) =
                 (scan.get_probe(), scan.get_demand(scan.limit - scan.entries.len()));
             let is_passed = |route: &Route| match scan.is_reverse {
