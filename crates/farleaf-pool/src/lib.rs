@@ -17,7 +17,7 @@ pub mod table;
 
 pub use allocator::{Allocator, PoolFull, Priority, SpareNode};
 pub use directory::Directory;
-pub use lock::{Lock, LockAttempt};
+pub use lock::{Lock, LockAttempt, get_lock_holder};
 pub use lock_list::Intent;
 pub use mailbox::{Mailbox, Receiver};
 pub use recovery::Repairer;

@@ -11,6 +11,11 @@ use crate::session::{Patch, Session, wait_for_reply};
 /// Set in a lock word while its holder rolls back the previous holder's commit.
 pub(crate) const ROLLBACK_BIT: u64 = 1 << 63;
 
+/// Returns the lease that a lock word names.
+pub fn get_lock_holder(word: u64) -> Option<LeaseId> {
+    (word != 0).then_some(LeaseId(word & !ROLLBACK_BIT))
+}
+
 /// The lock of a node, whose replicas are equal. Dropping it unlocks the node.
 ///
 /// A task must not be cancelled between the halves of a commit while its session lives.

@@ -36,7 +36,8 @@ pub struct TableEntry {
 }
 
 impl TableEntry {
-    pub(crate) fn decode(bytes: &[u8]) -> Self {
+    /// Decodes the entry at the start of `bytes`.
+    pub fn decode(bytes: &[u8]) -> Self {
         let get_word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
         let state = match get_word(1) {
             0 => NodeState::Free,
@@ -105,6 +106,7 @@ impl Table {
     }
 }
 
-pub(crate) fn get_entry_offset(node: NodeId) -> usize {
+/// Returns the offset of the entry of `node` in its table.
+pub fn get_entry_offset(node: NodeId) -> usize {
     (node.0 % GROUP_NODES) as usize * ENTRY_BYTES
 }

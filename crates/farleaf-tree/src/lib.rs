@@ -4,6 +4,7 @@
 //! and a driver, which is the TCP event loop or the simulator, moves its frames.
 
 mod cache;
+mod check;
 mod engine;
 mod entries;
 mod format;
@@ -18,6 +19,7 @@ mod statistics;
 mod tree;
 mod write;
 
+pub use check::{CheckOptions, CheckReport, Problem, ProblemKind, check_pool};
 pub use engine::{Engine, EngineState};
 pub use entries::Entries;
 pub use farleaf_pool::cluster::{FormatError, JoinError};

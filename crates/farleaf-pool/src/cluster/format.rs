@@ -20,7 +20,7 @@ pub(super) async fn claim_server(link: &Link, pool_id: u64) -> Result<bool, Join
 }
 
 /// Formats the servers at `addresses` as one pool, with the images of `initial_nodes` on both
-/// replicas. The nodes must be in shard 0.
+/// replicas.
 ///
 /// It makes one attempt. The pool is a function of the servers alone, so repeating an interrupted
 /// call resumes it, and concurrent calls for the same servers write the same bytes.
