@@ -1,6 +1,8 @@
 //! A formatted pool inside the test process, reached over loopback TCP. It needs the `testing`
 //! feature. Every function panics on failure.
 
+use std::sync::Mutex;
+
 use farleaf_memory::Server;
 pub use farleaf_memory::ServerOptions;
 
@@ -55,6 +57,10 @@ impl TestCluster {
 
     /// Starts one more server, which is not a member of the pool, and returns its address.
     pub fn start_server(&mut self) -> String {
+        // A server prefaults its memory on every core. Many at once would stall the running servers of
+        // other tests for long enough to be evicted.
+        static START_LOCK: Mutex<()> = Mutex::new(());
+        let _guard = START_LOCK.lock();
         let server = Server::start(self.server_options.clone()).expect("a memory server starts");
         let address = server.get_address().to_string();
         self.addresses.push(address.clone());

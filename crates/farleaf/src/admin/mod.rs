@@ -7,22 +7,26 @@
 //! # let options = cluster.get_options();
 //! admin::format_pool(&options)?;
 //! assert_eq!(admin::get_status(&options)?.memory_servers.len(), 3);
+//! assert!(admin::check_pool(&options)?.ok);
 //! # Ok::<(), admin::AdminError>(())
 //! ```
 
 mod dump;
 mod dump_format;
 
-use std::io;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
+use std::{io, panic, thread};
 
 use farleaf_fabric::Fabric;
 use farleaf_pool::cluster::{self, JoinError};
 pub use farleaf_pool::cluster::{
     AdminError as MembershipError, ChangeError, FormatError, MemberState, MemberStatus, Status,
 };
+use farleaf_tree::CheckOptions;
+pub use farleaf_tree::{CheckReport, Problem, ProblemKind};
 
 pub use self::dump::{DumpSize, RestoreProgress, dump, restore};
 pub use self::dump_format::DumpFileError;
@@ -95,6 +99,28 @@ pub fn format_pool(options: &Options) -> Result<(), AdminError> {
 /// while members are unreachable.
 pub fn get_status(options: &Options) -> Result<Status, AdminError> {
     run_on_fabric(options, cluster::get_status)
+}
+
+/// Verifies the tree, both replicas and the allocator, on as many threads as `options` has. It changes
+/// nothing, and the pool may be in use. Every member must be reachable.
+pub fn check_pool(options: &Options) -> Result<CheckReport, AdminError> {
+    options.validate()?;
+    let part_count = NonZeroU32::new(options.thread_count as u32).expect("the options are valid");
+    let check_part = |part_index| {
+        let part = CheckOptions { part_count, part_index, ..CheckOptions::default() };
+        run_on_fabric(options, async |fabric, addresses| {
+            farleaf_tree::check_pool(fabric, addresses, part).await
+        })
+    };
+    thread::scope(|scope| {
+        let start_part = |part_index| scope.spawn(move || check_part(part_index));
+        let threads: Vec<_> = (0..part_count.get()).map(start_part).collect();
+        let mut report = CheckReport::default();
+        for thread in threads {
+            report.merge(thread.join().unwrap_or_else(|payload| panic::resume_unwind(payload))?);
+        }
+        Ok(report)
+    })
 }
 
 /// Adds the empty server at `address`, and returns when it holds its share of the data. The pool may
