@@ -48,7 +48,7 @@ fn a_pool_that_splits_and_merges_is_never_called_corrupt() {
             let report = run_check(&mut cluster, &mut load, options);
             assert!(report.ok, "{report:?}");
             if part_index == 1 {
-                cluster.kill_worker(workers[0], Crash::Machine);
+                cluster.kill_host(workers[0], Crash::Machine);
             }
         }
 

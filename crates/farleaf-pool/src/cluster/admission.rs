@@ -49,7 +49,7 @@ async fn reset_former_member(lease: &Lease, contact: &Contact) -> Result<(), Joi
     if contact.info.epoch > lease.configuration.epoch {
         return Err(JoinError::Reconfiguring);
     }
-    fabric.count_event("former-member-reset");
+    fabric.count_event("former_member_reset");
     tracing::info!(address, "resetting a former member");
     let reset = send_call(&contact.link, &Call::Reset { incarnation: contact.info.incarnation });
     limit_request(fabric, &address, reset).await.map(drop)

@@ -242,7 +242,7 @@ impl<'a> Attempt<'a> {
         if self.mode == Mode::Observer {
             return Err(JoinError::Reconfiguring);
         }
-        self.fabric.count_event("lagging-member-raised");
+        self.fabric.count_event("lagging_member_raised");
         let record = Record::from_configuration(&configuration);
         contact.run_with_lease(self.fabric, record.write_if_absent(&contact.link)).await?;
         raise_epoch(&contact.link, contact.info.incarnation, configuration.epoch).await?;
@@ -306,7 +306,7 @@ impl<'a> Attempt<'a> {
         let (_, is_changing) = futures::try_join!(repairs, lease.has_accepted_change())?;
         if is_changing {
             if self.joiner.has_awaited_change(epoch) {
-                self.fabric.count_event("interrupted-change-resumed");
+                self.fabric.count_event("interrupted_change_resumed");
                 self.install_next(&lease, None).await?;
             } else {
                 self.joiner.record_pending_change(epoch, None);
@@ -344,7 +344,7 @@ impl<'a> Attempt<'a> {
         suspect: usize,
     ) -> Result<Infallible, JoinError> {
         self.wait_until_suspected(suspect).await;
-        self.fabric.count_event("suspect-reported");
+        self.fabric.count_event("suspect_reported");
         self.joiner.set_last_error(self.get_error(suspect));
         lease.report_suspect(suspect, true);
         let mut is_due = false;

@@ -43,7 +43,7 @@ impl PartialLease {
             Some(next) => next,
             None => {
                 let Some(chosen) = self.run_ballot(change).await? else {
-                    self.fabric.count_event("ballot-preempted");
+                    self.fabric.count_event("ballot_preempted");
                     return Ok(None);
                 };
                 let next = self.configuration.apply(&chosen).expect("its proposer validated it");
@@ -62,7 +62,7 @@ impl PartialLease {
         let links: Vec<_> = self.list_links().collect();
         let (_, link) = links[self.fabric.choose_index(links.len())];
         let next = RecordSlot::for_configuration(self.configuration.get_next_epoch()).read(link);
-        Ok(next.await?.inspect(|_| self.fabric.count_event("stored-configuration-adopted")))
+        Ok(next.await?.inspect(|_| self.fabric.count_event("stored_configuration_adopted")))
     }
 
     /// Returns the change that a majority has accepted in a new ballot.
@@ -74,7 +74,7 @@ impl PartialLease {
         }
         let change = match find_latest_accepted(&promises) {
             Some((link, state)) => {
-                self.fabric.count_event("accepted-change-adopted");
+                self.fabric.count_event("accepted_change_adopted");
                 RecordSlot::for_proposal(epoch, state.accepted).read(link).await?
             }
             None => change.cloned(),
@@ -134,9 +134,9 @@ fn swap_word(
 
 fn get_event_name(change: &Change) -> &'static str {
     match change {
-        Change::Evict { .. } => "eviction-chosen",
-        Change::Admit { .. } => "admission-chosen",
-        Change::Drain { .. } => "drain-chosen",
-        Change::Advance => "advance-chosen",
+        Change::Evict { .. } => "eviction_chosen",
+        Change::Admit { .. } => "admission_chosen",
+        Change::Drain { .. } => "drain_chosen",
+        Change::Advance => "advance_chosen",
     }
 }

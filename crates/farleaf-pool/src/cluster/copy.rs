@@ -60,7 +60,7 @@ pub(super) async fn fill_target(lease: &Lease, transfer: &Transfer) -> Result<()
     let runs = list_runs(NodeId(first), &is_used).filter(|run| run.is_used || is_dirty);
     copy.write_runs(transfer.target, runs).await?;
     if is_dirty {
-        lease.fabric.count_event("dirty-extent-zeroed");
+        lease.fabric.count_event("dirty_extent_zeroed");
         for (address, length) in copy.list_lock_chunks(transfer.target) {
             let link = copy.get_link(transfer.target);
             wait_for_verb(link, link.write(address, &ZEROS[..length])).await?;
@@ -142,7 +142,7 @@ impl ShardCopy<'_> {
             is_locked.extend((0..length / WORD_BYTES).map(|index| words.get_word(index) != 0));
         }
         if is_locked.contains(&true) {
-            self.lease.fabric.count_event("move-rolled-back-locks");
+            self.lease.fabric.count_event("move_rolled_back_locks");
         }
         let runs = list_runs(NodeId(self.nodes.start), &is_locked).filter(|run| run.is_used);
         self.write_runs(self.lease.configuration.shards[self.transfer.shard].backup, runs).await

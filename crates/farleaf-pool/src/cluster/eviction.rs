@@ -80,7 +80,7 @@ impl PartialLease {
                     && !progress.is_complete
             });
         if is_only_copy && !self.fabric.has_bug(SeededBug("evict-only-copy")) {
-            self.fabric.count_event("eviction-refused");
+            self.fabric.count_event("eviction_refused");
             let address = member.address.clone();
             return Err(JoinError::CannotEvict(ChangeError::OnlyCopy { address }));
         }

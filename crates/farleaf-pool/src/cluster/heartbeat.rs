@@ -35,7 +35,7 @@ pub(super) async fn monitor_link(fabric: &Fabric, lease: LeaseId, link: &Link) -
             SessionEnd::LinkFailed { address, error }
         }
         Either::Right((duration, _)) => {
-            fabric.count_event("member-silent");
+            fabric.count_event("member_silent");
             SessionEnd::Silent { address, duration }
         }
     }

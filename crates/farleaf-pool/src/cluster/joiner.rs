@@ -227,7 +227,7 @@ impl Joiner {
         let (configuration, slot): (Option<Configuration>, _) =
             limit_request(&self.fabric, &address, request).await?;
         let Some(configuration) = configuration else {
-            self.fabric.count_event("configuration-damaged");
+            self.fabric.count_event("configuration_damaged");
             self.has_seen_damage.set(true);
             return Err(JoinError::DamagedConfiguration { address, epoch });
         };

@@ -130,7 +130,7 @@ impl Supervisor {
         self.is_change_pending.set(true);
         self.change_noticed.notify_all();
         fabric.sleep(deadline - fabric.get_time()).await;
-        fabric.count_event("planned-change-forced");
+        fabric.count_event("planned_change_forced");
         Ok(())
     }
 
@@ -142,7 +142,7 @@ impl Supervisor {
         if table.leases.len() > live_count
             && table.leases.len() + 2 * live_count > self.lease.scratch_slot_count as usize
         {
-            self.lease.fabric.count_event("change-awaits-slots");
+            self.lease.fabric.count_event("change_awaits_slots");
             return Ok(None);
         }
         self.lease.to_partial().decide_next(Some(&change)).await

@@ -229,7 +229,7 @@ impl Transfers {
             if is_complete || holder == 0 || self.is_live(index, LeaseId(holder)).await? {
                 return Ok(is_complete);
             }
-            lease.fabric.count_event("copy-lock-stolen");
+            lease.fabric.count_event("copy_lock_stolen");
             let revoke = Call::Revoke { lease: LeaseId(holder) };
             try_join_all(lease.links.iter().map(|link| send_call(link, &revoke))).await?;
             expected_holder = holder;
@@ -238,9 +238,9 @@ impl Transfers {
         link.write_word(marker, transfer.get_marker());
         wait_for_verb(link, link.compare_and_swap(lock, lease.id.0, 0)).await?;
         lease.fabric.count_event(match transfer.purpose {
-            Purpose::Replicate => "shard-replicated",
-            Purpose::Move(_) => "shard-moved",
-            Purpose::Clear => "shard-cleared",
+            Purpose::Replicate => "shard_replicated",
+            Purpose::Move(_) => "shard_moved",
+            Purpose::Clear => "shard_cleared",
         });
         Ok(true)
     }

@@ -42,7 +42,7 @@ fn sessions_resume_within_1_s_of_a_pause_or_partition_and_the_server_returns() {
         pool.network.set_server_paused(server, false);
         let status = pool.wait_until_stable(4);
         assert!(status.has_reserve && status.evicted_servers.is_empty(), "{status:?}");
-        assert!(pool.get_event_count("former-member-reset") > 0);
+        assert!(pool.get_event_count("former_member_reset") > 0);
         pool.check_writes();
     }
 }
@@ -177,7 +177,7 @@ fn an_eviction_survives_a_crash_after_each_verb() {
         let has_stepped =
             |network: &farleaf_sim::Network| network.get_executed_verb_count(host) >= verb_count;
         assert!(pool.network.run_until(Duration::from_secs(5), has_stepped));
-        if pool.get_event_count("shard-replicated") >= 2 {
+        if pool.get_event_count("shard_replicated") >= 2 {
             break;
         }
         pool.network.kill_host(host, Crash::Immediate);
@@ -188,10 +188,10 @@ fn an_eviction_survives_a_crash_after_each_verb() {
         step += 1;
     }
     for name in [
-        "accepted-change-adopted",
-        "stored-configuration-adopted",
-        "lagging-member-raised",
-        "copy-lock-stolen",
+        "accepted_change_adopted",
+        "stored_configuration_adopted",
+        "lagging_member_raised",
+        "copy_lock_stolen",
     ] {
         assert!(event_names.contains(&name), "{name} did not occur in {step} steps");
     }
@@ -210,6 +210,6 @@ fn many_workers_evict_without_duelling() {
         let status = pool.wait_until_stable(12);
         pool.check_writes();
         assert!(outage < milliseconds(150) + 60 * round_trip, "{outage:?}");
-        assert!(pool.get_event_count("ballot-preempted") < 10 * status.epoch);
+        assert!(pool.get_event_count("ballot_preempted") < 10 * status.epoch);
     }
 }

@@ -39,7 +39,7 @@ fn an_added_server_takes_its_share_and_adds_capacity() {
         pool.start_workers(1);
         pool.check_writes();
         assert!(pool.workers.iter().all(|(_, worker)| worker.interrupted_count.get() == 0));
-        assert!(pool.get_event_count("shard-cleared") > 0);
+        assert!(pool.get_event_count("shard_cleared") > 0);
     }
 }
 

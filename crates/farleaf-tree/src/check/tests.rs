@@ -245,10 +245,15 @@ fn wrong_left_links_are_found() {
 #[test]
 fn wrong_entries_are_found() {
     for keys in [["p", "n"], ["a", "n"], ["n", "t"]] {
-        format_changed(|it| {
-            *it.get_node(LEAVES[2]) = create_leaf("m", "t", Some(LEAVES[1]), &keys)
-        })
-        .expect_problem(ProblemKind::Entries, LEAVES[2]);
+        let mut pool = format_changed(|content| {
+            // Only a valid node can be planned.
+            let layout = Layout::plan_any_size(&content.nodes.remove(&LEAVES[2]).unwrap()).unwrap();
+            let leaf = create_leaf("m", "t", Some(LEAVES[1]), &keys);
+            content
+                .images
+                .insert(LEAVES[2], Image::encode(point_to(LEAVES[2]), &leaf, &layout).bytes);
+        });
+        pool.expect_problem(ProblemKind::Entries, LEAVES[2]);
     }
     format_changed(|it| it.mark_child(LEFT_PARENT, 1))
         .expect_problem(ProblemKind::Entries, LEFT_PARENT);
