@@ -42,7 +42,9 @@ impl Tree {
         let Some(guard) = self.lock_node(pointer).await else { return false };
         let (level, high) = (guard.node.level, guard.node.high.clone());
         let probe = Probe::below(&high);
-        drop(guard);
+        // The node may be unlinked, so neither the search below nor a write may find it among the
+        // held leaves.
+        guard.unlock();
         // A node that the growth of the root never linked may be above the root.
         if self.descend(level, probe, true, &mut 0).await.is_none() {
             return false;
