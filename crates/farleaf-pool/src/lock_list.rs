@@ -42,6 +42,7 @@ impl Record {
 pub(crate) struct LockLists {
     free_indexes: RefCell<Vec<Vec<u16>>>,
     used_count: Cell<usize>,
+    was_used: Cell<bool>,
     is_closed: Cell<bool>,
     released: Notify,
 }
@@ -52,9 +53,15 @@ impl LockLists {
         Self {
             free_indexes: RefCell::new(vec![indexes; member_count]),
             used_count: Cell::new(0),
+            was_used: Cell::new(false),
             is_closed: Cell::new(false),
             released: Notify::default(),
         }
+    }
+
+    /// Returns whether the lease has ever listed a record.
+    pub(crate) fn was_used(&self) -> bool {
+        self.was_used.get()
     }
 
     /// Waits until no record is in use, and blocks every later one.
@@ -101,6 +108,7 @@ impl Session {
                 && let Some(index) = lists.free_indexes.borrow_mut()[member].pop()
             {
                 lists.used_count.set(lists.used_count.get() + 1);
+                lists.was_used.set(true);
                 break index;
             }
             self.lock_lists.released.wait().await;

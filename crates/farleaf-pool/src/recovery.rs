@@ -227,7 +227,7 @@ impl Session {
         let slots: Vec<_> = self.lease.slots.iter().copied().enumerate().collect();
         self.write_flags(id, &slots, RecoveryStage::RolledBack);
         self.complete_stage(id, &slots, RecoveryStage::Settled).await;
-        if !has_peers {
+        if !has_peers && !self.check_unseen_peers().await {
             let calls = [Call::Revoke { lease: id }, Call::Release { lease: id }];
             let answers = self
                 .lease
@@ -236,5 +236,15 @@ impl Session {
                 .flat_map(|link| calls.each_ref().map(|call| link.call(call)));
             join_all(answers).await;
         }
+    }
+
+    /// Returns whether a worker may have found a lock of this lease and sent bytes that were never
+    /// read. Without the read marks in the slot, it could not tell that they were not applied.
+    async fn check_unseen_peers(&self) -> bool {
+        if !self.lock_lists.was_used() {
+            return false;
+        }
+        self.directory.refresh_table(self.directory.get_home(self.lease.id)).await;
+        self.directory.get_lease_count() > 1
     }
 }
