@@ -1,0 +1,151 @@
+//! Dump, restore and membership.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+
+use farleaf::admin::{self, AdminError, FormatError, RestoreProgress};
+use farleaf::{MAX_KEY_BYTES, MAX_VALUE_BYTES, keys};
+
+use crate::*;
+
+/// Loads about 5 MiB, which is several dump blocks.
+fn load_entries(client: &Client) -> Vec<Entry> {
+    let mut entries = vec![(Vec::new(), Vec::new())];
+    entries.extend((0..100_000_u64).map(|index| (index.to_be_bytes().to_vec(), vec![7; 30])));
+    entries.extend((1..10).map(|byte| (vec![byte; MAX_KEY_BYTES], vec![byte; MAX_VALUE_BYTES])));
+    client.bulk_load(entries.clone()).unwrap();
+    entries
+}
+
+/// Runs `run_operation` while another client inserts ascending keys with the prefix `FF`. Returns
+/// the number of inserts that were acknowledged before it began, and their total number.
+fn run_beside_inserts(options: &Options, run_operation: impl FnOnce()) -> (u64, u64) {
+    let (acknowledged_count, is_done) = (AtomicU64::new(0), AtomicBool::new(false));
+    let client = connect_client(options);
+    let insert_next = || {
+        let key = keys::encode(&(0xff_u8, acknowledged_count.load(Ordering::SeqCst)));
+        // A change of membership can leave an outcome unknown, and a put is safe to repeat.
+        match client.put(key, "") {
+            Ok(()) => drop(acknowledged_count.fetch_add(1, Ordering::SeqCst)),
+            Err(error) => assert!(error.may_have_applied(), "{error}"),
+        }
+    };
+    (0..100).for_each(|_| insert_next());
+    let initial_count = thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Ordering::SeqCst) {
+                insert_next();
+            }
+            insert_next();
+        });
+        let initial_count = acknowledged_count.load(Ordering::SeqCst);
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(run_operation));
+        is_done.store(true, Ordering::SeqCst);
+        result.map(|()| initial_count).unwrap()
+    });
+    (initial_count, acknowledged_count.into_inner())
+}
+
+#[test]
+fn a_dump_of_a_live_pool_restores_every_acknowledged_key() {
+    let (source, target) = (start_cluster(64), start_cluster(64));
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("index.dump");
+    let mut expected = load_entries(&connect_client(&source.get_options()));
+    let (initial_count, _) = run_beside_inserts(&source.get_options(), || {
+        let size = admin::dump(&source.get_options(), &path, |_| {});
+        assert_eq!(size.unwrap().byte_count, path.metadata().unwrap().len());
+    });
+
+    let mut last_progress = None;
+    let options = target.get_options().with_threads(3);
+    let size = admin::restore(&options, &path, |progress| last_progress = Some(progress)).unwrap();
+    let entry_count = size.entry_count;
+    assert_eq!(
+        last_progress,
+        Some(RestoreProgress::Loading { entry_count, total_entry_count: entry_count })
+    );
+    let live_count = entry_count - expected.len() as u64;
+    assert!(live_count >= initial_count);
+    expected.extend(
+        (0..live_count).map(|index| (keys::encode(&(0xff_u8, index)).to_vec(), Vec::new())),
+    );
+    assert!(collect_entries(connect_client(&options).scan(..)) == expected);
+    assert_pool_is_clean(&target, expected.len());
+}
+
+#[test]
+fn a_damaged_dump_changes_nothing() {
+    let (source, target) = (start_cluster(64), TestCluster::start());
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("index.dump");
+    load_entries(&connect_client(&source.get_options()));
+    admin::dump(&source.get_options(), &path, |_| {}).unwrap();
+    let intact = fs::read(&path).unwrap();
+    let mut flipped = intact.clone();
+    flipped[intact.len() - 100] ^= 1;
+    for (content, expected) in [(&intact[..intact.len() - 1], "truncated"), (&flipped, "checksum")]
+    {
+        fs::write(&path, content).unwrap();
+        let error = admin::restore(&target.get_options(), &path, |_| {}).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+    assert_pool_is_clean(&target, 0);
+}
+
+#[test]
+fn a_failed_dump_keeps_the_previous_file() {
+    let mut cluster = start_cluster(64);
+    let options = cluster.get_options().with_timeout(std::time::Duration::from_secs(1));
+    load_entries(&connect_client(&cluster.get_options()));
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("index.dump");
+    fs::write(&path, "previous").unwrap();
+    let result =
+        admin::dump(&options, &path, |_| (0..3).for_each(|index| cluster.stop_server(index)));
+    assert!(matches!(result, Err(AdminError::Scan(_))), "{result:?}");
+    assert_eq!(fs::read(&path).unwrap(), b"previous");
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+
+    let error = admin::dump(&options, directory.path(), |_| {}).unwrap_err();
+    assert!(error.to_string().contains("not a regular file"), "{error}");
+}
+
+#[test]
+fn restore_into_a_pool_that_is_too_small_fails() {
+    let (source, target) = (start_cluster(128), TestCluster::start());
+    let entries = (0..30_000_u32).map(|index| (index.to_be_bytes(), [0; 1000]));
+    connect_client(&source.get_options()).bulk_load(entries).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("index.dump");
+    admin::dump(&source.get_options(), &path, |_| {}).unwrap();
+    let error = admin::restore(&target.get_options().with_threads(2), &path, |_| {}).unwrap_err();
+    assert!(error.to_string().contains("the pool is full"), "{error}");
+}
+
+#[test]
+fn format_refuses_a_formatted_pool() {
+    let cluster = TestCluster::start();
+    connect_client(&cluster.get_options()).put("key", "").unwrap();
+    let result = admin::format_pool(&cluster.get_options());
+    assert!(matches!(result, Err(AdminError::Format(FormatError::AlreadyFormatted { .. }))));
+    assert_pool_is_clean(&cluster, 1);
+}
+
+#[test]
+fn add_and_drain_lose_no_write() {
+    let mut cluster = start_cluster(64);
+    let options = cluster.get_options();
+    let entry_count = load_entries(&connect_client(&options)).len();
+    let (old_address, new_address) = (cluster.get_addresses()[0].clone(), cluster.start_server());
+    let (_, inserted_count) = run_beside_inserts(&options, || {
+        admin::add_server(&options, &new_address).unwrap();
+        admin::drain_server(&options, &old_address).unwrap();
+    });
+    cluster.stop_server(0);
+    let status = admin::get_status(&options).unwrap();
+    assert_eq!((status.memory_servers.len(), status.degraded_shards), (3, 0));
+    assert!(status.memory_servers.iter().any(|member| member.address == new_address));
+    assert_pool_is_clean(&cluster, entry_count + inserted_count as usize);
+}

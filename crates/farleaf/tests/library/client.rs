@@ -1,0 +1,180 @@
+//! Connecting, closing, cancellation, limits and streams.
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use farleaf::{
+    BulkLoadError, Bytes, Cause, ConnectError, Error, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request,
+    Response, Worker,
+};
+use farleaf_fabric::Token;
+use futures::executor::block_on;
+use futures::future::join_all;
+use futures::{FutureExt, TryStreamExt};
+
+use crate::*;
+
+/// With this timeout, a test finishes only if connecting fails without waiting for it.
+const LONG_TIMEOUT: Duration = Duration::from_secs(3600);
+
+#[track_caller]
+fn assert_connect_fails(options: Options, expected_text: &str) {
+    let error = Client::connect(&options.with_timeout(LONG_TIMEOUT)).unwrap_err();
+    assert!(error.to_string().contains(expected_text), "{error}");
+}
+
+#[test]
+fn connect_names_the_cause_of_a_failure() {
+    let mut cluster =
+        TestCluster::start_unformatted(3, |server| server.token = Token::new("secret"));
+    assert_connect_fails(cluster.get_options().with_token("other"), "token differs");
+    assert_connect_fails(cluster.get_options().with_token(""), "requires a token");
+    assert_connect_fails(cluster.get_options(), "format");
+    (0..3).for_each(|index| cluster.stop_server(index));
+    assert_connect_fails(cluster.get_options(), "unreachable memory server 127.0.0.1:");
+}
+
+#[test]
+fn connect_times_out_on_a_silent_server() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let options = Options::new(listener.local_addr()).with_timeout(Duration::from_millis(50));
+    assert!(matches!(Client::connect(&options), Err(ConnectError::Timeout { .. })));
+}
+
+#[test]
+fn one_member_is_enough_to_find_the_pool() {
+    let cluster = TestCluster::start();
+    let address = cluster.get_addresses()[2].replace("127.0.0.1", "localhost");
+    assert_eq!(connect_client(&Options::new([address])).insert("key", ""), Ok(true));
+    assert_eq!(connect_client(&cluster.get_options()).get("key"), Ok(Some(Bytes::new())));
+}
+
+#[test]
+fn refuses_oversized_input_and_changes_nothing() {
+    let cluster = TestCluster::start();
+    let client = connect_client(&cluster.get_options());
+    let (key, value) = (vec![0; MAX_KEY_BYTES + 1], vec![0; MAX_VALUE_BYTES + 1]);
+    assert_eq!(client.get(&key), Err(Error::KeyTooLarge(key.len())));
+    assert_eq!(client.put(&key, ""), Err(Error::KeyTooLarge(key.len())));
+    assert_eq!(client.put("", &value), Err(Error::ValueTooLarge(value.len())));
+    let entries = [("a", &value[..1]), ("b", &value)];
+    assert_eq!(client.put_many(entries), Err(Error::ValueTooLarge(value.len())));
+    assert_eq!(client.scan(..).count(), 0);
+}
+
+#[test]
+fn bulk_load_stops_exactly_at_an_unsorted_key() {
+    let cluster = start_cluster(64);
+    let client = connect_client(&cluster.get_options());
+    // Entries of 16 bytes make 65,536 the first index of the second chunk.
+    for sorted_count in [1, 65_536, 100_000_u64] {
+        let indexes = (0..sorted_count).chain([sorted_count - 1, sorted_count]);
+        let result = client.bulk_load(indexes.map(|index| (index.to_be_bytes(), [0; 8])));
+        let BulkLoadError { loaded_count, error } = result.unwrap_err();
+        assert!(matches!(error, Error::InvalidRequest(_)), "{error}");
+        assert_eq!((loaded_count, client.scan(..).count() as u64), (sorted_count, sorted_count));
+    }
+}
+
+#[test]
+fn scans_span_many_pages_and_mix_entries_with_pages() {
+    let cluster = start_cluster(64);
+    let client = connect_client(&cluster.get_options().with_threads(2));
+    let keys: Vec<_> = (0..300_000_u32).map(u32::to_be_bytes).collect();
+    client.bulk_load(keys.iter().map(|key| (key, key))).unwrap();
+
+    let stream = client.as_async().scan(..).reverse().limit(250_000).map_ok(|(key, _)| key);
+    let actual: Vec<_> = block_on(stream.try_collect()).unwrap();
+    assert!(actual.iter().map(|key| &key[..]).eq(keys[50_000..].iter().rev()));
+
+    let (mut scan, mut actual) = (client.scan(..), Vec::new());
+    while let Some(entry) = scan.next() {
+        actual.extend(entry.unwrap().0);
+        let page = scan.next_page().unwrap().unwrap_or_default();
+        assert!(page.get_byte_count() < 2 << 20);
+        page.iter().for_each(|(key, _)| actual.extend(key));
+    }
+    assert!(actual == keys.concat());
+}
+
+#[test]
+fn batches_larger_than_the_pending_limit_succeed() {
+    let cluster = TestCluster::start();
+    let client = connect_client(&cluster.get_options().with_max_pending(100));
+    let keys: Vec<_> = (0..1000_u32).map(u32::to_le_bytes).collect();
+    client.put_many(keys.iter().map(|key| (key, key))).unwrap();
+    assert_eq!(client.get_many(&keys), Ok(keys.iter().map(|key| Some(key[..].into())).collect()));
+}
+
+#[test]
+fn overload_is_refused_as_not_applied() {
+    let cluster = TestCluster::start_with(3, |server| server.latency = Duration::from_millis(5));
+    let client = connect_client(&cluster.get_options().with_max_pending(10));
+    let puts = (0..1000_u32).map(|index| client.as_async().put(index.to_be_bytes(), ""));
+    let errors: Vec<_> = block_on(join_all(puts)).into_iter().filter_map(Result::err).collect();
+    assert!(!errors.is_empty());
+    assert!(errors.iter().all(|error| *error == Error::NotApplied(Cause::Overloaded)));
+    assert_eq!(client.scan(..).count(), 1000 - errors.len());
+}
+
+#[test]
+fn close_finishes_the_operations_of_dropped_futures() {
+    let cluster = TestCluster::start();
+    let client = connect_client(&cluster.get_options().with_threads(3));
+    let other_handle = client.clone();
+    for index in 0..1000_u32 {
+        client.as_async().put(index.to_be_bytes(), "").now_or_never();
+        client.as_async().scan(..).next_page().now_or_never();
+    }
+    client.close();
+    assert_eq!(other_handle.put("", ""), Err(Error::NotApplied(Cause::Closed)));
+    assert_pool_is_clean(&cluster, 1000);
+}
+
+#[test]
+fn futures_move_between_threads() {
+    let cluster = TestCluster::start();
+    let options = cluster.get_options();
+    let task = async move {
+        let client = farleaf::Client::connect(&options).await.unwrap();
+        client.bulk_load([("a", "1")]).await.unwrap();
+        client.put_many([("b", "2")]).await.unwrap();
+        client.compare_and_swap("c", None, Some(b"3")).await.unwrap().unwrap();
+        assert_eq!(client.get_many(["a", "b", "c"]).await.unwrap().iter().flatten().count(), 3);
+        assert_eq!(client.scan(..).next_page().await.unwrap().unwrap().len(), 3);
+        assert!(client.get_metrics().await.unwrap()[0].traffic.frame_count > 0);
+        client.close().await;
+    };
+    std::thread::spawn(|| block_on(task)).join().unwrap();
+}
+
+#[test]
+fn operations_time_out_without_a_pool() {
+    let mut cluster = TestCluster::start();
+    let client = connect_client(&cluster.get_options().with_timeout(Duration::from_secs(1)));
+    (0..3).for_each(|index| cluster.stop_server(index));
+    assert_eq!(client.get(""), Err(Error::NotApplied(Cause::Timeout)));
+    let mut scan = client.scan(..);
+    assert_eq!((scan.next(), scan.next()), (Some(Err(Error::NotApplied(Cause::Timeout))), None));
+}
+
+#[test]
+fn a_worker_rejoins_after_its_caller_stops_polling() {
+    let cluster = TestCluster::start();
+    let options = cluster.get_options().with_timeout(Duration::from_secs(2));
+    let mut worker = Worker::connect(&options).unwrap();
+    // Longer than the lease, and than the timeout of a request submitted at the last poll.
+    std::thread::sleep(Duration::from_millis(2100));
+    worker.submit(1, Request::Get(Bytes::new()));
+    let mut results = Vec::new();
+    worker.close_with(|completion| results.push(completion.result));
+    assert_eq!(results, [Ok(Response::Value(None))]);
+}
+
+#[test]
+fn connect_succeeds_while_a_member_is_down() {
+    let mut cluster = TestCluster::start_with(4, |_| {});
+    connect_client(&cluster.get_options()).put("key", "value").unwrap();
+    cluster.stop_server(0);
+    assert_eq!(connect_client(&cluster.get_options()).update("key", "new"), Ok(true));
+}

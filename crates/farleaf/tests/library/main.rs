@@ -1,0 +1,39 @@
+//! The public API against real memory servers over TCP.
+
+mod admin;
+mod client;
+mod concurrency;
+mod model;
+mod space;
+
+use farleaf::blocking::Client;
+use farleaf::testing::TestCluster;
+use farleaf::{Options, WriteMode};
+
+const WRITE_MODES: [WriteMode; 3] = [WriteMode::Spin, WriteMode::Handover, WriteMode::Delegate];
+
+type Entry = (Vec<u8>, Vec<u8>);
+
+fn start_cluster(capacity_mib: u64) -> TestCluster {
+    TestCluster::start_with(3, |server| server.memory.capacity_bytes = capacity_mib << 20)
+}
+
+fn connect_client(options: &Options) -> Client {
+    Client::connect(options).unwrap()
+}
+
+fn collect_entries(scan: farleaf::blocking::Scan) -> Vec<Entry> {
+    scan.map(Result::unwrap).map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
+}
+
+/// Checks the structure, the replicas and the allocator of a pool whose clients have closed.
+#[track_caller]
+fn assert_pool_is_clean(cluster: &TestCluster, expected_entry_count: usize) {
+    let report = farleaf::admin::check_pool(&cluster.get_options().with_threads(2)).unwrap();
+    assert!(report.ok && report.locked_nodes == 0, "{report:?}");
+    assert_eq!(
+        (report.entries, report.leaked_nodes),
+        (expected_entry_count as u64, 0),
+        "{report:?}"
+    );
+}
