@@ -1,0 +1,95 @@
+//! The ways in which a generator reaches an index.
+
+mod client;
+mod library;
+mod pipeline;
+mod resp;
+mod valkey;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use farleaf::{Completion, Options, Request, WriteMode};
+use serde::{Deserialize, Serialize};
+
+use crate::plan::Plan;
+use crate::record::Counters;
+
+pub(crate) use library::connect_worker;
+
+/// The counter of the operations that a worker has committed for others.
+pub(crate) const SERVED_COUNTER: &str = "delegated_served";
+/// The counters of uncommon events start with this.
+pub(crate) const EVENT_PREFIX: &str = "event:";
+
+/// A connection that the calling thread drives.
+pub(crate) trait Driver {
+    /// Starts `request`. Exactly one completion with `tag` follows.
+    fn submit(&mut self, tag: u64, request: Request);
+
+    /// Sends, waits for at most `timeout`, and receives.
+    fn poll(&mut self, timeout: Duration) -> Result<()>;
+
+    /// Returns a request whose reply arrived before the last `poll` returned.
+    fn pop_completion(&mut self) -> Option<Completion>;
+
+    /// Returns totals since the connection began, among them `sent_bytes` and `received_bytes`.
+    fn get_counters(&self) -> Counters;
+
+    fn close(self: Box<Self>) {}
+}
+
+/// How a compute server joins a pool.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PoolSettings {
+    pub(crate) addresses: Vec<String>,
+    pub(crate) write_mode: WriteMode,
+    /// The cache bound of one process.
+    pub(crate) cache_bytes: u64,
+}
+
+impl PoolSettings {
+    pub(crate) fn create_options(&self, token: Option<&[u8]>) -> Options {
+        Options::new(&self.addresses)
+            .with_token(token.unwrap_or_default())
+            .with_write_mode(self.write_mode)
+            .with_cache_bytes(self.cache_bytes as usize)
+    }
+}
+
+/// An index and the driver for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Target {
+    /// Each generator is a `Worker`.
+    Library(PoolSettings),
+    /// Each generator has an async `Client` with one worker thread.
+    Client(PoolSettings),
+    /// The addresses of `farleaf serve` processes. Each generator uses one of them.
+    Resp(Vec<String>),
+    /// The addresses of the primaries of all shards.
+    Valkey(Vec<String>),
+}
+
+impl Target {
+    /// Connects the generator with `index`.
+    pub(crate) fn connect(
+        &self,
+        plan: &Plan,
+        index: u64,
+        token: Option<&[u8]>,
+    ) -> Result<Box<dyn Driver>> {
+        let create_options = |pool: &PoolSettings| {
+            pool.create_options(token)
+                .with_cache_bytes((pool.cache_bytes / plan.thread_count) as usize)
+                .with_max_pending(2 * plan.max_outstanding.max(1 << 17))
+        };
+        Ok(match self {
+            Self::Library(pool) => Box::new(connect_worker(&create_options(pool))?),
+            Self::Client(pool) => Box::new(client::ClientDriver::connect(&create_options(pool))?),
+            Self::Resp(addresses) => {
+                Box::new(resp::connect(&addresses[index as usize % addresses.len()])?)
+            }
+            Self::Valkey(addresses) => Box::new(valkey::connect(addresses, &plan.workload)?),
+        })
+    }
+}

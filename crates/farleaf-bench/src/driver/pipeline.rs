@@ -1,0 +1,282 @@
+//! Pipelined RESP2 connections, for both Farleaf and Valkey.
+
+use std::collections::VecDeque;
+use std::io::{self, Read, Write};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use farleaf::{Completion, Request, transport};
+use mio::net::TcpStream;
+use mio::{Interest, Token};
+
+use super::Driver;
+use crate::record::Counters;
+
+const READ_BYTES: usize = 64 << 10;
+
+/// One element of a reply. The elements of an array follow it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Element<'a> {
+    Status,
+    Error(&'a [u8]),
+    Integer(u64),
+    Bulk(&'a [u8]),
+    Null,
+    Array(usize),
+}
+
+/// Why a reply was not decoded.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum DecodeError {
+    Incomplete,
+    Unexpected,
+}
+
+/// The received bytes that are not decoded yet.
+pub(super) struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub(super) fn read_element(&mut self) -> Result<Element<'a>, DecodeError> {
+        let line_length = self.0.iter().position(|&byte| byte == b'\n');
+        let (line, rest) = self.0.split_at(line_length.ok_or(DecodeError::Incomplete)? + 1);
+        self.0 = rest;
+        let [marker, text @ .., b'\r', b'\n'] = line else { return Err(DecodeError::Unexpected) };
+        let add_digit = |number: u64, digit: &u8| {
+            number.checked_mul(10)?.checked_add(char::from(*digit).to_digit(10)?.into())
+        };
+        let parse_number = || text.iter().try_fold(0, add_digit).ok_or(DecodeError::Unexpected);
+        Ok(match marker {
+            b'$' | b'*' if text == b"-1" => Element::Null,
+            b'$' => {
+                let length = parse_number()? as usize;
+                self.0 = rest.get(length.saturating_add(2)..).ok_or(DecodeError::Incomplete)?;
+                Element::Bulk(&rest[..length])
+            }
+            b'*' => Element::Array(parse_number()? as usize),
+            b':' => Element::Integer(parse_number()?),
+            b'+' => Element::Status,
+            b'-' => Element::Error(text),
+            _ => return Err(DecodeError::Unexpected),
+        })
+    }
+
+    #[inline]
+    pub(super) fn read_bulk(&mut self) -> Result<&'a [u8], DecodeError> {
+        match self.read_element()? {
+            Element::Bulk(bytes) => Ok(bytes),
+            _ => Err(DecodeError::Unexpected),
+        }
+    }
+}
+
+/// Commands that are not sent yet, and the expected reply of every command that has none.
+pub(super) struct Queue<E> {
+    bytes: Vec<u8>,
+    expected: VecDeque<E>,
+}
+
+impl<E> Queue<E> {
+    /// Appends a command, each of whose arguments is the concatenation of its parts.
+    #[inline]
+    pub(super) fn push_command(&mut self, arguments: &[&[&[u8]]], expected: E) {
+        self.push_header(b'*', arguments.len());
+        for parts in arguments {
+            self.push_header(b'$', parts.iter().map(|part| part.len()).sum());
+            parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
+            self.bytes.extend_from_slice(b"\r\n");
+        }
+        self.expected.push_back(expected);
+    }
+
+    #[inline]
+    fn push_header(&mut self, marker: u8, length: usize) {
+        self.bytes.push(marker);
+        self.bytes.extend_from_slice(itoa::Buffer::new().format(length).as_bytes());
+        self.bytes.extend_from_slice(b"\r\n");
+    }
+}
+
+/// The commands of one kind of server.
+pub(super) trait Dialect {
+    /// What is needed to decode the reply of one command.
+    type Expected;
+    /// Commands accumulate while a connection has this many batches in flight.
+    const MAX_BATCHES: usize;
+
+    /// Appends the commands of `request` to `queues`, of which each connection has one.
+    fn encode_request(&mut self, tag: u64, request: Request, queues: &mut [Queue<Self::Expected>]);
+
+    /// Appends the commands that end a batch of the connection with `index`.
+    fn finish_batch(&mut self, _index: usize, _queue: &mut Queue<Self::Expected>) {}
+
+    /// Decodes one reply of the connection with `index`. It changes nothing if that is incomplete.
+    fn decode_reply(
+        &mut self,
+        index: usize,
+        expected: &Self::Expected,
+        reader: &mut Reader<'_>,
+        completions: &mut VecDeque<Completion>,
+    ) -> Result<(), DecodeError>;
+}
+
+struct Connection {
+    stream: TcpStream,
+    output: VecDeque<u8>,
+    input: Vec<u8>,
+    input_length: usize,
+    /// The number of missing replies of each batch in flight.
+    batches: VecDeque<usize>,
+}
+
+pub(super) struct PipelineDriver<D: Dialect> {
+    dialect: D,
+    /// It has no links, and serves as an event loop with sub-millisecond timeouts.
+    event_loop: transport::Driver,
+    connections: Vec<Connection>,
+    queues: Vec<Queue<D::Expected>>,
+    completions: VecDeque<Completion>,
+    sent_bytes: u64,
+    received_bytes: u64,
+}
+
+impl<D: Dialect> PipelineDriver<D> {
+    pub(super) fn connect<'a>(
+        dialect: D,
+        addresses: impl Iterator<Item = &'a str>,
+    ) -> Result<Self> {
+        let event_loop = transport::Driver::new(None)?;
+        let (mut connections, mut queues) = (Vec::new(), Vec::new());
+        for (index, address) in addresses.enumerate() {
+            let stream = std::net::TcpStream::connect(address)
+                .with_context(|| format!("cannot connect to {address}"))?;
+            stream.set_nodelay(true)?;
+            stream.set_nonblocking(true)?;
+            let mut stream = TcpStream::from_std(stream);
+            let interest = Interest::READABLE | Interest::WRITABLE;
+            event_loop.get_registry().register(&mut stream, Token(index), interest)?;
+            let (output, input, batches) = Default::default();
+            connections.push(Connection { stream, output, input, input_length: 0, batches });
+            queues.push(Queue { bytes: Vec::new(), expected: VecDeque::new() });
+        }
+        let completions = VecDeque::new();
+        Ok(Self {
+            dialect,
+            event_loop,
+            connections,
+            queues,
+            completions,
+            sent_bytes: 0,
+            received_bytes: 0,
+        })
+    }
+
+    fn send_batch(&mut self, index: usize) -> io::Result<()> {
+        let (connection, queue) = (&mut self.connections[index], &mut self.queues[index]);
+        if !queue.bytes.is_empty() && connection.batches.len() < D::MAX_BATCHES {
+            self.dialect.finish_batch(index, queue);
+            let reply_count = queue.expected.len() - connection.batches.iter().sum::<usize>();
+            connection.batches.push_back(reply_count);
+            connection.output.extend(&queue.bytes);
+            queue.bytes.clear();
+        }
+        while !connection.output.is_empty() {
+            match connection.stream.write(connection.output.as_slices().0) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                result => self.sent_bytes += connection.output.drain(..result?).len() as u64,
+            }
+        }
+        Ok(())
+    }
+
+    fn receive_bytes(&mut self, index: usize) -> Result<()> {
+        let Connection { stream, input, input_length, .. } = &mut self.connections[index];
+        loop {
+            input.resize(input.len().max(*input_length + READ_BYTES), 0);
+            let byte_count = match stream.read(&mut input[*input_length..]) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
+                result => result?,
+            };
+            ensure!(byte_count > 0, "the RESP server closed the connection");
+            *input_length += byte_count;
+            self.received_bytes += byte_count as u64;
+            if *input_length < input.len() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn decode_replies(&mut self, index: usize) -> Result<()> {
+        let (connection, queue) = (&mut self.connections[index], &mut self.queues[index]);
+        let mut rest = &connection.input[..connection.input_length];
+        while let Some((expected, missing_count)) =
+            queue.expected.front().zip(connection.batches.front_mut())
+        {
+            let mut reader = Reader(rest);
+            match self.dialect.decode_reply(index, expected, &mut reader, &mut self.completions) {
+                Ok(()) => rest = reader.0,
+                Err(DecodeError::Incomplete) => break,
+                Err(DecodeError::Unexpected) => {
+                    bail!("unexpected RESP reply: {}", rest[..rest.len().min(200)].escape_ascii())
+                }
+            }
+            queue.expected.pop_front();
+            *missing_count -= 1;
+            connection.batches.pop_front_if(|missing_count| *missing_count == 0);
+        }
+        let remaining = connection.input_length - rest.len()..connection.input_length;
+        connection.input_length = remaining.len();
+        connection.input.copy_within(remaining, 0);
+        Ok(())
+    }
+}
+
+impl<D: Dialect> Driver for PipelineDriver<D> {
+    fn submit(&mut self, tag: u64, request: Request) {
+        self.dialect.encode_request(tag, request, &mut self.queues);
+    }
+
+    fn poll(&mut self, timeout: Duration) -> Result<()> {
+        (0..self.connections.len()).try_for_each(|index| self.send_batch(index))?;
+        self.event_loop.run_turn(Some(timeout), |_| false)?;
+        let readable = self.event_loop.get_user_events().filter(|event| event.is_readable());
+        for Token(index) in readable.map(mio::event::Event::token).collect::<Vec<_>>() {
+            self.receive_bytes(index)?;
+            self.decode_replies(index)?;
+        }
+        Ok(())
+    }
+
+    fn pop_completion(&mut self) -> Option<Completion> {
+        self.completions.pop_front()
+    }
+
+    fn get_counters(&self) -> Counters {
+        let counters = [("sent_bytes", self.sent_bytes), ("received_bytes", self.received_bytes)];
+        counters.map(|(name, count)| (name.to_owned(), count)).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_prefix_of_an_element_is_incomplete() {
+        let cases: [(&[u8], _); 6] = [
+            (b"$4\r\na\r\nb\r\n", Element::Bulk(b"a\r\nb")),
+            (b"$-1\r\n", Element::Null),
+            (b"*12\r\n", Element::Array(12)),
+            (b":7\r\n", Element::Integer(7)),
+            (b"+OK\r\n", Element::Status),
+            (b"-OOM full\r\n", Element::Error(b"OOM full")),
+        ];
+        for (bytes, expected) in cases {
+            assert_eq!(Reader(bytes).read_element(), Ok(expected));
+            for length in 0..bytes.len() {
+                assert_eq!(Reader(&bytes[..length]).read_element(), Err(DecodeError::Incomplete));
+            }
+        }
+        assert_eq!(Reader(b"$x\r\n").read_element(), Err(DecodeError::Unexpected));
+    }
+}

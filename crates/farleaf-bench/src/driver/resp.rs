@@ -1,0 +1,128 @@
+//! Farleaf through `farleaf serve`.
+//!
+//! Replies keep the order of their requests, so each type of request has its own connection and a
+//! lookup never waits for a write.
+
+use std::collections::VecDeque;
+use std::iter;
+use std::ops::Bound;
+
+use anyhow::Result;
+use farleaf::{Bytes, Cause, Completion, Condition, Entries, Error, Request, Response, Write};
+
+use super::pipeline::{DecodeError, Dialect, Element, PipelineDriver, Queue, Reader};
+
+pub(super) fn connect(address: &str) -> Result<PipelineDriver<FarleafDialect>> {
+    PipelineDriver::connect(FarleafDialect, iter::repeat_n(address, 4))
+}
+
+pub(super) struct FarleafDialect;
+
+#[derive(Clone, Copy)]
+pub(super) enum Reply {
+    Value,
+    Insert,
+    Update,
+    Delete,
+    Page,
+    Count,
+}
+
+fn encode_bound<'a>(bound: &'a Bound<Bytes>, unbounded: &'a [u8]) -> [&'a [u8]; 2] {
+    match bound {
+        Bound::Included(key) => [b"[", key],
+        Bound::Excluded(key) => [b"(", key],
+        Bound::Unbounded => [unbounded, b""],
+    }
+}
+
+fn decode_error(message: &[u8]) -> Result<Error, DecodeError> {
+    match message.split(|&byte| byte == b' ').next() {
+        Some(b"TRYAGAIN") => Ok(Error::NotApplied(Cause::Timeout)),
+        Some(b"UNKNOWN") => Ok(Error::OutcomeUnknown(Cause::Timeout)),
+        Some(b"OOM") => Ok(Error::PoolFull),
+        _ => Err(DecodeError::Unexpected),
+    }
+}
+
+fn decode_page(reader: &mut Reader<'_>) -> Result<Response, DecodeError> {
+    let is_last = reader.read_element()? == Element::Null;
+    let Element::Array(length) = reader.read_element()? else {
+        return Err(DecodeError::Unexpected);
+    };
+    let mut entries = Entries::with_capacity(length / 2, length * 20);
+    for _ in 0..length / 2 {
+        entries.push(reader.read_bulk()?, reader.read_bulk()?);
+    }
+    Ok(Response::Page { entries, is_last })
+}
+
+impl Dialect for FarleafDialect {
+    type Expected = (u64, Reply);
+    const MAX_BATCHES: usize = 4;
+
+    fn encode_request(&mut self, tag: u64, request: Request, queues: &mut [Queue<(u64, Reply)>]) {
+        let [lookups, writes, scans, trims] = queues else {
+            unreachable!("there are 4 connections")
+        };
+        match request {
+            Request::Get(key) => lookups.push_command(&[&[b"GET"], &[&key]], (tag, Reply::Value)),
+            Request::Write(Write { key, value: None, .. }) => {
+                writes.push_command(&[&[b"DEL"], &[&key]], (tag, Reply::Delete));
+            }
+            Request::Write(Write { key, value: Some(value), condition, .. }) => {
+                let is_insert = condition == Condition::Absent;
+                let (option, reply) =
+                    if is_insert { (b"NX", Reply::Insert) } else { (b"XX", Reply::Update) };
+                writes.push_command(&[&[b"SET"], &[&key], &[&value], &[option]], (tag, reply));
+            }
+            Request::Scan { range, reverse, limit } => {
+                let (min, max) = (encode_bound(&range.start, b"-"), encode_bound(&range.end, b"+"));
+                let mut digits = itoa::Buffer::new();
+                let limit = [digits.format(limit).as_bytes()];
+                let expected = (tag, Reply::Page);
+                if reverse {
+                    scans.push_command(
+                        &[&[b"RANGE"], &min, &max, &[b"REV"], &[b"LIMIT"], &limit],
+                        expected,
+                    );
+                } else {
+                    scans.push_command(&[&[b"RANGE"], &min, &max, &[b"LIMIT"], &limit], expected);
+                }
+            }
+            Request::DeleteRange(range) => {
+                let (min, max) = (encode_bound(&range.start, b"-"), encode_bound(&range.end, b"+"));
+                trims.push_command(&[&[b"DELRANGE"], &min, &max], (tag, Reply::Count));
+            }
+            Request::Load(_) => unreachable!("a pool is loaded through the library"),
+        }
+    }
+
+    fn decode_reply(
+        &mut self,
+        _index: usize,
+        &(tag, reply): &(u64, Reply),
+        reader: &mut Reader<'_>,
+        completions: &mut VecDeque<Completion>,
+    ) -> Result<(), DecodeError> {
+        let create_written =
+            |applied, existed| Response::Written { applied, existed, previous: None };
+        let result = match (reply, reader.read_element()?) {
+            (_, Element::Error(message)) => Err(decode_error(message)?),
+            (Reply::Value, Element::Null) => Ok(Response::Value(None)),
+            (Reply::Value, Element::Bulk(value)) => {
+                Ok(Response::Value(Some(Bytes::from_slice(value))))
+            }
+            (Reply::Insert, Element::Status) => Ok(create_written(true, false)),
+            (Reply::Insert, Element::Null) => Ok(create_written(false, true)),
+            (Reply::Update, Element::Status) => Ok(create_written(true, true)),
+            (Reply::Update, Element::Null) => Ok(create_written(false, false)),
+            (Reply::Delete, Element::Integer(count)) => Ok(create_written(true, count > 0)),
+            (Reply::Page, Element::Array(2)) => Ok(decode_page(reader)?),
+            (Reply::Count, Element::Integer(count)) => Ok(Response::Deleted(count)),
+            _ => return Err(DecodeError::Unexpected),
+        };
+        completions.push_back(Completion { tag, result, round_trips: 0 });
+        Ok(())
+    }
+}

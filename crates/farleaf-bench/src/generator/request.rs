@@ -1,0 +1,81 @@
+//! The request of each operation, and the check of its response.
+
+use std::ops::Bound;
+
+use farleaf::{Bytes, Condition, Request, Response, Write};
+
+use crate::scenario::{EntryId, Operation, Scenario};
+use crate::view::{Problem, View, Violation};
+
+/// Returns the request of `operation`. A further page of a scan continues after `last_key`.
+#[inline]
+pub(super) fn create_request(
+    scenario: &dyn Scenario,
+    operation: &Operation,
+    last_key: Option<&[u8]>,
+) -> Request {
+    let create_write = |key, value, condition| {
+        Request::Write(Write { key, value, condition, return_previous: false })
+    };
+    match *operation {
+        Operation::Lookup { entry, is_miss } => Request::Get(scenario.create_key(entry, is_miss)),
+        Operation::ReadModifyWrite { entry, .. } => Request::Get(scenario.create_key(entry, false)),
+        Operation::Write { id, is_delete: true } => {
+            create_write(scenario.create_key(id.entry, false), None, Condition::Always)
+        }
+        Operation::Write { id, .. } => {
+            let (key, value) = scenario.create_entry(id);
+            let condition = if id.number == 0 { Condition::Absent } else { Condition::Present };
+            create_write(key, Some(value), condition)
+        }
+        Operation::Overwrite { entry, version } => {
+            let (key, value) = scenario.create_overwrite(entry, version);
+            create_write(key, Some(value), Condition::Present)
+        }
+        Operation::Scan(ref scan) => {
+            let mut range = scenario.create_range(&scan.extent);
+            if let Some(key) = last_key.filter(|_| !scan.reverse) {
+                range.start = Bound::Excluded(Bytes::from_slice(key));
+            }
+            Request::Scan { range, reverse: scan.reverse, limit: scan.missing_count as usize }
+        }
+        Operation::Trim { depot, cutoff } => {
+            Request::DeleteRange(scenario.get_depot_range(depot, cutoff))
+        }
+    }
+}
+
+/// Checks `response`, and moves a scan past it. A write that `is_repeated` may meet its own effect.
+#[inline]
+pub(super) fn check_response(
+    scenario: &dyn Scenario,
+    operation: &mut Operation,
+    is_repeated: bool,
+    response: &Response,
+    view: &View<'_>,
+) -> Result<(), Violation> {
+    let (is_right, problem, entry) = match (operation, response) {
+        (Operation::Lookup { entry, is_miss: true }, Response::Value(value)) => {
+            (value.is_none(), Problem::UnknownKey, *entry)
+        }
+        (
+            Operation::Lookup { entry, .. } | Operation::ReadModifyWrite { entry, .. },
+            Response::Value(value),
+        ) => return scenario.check_lookup(*entry, value.as_deref(), view),
+        (Operation::Scan(scan), Response::Page { entries, is_last }) => {
+            return scenario.check_page(scan, entries, *is_last, view);
+        }
+        (Operation::Write { id, .. }, Response::Written { existed, .. }) => {
+            let is_right = *existed == (id.number > 0)
+                || is_repeated
+                || (!existed && scenario.is_trimmable(id.entry, view));
+            (is_right, Problem::PreviousState, id.entry)
+        }
+        (Operation::Overwrite { entry, .. }, Response::Written { existed, .. }) => {
+            (*existed, Problem::PreviousState, *entry)
+        }
+        (Operation::Trim { .. }, Response::Deleted(_)) => return Ok(()),
+        _ => (false, Problem::ResponseType, EntryId { depot: 0, index: 0 }),
+    };
+    if is_right { Ok(()) } else { Err(Violation { problem, entry }) }
+}

@@ -1,0 +1,342 @@
+//! The open loop of a step: submit what is due, poll, and check what has completed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use farleaf::{Completion, Error, Response};
+use rustix::time::{ClockId, clock_gettime};
+use slab::Slab;
+
+use super::Generator;
+use super::request::{check_response, create_request};
+use crate::driver::SERVED_COUNTER;
+use crate::pace::{Pace, Step, StepClock};
+use crate::record::{Counters, Record, SecondRecord};
+use crate::scenario::{Kind, Operation, Scan};
+use crate::view::{View, Violation};
+
+/// The loop checks the bound on outstanding operations after about this many.
+const OPERATIONS_PER_SLICE: f64 = 256.0;
+/// After this many slices it polls, even if it is behind.
+const SLICES_PER_TURN: usize = 16;
+const MAX_POLL_SECONDS: f64 = 0.02;
+const RETRY_DELAY_SECONDS: f64 = 0.02;
+/// A write that still fails this long after its write timeout ends the run.
+const RETRY_TIMEOUT_SECONDS: f64 = 30.0;
+
+/// An operation that is due and not finished. Times are wall-clock seconds of the step.
+struct Pending {
+    operation: Operation,
+    due_at: f64,
+    sent_at: f64,
+    /// The event time up to which operations had been started when this one was sent.
+    issued_before: f64,
+    generation: u8,
+    /// Whether a failed attempt may have been applied.
+    is_repeated: bool,
+}
+
+/// The outstanding reads, in two generations. When the older has none left, every outstanding read
+/// was sent at `start` or later, and the generations swap.
+#[derive(Default)]
+struct ReadGenerations {
+    counts: [usize; 2],
+    current: u8,
+    start: f64,
+}
+
+struct StepRunner<'a> {
+    generator: &'a mut Generator,
+    pace: Pace,
+    max_lag: f64,
+    is_dropping_reads: bool,
+    write_timeout: f64,
+    clock_error: f64,
+    /// The clock is read once per turn.
+    now: f64,
+    is_timed: bool,
+    issued_before: f64,
+    event_end: f64,
+    slice_length: f64,
+    due: Vec<(f64, Operation)>,
+    pending: Slab<Pending>,
+    retries: VecDeque<(f64, usize)>,
+    reads: ReadGenerations,
+    record: Record,
+}
+
+/// Runs `step` until all of its operations have finished.
+pub(super) fn run_step(generator: &mut Generator, step: &Step) -> Result<Record> {
+    let clock = StepClock::new(step.wall_start);
+    while clock.get_seconds() < 0.0 {
+        generator.driver.poll(get_poll_timeout(-clock.get_seconds()))?;
+    }
+    let (warmup, length) = (step.warmup.as_secs_f64(), step.get_length().as_secs_f64());
+    let batch_interval = generator.plan.batch_interval.as_secs_f64();
+    let mut runner = StepRunner::new(generator, step);
+    let mut baseline = None;
+    loop {
+        runner.advance_clock(clock.get_seconds());
+        if runner.now >= warmup && baseline.is_none() {
+            runner.is_timed = true;
+            baseline = Some((runner.generator.driver.get_counters(), get_process_cpu_seconds()));
+        }
+        while let Some(completion) = runner.generator.driver.pop_completion() {
+            runner.handle_completion(completion)?;
+        }
+        runner.forget_acknowledgements();
+        runner.start_due_operations();
+        if runner.has_started_all() && runner.pending.is_empty() && runner.now >= length {
+            break;
+        }
+        let timeout = runner.get_idle_seconds(batch_interval);
+        runner.generator.driver.poll(get_poll_timeout(timeout))?;
+    }
+    let (initial_counters, initial_cpu_seconds) = baseline.expect("the warm-up is over");
+    let mut record = runner.record;
+    record.elapsed_seconds = runner.now - warmup;
+    record.counters = subtract_counters(generator.driver.get_counters(), &initial_counters);
+    record.served_counts.extend(record.counters.get(SERVED_COUNTER));
+    if generator.own_writes.share.index.is_multiple_of(generator.plan.thread_count) {
+        record.cpu_seconds = get_process_cpu_seconds() - initial_cpu_seconds;
+    }
+    Ok(record)
+}
+
+fn get_poll_timeout(seconds: f64) -> Duration {
+    Duration::from_nanos((seconds.min(MAX_POLL_SECONDS) * 1e9) as u64)
+}
+
+fn get_process_cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+fn subtract_counters(mut counters: Counters, baseline: &Counters) -> Counters {
+    for (name, count) in &mut counters {
+        *count = count.saturating_sub(baseline.get(name).copied().unwrap_or(0));
+    }
+    counters
+}
+
+impl<'a> StepRunner<'a> {
+    fn new(generator: &'a mut Generator, step: &Step) -> Self {
+        let plan = &generator.plan;
+        let pace = Pace::new(&plan.workload, step);
+        let density = plan.workload.get_operation_density() / plan.get_generator_count() as f64;
+        Self {
+            pace,
+            max_lag: step.max_lag.map_or(f64::INFINITY, |lag| lag.as_secs_f64()),
+            is_dropping_reads: false,
+            write_timeout: plan.write_timeout.as_secs_f64(),
+            clock_error: plan.clock_error.as_secs_f64(),
+            now: 0.0,
+            is_timed: false,
+            issued_before: step.event_start,
+            event_end: pace.get_event_end(),
+            slice_length: OPERATIONS_PER_SLICE.min(plan.max_outstanding as f64) / density,
+            due: Vec::new(),
+            pending: Slab::new(),
+            retries: VecDeque::new(),
+            reads: ReadGenerations::default(),
+            record: Record::default(),
+            generator,
+        }
+    }
+
+    /// Times order acknowledgements and reads, so no two turns may share one.
+    fn advance_clock(&mut self, now: f64) {
+        self.now = now.max(self.now.next_up());
+        self.record.timeline.resize_with(self.now as usize + 1, SecondRecord::default);
+    }
+
+    fn has_room(&self) -> bool {
+        self.pending.len() < self.generator.plan.max_outstanding
+    }
+
+    fn has_started_all(&self) -> bool {
+        self.issued_before >= self.event_end
+    }
+
+    fn get_idle_seconds(&self, batch_interval: f64) -> f64 {
+        if self.has_started_all() || !self.has_room() {
+            return MAX_POLL_SECONDS;
+        }
+        if self.issued_before < self.pace.get_event_time(self.now) {
+            return 0.0;
+        }
+        let next_time = self.generator.scenario.get_next_time().min(self.event_end);
+        (self.pace.get_wall_time(next_time) - self.now).max(batch_interval)
+    }
+
+    fn forget_acknowledgements(&mut self) {
+        let reads = &mut self.reads;
+        if reads.counts[usize::from(reads.current ^ 1)] == 0 {
+            self.generator.own_writes.forget_writes(reads.start);
+            (reads.current, reads.start) = (reads.current ^ 1, self.now);
+        }
+    }
+
+    fn start_due_operations(&mut self) {
+        while let Some((_, tag)) = self.retries.pop_front_if(|(time, _)| *time <= self.now) {
+            self.send_pending(tag);
+        }
+        let event_time = self.pace.get_event_time(self.now);
+        let mut due = std::mem::take(&mut self.due);
+        for _ in 0..SLICES_PER_TURN {
+            if self.issued_before >= event_time || !self.has_room() {
+                break;
+            }
+            let lag = self.now - self.pace.get_wall_time(self.issued_before);
+            self.is_dropping_reads |= lag > self.max_lag;
+            self.issued_before = event_time.min(self.issued_before + self.slice_length);
+            self.generator.scenario.take_due(self.issued_before, &mut due);
+            for (time, operation) in due.drain(..) {
+                if self.is_dropping_reads && operation.is_read() {
+                    self.record.findings.dropped_reads += 1;
+                } else {
+                    self.start_operation(operation, self.pace.get_wall_time(time), None);
+                }
+            }
+        }
+        self.due = due;
+    }
+
+    /// Starts `operation`. A further page of a scan continues after `last_key`.
+    #[inline]
+    fn start_operation(&mut self, operation: Operation, due_at: f64, last_key: Option<&[u8]>) {
+        let Generator { scenario, driver, own_writes, .. } = &mut *self.generator;
+        let slot = self.pending.vacant_entry();
+        let is_ready = match operation {
+            Operation::Write { id, .. } => own_writes.add_write(id, slot.key()),
+            _ => true,
+        };
+        if is_ready {
+            driver.submit(slot.key() as u64, create_request(&**scenario, &operation, last_key));
+        }
+        let generation = self.reads.current;
+        self.reads.counts[usize::from(generation)] += usize::from(operation.is_read());
+        let (sent_at, issued_before, is_repeated) = (self.now, self.issued_before, false);
+        slot.insert(Pending { operation, due_at, sent_at, issued_before, generation, is_repeated });
+    }
+
+    fn send_pending(&mut self, tag: usize) {
+        let request = create_request(&*self.generator.scenario, &self.pending[tag].operation, None);
+        self.generator.driver.submit(tag as u64, request);
+    }
+
+    #[inline]
+    fn handle_completion(&mut self, completion: Completion) -> Result<()> {
+        let tag = completion.tag as usize;
+        let response = match &completion.result {
+            Ok(response) => response,
+            Err(error) => return self.handle_failure(tag, error),
+        };
+        let mut pending = self.remove_pending(tag);
+        let kind = pending.operation.get_kind();
+        let result = self.check_answer(&mut pending, response);
+        if let Err(violation) = result {
+            self.record.findings.add_violation(kind, violation);
+        }
+        let Pending { operation, due_at, .. } = pending;
+        let is_late = !operation.is_read() && self.now - due_at > self.write_timeout;
+        self.record.findings.late_writes += u64::from(is_late);
+        match (operation, response) {
+            (Operation::Write { id, .. }, _) => {
+                if let Some(next) = self.generator.own_writes.acknowledge_write(id, self.now) {
+                    self.send_pending(next);
+                }
+            }
+            (Operation::ReadModifyWrite { entry, version }, _) => {
+                self.start_operation(Operation::Overwrite { entry, version }, self.now, None);
+            }
+            (Operation::Scan(scan), Response::Page { entries, is_last }) if result.is_ok() => {
+                self.record.entry_count += if self.is_timed { entries.len() as u64 } else { 0 };
+                if scan.missing_count > 0 && !is_last {
+                    self.start_operation(Operation::Scan(scan), due_at, entries.get_last_key());
+                    return Ok(());
+                }
+                if scan.missing_count == 0 && scan.page_count > 1 && !self.has_started_all() {
+                    let (missing_count, page_count) = (scan.page_limit, scan.page_count - 1);
+                    let next = Operation::Scan(Scan { missing_count, page_count, ..scan });
+                    self.start_operation(next, self.now, entries.get_last_key());
+                }
+            }
+            _ => {}
+        }
+        self.record_latency(kind, due_at, completion.round_trips);
+        Ok(())
+    }
+
+    #[inline]
+    fn remove_pending(&mut self, tag: usize) -> Pending {
+        let pending = self.pending.remove(tag);
+        let read_count = &mut self.reads.counts[usize::from(pending.generation)];
+        *read_count -= usize::from(pending.operation.is_read());
+        pending
+    }
+
+    #[inline]
+    fn check_answer(
+        &mut self,
+        pending: &mut Pending,
+        response: &Response,
+    ) -> Result<(), Violation> {
+        let required_before =
+            self.pace.get_event_time(pending.sent_at - self.write_timeout - self.clock_error);
+        let permitted_before = self.pace.get_event_time(self.now + self.clock_error);
+        let view = View {
+            settled_before: self.pace.event_start,
+            required_before,
+            issued_before: pending.issued_before,
+            permitted_before,
+            sent_at: pending.sent_at,
+            trim: self.generator.get_trim_bounds(&self.pace, required_before, permitted_before),
+            own_writes: &self.generator.own_writes,
+        };
+        let scenario = &mut *self.generator.scenario;
+        if let Operation::Overwrite { entry, .. } = pending.operation {
+            scenario.record_overwrite(entry, &view, self.now);
+        }
+        check_response(scenario, &mut pending.operation, pending.is_repeated, response, &view)
+    }
+
+    #[inline]
+    fn record_latency(&mut self, kind: Kind, due_at: f64, round_trips: u32) {
+        let latency_us = ((self.now - due_at) * 1e6) as u32;
+        if kind != Kind::Trim {
+            self.get_current_second().latency_us.record(latency_us.into());
+        }
+        if self.is_timed {
+            let record = &mut self.record.kinds[kind as usize];
+            record.latency_us.record(latency_us.into());
+            record.round_trips.record(round_trips.into());
+        }
+    }
+
+    #[inline]
+    fn get_current_second(&mut self) -> &mut SecondRecord {
+        self.record.timeline.last_mut().expect("advance_clock adds the current second")
+    }
+
+    /// Counts a failure. A write is always retried, since later answers depend on it.
+    #[cold]
+    fn handle_failure(&mut self, tag: usize, error: &Error) -> Result<()> {
+        self.get_current_second().failure_count += 1;
+        let pending = &mut self.pending[tag];
+        let kind = pending.operation.get_kind();
+        self.record.findings.add_failure(kind, error);
+        if pending.operation.is_read() {
+            self.remove_pending(tag);
+        } else if *error == Error::PoolFull && !self.generator.plan.tolerates_faults {
+            bail!("the pool is full: raise --capacity, or lower --entries, --rate or --duration");
+        } else if self.now - pending.sent_at > self.write_timeout + RETRY_TIMEOUT_SECONDS {
+            bail!("one {kind} kept failing for {:.0} s: {error}", self.now - pending.sent_at);
+        } else {
+            pending.is_repeated |= error.may_have_applied();
+            self.retries.push_back((self.now + RETRY_DELAY_SECONDS, tag));
+        }
+        Ok(())
+    }
+}

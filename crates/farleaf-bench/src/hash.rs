@@ -1,0 +1,99 @@
+//! The hash stream from which every key, value and write time derives.
+
+/// Returns the first output of SplitMix64 seeded with `seed`.
+#[inline]
+pub(crate) fn mix(seed: u64) -> u64 {
+    let state = seed.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let state = (state ^ (state >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let state = (state ^ (state >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    state ^ (state >> 31)
+}
+
+/// The sequence `h(0), h(1), ...` of one entry.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct HashStream(u64);
+
+impl HashStream {
+    #[inline]
+    pub(crate) fn new(prefix_hash: u64, index: u64) -> Self {
+        Self(mix(prefix_hash.wrapping_add(index)))
+    }
+
+    /// Returns `h(position)`.
+    #[inline]
+    pub(crate) fn get_word(self, position: u64) -> u64 {
+        mix(self.0.wrapping_add(position))
+    }
+
+    /// Returns `u(position)`, in [0, 1).
+    #[inline]
+    pub(crate) fn get_fraction(self, position: u64) -> f64 {
+        (self.get_word(position) >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    /// Returns `length(position)`, in `min..=max`.
+    #[inline]
+    pub(crate) fn get_length(self, position: u64, [min, max]: [usize; 2]) -> usize {
+        if min == max {
+            return min;
+        }
+        min + (self.get_word(position) % (max - min + 1) as u64) as usize
+    }
+
+    /// Fills `output` with the start of `bytes(position)`.
+    #[inline]
+    pub(crate) fn fill_bytes(self, position: u64, output: &mut [u8]) {
+        let (words, tail) = output.as_chunks_mut::<8>();
+        for (word, position) in words.iter_mut().zip(position..) {
+            *word = self.get_word(position).to_be_bytes();
+        }
+        if !tail.is_empty() {
+            let word = self.get_word(position + words.len() as u64).to_be_bytes();
+            tail.copy_from_slice(&word[..tail.len()]);
+        }
+    }
+
+    /// Returns whether `bytes`, after its first `skipped` bytes, is the start of `bytes(position)`.
+    /// `bytes` has at least 8 bytes, so the last partial word is compared with a single load.
+    #[inline]
+    pub(crate) fn matches_bytes(self, position: u64, bytes: &[u8], skipped: usize) -> bool {
+        let (words, tail) = bytes[skipped..].as_chunks::<8>();
+        let mut difference = 0;
+        for (word, position) in words.iter().zip(position..) {
+            difference |= u64::from_be_bytes(*word) ^ self.get_word(position);
+        }
+        if !tail.is_empty() {
+            let unused_bits = 64 - 8 * tail.len();
+            let last = u64::from_be_bytes(*bytes.last_chunk().expect("bytes has a whole word"));
+            let expected = self.get_word(position + words.len() as u64);
+            difference |= (last ^ (expected >> unused_bits)) << unused_bits;
+        }
+        difference == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mix_matches_splitmix64() {
+        assert_eq!(mix(0), 0xe220_a839_7b1d_cdaf);
+        assert_eq!(mix(1_234_567), 6_457_827_717_110_365_317);
+    }
+
+    #[test]
+    fn every_changed_bit_is_detected() {
+        let stream = HashStream::new(1, 2);
+        for length in 8..30 {
+            let mut bytes = vec![0; length];
+            stream.fill_bytes(5, &mut bytes[1..]);
+            assert!(stream.matches_bytes(5, &bytes, 1));
+            for bit in 0..length * 8 {
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                assert_eq!(stream.matches_bytes(5, &bytes, 1), bit < 8);
+                bytes[bit / 8] ^= 1 << (bit % 8);
+            }
+        }
+    }
+}

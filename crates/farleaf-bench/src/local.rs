@@ -1,0 +1,140 @@
+//! `farleaf bench`: a whole benchmark from one machine.
+
+mod coordinator;
+pub(crate) mod deployment;
+pub(crate) mod fleet;
+mod sizing;
+mod valkey;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, value_parser};
+use farleaf::WriteMode;
+
+use crate::arguments::{DriverName, OutputArguments, RunArguments, UsageError, count_cores};
+use crate::driver::Target;
+use crate::plan::Plan;
+use crate::report::Report;
+use crate::units::parse_count;
+use coordinator::Coordinator;
+use deployment::{ClusterArguments, Deployment};
+use fleet::Fleet;
+
+/// The processes of one machine share its clock.
+pub(crate) const LOCAL_CLOCK_ERROR: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Debug)]
+enum Rates {
+    Max,
+    Steps(Vec<u64>),
+}
+
+fn parse_rates(text: &str) -> Result<Rates, String> {
+    if text.trim().eq_ignore_ascii_case("max") {
+        return Ok(Rates::Max);
+    }
+    let rates = text.split(',').map(parse_count).collect::<Result<_, _>>();
+    rates.map(Rates::Steps).map_err(|error| format!("{error}, a list of them, or max"))
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct LocalArguments {
+    /// The entries of the history, such as 100M [default: sized to the machine]
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    entries: Option<u64>,
+    /// Operations per second, a list such as 1M,2M with one step each, or max to search for the
+    /// highest rate within --p99
+    #[arg(long, value_name = "N|max", default_value = "max", value_parser = parse_rates)]
+    rate: Rates,
+    /// The number of generator processes [default: half the cores, at least 2]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=4096))]
+    compute_servers: Option<u64>,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    #[command(flatten)]
+    run: RunArguments,
+    /// Continue on the entries of an earlier run, which ended at --start
+    #[arg(long, requires = "memory")]
+    no_load: bool,
+    /// Verify the tree, both replicas and the allocator afterwards
+    #[arg(long)]
+    check: bool,
+    /// The server program of --driver valkey, which has --memory-servers shards
+    #[arg(long, value_name = "PATH", default_value = "valkey-server")]
+    valkey_server: PathBuf,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+impl LocalArguments {
+    fn create_plan(&self) -> Result<Plan> {
+        let entry_count =
+            self.entries.unwrap_or_else(|| sizing::choose_entry_count(&self.run.workload));
+        let process_count = self.compute_servers.unwrap_or((count_cores() as u64 / 2).max(2));
+        let plan = self.run.create_plan(entry_count, process_count, LOCAL_CLOCK_ERROR)?;
+        if let Rates::Steps(rates) = &self.rate {
+            plan.schedule_steps(rates, SystemTime::now())?;
+        }
+        ensure!(
+            self.run.driver != DriverName::Valkey
+                || !(self.check || self.cluster.has_existing_pool()),
+            "--driver valkey allows neither --check nor --memory"
+        );
+        ensure!(
+            self.run.driver != DriverName::Resp || self.run.write_mode == WriteMode::default(),
+            "--driver resp allows only the default --write-mode"
+        );
+        Ok(plan)
+    }
+
+    fn start_deployment(&self, plan: &Plan, token: Option<&[u8]>) -> Result<Deployment> {
+        if self.run.driver == DriverName::Valkey {
+            return self.cluster.start_valkey(&self.valkey_server);
+        }
+        let estimate_bytes = || match &self.rate {
+            Rates::Max => sizing::estimate_search_bytes(plan),
+            Rates::Steps(rates) => {
+                sizing::estimate_pool_bytes(plan, rates.iter().sum::<u64>() as f64)
+            }
+        };
+        self.cluster.start_pool(estimate_bytes, token)
+    }
+
+    pub(crate) fn run(self, token: Option<&[u8]>) -> Result<ExitCode> {
+        let plan = self.create_plan().context(UsageError)?;
+        let mut deployment = self.start_deployment(&plan, token)?;
+        let pool = self.run.create_pool_settings(deployment.get_addresses().to_vec());
+        let target = match self.run.driver {
+            DriverName::Library | DriverName::Resp => Target::Library(pool.clone()),
+            DriverName::Client => Target::Client(pool.clone()),
+            DriverName::Valkey => Target::Valkey(pool.addresses.clone()),
+        };
+        let mut report =
+            Report::new(&plan, self.run.describe_environment(deployment.count_servers()?));
+        let mut fleet = Fleet::start(deployment.get_launcher(), &plan, &target)?;
+        if !self.no_load {
+            report.load = Some(fleet.load_entries(self.cluster.has_existing_pool())?);
+        }
+        if self.run.driver == DriverName::Resp {
+            fleet.close();
+            let addresses = deployment.start_resp_servers(&plan, &pool)?;
+            fleet = Fleet::start(deployment.get_launcher(), &plan, &Target::Resp(addresses))?;
+        }
+        let mut coordinator =
+            Coordinator::new(&plan, &deployment, fleet, &mut report, self.output.timeline);
+        match &self.rate {
+            Rates::Max => coordinator.run_search()?,
+            Rates::Steps(rates) => coordinator.run_steps(rates)?,
+        }
+        let full_scan = coordinator.verify_entries()?;
+        deployment.stop_resp_servers();
+        report.add_full_scan(&full_scan, Some(deployment.get_used_bytes()?));
+        if self.check {
+            report.add_check(deployment.check_pool()?);
+        }
+        report.print_result(self.output.json, self.output.timeline)
+    }
+}

@@ -1,0 +1,134 @@
+//! The parcel workloads of docs/workloads.md: timestamped entries in depots.
+
+mod check;
+mod depot;
+mod history;
+mod reads;
+mod writes;
+
+use std::ops::{Bound, Range};
+
+use farleaf::{Bytes, Entries, KeyRange};
+
+use crate::scenario::{self, EntryId, Extent, Operation, Scan, Scenario, Share, WriteId};
+use crate::view::{View, Violation};
+use crate::workload::ParcelMix;
+use check::Checker;
+use history::History;
+use reads::ReadSchedule;
+use writes::WriteSchedule;
+
+pub(crate) use writes::Retention;
+
+pub(crate) struct ParcelScenario {
+    history: History,
+    writes: WriteSchedule,
+    reads: ReadSchedule,
+}
+
+impl ParcelScenario {
+    /// Creates the scenario of one generator, whose first operation is at `start` or later.
+    pub(crate) fn new(
+        mix: &ParcelMix,
+        history_length: f64,
+        share: Share,
+        start: f64,
+        retention: Option<Retention>,
+    ) -> Self {
+        let history = History::new(mix, history_length);
+        let writes = WriteSchedule::new(&history, share, start, retention);
+        let reads = ReadSchedule::new(&history, share, start);
+        Self { history, writes, reads }
+    }
+}
+
+impl Scenario for ParcelScenario {
+    fn take_due(&mut self, end: f64, operations: &mut Vec<(f64, Operation)>) {
+        self.writes.take_due(&self.history, end, operations);
+        self.reads.take_due(&self.history, end, operations);
+    }
+
+    fn get_next_time(&self) -> f64 {
+        self.writes.get_next_time().min(self.reads.get_next_time())
+    }
+
+    fn create_key(&self, entry: EntryId, is_miss: bool) -> Bytes {
+        let depot = self.history.get_depot(entry.depot);
+        depot.create_key(depot.get_entry(entry.index), is_miss)
+    }
+
+    fn create_entry(&self, write: WriteId) -> (Bytes, Bytes) {
+        let depot = self.history.get_depot(write.entry.depot);
+        let entry = depot.get_entry(write.entry.index);
+        (depot.create_key(entry, false), depot.create_value(entry, write.number as u8))
+    }
+
+    fn list_extents(&self, times: Range<f64>) -> Vec<Extent> {
+        let mut depots: Vec<_> = self.history.depots.iter().collect();
+        depots.sort_by_key(|depot| depot.key_prefix);
+        let deleted_before = self.history.get_all_deleted_time(times.end);
+        let create_extent = |depot: &depot::Depot| {
+            let end = depot.find_first_after(times.end - self.history.insert_delay.start);
+            let start = depot.find_first_at(times.start.max(deleted_before));
+            Extent { depot: depot.id, indexes: start.min(end)..end }
+        };
+        depots.into_iter().map(create_extent).collect()
+    }
+
+    fn append_entries(&self, extent: &Extent, time: f64, entries: &mut Entries) {
+        let depot = self.history.get_depot(extent.depot);
+        for entry in extent.indexes.clone().map(|index| depot.get_entry(index)) {
+            if let Some(version) = self.history.get_version(entry, time) {
+                entries.push(&depot.create_key(entry, false), &depot.create_value(entry, version));
+            }
+        }
+    }
+
+    fn get_depot_range(&self, depot: u16, cutoff: f64) -> KeyRange {
+        let depot = self.history.get_depot(depot);
+        let create_prefix = |prefix: u16| Bytes::from_slice(&prefix.to_be_bytes());
+        let end = if cutoff.is_finite() {
+            Some(depot.create_tick_prefix(depot.find_tick_at(cutoff)))
+        } else {
+            depot.key_prefix.checked_add(1).map(create_prefix)
+        };
+        let start = Bound::Included(create_prefix(depot.key_prefix));
+        KeyRange { start, end: end.map_or(Bound::Unbounded, Bound::Excluded) }
+    }
+
+    fn check_lookup(
+        &self,
+        entry: EntryId,
+        value: Option<&[u8]>,
+        view: &View<'_>,
+    ) -> Result<(), Violation> {
+        let checker = Checker::new(&self.history, entry.depot, view);
+        let entry = self.history.get_depot(entry.depot).get_entry(entry.index);
+        match value {
+            Some(value) => checker.check_present(entry, value),
+            None => checker.check_absent(entry),
+        }
+    }
+
+    fn is_trimmable(&self, entry: EntryId, view: &View<'_>) -> bool {
+        let depot = self.history.get_depot(entry.depot);
+        entry.index < depot.find_first_at(view.trim.permitted_before)
+    }
+
+    fn check_page(
+        &self,
+        scan: &mut Scan,
+        page: &Entries,
+        is_last: bool,
+        view: &View<'_>,
+    ) -> Result<(), Violation> {
+        let depot = self.history.get_depot(scan.extent.depot);
+        let checker = Checker::new(&self.history, depot.id, view);
+        let mut group = depot::TickGroup::NONE;
+        let check_entry = |key: &[u8], value: &[u8]| match depot.identify_key(key, &mut group) {
+            Some(entry) => checker.check_present(entry, value).map(|()| Some(entry.index)),
+            None => Ok(None),
+        };
+        scenario::check_page(scan, page, is_last, check_entry, |gap| checker.check_gap(gap))
+    }
+}

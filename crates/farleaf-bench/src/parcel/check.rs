@@ -1,0 +1,99 @@
+//! Whether an answer about the entries of a depot is right.
+
+use std::ops::Range;
+
+use super::depot::{Depot, Entry};
+use super::history::History;
+use crate::scenario::{EntryId, WriteId};
+use crate::view::{Problem, View, Violation};
+
+/// The checks of one read.
+pub(super) struct Checker<'a> {
+    history: &'a History,
+    depot: &'a Depot,
+    view: &'a View<'a>,
+}
+
+impl<'a> Checker<'a> {
+    #[inline]
+    pub(super) fn new(history: &'a History, depot: u16, view: &'a View<'a>) -> Self {
+        Self { history, depot: history.get_depot(depot), view }
+    }
+
+    fn get_id(&self, index: u64) -> EntryId {
+        EntryId { depot: self.depot.id, index }
+    }
+
+    fn report_problem(&self, entry: Entry, problem: Problem) -> Result<(), Violation> {
+        Err(Violation { problem, entry: self.get_id(entry.index) })
+    }
+
+    /// Returns whether the timestamp of `entry` precedes `time` by more than the rounding error.
+    #[inline]
+    fn is_older(&self, entry: Entry, time: f64) -> bool {
+        (entry.tick + 1) as f64 * self.history.tick_seconds < time
+    }
+
+    #[inline]
+    pub(super) fn check_present(&self, entry: Entry, value: &[u8]) -> Result<(), Violation> {
+        let Some(version) = self.depot.identify_value(entry, value) else {
+            return self.report_problem(entry, Problem::UnknownValue);
+        };
+        let is_settled = self.history.is_insert_only
+            && version == 0
+            && self.history.is_long_inserted(entry, self.view.permitted_before)
+            && !self.is_older(entry, self.view.trim.required_before);
+        if is_settled { Ok(()) } else { self.check_version(entry, version.into()) }
+    }
+
+    fn check_version(&self, entry: Entry, version: u16) -> Result<(), Violation> {
+        let times = self.history.get_write_times(entry);
+        if version > times.update_count {
+            return self.report_problem(entry, Problem::UnknownValue);
+        }
+        if times.get_time(version) >= Some(self.view.permitted_before) {
+            return self.report_problem(entry, Problem::Premature);
+        }
+        let trim = &self.view.trim;
+        if self.is_older(entry, trim.required_before)
+            && times.get_time(times.update_count) < Some(trim.settled_before)
+        {
+            return self.report_problem(entry, Problem::Overdue);
+        }
+        let next = WriteId { entry: self.get_id(entry.index), number: version + 1 };
+        times.get_time(next.number).map_or(Ok(()), |time| self.view.check_missing(next, time))
+    }
+
+    pub(super) fn check_absent(&self, entry: Entry) -> Result<(), Violation> {
+        let times = self.history.get_write_times(entry);
+        if times.delete_at.is_some_and(|time| time < self.view.permitted_before) {
+            return Ok(());
+        }
+        let insert = WriteId { entry: self.get_id(entry.index), number: 0 };
+        let result = times.get_time(0).map_or(Ok(()), |at| self.view.check_missing(insert, at));
+        result.or_else(|violation| {
+            let is_trimmed = entry.tick < self.depot.find_tick_at(self.view.trim.permitted_before);
+            if is_trimmed { Ok(()) } else { Err(violation) }
+        })
+    }
+
+    /// Returns an index from which no insert precedes `time`.
+    fn estimate_first_uninserted(&self, time: f64) -> u64 {
+        let timestamp = time - self.history.insert_delay.start + self.history.tick_seconds;
+        ((timestamp * self.depot.rate) as u64).saturating_add(2)
+    }
+
+    /// Checks that each of `indexes` may be absent, and visits only those that might not.
+    pub(super) fn check_gap(&self, indexes: Range<u64>) -> Result<(), Violation> {
+        let deleted_before = self.history.get_all_deleted_time(self.view.permitted_before);
+        let removed_before = deleted_before.max(self.view.trim.permitted_before);
+        let start = indexes.start.max(self.depot.find_first_at(removed_before));
+        let required_end = self.estimate_first_uninserted(self.view.required_before);
+        let issued_end = self.estimate_first_uninserted(self.view.issued_before);
+        let share = self.view.own_writes.share;
+        let own_start = share.find_own_index(self.get_id(start.max(required_end.min(indexes.end))));
+        let own = (own_start..issued_end.min(indexes.end)).step_by(share.count as usize);
+        let mut suspects = (start..required_end.min(indexes.end)).chain(own);
+        suspects.try_for_each(|index| self.check_absent(self.depot.get_entry(index)))
+    }
+}

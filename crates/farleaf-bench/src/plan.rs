@@ -1,0 +1,94 @@
+//! The settings that all generators of a run share.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::pace::{Pace, Step};
+use crate::parcel::{ParcelScenario, Retention};
+use crate::scenario::{Scenario, Share};
+use crate::view::Victims;
+use crate::workload::{Mix, Workload};
+use crate::ycsb::YcsbScenario;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Plan {
+    pub(crate) workload: Workload,
+    pub(crate) entry_count: u64,
+    /// The event time of the first operation.
+    pub(crate) start: f64,
+    pub(crate) process_count: u64,
+    /// Generators per process.
+    pub(crate) thread_count: u64,
+    pub(crate) write_timeout: Duration,
+    pub(crate) clock_error: Duration,
+    pub(crate) warmup: Duration,
+    pub(crate) duration: Duration,
+    pub(crate) p99_limit: Duration,
+    pub(crate) retention: Option<Retention>,
+    pub(crate) victims: Victims,
+    /// Whether an operation may fail without failing the run.
+    pub(crate) tolerates_faults: bool,
+    /// Bound on the operations that one generator has started and not finished.
+    pub(crate) max_outstanding: usize,
+    /// A generator that gets no reply collects due operations for this long.
+    pub(crate) batch_interval: Duration,
+}
+
+impl Plan {
+    pub(crate) fn get_history_length(&self) -> f64 {
+        self.workload.get_history_length(self.entry_count)
+    }
+
+    pub(crate) fn get_generator_count(&self) -> u64 {
+        self.process_count * self.thread_count
+    }
+
+    /// Returns the age at which a write is required, in wall-clock seconds.
+    pub(crate) fn get_visibility_delay(&self) -> Duration {
+        self.write_timeout + self.clock_error
+    }
+
+    pub(crate) fn create_scenario(&self, share: Share) -> Box<dyn Scenario> {
+        match &self.workload.mix {
+            Mix::Parcel(mix) => {
+                let length = self.get_history_length();
+                Box::new(ParcelScenario::new(mix, length, share, self.start, self.retention))
+            }
+            Mix::Ycsb(mix) => Box::new(YcsbScenario::new(mix, self.entry_count, share, self.start)),
+        }
+    }
+
+    /// Returns one step of the full duration per rate. Between two steps there is time for every
+    /// write to complete.
+    pub(crate) fn schedule_steps(
+        &self,
+        rates: &[u64],
+        wall_start: SystemTime,
+    ) -> Result<Vec<Step>> {
+        let (warmup, duration) = (self.warmup, self.duration);
+        let mut step = Step {
+            wall_start,
+            event_start: self.start,
+            rate: 0.0,
+            warmup,
+            duration,
+            max_lag: None,
+        };
+        let mut steps = Vec::new();
+        for &rate in rates {
+            step.rate = rate as f64;
+            steps.push(step);
+            step.event_start = Pace::new(&self.workload, &step).get_event_end();
+            step.wall_start += step.get_length() + self.get_visibility_delay();
+        }
+        ensure!(
+            step.event_start <= self.workload.get_max_time(self.entry_count),
+            "the run inserts more entries than {} allows with --entries {}",
+            self.workload.name,
+            self.entry_count
+        );
+        Ok(steps)
+    }
+}

@@ -1,0 +1,168 @@
+//! What generators measure during one command. Records merge across threads and processes.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use serde::{Deserialize, Serialize};
+
+use crate::histogram::Histogram;
+use crate::scenario::Kind;
+use crate::view::{Problem, Violation};
+
+const MAX_EXAMPLES: usize = 5;
+
+/// Named totals of a driver, such as `frame_count`.
+pub(crate) type Counters = BTreeMap<String, u64>;
+
+/// Everything that went wrong, warm-up included.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Findings {
+    wrong_answers: u64,
+    /// Answers that are wrong unless a write exceeded the write timeout.
+    overdue_answers: u64,
+    /// Errors, one per attempt.
+    pub(crate) failed_operations: u64,
+    /// Writes acknowledged later than the write timeout.
+    pub(crate) late_writes: u64,
+    pub(crate) dropped_reads: u64,
+    wrong_examples: Vec<String>,
+    overdue_examples: Vec<String>,
+    failure_examples: Vec<String>,
+}
+
+fn add_example(examples: &mut Vec<String>, example: impl Display) {
+    if examples.len() < MAX_EXAMPLES {
+        let example = example.to_string();
+        if !examples.contains(&example) {
+            examples.push(example);
+        }
+    }
+}
+
+impl Findings {
+    #[cold]
+    pub(crate) fn add_violation(&mut self, kind: Kind, violation: Violation) {
+        let (count, examples) = match violation.problem {
+            Problem::Overdue => (&mut self.overdue_answers, &mut self.overdue_examples),
+            _ => (&mut self.wrong_answers, &mut self.wrong_examples),
+        };
+        *count += 1;
+        add_example(examples, format_args!("wrong {kind} answer: {violation}"));
+    }
+
+    #[cold]
+    pub(crate) fn add_failure(&mut self, kind: Kind, error: &farleaf::Error) {
+        self.failed_operations += 1;
+        add_example(&mut self.failure_examples, format_args!("failed {kind}: {error}"));
+    }
+
+    /// Returns the wrong answers. Call it on the findings of all generators together, since a late
+    /// write of one excuses the overdue answers of the others.
+    pub(crate) fn count_wrong_answers(&self) -> u64 {
+        self.wrong_answers + self.overdue_answers - self.count_unjudged_answers()
+    }
+
+    pub(crate) fn count_unjudged_answers(&self) -> u64 {
+        if self.late_writes > 0 { self.overdue_answers } else { 0 }
+    }
+
+    /// Returns descriptions of the first wrong answers.
+    pub(crate) fn list_wrong_examples(&self) -> Vec<String> {
+        let overdue = self.overdue_examples.iter().filter(|_| self.late_writes == 0);
+        self.wrong_examples.iter().chain(overdue).cloned().collect()
+    }
+
+    pub(crate) fn list_failure_examples(&self) -> &[String] {
+        &self.failure_examples
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.wrong_answers += other.wrong_answers;
+        self.overdue_answers += other.overdue_answers;
+        self.failed_operations += other.failed_operations;
+        self.late_writes += other.late_writes;
+        self.dropped_reads += other.dropped_reads;
+        for (examples, added) in [
+            (&mut self.wrong_examples, other.wrong_examples),
+            (&mut self.overdue_examples, other.overdue_examples),
+            (&mut self.failure_examples, other.failure_examples),
+        ] {
+            added.iter().for_each(|example| add_example(examples, example));
+        }
+    }
+}
+
+/// The timed operations of one type.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct KindRecord {
+    pub(crate) latency_us: Histogram<6>,
+    pub(crate) round_trips: Histogram<4>,
+}
+
+/// The operations that ended in one second of a step, warm-up included.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SecondRecord {
+    pub(crate) latency_us: Histogram<3>,
+    pub(crate) failure_count: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub(crate) findings: Findings,
+    /// The entries that were loaded, scanned or trimmed.
+    pub(crate) entry_count: u64,
+    /// The length of the timed period, up to its last completion.
+    pub(crate) elapsed_seconds: f64,
+    pub(crate) cpu_seconds: f64,
+    pub(crate) kinds: [KindRecord; Kind::VARIANT_COUNT],
+    pub(crate) timeline: Vec<SecondRecord>,
+    pub(crate) counters: Counters,
+    /// For each generator, the operations that it committed for others.
+    pub(crate) served_counts: Vec<u64>,
+}
+
+impl Record {
+    pub(crate) fn get_kind(&self, kind: Kind) -> &KindRecord {
+        &self.kinds[kind as usize]
+    }
+
+    pub(crate) fn count_operations(&self) -> u64 {
+        Kind::COUNTED.iter().map(|&kind| self.get_kind(kind).latency_us.get_count()).sum()
+    }
+
+    /// Returns the highest latency at `quantile` among the operation types, in seconds.
+    pub(crate) fn get_worst_latency(&self, quantile: f64) -> f64 {
+        let latencies =
+            Kind::COUNTED.map(|kind| self.get_kind(kind).latency_us.get_quantile(quantile));
+        latencies.into_iter().max().unwrap_or(0) as f64 / 1e6
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.findings.merge(other.findings);
+        self.entry_count += other.entry_count;
+        self.elapsed_seconds = self.elapsed_seconds.max(other.elapsed_seconds);
+        self.cpu_seconds += other.cpu_seconds;
+        for (kind, added) in self.kinds.iter_mut().zip(&other.kinds) {
+            kind.latency_us.merge(&added.latency_us);
+            kind.round_trips.merge(&added.round_trips);
+        }
+        let length = self.timeline.len().max(other.timeline.len());
+        self.timeline.resize_with(length, SecondRecord::default);
+        for (second, added) in self.timeline.iter_mut().zip(&other.timeline) {
+            second.latency_us.merge(&added.latency_us);
+            second.failure_count += added.failure_count;
+        }
+        for (name, count) in other.counters {
+            *self.counters.entry(name).or_default() += count;
+        }
+        self.served_counts.extend(other.served_counts);
+    }
+}
+
+impl FromIterator<Record> for Record {
+    fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
+        let mut total = Self::default();
+        records.into_iter().for_each(|record| total.merge(record));
+        total
+    }
+}

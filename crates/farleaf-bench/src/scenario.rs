@@ -1,0 +1,248 @@
+//! What a generator needs from a workload: its operations, its data and its answer checks.
+
+use std::ops::{Bound, Range};
+
+use farleaf::{Bytes, Entries, KeyRange};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use serde::{Deserialize, Serialize};
+
+use crate::hash::HashStream;
+use crate::view::{Problem, View, Violation};
+
+/// Every index is below this.
+pub(crate) const MAX_INDEX: u64 = 1 << 39;
+
+/// The position of an entry. Within a depot, key order equals index order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct EntryId {
+    pub(crate) depot: u16,
+    pub(crate) index: u64,
+}
+
+/// One write of an entry. The insert has number 0, and each later write the next number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct WriteId {
+    pub(crate) entry: EntryId,
+    pub(crate) number: u16,
+}
+
+/// Consecutive entries of one depot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Extent {
+    pub(crate) depot: u16,
+    pub(crate) indexes: Range<u64>,
+}
+
+/// The part of a scan that is still to be read.
+#[derive(Clone, Debug)]
+pub(crate) struct Scan {
+    pub(crate) extent: Extent,
+    pub(crate) reverse: bool,
+    pub(crate) page_limit: u32,
+    /// The entries that the current page still lacks. A reply may end early at its size limit.
+    pub(crate) missing_count: u32,
+    pub(crate) page_count: u32,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Operation {
+    /// Reads an entry, or with `is_miss` a key next to it that is never inserted.
+    Lookup {
+        entry: EntryId,
+        is_miss: bool,
+    },
+    /// A write that only this generator sends, after the previous write of its entry.
+    Write {
+        id: WriteId,
+        is_delete: bool,
+    },
+    /// An update that any generator may send, with its event time as the version.
+    Overwrite {
+        entry: EntryId,
+        version: f64,
+    },
+    /// A lookup that is followed by an `Overwrite`.
+    ReadModifyWrite {
+        entry: EntryId,
+        version: f64,
+    },
+    Scan(Scan),
+    /// Deletes the entries of a depot whose timestamp precedes the event time `cutoff`.
+    Trim {
+        depot: u16,
+        cutoff: f64,
+    },
+}
+
+/// The type under which an operation is reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Kind {
+    Lookup,
+    Insert,
+    Update,
+    Delete,
+    Scan,
+    Trim,
+}
+
+impl Kind {
+    /// The types that count as operations of the workload.
+    pub(crate) const COUNTED: [Self; 5] =
+        [Self::Lookup, Self::Insert, Self::Update, Self::Delete, Self::Scan];
+    pub(crate) const VARIANT_COUNT: usize = Self::Trim as usize + 1;
+}
+
+impl std::fmt::Display for Kind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl Operation {
+    #[inline]
+    pub(crate) fn get_kind(&self) -> Kind {
+        match self {
+            Self::Lookup { .. } | Self::ReadModifyWrite { .. } => Kind::Lookup,
+            Self::Write { is_delete: true, .. } => Kind::Delete,
+            Self::Write { id, .. } if id.number == 0 => Kind::Insert,
+            Self::Write { .. } | Self::Overwrite { .. } => Kind::Update,
+            Self::Scan(_) => Kind::Scan,
+            Self::Trim { .. } => Kind::Trim,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_read(&self) -> bool {
+        matches!(self, Self::Lookup { .. } | Self::ReadModifyWrite { .. } | Self::Scan(_))
+    }
+}
+
+/// One generator among all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Share {
+    pub(crate) index: u64,
+    pub(crate) count: u64,
+}
+
+impl Share {
+    /// Returns the first index from `entry` on whose writes this generator sends.
+    #[inline]
+    pub(crate) fn find_own_index(self, entry: EntryId) -> u64 {
+        let owner = self.get_owner(entry);
+        entry.index + self.index + if owner > self.index { self.count } else { 0 } - owner
+    }
+
+    #[inline]
+    pub(crate) fn get_owner(self, entry: EntryId) -> u64 {
+        (u64::from(entry.depot) + entry.index) % self.count
+    }
+
+    pub(crate) fn create_random(self, seed: u64) -> Xoshiro256PlusPlus {
+        Xoshiro256PlusPlus::seed_from_u64(HashStream::new(!seed, self.index).get_word(0))
+    }
+}
+
+/// A workload, as seen by one generator. All times are event times.
+pub(crate) trait Scenario {
+    /// Appends the operations that are due before `end`, with their times. The writes of an entry
+    /// are in order.
+    fn take_due(&mut self, end: f64, operations: &mut Vec<(f64, Operation)>);
+
+    /// Returns a lower bound on the time of the next operation.
+    fn get_next_time(&self) -> f64;
+
+    fn create_key(&self, entry: EntryId, is_miss: bool) -> Bytes;
+
+    /// Returns the key and the value of an insert or an update.
+    fn create_entry(&self, write: WriteId) -> (Bytes, Bytes);
+
+    /// Returns the key and the value of an [`Operation::Overwrite`].
+    fn create_overwrite(&self, entry: EntryId, _version: f64) -> (Bytes, Bytes) {
+        self.create_entry(WriteId { entry, number: 1 })
+    }
+
+    /// Notes the acknowledgement, at the wall-clock time `now`, of an [`Operation::Overwrite`].
+    fn record_overwrite(&mut self, _entry: EntryId, _view: &View<'_>, _now: f64) {}
+
+    /// Returns, in key order, the entries that may exist at `times.end` if those with timestamps
+    /// before `times.start` are trimmed. Every depot has an extent.
+    fn list_extents(&self, times: Range<f64>) -> Vec<Extent>;
+
+    /// Appends the entries of `extent` as they are after all writes before `time`.
+    fn append_entries(&self, extent: &Extent, time: f64, entries: &mut Entries);
+
+    /// Returns the keys of `depot` whose timestamp precedes `cutoff`, which may be infinite.
+    fn get_depot_range(&self, depot: u16, cutoff: f64) -> KeyRange;
+
+    fn check_lookup(
+        &self,
+        entry: EntryId,
+        value: Option<&[u8]>,
+        view: &View<'_>,
+    ) -> Result<(), Violation>;
+
+    /// Returns whether a range delete may have removed `entry`.
+    fn is_trimmable(&self, _entry: EntryId, _view: &View<'_>) -> bool {
+        false
+    }
+
+    /// Checks the next `page` of `scan` with [`check_page`], and moves `scan` past it.
+    fn check_page(
+        &self,
+        scan: &mut Scan,
+        page: &Entries,
+        is_last: bool,
+        view: &View<'_>,
+    ) -> Result<(), Violation>;
+
+    fn create_range(&self, extent: &Extent) -> KeyRange {
+        let create_key = |index| self.create_key(EntryId { depot: extent.depot, index }, false);
+        KeyRange {
+            start: Bound::Included(create_key(extent.indexes.start)),
+            end: Bound::Excluded(create_key(extent.indexes.end)),
+        }
+    }
+}
+
+/// Checks the order, the bounds and the completeness of a page, and moves `scan` past it.
+///
+/// `check_entry` checks one returned entry and gives its index, or `None` for a key that is not
+/// generated. `check_gap` checks that a range of indexes, never empty, may be absent.
+#[inline]
+pub(crate) fn check_page(
+    scan: &mut Scan,
+    page: &Entries,
+    is_last: bool,
+    mut check_entry: impl FnMut(&[u8], &[u8]) -> Result<Option<u64>, Violation>,
+    check_gap: impl Fn(Range<u64>) -> Result<(), Violation>,
+) -> Result<(), Violation> {
+    let (depot, Range { mut start, mut end }) = (scan.extent.depot, scan.extent.indexes.clone());
+    let report = |problem, index| Err(Violation { problem, entry: EntryId { depot, index } });
+    if page.len() > scan.missing_count as usize || (page.is_empty() && !is_last) {
+        return report(Problem::PageLength, start);
+    }
+    for (key, value) in page.iter() {
+        let Some(index) = check_entry(key, value)? else {
+            return report(Problem::UnknownKey, if scan.reverse { end } else { start });
+        };
+        if !(start..end).contains(&index) {
+            return report(Problem::OutOfOrder, index);
+        }
+        let gap = if scan.reverse {
+            index + 1..std::mem::replace(&mut end, index)
+        } else {
+            std::mem::replace(&mut start, index + 1)..index
+        };
+        if !gap.is_empty() {
+            check_gap(gap)?;
+        }
+    }
+    if is_last && start < end {
+        check_gap(start..end)?;
+    }
+    scan.extent.indexes = start..end;
+    scan.missing_count -= page.len() as u32;
+    Ok(())
+}

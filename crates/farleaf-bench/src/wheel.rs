@@ -1,0 +1,99 @@
+//! A timing wheel: a queue by time with constant cost per event.
+
+use std::collections::BTreeMap;
+
+const BUCKET_COUNT: i64 = 512;
+/// Events beyond the wheel wait in groups of this many buckets.
+const GROUP_BUCKETS: i64 = BUCKET_COUNT / 4;
+/// [`Wheel::get_next_time`] inspects this many buckets.
+const LOOKAHEAD_BUCKETS: i64 = 4;
+
+/// Events by time. Those within one bucket have no order.
+pub(crate) struct Wheel<T> {
+    origin: f64,
+    buckets_per_second: f64,
+    /// The earliest bucket that may hold an event. It also takes the events that precede it.
+    current: i64,
+    buckets: Vec<Vec<(f64, T)>>,
+    distant: BTreeMap<i64, Vec<(f64, T)>>,
+}
+
+impl<T> Wheel<T> {
+    pub(crate) fn new(origin: f64, buckets_per_second: f64) -> Self {
+        let buckets = (0..BUCKET_COUNT).map(|_| Vec::new()).collect();
+        Self { origin, buckets_per_second, current: 0, buckets, distant: BTreeMap::new() }
+    }
+
+    #[inline]
+    fn locate_bucket(&self, time: f64) -> i64 {
+        (((time - self.origin) * self.buckets_per_second) as i64).max(self.current)
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, time: f64, event: T) {
+        let bucket = self.locate_bucket(time);
+        if bucket - self.current < BUCKET_COUNT {
+            self.buckets[bucket as usize % BUCKET_COUNT as usize].push((time, event));
+        } else {
+            self.distant.entry(bucket / GROUP_BUCKETS).or_default().push((time, event));
+        }
+    }
+
+    /// Removes an event whose time is below `end`.
+    #[inline]
+    pub(crate) fn pop_before(&mut self, end: f64) -> Option<(f64, T)> {
+        let last = self.locate_bucket(end);
+        loop {
+            let bucket = &mut self.buckets[self.current as usize % BUCKET_COUNT as usize];
+            if self.current == last {
+                let position = bucket.iter().rposition(|(time, _)| *time < end)?;
+                return Some(bucket.swap_remove(position));
+            }
+            if let Some(event) = bucket.pop() {
+                return Some(event);
+            }
+            self.current += 1;
+            if self.current % GROUP_BUCKETS == 0 {
+                let group = (self.current + BUCKET_COUNT) / GROUP_BUCKETS - 1;
+                for (time, event) in self.distant.remove(&group).unwrap_or_default() {
+                    self.push(time, event);
+                }
+            }
+        }
+    }
+
+    /// Returns the time of the earliest event, or an earlier time if that event is not near.
+    pub(crate) fn get_next_time(&self) -> f64 {
+        let end = self.current + LOOKAHEAD_BUCKETS;
+        let get_earliest = |bucket: i64| {
+            let events = &self.buckets[bucket as usize % BUCKET_COUNT as usize];
+            events.iter().map(|(time, _)| *time).reduce(f64::min)
+        };
+        let earliest = (self.current..end).find_map(get_earliest);
+        earliest.unwrap_or(self.origin + end as f64 / self.buckets_per_second)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::hash::HashStream;
+
+    #[test]
+    fn each_event_is_popped_in_the_interval_of_its_time() {
+        let mut wheel = Wheel::new(5.0, 100.0);
+        let get_time = |index| HashStream::new(0, index).get_fraction(0) * 100.0;
+        (0..20_000).for_each(|index| wheel.push(get_time(index), index));
+        let (mut start, mut popped_count) = (0.0, 0);
+        for end in (0..3000).map(|index| 5.0 + f64::from(index) * 0.037) {
+            let next_time = wheel.get_next_time();
+            while let Some((time, index)) = wheel.pop_before(end) {
+                assert!(time == get_time(index) && (start..end).contains(&time));
+                assert!(next_time <= time);
+                popped_count += 1;
+            }
+            start = end;
+        }
+        assert_eq!(popped_count, 20_000);
+    }
+}

@@ -1,0 +1,61 @@
+//! The keys of a YCSB workload. docs/workloads.md defines each of them.
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+
+use super::{validate_range, validate_shares};
+
+/// How requests choose a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Distribution {
+    Uniform,
+    Zipfian,
+    Latest,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct YcsbMix {
+    pub(crate) seed: u64,
+    pub(crate) lookup_ratio: f64,
+    pub(crate) insert_ratio: f64,
+    pub(crate) update_ratio: f64,
+    pub(crate) scan_ratio: f64,
+    pub(crate) read_modify_write_ratio: f64,
+    pub(crate) distribution: Distribution,
+    pub(crate) value_bytes: usize,
+    pub(crate) scan_limit: u32,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct YcsbFile {
+    ycsb: YcsbMix,
+}
+
+impl YcsbMix {
+    /// Operations per event second. Keys hold no time, so any constant would do.
+    pub(crate) const OPERATION_DENSITY: f64 = 1e6;
+    /// The event time of the first run. The loaded records are written at time 0.
+    pub(crate) const HISTORY_LENGTH: f64 = 1.0;
+
+    pub(super) fn parse(text: &str) -> Result<Self> {
+        let mix = toml::from_str::<YcsbFile>(text)?.ycsb;
+        validate_shares(&[
+            ("lookup_ratio", mix.lookup_ratio),
+            ("insert_ratio", mix.insert_ratio),
+            ("update_ratio", mix.update_ratio),
+            ("scan_ratio", mix.scan_ratio),
+            ("read_modify_write_ratio", mix.read_modify_write_ratio),
+        ])?;
+        ensure!(
+            mix.distribution != Distribution::Latest
+                || mix.update_ratio + mix.read_modify_write_ratio == 0.0,
+            "with distribution \"latest\", update_ratio and read_modify_write_ratio must be 0"
+        );
+        validate_range("value_bytes", mix.value_bytes, 16..=farleaf::MAX_VALUE_BYTES)?;
+        validate_range("scan_limit", mix.scan_limit, 1..=10_000)?;
+        Ok(mix)
+    }
+}

@@ -1,0 +1,299 @@
+//! The YCSB core workloads, with hashed keys and checked answers.
+//!
+//! A pseudorandom permutation maps each record to a *slot* of a sparse array, and keys ascend with
+//! their slots. So the keys are as irregular as hashes, and a check can still list those in a range.
+
+use std::ops::{Bound, Range};
+
+use farleaf::{Bytes, Entries, KeyRange};
+use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand_distr::{Exp1, Zipf};
+
+use crate::hash::{HashStream, mix};
+use crate::scenario::{self, EntryId, Extent, Operation, Scan, Scenario, Share, WriteId};
+use crate::view::{Problem, View, Violation};
+use crate::workload::{Distribution, YcsbMix};
+
+const KEY_PREFIX: &[u8; 4] = b"user";
+pub(crate) const KEY_BYTES: usize = KEY_PREFIX.len() + 8;
+/// There are at least this many slots per loaded record. Inserts take the others.
+pub(crate) const SLOTS_PER_RECORD: u64 = 8;
+const ZIPF_EXPONENT: f64 = 0.99;
+/// The number of keys for which a generator remembers its latest update.
+const REMEMBERED_UPDATES: usize = 1 << 14;
+
+/// A pseudorandom permutation of the numbers below `1 << (2 * half_bits)`: a Feistel network.
+#[derive(Clone, Copy)]
+struct Permutation {
+    half_bits: u32,
+    seed: u64,
+}
+
+impl Permutation {
+    fn apply_rounds(self, number: u64, rounds: [u64; 3]) -> u64 {
+        let mask = (1 << self.half_bits) - 1;
+        let (mut left, mut right) = (number >> self.half_bits & mask, number & mask);
+        for round in rounds {
+            (left, right) = (right, left ^ (mix(self.seed ^ round << 56 ^ right) & mask));
+        }
+        right << self.half_bits | left
+    }
+
+    fn get_slot(self, record: u64) -> u64 {
+        self.apply_rounds(record, [1, 2, 3])
+    }
+
+    fn get_record(self, slot: u64) -> u64 {
+        self.apply_rounds(slot, [3, 2, 1])
+    }
+
+    fn get_slot_count(self) -> u64 {
+        1 << (2 * self.half_bits)
+    }
+}
+
+/// An acknowledged update of this generator, which superseded every version below `min_version`.
+#[derive(Clone, Copy, Default)]
+struct OwnUpdate {
+    slot: u64,
+    min_version: f64,
+    acknowledged_at: f64,
+    step_start: f64,
+}
+
+pub(crate) struct YcsbScenario {
+    mix: YcsbMix,
+    loaded_count: u64,
+    permutation: Permutation,
+    share: Share,
+    random: Xoshiro256PlusPlus,
+    ranks: Zipf<f64>,
+    next_time: f64,
+    next_record: u64,
+    own_updates: Vec<OwnUpdate>,
+}
+
+impl YcsbScenario {
+    pub(crate) fn new(workload: &YcsbMix, loaded_count: u64, share: Share, start: f64) -> Self {
+        let slot_bits = (loaded_count * SLOTS_PER_RECORD).next_power_of_two().ilog2();
+        let mut scenario = Self {
+            mix: workload.clone(),
+            loaded_count,
+            permutation: Permutation { half_bits: slot_bits.div_ceil(2), seed: mix(workload.seed) },
+            share,
+            random: share.create_random(workload.seed),
+            ranks: Zipf::new(loaded_count as f64, ZIPF_EXPONENT).expect("there is a record"),
+            next_time: start,
+            next_record: 0,
+            own_updates: vec![OwnUpdate::default(); REMEMBERED_UPDATES],
+        };
+        scenario.next_record = scenario.count_records(start).saturating_sub(2);
+        while scenario.get_insert_time(scenario.next_record) < start {
+            scenario.next_record += 1;
+        }
+        scenario.draw_arrival();
+        scenario
+    }
+
+    fn get_insert_rate(&self) -> f64 {
+        self.mix.insert_ratio * YcsbMix::OPERATION_DENSITY
+    }
+
+    /// Returns the number of records at `time`, within one.
+    fn count_records(&self, time: f64) -> u64 {
+        self.loaded_count + ((time - YcsbMix::HISTORY_LENGTH) * self.get_insert_rate()) as u64
+    }
+
+    fn get_insert_time(&self, record: u64) -> f64 {
+        match record.checked_sub(self.loaded_count) {
+            None => 0.0,
+            Some(_) if record >= self.permutation.get_slot_count() => f64::INFINITY,
+            Some(count) => YcsbMix::HISTORY_LENGTH + (count + 1) as f64 / self.get_insert_rate(),
+        }
+    }
+
+    fn get_slot_time(&self, slot: u64) -> f64 {
+        self.get_insert_time(self.permutation.get_record(slot))
+    }
+
+    fn get_entry(&self, record: u64) -> EntryId {
+        EntryId { depot: 0, index: self.permutation.get_slot(record) }
+    }
+
+    /// A read-modify-write counts as two operations, so arrivals are that much less frequent.
+    fn get_arrival_ratio(&self) -> f64 {
+        let mix = &self.mix;
+        mix.lookup_ratio + mix.update_ratio + mix.scan_ratio + mix.read_modify_write_ratio / 2.0
+    }
+
+    fn draw_arrival(&mut self) {
+        let rate = self.get_arrival_ratio() * YcsbMix::OPERATION_DENSITY / self.share.count as f64;
+        self.next_time += self.random.sample::<f64, _>(Exp1) / rate;
+    }
+
+    fn draw_operation(&mut self) -> Operation {
+        let record = match self.mix.distribution {
+            Distribution::Uniform => self.random.random_range(0..self.loaded_count),
+            Distribution::Zipfian => self.random.sample(self.ranks) as u64 - 1,
+            Distribution::Latest => {
+                self.count_records(self.next_time) - self.random.sample(self.ranks) as u64
+            }
+        };
+        let (entry, version) = (self.get_entry(record), self.next_time);
+        let choice = self.random.random::<f64>() * self.get_arrival_ratio();
+        let YcsbMix { lookup_ratio, update_ratio, scan_ratio, .. } = self.mix;
+        if choice < lookup_ratio {
+            Operation::Lookup { entry, is_miss: false }
+        } else if choice < lookup_ratio + update_ratio {
+            Operation::Overwrite { entry, version }
+        } else if choice < lookup_ratio + update_ratio + scan_ratio {
+            let page_limit = self.random.random_range(1..=self.mix.scan_limit);
+            Operation::Scan(Scan {
+                extent: Extent {
+                    depot: 0,
+                    indexes: entry.index..self.permutation.get_slot_count(),
+                },
+                reverse: false,
+                page_limit,
+                missing_count: page_limit,
+                page_count: 1,
+            })
+        } else {
+            Operation::ReadModifyWrite { entry, version }
+        }
+    }
+
+    fn get_hashes(&self, slot: u64, version: f64) -> HashStream {
+        HashStream::new(mix(self.permutation.seed ^ slot), version.to_bits())
+    }
+
+    /// Returns the part of the key after its prefix: the slot, then hashed bits. The top bit is
+    /// clear, so that the end of the last slot has a key too.
+    fn get_key_number(&self, slot: u64) -> u64 {
+        let slot_bits = 2 * self.permutation.half_bits;
+        slot << (63 - slot_bits) | mix(self.permutation.seed ^ slot) >> (slot_bits + 1)
+    }
+
+    fn identify_key(&self, key: &[u8]) -> Option<u64> {
+        let number = u64::from_be_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
+        let slot = number >> (63 - 2 * self.permutation.half_bits);
+        (number >> 63 == 0 && self.get_key_number(slot) == number).then_some(slot)
+    }
+
+    fn check_value(&self, slot: u64, value: &[u8], view: &View<'_>) -> Result<(), Problem> {
+        let version = f64::from_be_bytes(*value.first_chunk().ok_or(Problem::UnknownValue)?);
+        let hashes = self.get_hashes(slot, version);
+        if value.len() != self.mix.value_bytes || !hashes.matches_bytes(0, value, 8) {
+            return Err(Problem::UnknownValue);
+        }
+        if version.max(self.get_slot_time(slot)) >= view.permitted_before {
+            return Err(Problem::Premature);
+        }
+        let update = &self.own_updates[slot as usize % REMEMBERED_UPDATES];
+        let is_required =
+            update.step_start < view.settled_before || update.acknowledged_at <= view.sent_at;
+        match update.slot == slot && is_required && version < update.min_version {
+            true if version < update.step_start => Err(Problem::Stale),
+            true => Err(Problem::Overdue),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Scenario for YcsbScenario {
+    fn take_due(&mut self, end: f64, operations: &mut Vec<(f64, Operation)>) {
+        while self.get_insert_time(self.next_record) < end {
+            let id = WriteId { entry: self.get_entry(self.next_record), number: 0 };
+            if self.share.get_owner(id.entry) == self.share.index {
+                let time = self.get_insert_time(self.next_record);
+                operations.push((time, Operation::Write { id, is_delete: false }));
+            }
+            self.next_record += 1;
+        }
+        while self.next_time < end {
+            operations.push((self.next_time, self.draw_operation()));
+            self.draw_arrival();
+        }
+    }
+
+    fn get_next_time(&self) -> f64 {
+        self.next_time.min(self.get_insert_time(self.next_record))
+    }
+
+    fn create_key(&self, entry: EntryId, _is_miss: bool) -> Bytes {
+        let mut key = Bytes::from_slice(KEY_PREFIX);
+        key.extend_from_slice(&self.get_key_number(entry.index).to_be_bytes());
+        key
+    }
+
+    fn create_entry(&self, write: WriteId) -> (Bytes, Bytes) {
+        self.create_overwrite(write.entry, 0.0)
+    }
+
+    fn create_overwrite(&self, entry: EntryId, version: f64) -> (Bytes, Bytes) {
+        let mut value = Bytes::from_elem(0, self.mix.value_bytes);
+        value[..8].copy_from_slice(&version.to_be_bytes());
+        self.get_hashes(entry.index, version).fill_bytes(0, &mut value[8..]);
+        (self.create_key(entry, false), value)
+    }
+
+    fn record_overwrite(&mut self, entry: EntryId, view: &View<'_>, now: f64) {
+        // An update of a killed generator may take effect at any later time.
+        if !view.own_writes.has_victims() {
+            self.own_updates[entry.index as usize % REMEMBERED_UPDATES] = OwnUpdate {
+                slot: entry.index,
+                min_version: view.required_before,
+                acknowledged_at: now,
+                step_start: view.settled_before,
+            };
+        }
+    }
+
+    fn list_extents(&self, _times: Range<f64>) -> Vec<Extent> {
+        vec![Extent { depot: 0, indexes: 0..self.permutation.get_slot_count() }]
+    }
+
+    fn append_entries(&self, extent: &Extent, time: f64, entries: &mut Entries) {
+        for index in extent.indexes.clone().filter(|&slot| self.get_slot_time(slot) < time) {
+            let (key, value) = self.create_overwrite(EntryId { depot: 0, index }, 0.0);
+            entries.push(&key, &value);
+        }
+    }
+
+    fn get_depot_range(&self, _depot: u16, _cutoff: f64) -> KeyRange {
+        let (start, end) = (Bytes::from_slice(KEY_PREFIX), Bytes::from_slice(b"uses"));
+        KeyRange { start: Bound::Included(start), end: Bound::Excluded(end) }
+    }
+
+    fn check_lookup(
+        &self,
+        entry: EntryId,
+        value: Option<&[u8]>,
+        view: &View<'_>,
+    ) -> Result<(), Violation> {
+        let Some(value) = value else {
+            let insert = WriteId { entry, number: 0 };
+            return view.check_missing(insert, self.get_slot_time(entry.index));
+        };
+        self.check_value(entry.index, value, view).map_err(|problem| Violation { problem, entry })
+    }
+
+    fn check_page(
+        &self,
+        scan: &mut Scan,
+        page: &Entries,
+        is_last: bool,
+        view: &View<'_>,
+    ) -> Result<(), Violation> {
+        let check_entry = |key: &[u8], value: &[u8]| {
+            let Some(index) = self.identify_key(key) else { return Ok(None) };
+            self.check_lookup(EntryId { depot: 0, index }, Some(value), view).map(|()| Some(index))
+        };
+        let check_absent = |index| self.check_lookup(EntryId { depot: 0, index }, None, view);
+        let slot_count = self.permutation.get_slot_count();
+        let check_gap =
+            |gap: Range<u64>| (gap.start..gap.end.min(slot_count)).try_for_each(check_absent);
+        scenario::check_page(scan, page, is_last, check_entry, check_gap)
+    }
+}
