@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Args;
@@ -17,6 +18,17 @@ pub(crate) struct OutputArguments {
 impl OutputArguments {
     pub(crate) fn print_report(&self, object: &impl Serialize, text: impl Display) -> Result<()> {
         print_line(if self.json { serde_json::to_string(object)? } else { text.to_string() })
+    }
+
+    /// Prints the report of a check. A failed check is a failure even if nobody reads the report.
+    pub(crate) fn print_verdict(
+        &self,
+        object: &impl Serialize,
+        text: impl Display,
+        has_passed: bool,
+    ) -> Result<ExitCode> {
+        let printed = self.print_report(object, text);
+        if has_passed { printed.map(|()| ExitCode::SUCCESS) } else { Ok(ExitCode::FAILURE) }
     }
 }
 

@@ -1,5 +1,8 @@
 //! One module per command, or per group of related commands.
 
+mod bench;
+mod chaos;
+mod check;
 mod data;
 mod dump;
 mod membership;
@@ -34,6 +37,8 @@ pub(crate) enum Command {
     Scan(data::ScanArguments),
     /// Show members, capacity, leases, redundancy and copy progress
     Status(status::Arguments),
+    /// Verify the tree, both replicas and the allocator, without changing them
+    Check(check::Arguments),
     /// Write every entry to a file
     Dump(dump::DumpArguments),
     /// Verify a dump, and store its entries
@@ -42,13 +47,19 @@ pub(crate) enum Command {
     Add(membership::AddArguments),
     /// Move all data off a memory server, and remove it from the pool
     Drain(membership::DrainArguments),
+    /// Run a workload, check every answer, and report throughput and latency
+    Bench(Box<bench::Arguments>),
+    /// Run a local cluster under load and faults, and check its history against each promise
+    Chaos(chaos::Arguments),
+    #[command(name = farleaf_chaos::COMPUTE_SUBCOMMAND, hide = true)]
+    ChaosCompute,
 }
 
 impl Command {
     pub(crate) fn get_default_log_level(&self) -> LevelFilter {
         match self {
-            Self::Memory(_) => LevelFilter::INFO,
-            Self::Serve(_) => LevelFilter::INFO,
+            Self::Memory(_) | Self::Serve(_) => LevelFilter::INFO,
+            Self::Chaos(_) => LevelFilter::ERROR,
             _ => LevelFilter::WARN,
         }
     }
@@ -64,10 +75,14 @@ impl Command {
             Self::Delete(arguments) => arguments.run()?,
             Self::Scan(arguments) => arguments.run()?,
             Self::Status(arguments) => arguments.run()?,
+            Self::Check(arguments) => return arguments.run(),
             Self::Dump(arguments) => arguments.run()?,
             Self::Restore(arguments) => arguments.run()?,
             Self::Add(arguments) => arguments.run()?,
             Self::Drain(arguments) => arguments.run()?,
+            Self::Bench(arguments) => return arguments.run(),
+            Self::Chaos(arguments) => return arguments.run(),
+            Self::ChaosCompute => farleaf_chaos::run_compute_server()?,
         }
         Ok(ExitCode::SUCCESS)
     }

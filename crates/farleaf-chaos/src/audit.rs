@@ -1,0 +1,152 @@
+//! Checks each finished generation, and deletes it from the pool.
+
+use std::ops::Bound;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use farleaf::{Bytes, Entries, Error, KeyRange, Request, Response, blocking, keys};
+use farleaf_history::History;
+use parking_lot::Mutex;
+
+use crate::clock::Clock;
+use crate::recorder::{Record, Recorder, create_interval};
+use crate::workload::{DEPOT_COUNT, Value, get_generation_range};
+
+/// The pool must answer a repeated request within this time.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+const PAGE_ENTRIES: usize = 10_000;
+/// Entries that are stored before the first fault and read after the last. Their shards may see no
+/// write in between, so only re-replication keeps them.
+const ARCHIVE_PAGE_COUNT: u64 = 10;
+/// A run stops after this many violations.
+pub(crate) const MAX_VIOLATIONS: usize = 100;
+
+/// A compute server in the controller, which no compute fault hits.
+pub(crate) struct Auditor<'a> {
+    client: blocking::Client,
+    clock: Clock,
+    recorder: &'a Recorder,
+    violations: Mutex<Vec<String>>,
+}
+
+impl<'a> Auditor<'a> {
+    pub(crate) fn new(client: blocking::Client, clock: Clock, recorder: &'a Recorder) -> Self {
+        Self { client, clock, recorder, violations: Mutex::default() }
+    }
+
+    pub(crate) fn report_violation(&self, description: String) {
+        let mut violations = self.violations.lock();
+        if violations.len() < MAX_VIOLATIONS {
+            tracing::error!("violation: {description}");
+            violations.push(description);
+        }
+    }
+
+    pub(crate) fn report_failure(&self, result: Result<()>) {
+        if let Err(error) = result {
+            self.report_violation(format!("{error:#}"));
+        }
+    }
+
+    pub(crate) fn get_violation_count(&self) -> usize {
+        self.violations.lock().len()
+    }
+
+    /// Leaves the pool and returns the violations.
+    pub(crate) fn close(&self) -> Vec<String> {
+        self.client.close();
+        self.violations.lock().clone()
+    }
+
+    /// Stores the archive, and returns the history that [`Auditor::audit_archive`] completes.
+    pub(crate) fn store_archive(&self) -> Result<History<Bytes>> {
+        let mut history = History::default();
+        for first_index in (0..ARCHIVE_PAGE_COUNT).map(|page| page * PAGE_ENTRIES as u64) {
+            let mut entries = Entries::default();
+            for index in first_index..first_index + PAGE_ENTRIES as u64 {
+                entries.push(&keys::encode(&(DEPOT_COUNT, index)), &Value(index).to_bytes());
+            }
+            self.execute_request(&Request::Load(entries), &mut history)?;
+        }
+        Ok(history)
+    }
+
+    /// Checks that the pool holds the archive and nothing else.
+    pub(crate) fn audit_archive(&self, mut history: History<Bytes>) -> Result<()> {
+        self.scan_range(KeyRange { start: Bound::Unbounded, end: Bound::Unbounded }, &mut history)?;
+        self.check_history(history);
+        Ok(())
+    }
+
+    /// Audits generations as they complete, and all the others once `is_load_stopped` is set.
+    pub(crate) fn audit_generations(&self, is_load_stopped: &AtomicBool) -> Result<()> {
+        loop {
+            let is_final = is_load_stopped.load(Ordering::Acquire);
+            let now = if is_final { Duration::MAX } else { self.clock.get_time() };
+            match self.recorder.take_complete_generation(now) {
+                Some((generation, records)) => self.audit_generation(generation, records)?,
+                None if is_final => return Ok(()),
+                None => thread::sleep(RETRY_DELAY),
+            }
+        }
+    }
+
+    /// Reads every key of the generation once more, so that no lost write goes unseen.
+    fn audit_generation(&self, generation: u32, records: Vec<Record>) -> Result<()> {
+        let mut history = History::default();
+        for Record { interval, operation, reply } in records {
+            let (request, result) = (operation.to_request(), reply.into_result());
+            history.record_request(interval, &request, &result, Bytes::from_slice);
+        }
+        for depot in 0..DEPOT_COUNT {
+            let range = get_generation_range(depot, generation);
+            self.scan_range(range.clone(), &mut history)?;
+            self.execute_request(&Request::DeleteRange(range.clone()), &mut history)?;
+            self.scan_range(range, &mut history)?;
+        }
+        self.check_history(history);
+        Ok(())
+    }
+
+    fn check_history(&self, history: History<Bytes>) {
+        for violation in history.find_violations() {
+            self.report_violation(violation.to_string());
+        }
+    }
+
+    fn scan_range(&self, mut range: KeyRange, history: &mut History<Bytes>) -> Result<()> {
+        loop {
+            let request =
+                Request::Scan { range: range.clone(), reverse: false, limit: PAGE_ENTRIES };
+            match self.execute_request(&request, history)? {
+                Response::Page { entries, is_last: false } if !entries.is_empty() => {
+                    range.start = Bound::Excluded(entries.get_key(entries.len() - 1).into());
+                }
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    /// Repeats `request` until it succeeds, and records every attempt.
+    fn execute_request(&self, request: &Request, history: &mut History<Bytes>) -> Result<Response> {
+        let deadline = self.clock.get_time() + PROGRESS_TIMEOUT;
+        loop {
+            let start = self.clock.get_time();
+            let result = self.client.execute(request.clone());
+            let end = self.clock.get_time();
+            let interval =
+                create_interval(start, end, result.as_ref().is_err_and(Error::may_have_applied));
+            history.record_request(interval, request, &result, Bytes::from_slice);
+            match result {
+                Ok(response) => return Ok(response),
+                Err(error) if end > deadline => {
+                    bail!("an audit request still fails after {PROGRESS_TIMEOUT:?}: {error}")
+                }
+                Err(_) => thread::sleep(RETRY_DELAY),
+            }
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! The processes of a run, and the disruptions that can be applied to them.
+
+use std::process::{ChildStdin, Stdio};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use farleaf::{Options, TOKEN_VARIABLE, admin};
+use farleaf_bench::launcher::{Launcher, MemorySettings, Node, Process};
+use tracing::level_filters::LevelFilter;
+
+use crate::faults::{Disruption, Target};
+use crate::network::{Cut, Direction, Network, Proxy};
+use crate::protocol::{Assignment, write_message};
+use crate::recorder::Recorder;
+use crate::{COMPUTE_SUBCOMMAND, Settings};
+
+/// The history of a compute server waits in its pipe while the controller is not scheduled.
+const PIPE_BYTES: usize = 1 << 20;
+
+/// The pool knows a memory server by the address of its proxy.
+struct MemoryServer {
+    node: Node,
+    proxy: Proxy,
+}
+
+struct ComputeServer {
+    stream: u32,
+    process: Process,
+    /// Closing it stops the process.
+    input: Option<ChildStdin>,
+    reader: Option<JoinHandle<Result<()>>>,
+}
+
+impl ComputeServer {
+    /// Waits until the whole history of the process is recorded.
+    fn join_reader(&mut self) -> Result<()> {
+        self.reader
+            .take()
+            .map_or(Ok(()), |reader| reader.join().expect("the reader does not panic"))
+    }
+}
+
+pub(crate) struct Cluster {
+    launcher: Launcher,
+    memory_settings: MemorySettings,
+    /// The assignment of the latest compute server.
+    assignment: Assignment,
+    recorder: Arc<Recorder>,
+    network: Network,
+    // Compute servers are dropped first, so that they log no loss of the memory servers.
+    compute_servers: Vec<ComputeServer>,
+    memory_servers: Vec<MemoryServer>,
+    disruptions: Vec<Disruption>,
+}
+
+impl Cluster {
+    /// Starts and formats the memory servers.
+    pub(crate) fn start(
+        settings: &Settings,
+        assignment: Assignment,
+        recorder: Arc<Recorder>,
+    ) -> Result<Self> {
+        let mut memory_settings = MemorySettings::new(settings.capacity);
+        memory_settings
+            .extra_arguments
+            .extend(settings.torn_reads.then(|| "--force-torn-reads".into()));
+        let mut cluster = Self {
+            launcher: Launcher::new(std::env::current_exe()?)
+                .with_variable(TOKEN_VARIABLE, "")
+                .with_variable("FARLEAF_LOG", LevelFilter::current().to_string()),
+            memory_settings,
+            assignment,
+            recorder,
+            network: Network::default(),
+            compute_servers: Vec::new(),
+            memory_servers: Vec::new(),
+            disruptions: Vec::new(),
+        };
+        for _ in 0..settings.memory_servers {
+            cluster.start_memory_server()?;
+        }
+        admin::format_pool(&cluster.create_options())?;
+        Ok(cluster)
+    }
+
+    pub(crate) fn list_memory_addresses(&self) -> Vec<String> {
+        self.memory_servers.iter().map(|server| server.proxy.get_address().to_string()).collect()
+    }
+
+    pub(crate) fn create_options(&self) -> Options {
+        Options::new(self.list_memory_addresses())
+    }
+
+    /// Starts a memory server that is not in the pool yet, and returns its address.
+    pub(crate) fn start_memory_server(&mut self) -> Result<String> {
+        let node = self.start_memory_node()?;
+        let proxy = self.network.start_proxy(node.get_address().parse()?)?;
+        let address = proxy.get_address().to_string();
+        self.memory_servers.push(MemoryServer { node, proxy });
+        Ok(address)
+    }
+
+    fn start_memory_node(&self) -> Result<Node> {
+        Ok(self.launcher.start_memory_servers(1, &self.memory_settings, None)?.remove(0))
+    }
+
+    /// Stops a drained memory server. The newest one takes its index.
+    pub(crate) fn remove_memory_server(&mut self, index: usize) {
+        self.memory_servers.swap_remove(index);
+    }
+
+    pub(crate) fn add_compute_server(&mut self) -> Result<()> {
+        let server = self.start_compute_server()?;
+        self.compute_servers.push(server);
+        Ok(())
+    }
+
+    fn start_compute_server(&mut self) -> Result<ComputeServer> {
+        self.assignment.stream += 1;
+        self.assignment.memory_servers = self.list_memory_addresses();
+        let stream = self.assignment.stream;
+        self.recorder.open_stream(stream, self.assignment.clock.get_time());
+        let mut command = self.launcher.create_command();
+        command.arg(COMPUTE_SUBCOMMAND).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut process = Process::spawn(command)?;
+        let mut input = process.take_input().expect("standard input is piped");
+        let output = process.take_output().expect("standard output is piped");
+        // The default size is enough for a correct run.
+        let _ = rustix::pipe::fcntl_setpipe_size(&output, PIPE_BYTES);
+        let recorder = self.recorder.clone();
+        let reader = thread::spawn(move || recorder.read_stream(stream, output));
+        write_message(&mut input, &self.assignment)?;
+        Ok(ComputeServer { stream, process, input: Some(input), reader: Some(reader) })
+    }
+
+    /// Returns the streams of the compute servers that no current disruption names.
+    pub(crate) fn list_survivors(&self) -> Vec<u32> {
+        let is_victim = |index| {
+            self.disruptions.iter().any(|disruption| match *disruption {
+                Disruption::Kill(target)
+                | Disruption::Pause(target)
+                | Disruption::Cut(target, _) => target == Target::Compute(index),
+                Disruption::CutLink { compute, .. } => compute == index,
+            })
+        };
+        let servers = self.compute_servers.iter().enumerate();
+        servers.filter(|(index, _)| !is_victim(*index)).map(|(_, server)| server.stream).collect()
+    }
+
+    /// Returns the time at which the disruption began.
+    pub(crate) fn inject_disruption(&mut self, disruption: Disruption) -> Result<Duration> {
+        self.disruptions.push(disruption);
+        let clock = self.assignment.clock;
+        match disruption {
+            Disruption::Kill(target) => {
+                if let Target::Memory(index) = target {
+                    self.memory_servers[index].proxy.set_upstream(None);
+                }
+                // The call returns only when the memory of the process is freed.
+                let start = clock.get_time();
+                self.get_process(target).kill();
+                return Ok(start);
+            }
+            Disruption::Pause(target) => self.get_process(target).pause(),
+            Disruption::Cut(target, direction) => self.add_cut(&[target], direction)?,
+            Disruption::CutLink { compute, memory, direction } => {
+                self.add_cut(&[Target::Compute(compute), Target::Memory(memory)], direction)?;
+            }
+        }
+        Ok(clock.get_time())
+    }
+
+    /// Cuts the links that have all of `ends`.
+    fn add_cut(&mut self, ends: &[Target], direction: Option<Direction>) -> Result<()> {
+        let mut cut = Cut { direction, ..Cut::default() };
+        for &end in ends {
+            match end {
+                Target::Compute(_) => cut.process_id = Some(self.get_process(end).get_id()),
+                Target::Memory(index) => {
+                    cut.proxy = Some(self.memory_servers[index].proxy.get_address())
+                }
+            }
+        }
+        Ok(self.network.add_cut(cut)?)
+    }
+
+    /// Heals every cut, resumes every paused process, and replaces every killed one.
+    pub(crate) fn reverse_disruptions(&mut self) -> Result<()> {
+        self.network.heal_cuts();
+        for disruption in std::mem::take(&mut self.disruptions) {
+            match disruption {
+                Disruption::Kill(Target::Compute(index)) => {
+                    self.compute_servers[index].join_reader()?;
+                    self.compute_servers[index] = self.start_compute_server()?;
+                }
+                Disruption::Kill(Target::Memory(index)) => {
+                    let node = self.start_memory_node()?;
+                    self.memory_servers[index]
+                        .proxy
+                        .set_upstream(Some(node.get_address().parse()?));
+                    self.memory_servers[index].node = node;
+                }
+                Disruption::Pause(target) => self.get_process(target).resume(),
+                Disruption::Cut(..) | Disruption::CutLink { .. } => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn get_process(&mut self, target: Target) -> &mut Process {
+        match target {
+            Target::Compute(index) => &mut self.compute_servers[index].process,
+            Target::Memory(index) => &mut self.memory_servers[index].node,
+        }
+    }
+
+    /// Fails if a process has ended that no disruption killed.
+    pub(crate) fn check_processes(&mut self) -> Result<()> {
+        let compute_targets = (0..self.compute_servers.len()).map(Target::Compute);
+        for target in compute_targets.chain((0..self.memory_servers.len()).map(Target::Memory)) {
+            if let Some(status) = self.get_process(target).get_exit_status()
+                && !self.disruptions.contains(&Disruption::Kill(target))
+            {
+                bail!("the process of {target:?} ended by itself: {status}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets each compute server finish its operations and leave the pool.
+    pub(crate) fn request_compute_stop(&mut self) {
+        self.compute_servers.iter_mut().for_each(|server| server.input = None);
+    }
+
+    pub(crate) fn have_compute_servers_ended(&mut self) -> bool {
+        self.compute_servers.iter_mut().all(|server| server.process.get_exit_status().is_some())
+    }
+
+    /// Kills the compute servers that still run, and waits until every history is recorded.
+    pub(crate) fn remove_compute_servers(&mut self) -> Result<()> {
+        self.network.heal_cuts();
+        let mut result = Ok(());
+        for mut server in self.compute_servers.drain(..) {
+            if let Some(status) =
+                server.process.get_exit_status().filter(|status| !status.success())
+            {
+                result = Err(anyhow!("a compute server failed: {status}"));
+            }
+            server.process.kill();
+            result = result.and(server.join_reader().context("a history is malformed"));
+        }
+        result
+    }
+}

@@ -1,0 +1,172 @@
+//! Injects one fault after another, and measures the recovery from each.
+
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use farleaf::admin::{self, AdminError, MemberState, Status};
+
+use crate::Settings;
+use crate::audit::{Auditor, MAX_VIOLATIONS};
+use crate::clock::Clock;
+use crate::cluster::Cluster;
+use crate::faults::{Fault, Schedule, Step};
+use crate::recorder::Recorder;
+use crate::recovery::{BASELINE_PERIOD, measure_recovery};
+use crate::report::FaultRecord;
+
+/// The cluster must recover from any fault within this time, without an operator.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// No fault starts while more generations than this wait for their check, and the run ends at twice
+/// as many, so that its memory is bounded.
+const MAX_GENERATION_BACKLOG: usize = 60;
+
+pub(crate) struct Controller<'a> {
+    pub(crate) settings: &'a Settings,
+    pub(crate) clock: Clock,
+    pub(crate) cluster: &'a mut Cluster,
+    pub(crate) recorder: &'a Recorder,
+    pub(crate) auditor: &'a Auditor<'a>,
+    pub(crate) faults: &'a mut Vec<FaultRecord>,
+}
+
+/// The index of a memory server, and the thread that adds its successor and drains it.
+type Replacement = (usize, JoinHandle<Result<(), AdminError>>);
+
+impl Controller<'_> {
+    /// Runs the load and the faults. An error means that the cluster stopped making progress.
+    pub(crate) fn run_schedule(&mut self, mut schedule: Schedule) -> Result<()> {
+        for _ in 0..self.settings.compute_servers {
+            self.cluster.add_compute_server()?;
+        }
+        let end = self.clock.get_time() + self.settings.duration;
+        self.wait_until_recovered().context("before the first fault")?;
+        while self.clock.get_time() < end && self.auditor.get_violation_count() < MAX_VIOLATIONS {
+            let gap = self.settings.fault_gap.saturating_sub(BASELINE_PERIOD);
+            self.sleep_until(end.min(self.clock.get_time() + gap))?;
+            if self.clock.get_time() < end {
+                let fault = schedule.draw_fault();
+                let number = self.faults.len() + 1;
+                self.run_fault(&fault).with_context(|| format!("fault {number}, {fault:?}"))?;
+            }
+        }
+        self.cluster.request_compute_stop();
+        let deadline = self.clock.get_time() + RECOVERY_TIMEOUT;
+        while !self.cluster.have_compute_servers_ended() {
+            ensure!(self.clock.get_time() < deadline, "a compute server does not stop");
+            thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    fn run_fault(&mut self, fault: &Fault) -> Result<()> {
+        self.recorder.start_sampling();
+        thread::sleep(BASELINE_PERIOD);
+        // An eviction that the previous fault triggered may have begun only after its end.
+        self.wait_for_redundancy(true)?;
+        tracing::debug!(?fault, "injecting");
+        let mut starts = Vec::new();
+        let mut replacement = None;
+        for &step in &fault.steps {
+            match step {
+                Step::Inject(disruption) => {
+                    starts.push(self.cluster.inject_disruption(disruption)?)
+                }
+                Step::Sleep(duration) => self.sleep_until(self.clock.get_time() + duration)?,
+                Step::WaitForRedundancy => self.wait_for_redundancy(false)?,
+                Step::StartReplacement(index) => {
+                    replacement = Some(self.start_replacement(index)?);
+                    starts.push(self.clock.get_time());
+                }
+            }
+        }
+        let survivors = self.cluster.list_survivors();
+        if let Some(replacement) = replacement {
+            self.finish_replacement(replacement)?;
+        }
+        self.cluster.reverse_disruptions()?;
+        let end = self.clock.get_time();
+        self.wait_until_recovered()?;
+        thread::sleep(BASELINE_PERIOD);
+
+        let mut samples = self.recorder.stop_sampling();
+        samples.retain(|sample| survivors.contains(&sample.stream));
+        let recovery = measure_recovery(samples, &starts);
+        let record = FaultRecord { kind: fault.kind, start: starts[0], end, recovery };
+        eprintln!("fault {}: {record}", self.faults.len() + 1);
+        if fault.kind.is_compute_fault() && recovery.max_write_stall > self.settings.lock_bound {
+            let bound = self.settings.lock_bound;
+            self.auditor.report_violation(format!("a write waited more than {bound:?}: {record}"));
+        }
+        self.faults.push(record);
+        Ok(())
+    }
+
+    fn start_replacement(&mut self, index: usize) -> Result<Replacement> {
+        let options = self.cluster.create_options();
+        let old_address = options.get_memory_servers()[index].clone();
+        let new_address = self.cluster.start_memory_server()?;
+        Ok((
+            index,
+            thread::spawn(move || admin::replace_server(&options, &old_address, &new_address)),
+        ))
+    }
+
+    fn finish_replacement(&mut self, (index, thread): Replacement) -> Result<()> {
+        self.wait_until("the drain finishes", || thread.is_finished())?;
+        thread.join().expect("replace_server does not panic")?;
+        self.cluster.remove_memory_server(index);
+        Ok(())
+    }
+
+    fn wait_until_recovered(&mut self) -> Result<()> {
+        self.wait_for_redundancy(true)?;
+        let (now, recorder) = (self.clock.get_time(), self.recorder);
+        self.wait_until("every compute server makes progress", || {
+            recorder.has_progress_since(now)
+                && recorder.get_generation_count() <= MAX_GENERATION_BACKLOG
+        })
+    }
+
+    /// Waits until each shard has two complete copies, and if `needs_every_server`, until every
+    /// memory server is a member.
+    fn wait_for_redundancy(&mut self, needs_every_server: bool) -> Result<()> {
+        let options = self.cluster.create_options();
+        let is_redundant = |status: &Status| {
+            let members = &status.memory_servers;
+            status.degraded_shards == 0
+                && !status.is_reconfiguring
+                && members.iter().all(|member| member.state == MemberState::Up)
+                && (!needs_every_server || members.len() == options.get_memory_servers().len())
+        };
+        let mut status = None;
+        let result = self.wait_until("redundancy is back", || {
+            status.insert(admin::get_status(&options)).as_ref().is_ok_and(is_redundant)
+        });
+        result.with_context(|| format!("last status {status:?}"))
+    }
+
+    fn wait_until(&mut self, description: &str, mut is_done: impl FnMut() -> bool) -> Result<()> {
+        let deadline = self.clock.get_time() + RECOVERY_TIMEOUT;
+        while !is_done() {
+            let now = self.clock.get_time();
+            if now > deadline {
+                bail!("waited {RECOVERY_TIMEOUT:?} until {description}");
+            }
+            self.sleep_until(now + POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    /// Sleeps, and fails early if a process crashes or the checks fall behind.
+    fn sleep_until(&mut self, deadline: Duration) -> Result<()> {
+        while let Some(remainder) = deadline.checked_sub(self.clock.get_time()) {
+            self.cluster.check_processes()?;
+            let backlog = self.recorder.get_generation_count();
+            ensure!(backlog <= 2 * MAX_GENERATION_BACKLOG, "{backlog} generations are unchecked");
+            thread::sleep(remainder.min(POLL_INTERVAL));
+        }
+        Ok(())
+    }
+}

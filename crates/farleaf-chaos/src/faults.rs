@@ -1,0 +1,199 @@
+//! The kinds of fault, and their seeded schedule.
+
+use std::fmt;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use fastrand::Rng;
+use serde::Serialize;
+
+use crate::network::Direction;
+
+/// A fault mostly outlasts every recovery target, so that its end does not hide a slow recovery.
+const LONG_HOLD_MS: std::ops::Range<u64> = 2500..3500;
+/// Otherwise it ends near the timeouts for eviction and fencing, where it races with them.
+const SHORT_HOLD_MS: std::ops::Range<u64> = 50..1300;
+/// The second part of a combined fault starts within this time, during the first one's recovery.
+const MAX_COMBINED_DELAY_MS: u64 = 600;
+
+/// What happens to the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// SIGKILL a compute server, and start another later
+    ComputeKill,
+    /// SIGSTOP a compute server
+    ComputePause,
+    /// Cut a compute server off
+    ComputeCut,
+    /// Cut a compute server off in one direction
+    ComputeCutOneWay,
+    /// Cut the link between one compute server and one memory server
+    LinkCut,
+    /// SIGKILL a memory server, and restart it empty later
+    MemoryKill,
+    /// SIGKILL a memory server, and restart it empty at once
+    MemoryRestart,
+    /// SIGSTOP a memory server
+    MemoryPause,
+    /// Cut a memory server off
+    MemoryCut,
+    /// Cut a memory server off in one direction
+    MemoryCutOneWay,
+    /// A compute fault and a memory fault together
+    Combined,
+    /// SIGKILL a memory server, and another as soon as redundancy is back
+    SuccessiveLosses,
+    /// Add a new memory server and drain an old one
+    AddDrain,
+    /// Add and drain, and SIGKILL a compute server meanwhile
+    AddDrainKill,
+}
+
+impl FaultKind {
+    /// Returns whether the survivors have nothing to wait for but the locks of one compute server.
+    pub(crate) fn is_compute_fault(self) -> bool {
+        self <= Self::LinkCut
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.to_possible_value().expect("no kind is skipped").get_name())
+    }
+}
+
+/// The index of a process in the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Target {
+    Compute(usize),
+    Memory(usize),
+}
+
+/// One reversible change. A direction of `None` stands for both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Disruption {
+    Kill(Target),
+    Pause(Target),
+    Cut(Target, Option<Direction>),
+    CutLink { compute: usize, memory: usize, direction: Option<Direction> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    Inject(Disruption),
+    Sleep(Duration),
+    WaitForRedundancy,
+    /// Starts to replace a memory server, which continues during the later steps.
+    StartReplacement(usize),
+}
+
+/// The steps of one fault. After the last, every disruption is reversed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Fault {
+    pub(crate) kind: FaultKind,
+    pub(crate) steps: Vec<Step>,
+}
+
+/// An endless sequence of faults, in rounds that hold each kind once.
+pub(crate) struct Schedule {
+    random: Rng,
+    kinds: Vec<FaultKind>,
+    round: Vec<FaultKind>,
+    compute_count: usize,
+    memory_count: usize,
+}
+
+impl Schedule {
+    pub(crate) fn new(
+        seed: u64,
+        kinds: Vec<FaultKind>,
+        compute_count: usize,
+        memory_count: usize,
+    ) -> Self {
+        Self { random: Rng::with_seed(seed), kinds, round: Vec::new(), compute_count, memory_count }
+    }
+
+    pub(crate) fn draw_fault(&mut self) -> Fault {
+        use {Disruption::*, FaultKind::*, Step::*};
+
+        if self.round.is_empty() {
+            self.round = self.kinds.clone();
+            self.random.shuffle(&mut self.round);
+        }
+        let kind = self.round.pop().expect("there is at least one kind");
+        let random = &mut self.random;
+        let compute_index = random.usize(..self.compute_count);
+        let memory_index = random.usize(..self.memory_count);
+        let (compute, memory) = (Target::Compute(compute_index), Target::Memory(memory_index));
+        let hold_ms = if random.u8(..4) == 0 { SHORT_HOLD_MS } else { LONG_HOLD_MS };
+        let hold = Sleep(Duration::from_millis(random.u64(hold_ms)));
+        let delay = Sleep(Duration::from_millis(random.u64(..MAX_COMBINED_DELAY_MS)));
+        let one_way = random.choice([Direction::ToMemory, Direction::ToCompute]);
+        let any_way = one_way.filter(|_| random.bool());
+        let steps = match kind {
+            ComputeKill => vec![Inject(Kill(compute)), hold],
+            ComputePause => vec![Inject(Pause(compute)), hold],
+            ComputeCut => vec![Inject(Cut(compute, None)), hold],
+            ComputeCutOneWay => vec![Inject(Cut(compute, one_way)), hold],
+            LinkCut => {
+                let (compute, memory) = (compute_index, memory_index);
+                vec![Inject(CutLink { compute, memory, direction: any_way }), hold]
+            }
+            MemoryKill => vec![Inject(Kill(memory)), hold],
+            MemoryRestart => vec![Inject(Kill(memory))],
+            MemoryPause => vec![Inject(Pause(memory)), hold],
+            MemoryCut => vec![Inject(Cut(memory, None)), hold],
+            MemoryCutOneWay => vec![Inject(Cut(memory, one_way)), hold],
+            Combined => {
+                let mut disruptions = [compute, memory]
+                    .map(|target| [Kill(target), Pause(target), Cut(target, any_way)])
+                    .map(|choices| choices[random.usize(..choices.len())]);
+                random.shuffle(&mut disruptions);
+                vec![Inject(disruptions[0]), delay, Inject(disruptions[1]), hold]
+            }
+            SuccessiveLosses => {
+                let other_index =
+                    (memory_index + random.usize(1..self.memory_count)) % self.memory_count;
+                let other = Target::Memory(other_index);
+                vec![Inject(Kill(memory)), WaitForRedundancy, Inject(Kill(other)), hold]
+            }
+            AddDrain => vec![StartReplacement(memory_index)],
+            AddDrainKill => vec![StartReplacement(memory_index), delay, Inject(Kill(compute))],
+        };
+        Fault { kind, steps }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn draw_faults(seed: u64) -> Vec<Fault> {
+        let mut schedule = Schedule::new(seed, FaultKind::value_variants().to_vec(), 4, 5);
+        (0..1000).map(|_| schedule.draw_fault()).collect()
+    }
+
+    #[test]
+    fn the_seed_determines_the_schedule() {
+        assert_eq!(draw_faults(1), draw_faults(1));
+        assert_ne!(draw_faults(1), draw_faults(2));
+    }
+
+    #[test]
+    fn a_second_memory_loss_waits_for_redundancy() {
+        use Disruption::*;
+
+        for fault in draw_faults(1) {
+            for steps in fault.steps.split(|step| *step == Step::WaitForRedundancy) {
+                let losses = steps.iter().filter(|step| match step {
+                    Step::Inject(Kill(target) | Pause(target) | Cut(target, _)) => {
+                        matches!(target, Target::Memory(_))
+                    }
+                    _ => false,
+                });
+                assert!(losses.count() <= 1, "{fault:?}");
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Measures what a fault cost the compute servers that it did not hit.
+
+use std::time::Duration;
+
+use crate::workload::Class;
+
+/// An operation is *blocked* if it fails or takes longer than this.
+const BLOCKED_LATENCY: Duration = Duration::from_millis(50);
+/// Throughput is counted in intervals of this length.
+const RATE_INTERVAL: Duration = Duration::from_millis(100);
+/// The time before a fault in which the normal throughput is measured. Throughput has recovered
+/// when it stays at [`RECOVERED_RATE_RATIO`] for as long.
+pub(crate) const BASELINE_PERIOD: Duration = Duration::from_millis(500);
+const RECOVERED_RATE_RATIO: f64 = 0.8;
+const WRITE_CLASSES: &[Class] = &[Class::TailInsert, Class::OtherWrite];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    Succeeded,
+    NotApplied,
+    Unknown,
+}
+
+/// The timing of one finished operation.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sample {
+    pub(crate) stream: u32,
+    pub(crate) class: Class,
+    pub(crate) start: Duration,
+    pub(crate) end: Duration,
+    pub(crate) outcome: Outcome,
+}
+
+/// The effect of one fault on the survivors. Times run from the start of the fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Recovery {
+    /// When no single-key write was blocked any more, so no lock of the victim was in the way.
+    pub(crate) locks_free: Duration,
+    pub(crate) reads_resume: Duration,
+    pub(crate) tail_inserts_resume: Duration,
+    pub(crate) throughput_recovers: Duration,
+    /// The longest latency of a single-key write.
+    pub(crate) max_write_stall: Duration,
+    pub(crate) unknown_outcome_count: usize,
+}
+
+/// `starts` holds the start of each part of a fault, and `samples` are the survivors' operations
+/// from [`BASELINE_PERIOD`] before the first. A blocked time is the longest after any part.
+pub(crate) fn measure_recovery(mut samples: Vec<Sample>, starts: &[Duration]) -> Recovery {
+    let fault_start = starts[0];
+    samples.sort_unstable_by_key(|sample| sample.start);
+    let select = |classes: &'static [Class]| {
+        let is_selected = move |sample: &&Sample| classes.contains(&sample.class);
+        samples.iter().filter(is_selected).filter(|sample| sample.end >= fault_start)
+    };
+    let measure_longest = |classes| {
+        let times = starts.iter().map(|&start| measure_blocked_time(select(classes), start));
+        times.fold(Duration::ZERO, Duration::max)
+    };
+    let writes = select(WRITE_CLASSES);
+    Recovery {
+        locks_free: measure_longest(WRITE_CLASSES),
+        reads_resume: measure_longest(&[Class::Read]),
+        tail_inserts_resume: measure_longest(&[Class::TailInsert]),
+        throughput_recovers: measure_throughput_recovery(&samples, fault_start),
+        max_write_stall: writes.map(|write| write.end - write.start).max().unwrap_or_default(),
+        unknown_outcome_count: samples.iter().filter(|s| s.outcome == Outcome::Unknown).count(),
+    }
+}
+
+/// Returns the time until the operations that were pending at `fault_start` had finished, extended
+/// by every blocked operation that started less than [`BLOCKED_LATENCY`] after that, and so on.
+fn measure_blocked_time<'a>(
+    samples_by_start: impl Iterator<Item = &'a Sample>,
+    fault_start: Duration,
+) -> Duration {
+    let mut blocked_until = fault_start;
+    for sample in samples_by_start {
+        if sample.start > blocked_until + BLOCKED_LATENCY {
+            break;
+        }
+        let is_blocked =
+            sample.outcome != Outcome::Succeeded || sample.end - sample.start > BLOCKED_LATENCY;
+        if is_blocked || sample.start <= fault_start {
+            blocked_until = blocked_until.max(sample.end);
+        }
+    }
+    blocked_until - fault_start
+}
+
+fn measure_throughput_recovery(samples: &[Sample], fault_start: Duration) -> Duration {
+    let window_length = BASELINE_PERIOD.div_duration_f64(RATE_INTERVAL) as usize;
+    let origin = fault_start.saturating_sub(BASELINE_PERIOD);
+    let mut counts = vec![0_u32; window_length];
+    for sample in samples.iter().filter(|sample| sample.outcome == Outcome::Succeeded) {
+        if let Some(elapsed) = sample.end.checked_sub(origin) {
+            let index = (elapsed.as_nanos() / RATE_INTERVAL.as_nanos()) as usize;
+            counts.resize(counts.len().max(index + 1), 0);
+            counts[index] += 1;
+        }
+    }
+    let (before, after) = counts.split_at(window_length);
+    let baseline = f64::from(before.iter().sum::<u32>()) / window_length as f64;
+    let is_recovered = |count: &u32| f64::from(*count) >= baseline * RECOVERED_RATE_RATIO;
+    let index = after.windows(window_length).position(|window| window.iter().all(is_recovered));
+    RATE_INTERVAL * index.unwrap_or(after.len()) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FAULT_START: Duration = Duration::from_secs(1);
+
+    /// Returns one operation per millisecond for 4 s. `get_end_ms` maps a start to an end.
+    fn create_samples(class: Class, get_end_ms: impl Fn(u64) -> (u64, Outcome)) -> Vec<Sample> {
+        let create_sample = |start_ms| {
+            let (end_ms, outcome) = get_end_ms(start_ms);
+            let [start, end] = [start_ms, end_ms].map(Duration::from_millis);
+            Sample { stream: 0, class, start, end, outcome }
+        };
+        (0..4000).map(create_sample).collect()
+    }
+
+    #[test]
+    fn failure_followed_by_a_stall_counts_as_one_outage() {
+        let mut samples = create_samples(Class::TailInsert, |start_ms| match start_ms {
+            1000..1010 => (1500, Outcome::Unknown),
+            1010..1520 => (start_ms, Outcome::NotApplied),
+            1520..1800 => (1800, Outcome::Succeeded),
+            3000 => (3100, Outcome::Succeeded),
+            _ => (start_ms + 1, Outcome::Succeeded),
+        });
+        samples.extend(create_samples(Class::Read, |start_ms| (start_ms + 2, Outcome::Succeeded)));
+        let expected = Recovery {
+            locks_free: Duration::from_millis(800),
+            reads_resume: Duration::from_millis(2),
+            tail_inserts_resume: Duration::from_millis(800),
+            throughput_recovers: Duration::from_millis(800),
+            max_write_stall: Duration::from_millis(500),
+            unknown_outcome_count: 10,
+        };
+        assert_eq!(measure_recovery(samples, &[FAULT_START]), expected);
+    }
+}

@@ -1,0 +1,187 @@
+//! The result of a run, as text and as JSON.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::faults::FaultKind;
+use crate::recorder::Totals;
+use crate::recovery::Recovery;
+
+/// One fault that was injected and recovered from.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct FaultRecord {
+    pub(crate) kind: FaultKind,
+    pub(crate) start: Duration,
+    /// When its disruptions were reversed.
+    pub(crate) end: Duration,
+    pub(crate) recovery: Recovery,
+}
+
+impl fmt::Display for FaultRecord {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{} at {:.1?} for {:.1?}: reads resumed in {:.0?}, longest write {:.0?}, {} unknown",
+            self.kind,
+            self.start,
+            self.end - self.start,
+            self.recovery.reads_resume,
+            self.recovery.max_write_stall,
+            self.recovery.unknown_outcome_count,
+        )
+    }
+}
+
+/// The median and the maximum of one measure over the faults of one kind.
+#[derive(Clone, Copy, Debug, Serialize)]
+struct Spread {
+    median: u64,
+    max: u64,
+}
+
+impl fmt::Display for Spread {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("{} / {}", self.median, self.max))
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+struct KindSummary {
+    faults: usize,
+    locks_free_ms: Spread,
+    reads_resume_ms: Spread,
+    tail_inserts_resume_ms: Spread,
+    throughput_recovers_ms: Spread,
+    max_write_stall_ms: Spread,
+    unknown_outcomes: Spread,
+}
+
+impl KindSummary {
+    fn new(recoveries: &[Recovery]) -> Self {
+        let compute_spread = |get_measure: &dyn Fn(&Recovery) -> u64| {
+            let mut measures: Vec<u64> = recoveries.iter().map(get_measure).collect();
+            measures.sort_unstable();
+            Spread { median: measures[measures.len() / 2], max: measures[measures.len() - 1] }
+        };
+        let compute_spread_ms = |get_time: fn(&Recovery) -> Duration| {
+            compute_spread(&|recovery| get_time(recovery).as_millis() as u64)
+        };
+        Self {
+            faults: recoveries.len(),
+            locks_free_ms: compute_spread_ms(|recovery| recovery.locks_free),
+            reads_resume_ms: compute_spread_ms(|recovery| recovery.reads_resume),
+            tail_inserts_resume_ms: compute_spread_ms(|recovery| recovery.tail_inserts_resume),
+            throughput_recovers_ms: compute_spread_ms(|recovery| recovery.throughput_recovers),
+            max_write_stall_ms: compute_spread_ms(|recovery| recovery.max_write_stall),
+            unknown_outcomes: compute_spread(&|recovery| recovery.unknown_outcome_count as u64),
+        }
+    }
+}
+
+/// The result of a run. docs/commands.md describes its JSON fields.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    seed: u64,
+    seconds: f64,
+    operations: u64,
+    ops_per_second: f64,
+    failed_operations: BTreeMap<String, u64>,
+    faults: usize,
+    fault_kinds: BTreeMap<FaultKind, KindSummary>,
+    max_write_stall_ms: u64,
+    violations: usize,
+    violation_details: Vec<String>,
+}
+
+impl Report {
+    pub(crate) fn new(
+        seed: u64,
+        duration: Duration,
+        totals: Totals,
+        faults: &[FaultRecord],
+        violations: Vec<String>,
+    ) -> Self {
+        let mut recoveries = BTreeMap::<_, Vec<_>>::new();
+        for fault in faults {
+            recoveries.entry(fault.kind).or_default().push(fault.recovery);
+        }
+        let max_write_stall = faults.iter().map(|fault| fault.recovery.max_write_stall).max();
+        Self {
+            seed,
+            seconds: duration.as_secs_f64(),
+            operations: totals.success_count,
+            ops_per_second: totals.success_count as f64 / duration.as_secs_f64(),
+            failed_operations: totals.failure_counts,
+            faults: faults.len(),
+            fault_kinds: recoveries
+                .iter()
+                .map(|(kind, all)| (*kind, KindSummary::new(all)))
+                .collect(),
+            max_write_stall_ms: max_write_stall.unwrap_or_default().as_millis() as u64,
+            violations: violations.len(),
+            violation_details: violations,
+        }
+    }
+
+    /// Returns whether every promise held.
+    pub fn is_clean(&self) -> bool {
+        self.violations == 0
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "At the surviving compute servers, median / maximum, times in ms:")?;
+        let mut write_row = |kind: &dyn fmt::Display, cells: [&dyn fmt::Display; 7]| {
+            write!(formatter, "{kind:<20}{:>6}", cells[0])?;
+            cells[1..].iter().try_for_each(|cell| write!(formatter, "{cell:>15}"))?;
+            writeln!(formatter)
+        };
+        write_row(
+            &"fault",
+            [
+                &"count",
+                &"locks free",
+                &"reads",
+                &"tail inserts",
+                &"80% rate",
+                &"longest write",
+                &"unknown",
+            ],
+        )?;
+        for (kind, summary) in &self.fault_kinds {
+            write_row(
+                kind,
+                [
+                    &summary.faults,
+                    &summary.locks_free_ms,
+                    &summary.reads_resume_ms,
+                    &summary.tail_inserts_resume_ms,
+                    &summary.throughput_recovers_ms,
+                    &summary.max_write_stall_ms,
+                    &summary.unknown_outcomes,
+                ],
+            )?;
+        }
+        writeln!(formatter)?;
+        for (message, count) in &self.failed_operations {
+            writeln!(formatter, "{count} operations failed with \"{message}\"")?;
+        }
+        for violation in &self.violation_details {
+            writeln!(formatter, "VIOLATION: {}", violation.lines().next().unwrap_or_default())?;
+        }
+        write!(
+            formatter,
+            "seed {}: {} operations in {:.0} s ({:.0}/s), {} faults, {} violations",
+            self.seed,
+            self.operations,
+            self.seconds,
+            self.ops_per_second,
+            self.faults,
+            self.violations
+        )
+    }
+}

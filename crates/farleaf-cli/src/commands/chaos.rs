@@ -1,0 +1,24 @@
+//! `farleaf chaos`
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Args;
+use farleaf_chaos::{Settings, run_chaos};
+
+use crate::output::OutputArguments;
+
+#[derive(Debug, Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    settings: Settings,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+impl Arguments {
+    pub(crate) fn run(self) -> Result<ExitCode> {
+        let report = run_chaos(&self.settings)?;
+        self.output.print_verdict(&report, &report, report.is_clean())
+    }
+}

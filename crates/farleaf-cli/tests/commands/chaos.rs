@@ -1,0 +1,33 @@
+//! Short runs of `farleaf chaos`.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::support::*;
+
+/// Returns the report and the timeline. The machine may be overloaded, so stalls are not judged.
+fn run_chaos(arguments: &[&str], expected_code: i32) -> (Value, String) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_command(&["chaos", "--json", "--seed=1", "--lock-bound=2min"]);
+    command.args(["--rate=3000", "--memory-servers=4", "--compute-servers=3", "--capacity=64MiB"]);
+    let output = run_to_exit(command.args(arguments).current_dir(&directory), expected_code);
+    let timeline = fs::read_to_string(directory.path().join("chaos.svg")).unwrap();
+    (serde_json::from_slice(&output.stdout).unwrap(), timeline)
+}
+
+#[test]
+fn a_short_run_breaks_no_promise() {
+    let (report, timeline) = run_chaos(&["--duration=15s", "--faults=combined"], 0);
+    assert!(report["violations"] == 0 && report["max_write_stall_ms"].is_number(), "{report}");
+    assert!(report["operations"] != 0 && report["faults"] != 0, "{report}");
+    assert_eq!(report["fault_kinds"]["combined"]["faults"], report["faults"]);
+    assert!(timeline.contains("<svg") && timeline.contains("combined"));
+}
+
+#[test]
+fn lost_writes_are_reported() {
+    let (report, _) = run_chaos(&["--duration=5s", "--fault-gap=1min", "--lose-writes"], 1);
+    let details = report["violation_details"][0].as_str().unwrap();
+    assert!(details.starts_with("not linearizable"), "{details}");
+}

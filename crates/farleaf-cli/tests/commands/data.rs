@@ -1,0 +1,171 @@
+//! Reading, writing, dumping and inspecting a pool.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use farleaf::keys;
+use farleaf_bench::launcher::Process;
+
+use crate::support::*;
+
+fn load_entries(pool: &Pool, entry_count: u32) {
+    let client = pool.connect_client();
+    client.bulk_load((0..entry_count).map(|index| (format!("{index:08}"), "value"))).unwrap();
+    client.close();
+}
+
+#[test]
+fn single_keys_are_written_read_and_deleted() {
+    let pool = Pool::start(3);
+    pool.create_command(&["get", "key"]).expect_failure(1, "absent");
+    pool.create_command(&["put", "key", "1", "--if-present"]).expect_failure(1, "not applied");
+    pool.run(&["put", "key", "-1", "--if-absent"]);
+    pool.create_command(&["put", "key", "2", "--if-absent"]).expect_failure(1, "not applied");
+    assert_eq!(pool.run(&["get", "key"]), "-1\n");
+    pool.run(&["put", "key", ""]);
+    assert_eq!(pool.run(&["get", "key"]), "\n");
+    assert_eq!(pool.run(&["delete", "key"]), "1\n");
+    assert_eq!(pool.run(&["delete", "key"]), "0\n");
+    pool.create_command(&["put", &"k".repeat(257), "value"]).expect_failure(1, "limit is 256");
+    assert_eq!(pool.run(&["scan"]), "");
+}
+
+#[test]
+fn the_largest_value_passes_through_standard_input_and_output() {
+    let (pool, directory) = (Pool::start(3), tempfile::tempdir().unwrap());
+    let path = directory.path().join("value");
+    let mut command = pool.create_command(&["put", "key", "--value-file", "-"]);
+    let value: Vec<u8> = (0..=255).cycle().take(65_536).collect();
+    fs::write(&path, &value).unwrap();
+    command.stdin(File::open(&path).unwrap()).expect_success();
+    fs::write(&path, [0; 65_537]).unwrap();
+    command.stdin(File::open(&path).unwrap()).expect_failure(1, "limit of 65536");
+    assert!(run_to_exit(&mut pool.create_command(&["get", "key", "--raw"]), 0).stdout == value);
+}
+
+#[test]
+fn ranges_select_keys_for_scan_and_delete() {
+    let pool = Pool::start(3);
+    let client = pool.connect_client();
+    client.put_many(["a", "b1", "b2", "b3", "c"].map(|key| (key, "v"))).unwrap();
+    let scan_keys = |options: &[&str]| {
+        pool.create_command(&["scan", "--keys-only"])
+            .args(options)
+            .expect_success()
+            .replace('\n', " ")
+    };
+    assert_eq!(scan_keys(&["--from", "b1", "--before", "b3"]), "b1 b2 ");
+    assert_eq!(scan_keys(&["--prefix", "b", "--after", "b1", "--before", "z"]), "b2 b3 ");
+    assert_eq!(scan_keys(&["--prefix", "b", "--from", "a", "--reverse"]), "b3 b2 b1 ");
+    assert_eq!(scan_keys(&["--reverse", "--limit", "2"]), "c b3 ");
+    assert_eq!(scan_keys(&["--from", "c", "--before", "a"]), "");
+    pool.create_command(&["delete"]).expect_failure(2, "required");
+    pool.create_command(&["delete", "--prefix", ""]).expect_failure(2, "--all");
+    assert_eq!(pool.run(&["delete", "--prefix", "b"]), "3\n");
+    assert_eq!(pool.run(&["scan"]), "a\tv\nc\tv\n");
+    assert_eq!(pool.run(&["delete", "--all"]), "2\n");
+}
+
+#[test]
+fn printed_keys_can_be_pasted_back_in_every_format() {
+    let pool = Pool::start(3);
+    let tuple = keys::encode(&(7_u16, "a,\tb"));
+    let stored = [&b""[..], &tuple, b"\x1b]0;title\x07\n", b"--help", b"\\x41\xff"];
+    pool.connect_client().put_many(stored.map(|key| (key, key))).unwrap();
+    for format in ["text", "hex", "tuple:u16,str"] {
+        let listing = pool.run(&["scan", "--key-format", format]);
+        assert_eq!(listing.lines().count(), stored.len());
+        for line in listing.lines() {
+            let (key, value) = line.split_once('\t').unwrap();
+            assert!(!(key.to_owned() + value).contains(char::is_control), "{line:?}");
+            assert_eq!(pool.run(&["get", "--key-format", format, key]), format!("{value}\n"));
+        }
+    }
+    let listing = pool.run(&["scan", "--key-format=tuple:u16,str", "--prefix=7", "--keys-only"]);
+    assert_eq!(listing, "(7,a\\x2c\\x09b)\n");
+}
+
+#[test]
+fn scan_ends_quietly_when_its_reader_closes_the_pipe() {
+    let pool = Pool::start(3);
+    load_entries(&pool, 100_000);
+    let mut command = pool.create_command(&["scan"]);
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let first_line = BufReader::new(child.stdout.take().unwrap()).lines().next();
+    assert_eq!(first_line.unwrap().unwrap(), "00000000\tvalue");
+    let output = child.wait_with_output().unwrap();
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+}
+
+#[test]
+fn a_dump_restores_into_another_pool_unless_it_is_truncated() {
+    let (source, target, directory) =
+        (Pool::start(3), Pool::start(4), tempfile::tempdir().unwrap());
+    let paths = ["whole", "truncated"].map(|name| directory.path().join(name));
+    let [whole, truncated] = paths.each_ref().map(|path| path.to_str().unwrap());
+    load_entries(&source, 100_000);
+    assert!(source.run(&["dump", whole]).starts_with("dumped 100000 entries"));
+    fs::write(truncated, fs::read(whole).unwrap().split_last().unwrap().1).unwrap();
+    target.create_command(&["restore", truncated]).expect_failure(1, "truncated");
+    assert_eq!(target.run(&["scan", "--count"]), "0\n");
+    assert!(target.run(&["restore", whole]).starts_with("restored 100000 entries"));
+    assert!(target.run(&["scan"]) == source.run(&["scan"]));
+}
+
+#[test]
+fn status_and_check_describe_the_pool() {
+    let pool = Pool::start(3);
+    load_entries(&pool, 10_000);
+    let status = pool.create_command(&["status"]).expect_json();
+    let members = status["memory_servers"].as_array().unwrap();
+    assert!(
+        pool.nodes.iter().all(|node| members.iter().any(|m| m["address"] == node.get_address()))
+    );
+    assert!(status["live_leases"] == 0 && status["degraded_shards"] == 0, "{status}");
+    let [epoch, used, capacity] =
+        ["epoch", "used_bytes", "capacity_bytes"].map(|field| status[field].as_u64().unwrap());
+    assert!(epoch > 0 && 0 < used && used < capacity, "{status}");
+
+    let report = pool.create_command(&["check"]).expect_json();
+    assert!(report["ok"] == true && report["entries"] == 10_000, "{report}");
+    for field in ["locked_nodes", "unfinished_splits", "leaked_nodes", "replica_mismatches"] {
+        assert_eq!(report[field], 0, "{field}");
+    }
+
+    let mut command = pool.create_command(&["status", "--watch", "10ms"]);
+    command.stdout(Stdio::piped());
+    let mut watch = Process::spawn(command).unwrap();
+    let lines = BufReader::new(watch.take_output().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(lines.filter(|line| line.contains("have two copies")).take(2).count(), 2);
+}
+
+#[test]
+fn forced_torn_reads_show_no_torn_value() {
+    const KEY_COUNT: u64 = 16;
+    let pool = Pool::start_with(3, &["--force-torn-reads"]);
+    let clients = [(); 4].map(|()| pool.connect_client());
+    // Each value repeats one byte, which also determines its length.
+    let create_value =
+        |byte: u8| vec![byte; 8 + usize::from(byte) * if byte < 250 { 1 } else { 40 }];
+    let write_count = AtomicU64::new(0);
+    let write_value = |index: usize| {
+        let number = write_count.fetch_add(1, Ordering::Relaxed);
+        let key = (number % KEY_COUNT).to_be_bytes();
+        if let Err(error) = clients[index].put(key, create_value((number % 253) as u8)) {
+            assert!(error.may_have_applied(), "{error}");
+        }
+    };
+    clients[0].put_many((0..KEY_COUNT).map(|key| (key.to_be_bytes(), create_value(0)))).unwrap();
+    run_with_load(3, write_value, || {
+        let reader = &clients[3];
+        while write_count.load(Ordering::Relaxed) < 3000 {
+            let mut values: Vec<_> = reader.scan(..).map(|entry| entry.unwrap().1).collect();
+            assert_eq!(values.len() as u64, KEY_COUNT);
+            let lookups = reader.get_many((0..KEY_COUNT).map(u64::to_be_bytes)).unwrap();
+            values.extend(lookups.into_iter().map(Option::unwrap));
+            assert!(values.iter().all(|value| value[..] == create_value(value[0])), "{values:?}");
+        }
+    });
+}
