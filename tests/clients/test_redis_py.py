@@ -11,6 +11,7 @@ def client(cluster: Cluster, request: pytest.FixtureRequest) -> redis.Redis:
     return cluster.connect_client(**request.param)
 
 
+@pytest.mark.filterwarnings("ignore:.*experimental usage.*ifeq")
 def test_single_key_commands(client: redis.Redis) -> None:
     assert client.set(b"\x00\r\n", b"") is True
     assert client.set(b"\x00\r\n", b"other", nx=True) is None
@@ -53,6 +54,10 @@ def test_server_descriptions_parse(client: redis.Redis) -> None:
     assert client.command()["range"]["arity"] == -3
 
 
-def test_wrong_password_is_an_authentication_error(cluster: Cluster) -> None:
-    with pytest.raises(redis.AuthenticationError):
-        cluster.connect_client(password="wrong", retry=None).ping()
+def test_another_password_is_refused_only_if_one_is_set(cluster: Cluster) -> None:
+    client = cluster.connect_client(password="other", retry=None)
+    if cluster.password is None:
+        assert client.ping()
+    else:
+        with pytest.raises(redis.AuthenticationError):
+            client.ping()

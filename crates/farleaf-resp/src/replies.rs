@@ -1,6 +1,7 @@
 //! The replies of one connection, in request order, and their encoding from operation results.
 
 use std::collections::VecDeque;
+use std::io::Read;
 
 use farleaf::{Bytes, Entries, Error, Response};
 
@@ -75,7 +76,11 @@ impl Replies {
         while let Some(&(source, protocol)) = self.queue.front() {
             let mut encoder = Encoder { bytes: output, protocol };
             match source {
-                Source::Literal(length) => output.extend(self.literals.drain(..length)),
+                Source::Literal(length) => {
+                    let start = output.len();
+                    output.resize(start + length, 0);
+                    self.literals.read_exact(&mut output[start..]).expect("the bytes were pushed");
+                }
                 Source::Operation | Source::PreviousValue => match (pop_result(), source) {
                     (None, _) => return,
                     (Some(Ok(Response::Written { previous, .. })), Source::PreviousValue) => {

@@ -60,7 +60,10 @@ pub(crate) fn parse_set(arguments: Arguments<'_>) -> Result<Write, Refusal> {
         } else {
             return Err(Refusal::UnknownOption("SET", Quoted::new(option)));
         };
-        if write.condition != Condition::Always && write.condition != condition {
+        // As in Valkey, NX and XX may repeat.
+        let is_repeated_flag =
+            write.condition == condition && !matches!(condition, Condition::Equals(_));
+        if write.condition != Condition::Always && !is_repeated_flag {
             return Err(Refusal::Invalid("syntax error: NX, XX and IFEQ exclude each other"));
         }
         write.condition = condition;

@@ -67,6 +67,12 @@ impl Session {
                 encoder.protocol = self.protocol;
                 self.write_hello(&mut encoder);
             }
+            (LocalCommand::Auth, 2) if shared.options.password.is_none() => {
+                // Clients recognize the start of this message.
+                return Err(Refusal::Invalid(
+                    "AUTH <password> called without any password configured for the default user",
+                ));
+            }
             (LocalCommand::Auth, count @ (2 | 3)) => {
                 let user = if count == 3 { arguments.get(1) } else { b"default" };
                 self.authenticate(user, arguments.get(count - 1), shared)?;
@@ -99,13 +105,11 @@ impl Session {
         password: &[u8],
         shared: &Shared,
     ) -> Result<(), Refusal> {
-        let Some(expected) = &shared.options.password else {
-            // Clients recognize the start of this message.
-            return Err(Refusal::Invalid(
-                "AUTH <password> called without any password configured for the default user",
-            ));
-        };
-        if !is_password_equal(password, expected) || user != b"default" {
+        // As in Valkey, the user `default` takes any password if none is set.
+        let expected = shared.options.password.as_ref();
+        if expected.is_some_and(|expected| !is_password_equal(password, expected))
+            || user != b"default"
+        {
             return Err(Refusal::WrongPassword);
         }
         self.is_authenticated = true;

@@ -15,6 +15,9 @@ fn parse_in_chunks(input: &[u8], chunk_length: usize) -> Parsed {
         if let Some(length) = parser.parse(&input[..end], MAX_LENGTH)? {
             // A command with many keys is parsed again for each of them.
             assert_eq!(parser.parse(input, MAX_LENGTH), Ok(Some(length)));
+            // The oracle skips the two bytes after an argument without checking them.
+            let ends_line = |range: &Range<u32>| input[range.end as usize..].starts_with(b"\r\n");
+            assert!(input[0] != b'*' || parser.ranges.iter().all(ends_line));
             let arguments = parser.get_arguments(input).iter_from(0).map(<[u8]>::to_vec);
             return Ok(Some((arguments.collect(), length)));
         }

@@ -23,6 +23,7 @@ fn connection_commands_answer_as_clients_expect() {
         ("CONFIG SET save 1", "-ERR unknown subcommand 'SET'"),
         ("COMMAND INFO get other", r#"*[*["get" :2 *[+readonly] :1 :1 :1 *[] *[] *[] *[]] $-1]"#),
         ("AUTH password", "-ERR AUTH <password> called without any password"),
+        ("AUTH default password", "+OK"),
         ("HELLO 4", "-NOPROTO"),
     ]);
     assert!(client.run_command("INFO").contains(r"\r\nloading:0\r\n"));
