@@ -25,6 +25,7 @@ mod placement;
 mod status;
 mod supervisor;
 mod transfers;
+mod upkeep;
 
 pub use admin::{add_server, drain_server, replace_server};
 pub use configuration::{Configuration, Member, Replica, Shard};

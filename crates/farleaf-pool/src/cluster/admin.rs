@@ -17,7 +17,7 @@ use super::error::{AdminError, ChangeError, JoinError};
 use super::heartbeat::TICK;
 use super::joiner::Joiner;
 use super::lease::Lease;
-use super::supervisor::Supervisor;
+use super::upkeep::Upkeep;
 
 /// An operation fails when the pool is unavailable for this long.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,7 +36,7 @@ pub async fn add_server(
     addresses: &[String],
     address: &str,
 ) -> Result<(), AdminError> {
-    let joiner = Rc::new(Joiner::new(fabric.clone(), addresses.to_vec()));
+    let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
     run_steps(&joiner, async |lease| plan_addition(lease, address, true).await).await
 }
 
@@ -49,7 +49,7 @@ pub async fn drain_server(
     addresses: &[String],
     address: &str,
 ) -> Result<(), AdminError> {
-    drain_member(&Rc::new(Joiner::new(fabric.clone(), addresses.to_vec())), address).await
+    drain_member(&Joiner::new(fabric.clone(), addresses.to_vec()), address).await
 }
 
 /// Adds the server at `new_address` without adding shards, and drains the one at `old_address`.
@@ -60,7 +60,7 @@ pub async fn replace_server(
     old_address: &str,
     new_address: &str,
 ) -> Result<(), AdminError> {
-    let joiner = Rc::new(Joiner::new(fabric.clone(), addresses.to_vec()));
+    let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
     let plan_step = async |lease: &Lease| {
         if !is_known(lease, old_address) {
             return Err(ChangeError::NotMember { address: old_address.to_owned() }.into());
@@ -96,7 +96,7 @@ async fn plan_addition(
     }
 }
 
-async fn drain_member(joiner: &Rc<Joiner>, address: &str) -> Result<(), AdminError> {
+async fn drain_member(joiner: &Joiner, address: &str) -> Result<(), AdminError> {
     let mut was_known = false;
     let plan_step = async |lease: &Lease| {
         let configuration = &lease.configuration;
@@ -115,37 +115,33 @@ async fn drain_member(joiner: &Rc<Joiner>, address: &str) -> Result<(), AdminErr
     run_steps(joiner, plan_step).await
 }
 
-/// Runs one session per epoch, and consults `plan_step` in each once its transfers are complete.
+/// Holds one lease per epoch, and consults `plan_step` in each once its transfers are complete.
 async fn run_steps(
-    joiner: &Rc<Joiner>,
+    joiner: &Joiner,
     mut plan_step: impl AsyncFnMut(&Lease) -> Result<Step, AdminError>,
 ) -> Result<(), AdminError> {
     loop {
         let lease = join_with_timeout(joiner).await?;
-        let supervisor = Supervisor::new(joiner.clone(), lease.clone());
+        let upkeep = Upkeep::new(lease.clone());
         let advance = async {
-            supervisor.wait_for_transfers().await;
+            upkeep.wait_for_transfers().await;
             loop {
                 match plan_step(&lease).await? {
                     Step::Done => return Ok(()),
                     Step::Wait => joiner.fabric.sleep(TICK).await,
                     Step::Propose(change) => {
-                        supervisor.propose_change(change);
+                        upkeep.propose_change(change);
                         return std::future::pending().await;
                     }
                 }
             }
         };
-        let wait_for_end = async {
-            select(pin!(supervisor.clone().run()), pin!(supervisor.wait_for_planned_change()))
-                .await;
-        };
-        if let Either::Left((result, _)) = select(pin!(advance), pin!(wait_for_end)).await {
+        if let Either::Left((result, _)) =
+            select(pin!(advance), pin!(upkeep.run_and_close(joiner))).await
+        {
             lease.release().await;
             return result;
         }
-        lease.links.iter().for_each(|link| link.close());
-        joiner.abandon_lease(lease.id);
     }
 }
 

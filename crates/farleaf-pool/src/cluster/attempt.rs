@@ -309,7 +309,7 @@ impl<'a> Attempt<'a> {
                 self.fabric.count_event("interrupted_change_resumed");
                 self.install_next(&lease, None).await?;
             } else {
-                self.joiner.record_pending_change(epoch, None);
+                self.joiner.record_pending_change(&lease.configuration, None);
             }
             return Err(JoinError::Reconfiguring);
         }

@@ -12,16 +12,16 @@ use super::error::ChangeError;
 use super::metadata::MAX_SCRATCH_SLOTS;
 use super::placement::{Extents, Load, PlannedMove, choose_geometry};
 
-/// The shards of one batch of moves take no writes while this many bytes are copied.
+/// No session runs while this many bytes are copied.
 const MOVE_BATCH_BYTES: u64 = 128 << 20;
-const MAX_MOVES_PER_BATCH: u64 = 16;
+const MAX_MOVES_PER_BATCH: u64 = 32;
 /// Bounds the size of a configuration.
 const MAX_STAGED_SHARDS: usize = 2048;
 
 /// The difference between one configuration and the next.
 ///
 /// Every change but `Evict` is *planned*. Its proposer has seen every transfer complete, so it also
-/// finishes the current batch of moves and names the next.
+/// finishes the current batch of moves, or else names the next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Change {
     /// Removes a member. Its proposer has seen a complete backup for each of its primaries.
@@ -95,7 +95,7 @@ impl Configuration {
         }
         next.assign_backups();
         if next.transfers.is_empty() && !matches!(change, Change::Evict { .. }) {
-            next.plan_transfers();
+            next.plan_transfers(!self.has_moves());
         }
         Ok(next)
     }
@@ -236,23 +236,27 @@ impl Configuration {
         }
     }
 
-    /// Names the next batch of the drain, else of the rebalancing, else of the growth.
-    fn plan_transfers(&mut self) {
+    /// Continues the drain, else the rebalancing, else the growth. Without `may_move` it names no
+    /// moves, so that sessions run between two batches.
+    fn plan_transfers(&mut self, may_move: bool) {
         let limit = MOVE_BATCH_BYTES / self.geometry.get_extent_bytes();
         let limit = limit.clamp(1, MAX_MOVES_PER_BATCH) as usize;
+        let mut moves = None;
         if let Some(member) = self.find_draining() {
-            match Load::new(self).plan_drain(&self.shards, member, limit) {
-                Some(moves) => return self.add_moves(&moves),
-                None => self.members[member].is_draining = false,
+            moves = Load::new(self).plan_drain(&self.shards, member, limit);
+            self.members[member].is_draining = moves.is_some();
+        }
+        if moves.is_none() && self.is_rebalancing {
+            moves = Some(Load::new(self).plan_rebalancing(&self.shards, limit));
+            self.is_rebalancing = moves.take_if(|moves| moves.is_empty()).is_none();
+        }
+        match moves {
+            Some(moves) if may_move => self.add_moves(&moves),
+            None if self.is_growing => {
+                self.stage_shards(MAX_STAGED_SHARDS);
+                self.is_growing = self.staged_shards.len() == MAX_STAGED_SHARDS;
             }
-        }
-        if self.is_rebalancing {
-            self.add_moves(&Load::new(self).plan_rebalancing(&self.shards, limit));
-            self.is_rebalancing = !self.transfers.is_empty();
-        }
-        if self.is_growing && !self.is_rebalancing {
-            self.stage_shards(MAX_STAGED_SHARDS);
-            self.is_growing = self.staged_shards.len() == MAX_STAGED_SHARDS;
+            _ => {}
         }
     }
 

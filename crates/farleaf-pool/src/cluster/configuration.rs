@@ -109,7 +109,7 @@ pub(super) enum Role {
 pub(super) enum Purpose {
     /// The target is the shard's backup. Writes resume as soon as the transfer is complete.
     Replicate,
-    /// The target takes this role in the next configuration. Writes resume only then.
+    /// The target takes this role in the next configuration.
     Move(Role),
     /// The target is a replica of a staged shard, and is filled with zeros.
     Clear,
@@ -185,6 +185,11 @@ impl Configuration {
             || self.is_growing
             || !self.staged_shards.is_empty()
             || self.members.iter().any(|member| member.is_draining)
+    }
+
+    /// Returns whether this configuration names a batch of moves. No session runs in it.
+    pub(super) fn has_moves(&self) -> bool {
+        self.transfers.iter().any(|transfer| matches!(transfer.purpose, Purpose::Move(_)))
     }
 
     /// Returns whether `info` has the scratch layout of the members.

@@ -19,6 +19,7 @@ use super::contact::{
 use super::error::{JoinError, SessionEnd};
 use super::lease::{Lease, OpenLink};
 use super::metadata::RecordSlot;
+use super::upkeep::Upkeep;
 
 /// After one formatted server has answered, the others get this long.
 const SURVEY_GRACE: Duration = Duration::from_millis(20);
@@ -66,6 +67,7 @@ pub struct Joiner {
     /// Whether some member's copy of the configuration failed its checksum.
     pub(super) has_seen_damage: Cell<bool>,
     last_error: RefCell<Option<JoinError>>,
+    last_join_duration: Cell<Duration>,
 }
 
 impl Joiner {
@@ -82,20 +84,29 @@ impl Joiner {
             has_seen_pool: Cell::new(false),
             has_seen_damage: Cell::new(false),
             last_error: RefCell::default(),
+            last_join_duration: Cell::default(),
         }
     }
 
     /// Returns a new lease on every member of the current configuration. It retries without
-    /// limit, finishes interrupted reconfigurations, and evicts a lost member.
+    /// limit, finishes interrupted reconfigurations, evicts a lost member, and runs a batch of moves.
     ///
     /// A joiner stays with the first pool that it finds, even if its servers are formatted again.
     pub async fn join(&self) -> Rc<Lease> {
-        let mut retry_delay = Duration::ZERO;
+        let (started_at, mut retry_delay) = (self.fabric.get_time(), Duration::ZERO);
         loop {
             let error = match self.run_attempt(Mode::Participant).await {
+                // A session could not close gracefully while its writes wait for a moving shard.
+                Ok(lease) if lease.configuration.has_moves() => {
+                    self.set_last_error(JoinError::Reconfiguring);
+                    Upkeep::new(lease).run_and_close(self).await;
+                    retry_delay = Duration::ZERO;
+                    continue;
+                }
                 Ok(lease) => {
                     self.last_error.take();
                     self.suspect.take();
+                    self.last_join_duration.set(self.fabric.get_time() - started_at);
                     return lease;
                 }
                 Err(error) => error,
@@ -110,6 +121,10 @@ impl Joiner {
     /// Returns why [`Joiner::join`] has not returned yet.
     pub fn get_last_error(&self) -> Option<JoinError> {
         self.last_error.borrow().clone()
+    }
+
+    pub(super) fn get_last_join_duration(&self) -> Duration {
+        self.last_join_duration.get()
     }
 
     pub(super) fn set_last_error(&self, error: JoinError) {
@@ -155,14 +170,17 @@ impl Joiner {
         }
     }
 
-    /// Records that a change is accepted in `epoch`, and returns the time at which this worker
+    /// Records that a change is accepted in `current`, and returns the time at which this worker
     /// raises the epochs itself.
     pub(super) fn record_pending_change(
         &self,
-        epoch: Epoch,
+        current: &Configuration,
         stored: Option<Rc<Configuration>>,
     ) -> Timestamp {
-        let mut deadline = self.fabric.get_time() + CLOSE_TIMEOUT;
+        let (epoch, mut deadline) = (current.epoch, self.fabric.get_time());
+        if !current.has_moves() {
+            deadline = deadline + CLOSE_TIMEOUT;
+        }
         if stored.is_none() {
             let delay = TAKEOVER_DELAY + 16 * self.fabric.get_round_trip();
             deadline = deadline + delay + delay * self.fabric.choose_index(256) as u32 / 256;

@@ -77,7 +77,7 @@ pub struct Status {
     pub copying_shards: u64,
     /// Shards whose new backup, since the last planned change, is complete.
     pub copied_shards: u64,
-    /// Shards in the current batch of moves. They take no writes in this epoch.
+    /// Shards in the current batch of moves. Requests wait until the batch is complete.
     pub moving_shards: u64,
     /// Whether a drain, a rebalancing or another configuration change is unfinished.
     pub is_reconfiguring: bool,

@@ -175,7 +175,7 @@ impl Transfers {
         }
         let fabric = &self.lease.fabric;
         let index = unlocked[fabric.choose_index(unlocked.len())];
-        // A batch of moves blocks writes until all of it is complete, so it is not throttled.
+        // A batch of moves stops all sessions until all of it is complete, so it is not throttled.
         let is_throttled = !matches!(self.get_transfer(index).purpose, Purpose::Move(_));
         if is_throttled
             && locked_count >= self.lease.links.len().div_ceil(MEMBERS_PER_BACKGROUND_COPY)

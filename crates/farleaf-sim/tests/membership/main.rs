@@ -3,5 +3,6 @@
 mod failures;
 mod formatting;
 mod harness;
+mod load;
 mod moves;
 mod random;

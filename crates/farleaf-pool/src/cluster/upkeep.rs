@@ -1,0 +1,221 @@
+//! The membership work of one lease: heartbeats, transfers and planned changes.
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::{Notify, SeededBug};
+use futures::future::{Either, join_all, select, try_join};
+
+use super::acceptor::AcceptorState;
+use super::admission::prepare_admission;
+use super::change::Change;
+use super::configuration::Configuration;
+use super::contact::{count_live_leases, sleep_randomly};
+use super::error::{JoinError, SessionEnd};
+use super::heartbeat::{TICK, wait_for_tick};
+use super::joiner::Joiner;
+use super::lease::Lease;
+use super::metadata::{ACCEPTOR_WORD, read_word};
+use super::transfers::Transfers;
+
+/// The mean time between two looks at the transfers, by any workers.
+const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_TRANSFER_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The mean time between two probes of the evicted addresses, by any workers.
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// Between two batches of moves, sessions run this many times as long as a batch stopped them.
+const SESSION_TO_STALL_RATIO: u32 = 8;
+const MAX_COUNTED_STALL: Duration = Duration::from_millis(500);
+
+pub(super) struct Upkeep {
+    lease: Rc<Lease>,
+    /// Whether the lease also serves requests.
+    is_session: bool,
+    pub(super) transfers: Transfers,
+    /// The planned change that this worker wants to propose.
+    proposal: RefCell<Option<Change>>,
+    proposal_added: Notify,
+    is_change_pending: Cell<bool>,
+    change_noticed: Notify,
+}
+
+impl Upkeep {
+    pub(super) fn new(lease: Rc<Lease>) -> Self {
+        Self {
+            transfers: Transfers::new(lease.clone()),
+            lease,
+            is_session: false,
+            proposal: RefCell::default(),
+            proposal_added: Notify::default(),
+            is_change_pending: Cell::new(false),
+            change_noticed: Notify::default(),
+        }
+    }
+
+    pub(super) fn for_session(lease: Rc<Lease>) -> Self {
+        Self { is_session: true, ..Self::new(lease) }
+    }
+
+    /// Works until the lease must end, and leaves the reason with `joiner`.
+    pub(super) async fn run(&self, joiner: &Joiner) -> SessionEnd {
+        let work = async {
+            let upkeep = try_join(self.transfers.run_urgent_copies(), self.maintain_pool(joiner));
+            let has_failed = match select(pin!(self.watch_changes(joiner)), pin!(upkeep)).await {
+                Either::Left((result, _)) => result.is_err(),
+                Either::Right((Err(_), _)) => true,
+            };
+            // Every error here is the failure of a link, which its monitor reports.
+            if has_failed {
+                self.lease.fabric.sleep(TICK).await;
+            }
+        };
+        let end = self.lease.run_with_heartbeats(work).await.err();
+        let end = end.unwrap_or(SessionEnd::Reconfiguration);
+        joiner.record_session_end(&end);
+        end
+    }
+
+    /// Works until a change is accepted or a member fails, and then gives up the lease, which must
+    /// have taken no node lock.
+    pub(super) async fn run_and_close(&self, joiner: &Joiner) {
+        select(pin!(self.run(joiner)), pin!(self.wait_for_accepted_change())).await;
+        self.lease.links.iter().for_each(|link| link.close());
+        joiner.abandon_lease(self.lease.id);
+    }
+
+    pub(super) async fn wait_for_accepted_change(&self) {
+        self.change_noticed.wait_until(|| self.is_change_pending.get()).await;
+    }
+
+    pub(super) async fn wait_for_transfers(&self) {
+        self.transfers.completed.wait_until(|| self.transfers.are_complete()).await;
+    }
+
+    /// Proposes a planned change, until some change is accepted. Every transfer must be complete.
+    pub(super) fn propose_change(&self, change: Change) {
+        self.proposal.replace(Some(change));
+        self.proposal_added.notify_all();
+    }
+
+    /// Reads the acceptor words in turn and runs this worker's ballots. Once a change is accepted,
+    /// it returns at the time when this worker should install it.
+    async fn watch_changes(&self, joiner: &Joiner) -> Result<(), JoinError> {
+        let (fabric, epoch) = (&self.lease.fabric, self.lease.configuration.epoch);
+        let (mut highest_promise, mut quiet_from) = (0, fabric.get_time());
+        let stored = loop {
+            select(wait_for_tick(fabric, self.lease.id), self.proposal_added.wait()).await;
+            let link = &self.lease.links[fabric.choose_index(self.lease.links.len())];
+            let state = AcceptorState::decode(read_word(link, ACCEPTOR_WORD).await?, epoch);
+            if state.has_accepted() {
+                break None;
+            }
+            if state.promised > highest_promise {
+                // A ballot is running. Starting another would preempt it.
+                highest_promise = state.promised;
+                let delay = TICK + 8 * fabric.get_round_trip();
+                quiet_from = fabric.get_time() + delay * (1 + fabric.choose_index(4) as u32);
+            }
+            if fabric.get_time() >= quiet_from
+                && let Some(next) = self.run_ballot().await?
+            {
+                break Some(next);
+            }
+        };
+        let deadline = joiner.record_pending_change(&self.lease.configuration, stored);
+        self.is_change_pending.set(true);
+        self.change_noticed.notify_all();
+        fabric.sleep(deadline - fabric.get_time()).await;
+        if !self.lease.configuration.has_moves() {
+            fabric.count_event("planned_change_forced");
+        }
+        Ok(())
+    }
+
+    async fn run_ballot(&self) -> Result<Option<Rc<Configuration>>, JoinError> {
+        let Some(change) = self.proposal.borrow().clone() else { return Ok(None) };
+        // Every live lease needs a second slot until its present one is released.
+        let table = self.transfers.get_lease_table(self.get_home()).await?;
+        let live_count = count_live_leases(&table);
+        if table.leases.len() > live_count
+            && table.leases.len() + 2 * live_count > self.lease.scratch_slot_count as usize
+        {
+            self.lease.fabric.count_event("change_awaits_slots");
+            return Ok(None);
+        }
+        self.lease.to_partial().decide_next(Some(&change)).await
+    }
+
+    /// Completes the transfers, and then proposes the next planned change.
+    async fn maintain_pool(&self, joiner: &Joiner) -> Result<Infallible, JoinError> {
+        let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
+        let skips_moves =
+            fabric.has_bug(SeededBug("move-lowers-copy-count")) && configuration.has_moves();
+        while !self.transfers.are_complete() && !skips_moves {
+            if !self.transfers.run_background_step().await? && !self.transfers.are_complete() {
+                let interval = TRANSFER_POLL_INTERVAL + fabric.get_round_trip();
+                self.wait_for_turn(interval, MAX_TRANSFER_POLL_INTERVAL).await?;
+            }
+        }
+        if configuration.has_unfinished_plan() {
+            if !configuration.has_moves() {
+                self.wait_between_batches(joiner).await?;
+            }
+            self.propose_unless_proposing(Change::Advance);
+        }
+        while !configuration.evicted_addresses.is_empty() && self.proposal.borrow().is_none() {
+            self.wait_for_turn(PROBE_INTERVAL, Duration::MAX).await?;
+            let probe =
+                async |address: &String| match prepare_admission(&self.lease, address, false).await
+                {
+                    Ok(change) => self.propose_unless_proposing(change),
+                    Err(error) => tracing::debug!(%error, "an evicted server was not admitted"),
+                };
+            join_all(configuration.evicted_addresses.iter().map(probe)).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Leaves the sessions most of the time, if the next change stops them.
+    async fn wait_between_batches(&self, joiner: &Joiner) -> Result<(), JoinError> {
+        let fabric = &self.lease.fabric;
+        let stall = joiner.get_last_join_duration().min(MAX_COUNTED_STALL);
+        if self.lease.configuration.apply(&Change::Advance).is_ok_and(|next| next.has_moves()) {
+            fabric.sleep(stall).await;
+            if self.is_session || self.count_live_leases().await? > 1 {
+                fabric.sleep(stall * (SESSION_TO_STALL_RATIO - 1)).await;
+            }
+        }
+        self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await
+    }
+
+    async fn count_live_leases(&self) -> Result<usize, JoinError> {
+        Ok(count_live_leases(&*self.transfers.get_lease_table(self.get_home()).await?))
+    }
+
+    fn propose_unless_proposing(&self, change: Change) {
+        if self.proposal.borrow().is_none() {
+            self.propose_change(change);
+        }
+    }
+
+    /// Sleeps for a random time, such that all workers together wake about once per `interval`,
+    /// and this one at least once per `max_interval` on average.
+    async fn wait_for_turn(
+        &self,
+        interval: Duration,
+        max_interval: Duration,
+    ) -> Result<(), JoinError> {
+        let live_count = self.count_live_leases().await?;
+        let mean = (interval * live_count.max(1) as u32).min(max_interval);
+        sleep_randomly(&self.lease.fabric, 2 * mean).await;
+        Ok(())
+    }
+
+    /// Returns the member whose lease table this worker lists.
+    fn get_home(&self) -> usize {
+        (self.lease.id.0 % self.lease.links.len() as u64) as usize
+    }
+}
