@@ -4,7 +4,6 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::future::poll_fn;
-use std::ops::Bound;
 use std::rc::{Rc, Weak};
 use std::task::Poll;
 use std::time::Duration;
@@ -12,7 +11,7 @@ use std::time::Duration;
 use farleaf_fabric::{Fabric, LeaseId};
 use farleaf_history::{History, Interval};
 use farleaf_tree::{
-    Bytes, Cause, Completion, Engine, EngineOptions, EngineState, Entries, Error, KeyRange,
+    Bytes, Cause, Completion, Engine, EngineOptions, EngineState, Error,
     Request, Response, Statistics, format_pool,
 };
 
@@ -252,25 +251,6 @@ impl Cluster {
         std::mem::take(&mut self.completions).into_values()
     }
 
-    /// Reads the whole index through `worker`.
-    pub fn scan_all(&mut self, worker: HostId) -> Entries {
-        let mut all_entries = Entries::default();
-        loop {
-            let last_key = all_entries.get_last_key().map(Bytes::from_slice);
-            let start = last_key.map_or(Bound::Unbounded, Bound::Excluded);
-            let range = KeyRange { start, end: Bound::Unbounded };
-            match self.execute(worker, Request::Scan { range, reverse: false, limit: 1000 }) {
-                Ok(Response::Page { entries, is_last }) => {
-                    entries.iter().for_each(|(key, value)| all_entries.push(key, value));
-                    if is_last {
-                        return all_entries;
-                    }
-                }
-                other => panic!("a full scan failed: {other:?}"),
-            }
-        }
-    }
-
     /// Runs until `condition` holds, and returns `false` if `timeout` passes first.
     #[must_use]
     pub fn run_until(
@@ -325,7 +305,7 @@ impl Cluster {
             worker.pending_count -= 1;
         }
         let mut end = self.take_stamp();
-        tracing::debug!(end, "{:.400}", format!("{completion:x?}"));
+        tracing::debug!(end, "{}", describe_completion(&completion));
         match &completion.result {
             Ok(_) => self.counts.acknowledged += 1,
             Err(Error::PoolFull | Error::Incomplete(Cause::PoolFull)) => self.counts.pool_full += 1,
@@ -372,4 +352,14 @@ fn run_worker(
             Poll::Pending
         }
     })
+}
+
+fn describe_completion(Completion { tag, result, .. }: &Completion) -> String {
+    match result {
+        Ok(Response::Page { entries, is_last }) => {
+            let keys: Vec<_> = entries.iter().map(|(key, _)| Key(Bytes::from_slice(key))).collect();
+            format!("completed tag={tag} is_last={is_last} {keys:?}")
+        }
+        _ => format!("completed tag={tag} {:.300}", format!("{result:x?}")),
+    }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_fabric::LeaseId;
 use farleaf_pool::cluster::{MemberState, Status, get_status, observe};
-use farleaf_tree::EngineState;
+use farleaf_tree::{CheckOptions, CheckReport, EngineOptions, EngineState, check_pool};
 
 use crate::cluster::Cluster;
 use crate::network::ServerId;
@@ -93,15 +93,35 @@ impl Cluster {
 
     /// Ends a run whose faults have been healed: it waits for recovery, reads the whole index,
     /// closes the workers, and checks the history and the pool.
-    pub fn finish(&mut self) {
+    pub fn finish(&mut self) -> CheckReport {
         self.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        self.engine_options.timeout = EngineOptions::default().timeout;
         let reader = self.connect_worker();
         self.wait_for_recovery();
         self.wait_for_released_leases();
-        self.scan_all(reader);
+        let entry_count = self.scan_all(reader).len();
         self.check_history();
         let workers = self.get_workers();
         workers.iter().for_each(|&worker| self.close_worker(worker));
         self.wait_for_exit(&workers);
+        let report = self.check_pool();
+        let residue = report.locked_nodes + report.leaked_nodes + report.spare_nodes;
+        assert!(report.ok && residue + report.unverified_findings == 0, "check: {report:?}");
+        // Only a full pool may leave a split or a merge to the background sweep.
+        assert!(
+            report.unfinished_splits + report.unfinished_merges == 0
+                || self.network.get_event_counts().contains_key("pool_full"),
+            "unfinished: {report:?}"
+        );
+        assert_eq!(report.entries, entry_count as u64, "check and the final scan disagree");
+        report
+    }
+
+    /// Returns the report of the structure check. The pool must be available.
+    pub fn check_pool(&mut self) -> CheckReport {
+        let addresses = self.engine_options.memory_servers.clone();
+        self.run_task(async move |fabric| {
+            check_pool(&fabric, &addresses, CheckOptions::default()).await.expect("the check runs")
+        })
     }
 }

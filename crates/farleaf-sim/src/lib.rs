@@ -20,6 +20,7 @@ mod health;
 mod load;
 mod network;
 mod plan;
+pub mod requests;
 mod run;
 mod workload;
 

@@ -24,6 +24,8 @@ pub struct Plan {
     pub worker_count: usize,
     /// The largest number of pending requests of a worker.
     pub concurrency: usize,
+    /// If set, the pool is first filled with large values, of which this many are deleted again.
+    pub free_value_count: Option<u16>,
     /// The number of groups of overlapping faults. The pool recovers between them.
     pub episode_count: usize,
 }
@@ -32,6 +34,8 @@ impl Plan {
     /// Draws a plan.
     pub fn generate(random: &mut Rng) -> Self {
         let defaults = NetworkOptions::default();
+        let free_value_count = (random.u8(..8) == 0).then(|| random.u16(..8));
+        let capacities_mib: &[u64] = if free_value_count.is_some() { &[3] } else { &[4, 5, 7, 10] };
         let network = NetworkOptions {
             round_trip: Duration::from_micros(choose(random, &[2, 100, 500, 1000, 2000, 5000])),
             jitter_percent: choose(random, &[0, 20, 100, 300]),
@@ -40,7 +44,7 @@ impl Plan {
             torn_permille: choose(random, &[0, 20, 100, 300]),
             max_frames_in_flight: choose(random, &[1, 2, usize::MAX]),
             memory: MemoryOptions {
-                capacity_bytes: choose(random, &[4, 4, 5, 7, 10]) << 20,
+                capacity_bytes: choose(random, capacities_mib) << 20,
                 ..defaults.memory
             },
             ..defaults
@@ -66,6 +70,7 @@ impl Plan {
             workload,
             worker_count,
             concurrency,
+            free_value_count,
             episode_count: random.usize(1..=3),
         }
     }

@@ -12,6 +12,7 @@ use crate::fault::{Fault, FaultClass, Injection, choose_crash};
 use crate::health::LOCK_RECOVERY_TIME;
 use crate::load::Load;
 use crate::plan::Plan;
+use crate::requests::create_delete;
 use crate::workload::choose;
 
 use FaultClass::{Compute, Membership, Memory};
@@ -68,6 +69,13 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
         fault_count: 0,
     };
     (0..plan.worker_count).for_each(|_| _ = run.cluster.start_worker());
+    if let Some(free_value_count) = plan.free_value_count {
+        let worker = run.cluster.get_workers()[0];
+        let keys = run.cluster.fill_pool(worker);
+        for key in keys.iter().take(free_value_count.into()) {
+            _ = run.cluster.execute(worker, create_delete(key));
+        }
+    }
     run.load.run_requests(&mut run.cluster, run.random.usize(..4 * BURST_REQUESTS));
     (0..plan.episode_count).for_each(|_| run.run_episode());
     run.check_liveness(plan.cluster.engine.timeout);

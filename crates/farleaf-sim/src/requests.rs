@@ -1,0 +1,68 @@
+//! Common requests and sequences of requests.
+
+use std::ops::Bound;
+
+use farleaf_tree::{
+    Bytes, Condition, Entries, Error, KeyRange, MAX_VALUE_BYTES, Request, Response, Write,
+};
+
+use crate::cluster::Cluster;
+use crate::network::HostId;
+
+/// The range of all keys.
+pub const ALL_KEYS: KeyRange = KeyRange { start: Bound::Unbounded, end: Bound::Unbounded };
+
+/// Returns a lookup.
+pub fn create_get(key: &[u8]) -> Request {
+    Request::Get(Bytes::from_slice(key))
+}
+
+/// Returns an unconditional store.
+pub fn create_put(key: &[u8], value: &[u8]) -> Request {
+    create_write(key, Some(Bytes::from_slice(value)))
+}
+
+/// Returns an unconditional delete.
+pub fn create_delete(key: &[u8]) -> Request {
+    create_write(key, None)
+}
+
+fn create_write(key: &[u8], value: Option<Bytes>) -> Request {
+    let key = Bytes::from_slice(key);
+    Request::Write(Write { key, value, condition: Condition::Always, return_previous: false })
+}
+
+impl Cluster {
+    /// Reads the whole index through `worker`.
+    pub fn scan_all(&mut self, worker: HostId) -> Entries {
+        let mut all_entries = Entries::default();
+        loop {
+            let last_key = all_entries.get_last_key().map(Bytes::from_slice);
+            let range =
+                KeyRange { start: last_key.map_or(Bound::Unbounded, Bound::Excluded), ..ALL_KEYS };
+            match self.execute(worker, Request::Scan { range, reverse: false, limit: 1000 }) {
+                Ok(Response::Page { entries, is_last }) => {
+                    entries.iter().for_each(|(key, value)| all_entries.push(key, value));
+                    if is_last {
+                        return all_entries;
+                    }
+                }
+                other => panic!("a full scan failed: {other:?}"),
+            }
+        }
+    }
+
+    /// Stores ever smaller large values until the pool refuses one node, and returns their keys.
+    /// The keys start with the byte 100.
+    pub fn fill_pool(&mut self, worker: HostId) -> Vec<Bytes> {
+        let (mut keys, mut value_bytes) = (Vec::new(), MAX_VALUE_BYTES);
+        while value_bytes >= 2048 {
+            let key = Bytes::from_slice(&(100 << 24 | keys.len() as u32).to_be_bytes());
+            match self.execute(worker, create_put(&key, &key.repeat(value_bytes / key.len()))) {
+                Err(Error::PoolFull) => value_bytes /= 2,
+                _ => keys.push(key),
+            }
+        }
+        keys
+    }
+}
