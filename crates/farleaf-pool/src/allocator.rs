@@ -205,7 +205,7 @@ impl Allocator {
         });
     }
 
-    async fn refill_stock(&self) {
+    async fn refill_stock(self: &Rc<Self>) {
         let target = self.get_stock_target() + self.shortage.get();
         let count = target.min(self.session.get_lock_budget() / 2);
         let count = count.saturating_sub(self.stock.borrow().len()).max(1);
@@ -233,7 +233,7 @@ impl Allocator {
 
     /// Claims and locks up to `count` nodes of one table, leaving `reserve` nodes free in it.
     /// Returns `None` if no table has a node to give.
-    async fn claim_nodes(&self, count: usize, reserve: u32) -> Option<Vec<SpareNode>> {
+    async fn claim_nodes(self: &Rc<Self>, count: usize, reserve: u32) -> Option<Vec<SpareNode>> {
         let table_node = self.find_table(count, reserve).await?;
         self.open_claims(table_node, count).await;
         let state = NodeState::Claimed(self.session.lease.id);
@@ -252,11 +252,23 @@ impl Allocator {
         };
         self.session.update_table(table_node, claim).await;
         self.close_claims(table_node, count - pointers.len());
-        let lock = async |pointer: Pointer| SpareNode {
-            pointer,
-            lock: self.session.wait_for_lock(pointer.node, 0).await.0,
-        };
-        Some(join_all(pointers.into_iter().map(lock)).await)
+        let locks = join_all(pointers.into_iter().map(|pointer| self.lock_spare(pointer))).await;
+        Some(locks.into_iter().flatten().collect())
+    }
+
+    /// Locks a claimed node, or else frees it again once its lock is free. The caller must not wait
+    /// for that: the last user of the node can still hold it, and wait for a lock of the caller.
+    async fn lock_spare(self: &Rc<Self>, pointer: Pointer) -> Option<SpareNode> {
+        if let Ok(lock) = self.session.try_lock(pointer.node, 0).await.lock {
+            return Some(SpareNode { pointer, lock });
+        }
+        self.session.fabric.count_event("claimed_node_busy");
+        let allocator = self.clone();
+        self.session.spawner.spawn(async move {
+            let (lock, _) = allocator.session.wait_for_lock(pointer.node, 0).await;
+            allocator.return_unused([SpareNode { pointer, lock }]);
+        });
+        None
     }
 
     /// Reads the used counts of ever more tables, from a random start, until one has room.

@@ -11,8 +11,8 @@ use std::time::Duration;
 use farleaf_fabric::{Fabric, LeaseId};
 use farleaf_history::{History, Interval};
 use farleaf_tree::{
-    Bytes, Cause, Completion, Engine, EngineOptions, EngineState, Error,
-    Request, Response, Statistics, format_pool,
+    Bytes, Cause, Completion, Engine, EngineOptions, EngineState, Error, Request, Response,
+    Statistics, format_pool,
 };
 
 use crate::network::{Crash, HostId, Network, NetworkOptions, ServerId};
