@@ -67,7 +67,9 @@ impl Tree {
 
     async fn run_compactor(self: Rc<Self>) {
         let queue = &self.compactions;
-        while let Some((level, high)) = { queue.nodes.borrow_mut().pop_first() } {
+        while !self.is_closing.get()
+            && let Some((level, high)) = { queue.nodes.borrow_mut().pop_first() }
+        {
             let Some(parent) = self.read_covering_node(level + 1, Probe::below(&high)).await else {
                 continue;
             };
