@@ -100,12 +100,18 @@ impl Tree {
                 .find_map(find_start)
                 .map_or(ROOT, |route| route.child.pointer);
         }
-        let mut attempt = 0;
+        let (mut attempt, mut was_root_low) = (0, false);
         loop {
             *round_trips += 1;
             let window = self.read_inner(Extent { pointer, units: ALL_UNITS }).await;
             pointer = match route_in_window(&window, probe) {
-                Some((node_level, _)) if node_level < level => return None,
+                Some((node_level, _)) if node_level < level => {
+                    // The first read may be a shared one from before the root grew.
+                    if std::mem::replace(&mut was_root_low, true) {
+                        return None;
+                    }
+                    ROOT
+                }
                 Some((node_level, _)) if node_level == level => {
                     return Some(Route {
                         child: Child::new(ROOT, 0),
