@@ -265,7 +265,9 @@ async fn supervise_session(
         let close = control.changed.wait_until(|| control.is_draining.get());
         select(pin!(close), pin!(supervisor.wait_for_planned_change())).await;
         control.is_draining.set(true);
-        tree.fabric.run_with_timeout(CLOSE_TIMEOUT, tree.close()).await;
+        if tree.fabric.run_with_timeout(CLOSE_TIMEOUT, tree.close()).await.is_none() {
+            tree.fabric.count_event("close_timed_out");
+        }
     };
     if let Either::Right((end, _)) = select(pin!(drain), pin!(supervisor.clone().run())).await
         && !tree.is_closing.get()

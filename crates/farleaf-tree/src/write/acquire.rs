@@ -43,7 +43,10 @@ impl Tree {
                 self.mailbox.expect_contention();
                 LockOutcome::Locked(turn.attach_lock(LockedNode { lock, node, image }))
             }
-            Ok((_, None)) => LockOutcome::Gone,
+            Ok((_, None)) => {
+                self.unindex_leaf(&turn.slot);
+                LockOutcome::Gone
+            }
             Err(holder) => {
                 self.unindex_leaf(&turn.slot);
                 LockOutcome::Busy { holder, image }
