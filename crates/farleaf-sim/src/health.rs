@@ -12,6 +12,7 @@ use crate::network::ServerId;
 /// The promised time within which the locks of a failed worker are free.
 pub const LOCK_RECOVERY_TIME: Duration = Duration::from_secs(2);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
+const SWEEP_TIMEOUT: Duration = Duration::from_secs(200);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Cluster {
@@ -91,30 +92,41 @@ impl Cluster {
         }
     }
 
-    /// Ends a run whose faults have been healed: it waits for recovery, reads the whole index,
-    /// closes the workers, and checks the history and the pool.
+    /// Ends a run whose faults have been healed. It closes the workers, lets a new one finish the
+    /// recovery and read the whole index, and checks the history and the pool.
     pub fn finish(&mut self) -> CheckReport {
         self.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        self.close_workers();
         self.engine_options.timeout = EngineOptions::default().timeout;
+        let deadline = self.network.get_time() + SWEEP_TIMEOUT;
         let reader = self.connect_worker();
         self.wait_for_recovery();
         self.wait_for_released_leases();
         let entry_count = self.scan_all(reader).len();
         self.check_history();
+        loop {
+            self.close_workers();
+            let report = self.check_pool();
+            assert!(report.ok && report.unverified_findings == 0, "check: {report:?}");
+            assert_eq!(report.entries, entry_count as u64, "check and the final scan disagree");
+            // A split or a merge that needs a node cannot finish in a full pool.
+            let was_full = self.network.get_event_counts().contains_key("pool_full");
+            assert!(was_full || report.unfinished_splits == 0, "unfinished splits: {report:?}");
+            let residue = report.locked_nodes + report.leaked_nodes + report.spare_nodes;
+            if residue == 0 && (was_full || report.unfinished_merges == 0) {
+                return report;
+            }
+            // The sweep finishes a merge whose record was lost, and a close can interrupt it.
+            assert!(self.network.get_time() < deadline, "never finished: {report:?}");
+            self.connect_worker();
+            self.run_for(SWEEP_TIMEOUT / 4);
+        }
+    }
+
+    fn close_workers(&mut self) {
         let workers = self.get_workers();
         workers.iter().for_each(|&worker| self.close_worker(worker));
         self.wait_for_exit(&workers);
-        let report = self.check_pool();
-        let residue = report.locked_nodes + report.leaked_nodes + report.spare_nodes;
-        assert!(report.ok && residue + report.unverified_findings == 0, "check: {report:?}");
-        // Only a full pool may leave a split or a merge to the background sweep.
-        assert!(
-            report.unfinished_splits + report.unfinished_merges == 0
-                || self.network.get_event_counts().contains_key("pool_full"),
-            "unfinished: {report:?}"
-        );
-        assert_eq!(report.entries, entry_count as u64, "check and the final scan disagree");
-        report
     }
 
     /// Returns the report of the structure check. The pool must be available.
