@@ -11,9 +11,10 @@ use anyhow::{Context, Result};
 use farleaf::{ConnectError, Options, Worker};
 
 use crate::protocol::{Assignment, Batch, Reply, read_message, write_message};
-use crate::workload::{Class, Generator};
+use crate::workload::{Class, Generator, Operation};
 
-/// Operations that are due while this many are pending are skipped.
+/// A read or a write that is due while this many of its kind are pending is skipped. The counts are
+/// separate so that stalled writes do not hide whether reads work.
 const MAX_PENDING_OPERATIONS: usize = 8192;
 /// Operations that are overdue by more than this are skipped, so no burst follows a stall.
 const MAX_BACKLOG: Duration = Duration::from_millis(20);
@@ -34,6 +35,8 @@ pub fn run_compute_server() -> Result<()> {
     let period = Duration::from_secs_f64(1.0 / assignment.own_rate);
     let mut due_at = Duration::ZERO;
     let mut pending = HashMap::new();
+    let mut pending_counts = [0; 2];
+    let get_count_index = |operation: &Operation| usize::from(operation.get_class() == Class::Read);
     let mut next_tag = 0;
     let mut batch = Batch::default();
     loop {
@@ -42,8 +45,11 @@ pub fn run_compute_server() -> Result<()> {
         due_at = due_at.max(batch.time.saturating_sub(MAX_BACKLOG));
         while due_at <= batch.time {
             due_at += period;
-            if !is_stopping && pending.len() + batch.started.len() < MAX_PENDING_OPERATIONS {
-                batch.started.push(generator.draw_operation(batch.time));
+            let operation = generator.draw_operation(batch.time);
+            let pending_count = &mut pending_counts[get_count_index(&operation)];
+            if !is_stopping && *pending_count < MAX_PENDING_OPERATIONS {
+                *pending_count += 1;
+                batch.started.push(operation);
             }
         }
         if !(batch.started.is_empty() && batch.finished.is_empty()) {
@@ -61,18 +67,20 @@ pub fn run_compute_server() -> Result<()> {
             if is_lost {
                 let reply = Reply::Written { applied: true, existed: false, previous: None };
                 batch.finished.push((next_tag, reply));
+                pending_counts[get_count_index(&operation)] -= 1;
             } else {
                 worker.submit(next_tag, operation.to_request());
-                pending.insert(next_tag, operation.key);
+                pending.insert(next_tag, operation);
             }
             next_tag += 1;
         }
         worker.poll(Some(POLL_TIMEOUT))?;
         while let Some(completion) = worker.pop_completion() {
-            let key = pending.remove(&completion.tag).context("a request completed twice")?;
+            let operation = pending.remove(&completion.tag).context("a request completed twice")?;
+            pending_counts[get_count_index(&operation)] -= 1;
             let reply = Reply::from_result(completion.result);
             if let Reply::Value(Some(value)) = &reply {
-                generator.observe_value(key, value);
+                generator.observe_value(operation.key, value);
             }
             batch.finished.push((completion.tag, reply));
         }

@@ -60,7 +60,7 @@ impl Timeline {
         root.fill(&WHITE)?;
         let (upper, lower) = root.split_vertically(HEIGHT / 2);
         let end_s = self.latencies_us.len().max(1) as f64 * interval_s;
-        let panel = |area, label| Panel { area, label, end_s, faults };
+        let panel = |area, label| Panel { area, label, interval_s, end_s, faults };
         panel(upper, "thousand operations/s")
             .draw(RangedCoordf64::from(0.0..max_rate * 1.05), rates)?;
         let latency_axis = LogCoord::from((0.1..10_000.0).log_scale());
@@ -72,6 +72,8 @@ impl Timeline {
 struct Panel<'a> {
     area: DrawingArea<SVGBackend<'a>, Shift>,
     label: &'a str,
+    /// Points that are further apart than this are not connected.
+    interval_s: f64,
     end_s: f64,
     faults: &'a [FaultRecord],
 }
@@ -104,7 +106,9 @@ impl Panel<'_> {
             let name = Text::new(fault.kind.to_string(), (14, 4), font.color(&color));
             area.draw(&(EmptyElement::at((start, top)) + name))?;
         }
-        chart.draw_series(LineSeries::new(points, LINE_COLOR))?;
+        for line in points.chunk_by(|left, right| right.0 - left.0 < 1.5 * self.interval_s) {
+            chart.draw_series(LineSeries::new(line.iter().copied(), LINE_COLOR))?;
+        }
         Ok(())
     }
 }
