@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use clap::{Args, ValueEnum, value_parser};
+use clap::{Args, Command, FromArgMatches, ValueEnum, value_parser};
 use farleaf::WriteMode;
 
 use crate::driver::PoolSettings;
@@ -92,6 +92,13 @@ pub(crate) struct RunArguments {
 }
 
 impl RunArguments {
+    /// Returns the default options for the built-in workload `name`.
+    pub(crate) fn for_workload(name: &str) -> Self {
+        let command = Self::augment_args(Command::new("bench"));
+        let matches = command.get_matches_from(["bench", "--workload", name]);
+        Self::from_arg_matches(&matches).expect("every option has a default")
+    }
+
     /// Returns the plan, with `clock_error` unless the command line has one.
     pub(crate) fn create_plan(
         &self,

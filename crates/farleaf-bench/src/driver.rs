@@ -2,6 +2,8 @@
 
 mod client;
 mod library;
+#[cfg(test)]
+pub(crate) mod mock;
 mod pipeline;
 mod resp;
 mod valkey;

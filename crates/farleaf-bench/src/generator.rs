@@ -4,6 +4,8 @@ mod bulk;
 mod group;
 mod request;
 mod step;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use crate::scenario::{Scenario, Share};
 use crate::view::{OwnWrites, TrimBounds};
 
 pub(crate) use group::{GeneratorGroup, Setup};
+pub(crate) use step::get_process_cpu_seconds;
 
 /// A command for every generator. The next one starts when all have finished it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -15,10 +15,12 @@ mod generator;
 mod hash;
 mod histogram;
 pub mod launcher;
+mod limits;
 mod local;
 mod pace;
 mod parcel;
 mod plan;
+mod plot;
 mod progress;
 mod record;
 mod report;
@@ -53,6 +55,12 @@ enum Command {
     Process(Box<distributed::ProcessArguments>),
     /// Merge the result files of `bench process` into a report
     Merge(distributed::MergeArguments),
+    /// Measure the limit of the transport with batched READs
+    Verbs(limits::VerbsArguments),
+    /// Measure one client on an idle pool: lookup and READ latency, a large scan, and idle CPU time
+    Idle(limits::IdleArguments),
+    /// Plot JSON reports as an SVG file
+    Plot(plot::PlotArguments),
     /// A generator process of a local benchmark
     #[command(hide = true)]
     Generator,
@@ -70,6 +78,9 @@ impl Arguments {
             None => self.local.run(token),
             Some(Command::Process(arguments)) => arguments.run(token),
             Some(Command::Merge(arguments)) => arguments.run(),
+            Some(Command::Verbs(arguments)) => arguments.run(token),
+            Some(Command::Idle(arguments)) => arguments.run(token),
+            Some(Command::Plot(arguments)) => arguments.run(),
             Some(Command::Generator) => local::fleet::serve_coordinator(token),
         };
         match result {

@@ -3,7 +3,7 @@
 mod coordinator;
 pub(crate) mod deployment;
 pub(crate) mod fleet;
-mod sizing;
+pub(crate) mod sizing;
 mod valkey;
 
 use std::path::PathBuf;

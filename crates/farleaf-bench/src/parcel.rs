@@ -4,6 +4,8 @@ mod check;
 mod depot;
 mod history;
 mod reads;
+#[cfg(test)]
+mod tests;
 mod writes;
 
 use std::ops::{Bound, Range};

@@ -39,10 +39,17 @@ pub(crate) struct Extent {
 pub(crate) struct Scan {
     pub(crate) extent: Extent,
     pub(crate) reverse: bool,
-    pub(crate) page_limit: u32,
+    pub(crate) page_limit: usize,
     /// The entries that the current page still lacks. A reply may end early at its size limit.
-    pub(crate) missing_count: u32,
+    pub(crate) missing_count: usize,
     pub(crate) page_count: u32,
+}
+
+impl Scan {
+    /// Returns a scan of all of `extent`, in pages of any length.
+    pub(crate) fn for_extent(extent: Extent, reverse: bool) -> Self {
+        Self { extent, reverse, page_limit: usize::MAX, missing_count: usize::MAX, page_count: 1 }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -220,7 +227,7 @@ pub(crate) fn check_page(
 ) -> Result<(), Violation> {
     let (depot, Range { mut start, mut end }) = (scan.extent.depot, scan.extent.indexes.clone());
     let report = |problem, index| Err(Violation { problem, entry: EntryId { depot, index } });
-    if page.len() > scan.missing_count as usize || (page.is_empty() && !is_last) {
+    if page.len() > scan.missing_count || (page.is_empty() && !is_last) {
         return report(Problem::PageLength, start);
     }
     for (key, value) in page.iter() {
@@ -243,6 +250,6 @@ pub(crate) fn check_page(
         check_gap(start..end)?;
     }
     scan.extent.indexes = start..end;
-    scan.missing_count -= page.len() as u32;
+    scan.missing_count -= page.len();
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Which writes a read must see and which it may see.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -141,7 +142,25 @@ pub(crate) struct View<'a> {
     pub(crate) own_writes: &'a OwnWrites,
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
+    /// Returns the view of a read while no write is in progress. The writes before `times` are
+    /// required, and those within it permitted.
+    pub(crate) fn for_quiet_index(
+        times: Range<f64>,
+        trim: TrimBounds,
+        own_writes: &'a OwnWrites,
+    ) -> Self {
+        Self {
+            settled_before: times.start,
+            required_before: times.start,
+            issued_before: times.start,
+            permitted_before: times.end,
+            sent_at: f64::INFINITY,
+            trim,
+            own_writes,
+        }
+    }
+
     /// Checks that an answer may miss `write`, which is due at `time`.
     #[inline]
     pub(crate) fn check_missing(&self, write: WriteId, time: f64) -> Result<(), Violation> {

@@ -17,7 +17,7 @@ const LANE_COUNT: u64 = 4;
 const CHUNK_BYTES: usize = 1 << 20;
 /// A chunk grows by this many indexes at a time.
 const CHUNK_INCREMENT: u64 = 256;
-const PAGE_LIMIT: u32 = 10_000;
+const PAGE_LIMIT: usize = 10_000;
 /// A request is sent at most this often. All are idempotent.
 const MAX_ATTEMPTS: u32 = 10;
 const POLL_TIMEOUT: Duration = Duration::from_millis(100);
@@ -168,12 +168,10 @@ impl Lane for ScanLane<'_> {
             if is_last {
                 (extent.indexes.end, range.end) = (MAX_INDEX, depot_range.end);
             }
-            let page_limit = PAGE_LIMIT;
-            let scan = Scan { extent, reverse: false, page_limit, missing_count: 0, page_count: 1 };
-            self.current = Some((scan, range));
+            self.current = Some((Scan::for_extent(extent, false), range));
         }
         let (_, range) = self.current.as_ref()?;
-        Some(Request::Scan { range: range.clone(), reverse: false, limit: PAGE_LIMIT as usize })
+        Some(Request::Scan { range: range.clone(), reverse: false, limit: PAGE_LIMIT })
     }
 
     fn handle_response(&mut self, response: Response, record: &mut Record) -> Result<()> {
@@ -183,7 +181,6 @@ impl Lane for ScanLane<'_> {
             bail!("a scan did not return a page");
         };
         record.entry_count += entries.len() as u64;
-        scan.missing_count = PAGE_LIMIT;
         if let Err(violation) = self.scenario.check_page(&mut scan, &entries, is_last, self.view) {
             record.findings.add_violation(Kind::Scan, violation);
         } else if let Some(key) = entries.get_last_key().filter(|_| !is_last) {
@@ -242,15 +239,7 @@ impl Generator {
     /// Scans every depot. The writes before `times` are required, and those within it permitted.
     fn scan_depots(&mut self, times: Range<f64>, trim: TrimBounds) -> Result<Record> {
         let (layout, scenario) = (&self.create_layout(), &*self.scenario);
-        let view = &View {
-            settled_before: times.start,
-            required_before: times.start,
-            issued_before: times.start,
-            permitted_before: times.end,
-            sent_at: f64::INFINITY,
-            trim,
-            own_writes: &self.own_writes,
-        };
+        let view = &View::for_quiet_index(times, trim, &self.own_writes);
         let create_lane = |positions| ScanLane { scenario, layout, view, positions, current: None };
         run_lanes(&mut *self.driver, layout.list_lanes(self.own_writes.share).map(create_lane))
     }

@@ -108,7 +108,7 @@ fn get_poll_timeout(seconds: f64) -> Duration {
     Duration::from_nanos((seconds.min(MAX_POLL_SECONDS) * 1e9) as u64)
 }
 
-fn get_process_cpu_seconds() -> f64 {
+pub(crate) fn get_process_cpu_seconds() -> f64 {
     let time = clock_gettime(ClockId::ProcessCPUTime);
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }

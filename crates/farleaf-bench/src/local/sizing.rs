@@ -48,7 +48,7 @@ pub(super) fn estimate_operation_bytes(plan: &Plan) -> f64 {
 }
 
 /// Returns the pool size after the load and one full step at `rate`.
-pub(super) fn estimate_pool_bytes(plan: &Plan, rate: f64) -> f64 {
+pub(crate) fn estimate_pool_bytes(plan: &Plan, rate: f64) -> f64 {
     estimate_bytes_after(plan, rate * (plan.warmup + plan.duration).as_secs_f64())
 }
 

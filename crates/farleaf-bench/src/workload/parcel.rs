@@ -36,7 +36,7 @@ pub(crate) struct ParcelMix {
     pub(crate) scan_window_s: f64,
     pub(crate) scan_cold_ratio: f64,
     pub(crate) scan_reverse_ratio: f64,
-    pub(crate) scan_limit: u32,
+    pub(crate) scan_limit: usize,
     #[serde(deserialize_with = "deserialize_pair")]
     pub(crate) scan_page_count: [u32; 2],
     pub(crate) burst_factor: f64,

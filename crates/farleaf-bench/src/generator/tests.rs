@@ -1,0 +1,240 @@
+//! Whole runs against an in-memory index, with and without seeded bugs.
+
+use std::time::{Duration, SystemTime};
+
+use super::{Command, GeneratorGroup};
+use crate::arguments::RunArguments;
+use crate::driver::Driver;
+use crate::driver::mock::{Bug, MockDriver, SharedMap};
+use crate::pace::{Pace, Step};
+use crate::parcel::Retention;
+use crate::plan::Plan;
+use crate::record::Record;
+use crate::scenario::Kind;
+use crate::view::Victims;
+use crate::workload::tests::modify_workload;
+use crate::workload::{BUILT_IN, Mix};
+
+const ENTRY_COUNT: u64 = 4000;
+const RATE: f64 = 20_000.0;
+const STEP_DURATION: Duration = Duration::from_millis(150);
+
+/// No write exceeds its timeout on a slow machine, and so only settled and own writes are required.
+fn create_plan(name: &str, changes: &[&str]) -> Plan {
+    let plan =
+        RunArguments::for_workload(name).create_plan(ENTRY_COUNT, 1, Duration::from_millis(20));
+    let workload = modify_workload(name, changes).unwrap();
+    let (start, write_timeout) =
+        (workload.get_history_length(ENTRY_COUNT), Duration::from_secs(60));
+    Plan { workload, start, thread_count: 3, write_timeout, ..plan.unwrap() }
+}
+
+fn start_group(
+    plan: &Plan,
+    process_index: u64,
+    map: &SharedMap,
+    bug: Option<Bug>,
+) -> GeneratorGroup {
+    let map = map.clone();
+    let connect = move |_: &Plan, _| Ok(Box::new(MockDriver::new(map, bug)) as Box<dyn Driver>);
+    GeneratorGroup::start_with(plan, process_index, connect).unwrap()
+}
+
+fn create_step(event_start: f64) -> Step {
+    let (wall_start, warmup) = (SystemTime::now(), Duration::ZERO);
+    Step { wall_start, event_start, rate: RATE, warmup, duration: STEP_DURATION, max_lag: None }
+}
+
+struct Outcome {
+    map: SharedMap,
+    end: f64,
+    steps: Record,
+    full_scan: Record,
+}
+
+/// Loads, runs two steps, and scans everything.
+fn run_benchmark(plan: &Plan, bug: Option<Bug>) -> Outcome {
+    let (map, mut end, mut steps) = (SharedMap::default(), plan.start, Record::default());
+    let group = start_group(plan, 0, &map, bug);
+    assert_eq!(group.execute(Command::Load).unwrap().entry_count, map.lock().unwrap().len() as u64);
+    for _ in 0..2 {
+        let step = create_step(end);
+        steps.merge(group.execute(Command::Run(step)).unwrap());
+        end = Pace::new(&plan.workload, &step).get_event_end();
+    }
+    Outcome { full_scan: group.execute(Command::Verify).unwrap(), map, end, steps }
+}
+
+#[track_caller]
+fn assert_no_wrong_answer(record: &Record, context: &str) {
+    assert_eq!(record.findings.list_wrong_examples(), [""; 0], "{context}");
+}
+
+fn with_retention(plan: Plan) -> Plan {
+    let Mix::Parcel(mix) = &plan.workload.mix else { unreachable!() };
+    Plan { retention: Some(Retention::new(mix, plan.start / 4.0)), ..plan }
+}
+
+#[test]
+fn correct_index_passes_and_ends_in_the_loaded_state() {
+    let extreme: &[&[&str]] = &[
+        &["update_interval_s = 0", "retention = 1e-9", "depot_count = 1"],
+        &["late_ratio = 1", "late_delay_s = [-inf, inf]", "jitter_s = inf", "depot_skew = 2000"],
+        &["timestamp_resolution_us = 700", "burst_factor = 5", "burst_period_s = 0.05"],
+    ];
+    let built_in = BUILT_IN.iter().map(|(name, _)| (*name, &[][..]));
+    for (name, changes) in built_in.chain(extreme.iter().map(|changes| ("churn", *changes))) {
+        let (plan, context) = (create_plan(name, changes), format!("{name} with {changes:?}"));
+        let outcome = run_benchmark(&plan, None);
+        assert_no_wrong_answer(&outcome.steps, &context);
+        assert_no_wrong_answer(&outcome.full_scan, &context);
+        assert!(outcome.steps.count_operations() > 0, "{context}");
+        assert_eq!(outcome.full_scan.entry_count, outcome.map.lock().unwrap().len() as u64);
+        if matches!(plan.workload.mix, Mix::Parcel(_)) {
+            let loaded = SharedMap::default();
+            let later = Plan { start: outcome.end, thread_count: 2, ..plan };
+            start_group(&later, 0, &loaded, None).execute(Command::Load).unwrap();
+            assert!(*loaded.lock().unwrap() == *outcome.map.lock().unwrap(), "{context}");
+        }
+    }
+}
+
+#[test]
+fn every_seeded_bug_is_detected_during_the_run() {
+    use Bug::*;
+    let common = [
+        LookupMissesKey,
+        LookupReturnsTornValue,
+        WrongPreviousState,
+        ScanSkipsEntry,
+        ScanSkipsFirstEntry,
+        ScanRepeatsEntry,
+        ScanSwapsEntries,
+        ScanChangesKey,
+        ScanReturnsTornValue,
+        ScanEndsEarly,
+        ScanIgnoresBound,
+        LostInsert,
+    ];
+    let ycsb = ["lookup_ratio = 0.4", "insert_ratio = 0.2", "scan_ratio = 0.4"];
+    let cases: [(_, &[_], &[_]); 4] = [
+        (create_plan("parcel-mix", &[]), &common, &[LookupReturnsNeighbor]),
+        (create_plan("churn", &["update_interval_s = 0.0005"]), &common, &[LostUpdate, LostDelete]),
+        (create_plan("ycsb-d", &ycsb), &common, &[]),
+        (create_plan("ycsb-a", &[]), &[], &[LostUpdate]),
+    ];
+    std::thread::scope(|scope| {
+        for (plan, common, specific) in &cases {
+            scope.spawn(move || {
+                for &bug in common.iter().chain(*specific) {
+                    let wrong_count =
+                        run_benchmark(plan, Some(bug)).steps.findings.count_wrong_answers();
+                    assert!(wrong_count > 0, "{bug:?} in {}", plan.workload.name);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn full_scan_detects_each_single_change() {
+    let plan = create_plan("churn", &[]);
+    let Outcome { map, end, .. } = run_benchmark(&plan, None);
+    let original = map.lock().unwrap().clone();
+    let (later, future) = (Plan { start: end, ..plan.clone() }, SharedMap::default());
+    start_group(&Plan { start: 2.0 * end, ..plan }, 0, &future, None)
+        .execute(Command::Load)
+        .unwrap();
+    let future = future.lock().unwrap().clone();
+    let group = start_group(&later, 0, &map, None);
+    let count_errors = |change: &dyn Fn(&mut std::collections::BTreeMap<_, _>)| {
+        let mut changed = original.clone();
+        change(&mut changed);
+        *map.lock().unwrap() = changed;
+        group.execute(Command::Verify).unwrap().findings.count_wrong_answers()
+    };
+    assert_eq!(count_errors(&|_| {}), 0);
+    assert_eq!(count_errors(&|map| drop(map.pop_first())), 1);
+    assert_eq!(count_errors(&|map| drop(map.pop_last())), 1);
+    for (key, value) in
+        future.iter().filter(|(key, value)| original.get(*key) != Some(value)).step_by(500)
+    {
+        assert_eq!(count_errors(&|map| drop(map.insert(key.clone(), value.clone()))), 1);
+        assert_eq!(count_errors(&|map| drop(map.insert(key[..2].into(), value.clone()))), 1);
+    }
+}
+
+#[test]
+fn own_writes_are_required_at_once_and_others_after_the_timeout() {
+    let changes = ["lookup_cold_ratio = 0", "lookup_recent_age_s = [1e-6, 1e-5]", "jitter_s = 0"];
+    let run_step = |plan: &Plan, bug| {
+        let map = SharedMap::default();
+        let loader = start_group(&Plan { process_count: 1, ..plan.clone() }, 0, &map, None);
+        loader.execute(Command::Load).unwrap();
+        start_group(plan, 0, &map, bug)
+            .execute(Command::Run(create_step(plan.start)))
+            .unwrap()
+            .findings
+    };
+    let plan = create_plan("parcel-mix", &changes);
+    assert!(run_step(&plan, Some(Bug::LostInsert)).count_wrong_answers() > 0);
+
+    // Process 1 never runs, so its writes are missing.
+    let partial = Plan { process_count: 2, ..create_plan("parcel-mix", &[]) };
+    assert_eq!(run_step(&partial, None).count_wrong_answers(), 0);
+    let strict = Plan { write_timeout: Duration::from_millis(20), ..partial };
+    let findings = run_step(&strict, None);
+    assert!(findings.count_wrong_answers() + findings.count_unjudged_answers() > 0);
+    let victims = Victims { generators: vec![3, 4, 5], from_time: strict.start };
+    assert_eq!(run_step(&Plan { victims, ..strict }, None).count_wrong_answers(), 0);
+}
+
+#[test]
+fn failed_writes_are_counted_and_retried() {
+    let outcome = run_benchmark(&create_plan("churn", &[]), Some(Bug::UnknownOutcome));
+    assert!(outcome.steps.findings.failed_operations > 0);
+    assert_no_wrong_answer(&outcome.steps, "steps");
+    assert_no_wrong_answer(&outcome.full_scan, "full scan");
+}
+
+#[test]
+fn range_deletes_bound_the_index() {
+    for name in ["parcel-mix", "churn", "late-arrivals"] {
+        let outcome = run_benchmark(&with_retention(create_plan(name, &["depot_count = 5"])), None);
+        assert_no_wrong_answer(&outcome.steps, name);
+        assert_no_wrong_answer(&outcome.full_scan, name);
+        assert!(outcome.steps.get_kind(Kind::Trim).latency_us.get_count() > 0);
+        assert!(outcome.full_scan.entry_count < ENTRY_COUNT / 3, "{name}");
+    }
+    let plan = with_retention(create_plan("parcel-mix", &["depot_count = 5"]));
+    let outcome = run_benchmark(&plan, Some(Bug::LostRangeDelete));
+    assert!(outcome.full_scan.findings.count_wrong_answers() > 0);
+}
+
+#[test]
+fn overloaded_probe_drops_reads_and_completes_its_writes() {
+    let (plan, map) =
+        (Plan { max_outstanding: 16, ..create_plan("churn", &[]) }, SharedMap::default());
+    let group = start_group(&plan, 0, &map, None);
+    group.execute(Command::Load).unwrap();
+    let late_start = SystemTime::now() - Duration::from_secs(1);
+    let step =
+        Step { wall_start: late_start, max_lag: Some(STEP_DURATION), ..create_step(plan.start) };
+    assert!(group.execute(Command::Run(step)).unwrap().findings.dropped_reads > 0);
+    assert!(group.execute(Command::Trim(plan.start / 2.0)).unwrap().entry_count > 0);
+    assert_no_wrong_answer(&group.execute(Command::Verify).unwrap(), "full scan");
+}
+
+#[test]
+fn inspection_tells_an_earlier_run_from_other_data() {
+    let plan = create_plan("parcel-mix", &[]);
+    let Outcome { map, .. } = run_benchmark(&plan, None);
+    let group = start_group(&plan, 0, &map, None);
+    let found = group.execute(Command::Inspect).unwrap();
+    assert_no_wrong_answer(&found, "earlier run");
+    assert_eq!(found.entry_count, map.lock().unwrap().len() as u64);
+    map.lock().unwrap().insert(b"\0\x01user data"[..].into(), b"value"[..].into());
+    assert_eq!(group.execute(Command::Inspect).unwrap().findings.count_wrong_answers(), 1);
+    group.execute(Command::Clear).unwrap();
+    assert!(map.lock().unwrap().is_empty());
+}
