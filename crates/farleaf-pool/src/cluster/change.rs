@@ -1,7 +1,7 @@
 //! The values that consensus chooses, and the configuration that follows from each.
 
+use farleaf_fabric::Epoch;
 use farleaf_fabric::control::ServerInfo;
-use farleaf_fabric::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
 
 use super::configuration::{
@@ -25,7 +25,7 @@ const MAX_STAGED_SHARDS: usize = 2048;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Change {
     /// Removes a member. Its proposer has seen a complete backup for each of its primaries.
-    Evict { incarnation: Incarnation },
+    Evict { address: String },
     /// Adds an empty server. With `adds_shards`, its capacity becomes new shards.
     Admit { address: String, info: ServerInfo, adds_shards: bool },
     /// Starts to empty the member at `address`, or forgets that evicted address.
@@ -71,7 +71,7 @@ impl Configuration {
         let mut next = self.clone();
         next.epoch = self.get_next_epoch();
         match change {
-            Change::Evict { incarnation } => next.evict_member(*incarnation)?,
+            Change::Evict { address } => next.evict_member(address)?,
             Change::Admit { address, info, adds_shards } => {
                 next.finish_transfers();
                 next.add_member(address, info)?;
@@ -151,8 +151,8 @@ impl Configuration {
     }
 
     /// Promotes the backups of a lost member, and cancels every move and drain.
-    fn evict_member(&mut self, incarnation: Incarnation) -> Result<(), ChangeError> {
-        let member = self.find_member(incarnation).expect("only a member is suspected");
+    fn evict_member(&mut self, address: &str) -> Result<(), ChangeError> {
+        let member = self.find_address(address).expect("only a member is suspected");
         if self.members.len() < MIN_MEMBERS {
             return Err(ChangeError::TooFewMembers { member_count: self.members.len() - 1 });
         }
@@ -164,8 +164,7 @@ impl Configuration {
         for shard in &mut self.shards {
             if let Some(role) = shard.get_role(member) {
                 if !shard.has_backup() {
-                    let address = self.members[member].address.clone();
-                    return Err(ChangeError::OnlyCopy { address });
+                    return Err(ChangeError::OnlyCopy { address: address.to_owned() });
                 }
                 let survivor = shard.get_partner(role);
                 *shard = Shard { primary: survivor, backup: survivor };

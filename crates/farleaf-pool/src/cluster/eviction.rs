@@ -70,7 +70,7 @@ impl PartialLease {
     pub(super) async fn prepare_eviction(&self, suspect: usize) -> Result<Change, JoinError> {
         let configuration = &self.configuration;
         let member = &configuration.members[suspect];
-        let change = Change::Evict { incarnation: member.incarnation };
+        let change = Change::Evict { address: member.address.clone() };
         configuration.apply(&change).map_err(JoinError::CannotEvict)?;
         let progress = self.read_progress(&configuration.transfers).await?;
         let is_only_copy =

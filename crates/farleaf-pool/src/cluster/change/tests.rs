@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 
+use farleaf_fabric::Incarnation;
 use fastrand::Rng;
 
 use super::*;
@@ -32,7 +33,7 @@ fn create_admission(index: usize, capacity_bytes: u64, adds_shards: bool) -> Cha
 }
 
 fn create_eviction(configuration: &Configuration, member: usize) -> Change {
-    Change::Evict { incarnation: configuration.members[member].incarnation }
+    Change::Evict { address: configuration.members[member].address.clone() }
 }
 
 /// Applies `change`, and checks what must hold between any two configurations.
