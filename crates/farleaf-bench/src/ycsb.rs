@@ -23,33 +23,40 @@ const ZIPF_EXPONENT: f64 = 0.99;
 /// The number of keys for which a generator remembers its latest update.
 const REMEMBERED_UPDATES: usize = 1 << 14;
 
-/// A pseudorandom permutation of the numbers below `1 << (2 * half_bits)`: a Feistel network.
+/// The odd multipliers of SplitMix64, each with its inverse modulo `2 ^ 64`.
+const MULTIPLIERS: [(u64, u64); 2] = [
+    (0xbf58_476d_1ce4_e5b9, 0x96de_1b17_3f11_9089),
+    (0x94d0_49bb_1331_11eb, 0x3196_42b2_d24d_8ec3),
+];
+
+/// A pseudorandom permutation of the numbers below `1 << bit_count`.
 #[derive(Clone, Copy)]
 struct Permutation {
-    half_bits: u32,
+    bit_count: u32,
     seed: u64,
 }
 
 impl Permutation {
-    fn apply_rounds(self, number: u64, rounds: [u64; 3]) -> u64 {
-        let mask = (1 << self.half_bits) - 1;
-        let (mut left, mut right) = (number >> self.half_bits & mask, number & mask);
-        for round in rounds {
-            (left, right) = (right, left ^ (mix(self.seed ^ round << 56 ^ right) & mask));
-        }
-        right << self.half_bits | left
+    /// Mixes the upper half of the bits into the lower half. It is its own inverse.
+    fn fold_bits(self, number: u64) -> u64 {
+        let number = number & (self.get_slot_count() - 1);
+        number ^ number >> self.bit_count.div_ceil(2)
     }
 
     fn get_slot(self, record: u64) -> u64 {
-        self.apply_rounds(record, [1, 2, 3])
+        let [(first, _), (second, _)] = MULTIPLIERS;
+        let number = self.fold_bits((record ^ self.seed).wrapping_mul(first));
+        self.fold_bits(number.wrapping_mul(second))
     }
 
     fn get_record(self, slot: u64) -> u64 {
-        self.apply_rounds(slot, [3, 2, 1])
+        let [(_, first), (_, second)] = MULTIPLIERS;
+        let number = self.fold_bits(self.fold_bits(slot).wrapping_mul(second));
+        (number.wrapping_mul(first) ^ self.seed) & (self.get_slot_count() - 1)
     }
 
     fn get_slot_count(self) -> u64 {
-        1 << (2 * self.half_bits)
+        1 << self.bit_count
     }
 }
 
@@ -76,11 +83,11 @@ pub(crate) struct YcsbScenario {
 
 impl YcsbScenario {
     pub(crate) fn new(workload: &YcsbMix, loaded_count: u64, share: Share, start: f64) -> Self {
-        let slot_bits = (loaded_count * SLOTS_PER_RECORD).next_power_of_two().ilog2();
+        let bit_count = (loaded_count * SLOTS_PER_RECORD).next_power_of_two().ilog2();
         let mut scenario = Self {
             mix: workload.clone(),
             loaded_count,
-            permutation: Permutation { half_bits: slot_bits.div_ceil(2), seed: mix(workload.seed) },
+            permutation: Permutation { bit_count, seed: mix(workload.seed) },
             share,
             random: share.create_random(workload.seed),
             ranks: Zipf::new(loaded_count as f64, ZIPF_EXPONENT).expect("there is a record"),
@@ -171,13 +178,13 @@ impl YcsbScenario {
     /// Returns the part of the key after its prefix: the slot, then hashed bits. The top bit is
     /// clear, so that the end of the last slot has a key too.
     fn get_key_number(&self, slot: u64) -> u64 {
-        let slot_bits = 2 * self.permutation.half_bits;
+        let slot_bits = self.permutation.bit_count;
         slot << (63 - slot_bits) | mix(self.permutation.seed ^ slot) >> (slot_bits + 1)
     }
 
     fn identify_key(&self, key: &[u8]) -> Option<u64> {
         let number = u64::from_be_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
-        let slot = number >> (63 - 2 * self.permutation.half_bits);
+        let slot = number >> (63 - self.permutation.bit_count);
         (number >> 63 == 0 && self.get_key_number(slot) == number).then_some(slot)
     }
 
@@ -292,8 +299,13 @@ impl Scenario for YcsbScenario {
         };
         let check_absent = |index| self.check_lookup(EntryId { depot: 0, index }, None, view);
         let slot_count = self.permutation.get_slot_count();
-        let check_gap =
-            |gap: Range<u64>| (gap.start..gap.end.min(slot_count)).try_for_each(check_absent);
+        let end_record = self.count_records(view.required_before.max(view.issued_before)) + 2;
+        let check_gap = |gap: Range<u64>| {
+            let slots = gap.start..gap.end.min(slot_count);
+            slots
+                .filter(|&slot| self.permutation.get_record(slot) < end_record)
+                .try_for_each(check_absent)
+        };
         scenario::check_page(scan, page, is_last, check_entry, check_gap)
     }
 }
