@@ -9,6 +9,7 @@
 //! answer without sharing state. docs/workloads.md defines the workloads and the checks.
 
 mod arguments;
+pub mod chart;
 mod distributed;
 mod driver;
 mod generator;

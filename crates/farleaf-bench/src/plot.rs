@@ -6,23 +6,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use plotters::coord::Shift;
-use plotters::coord::ranged1d::{AsRangedCoord, ValueFormatter};
-use plotters::prelude::*;
 use serde::Deserialize;
 
-use crate::units::format_count;
-
-const PANEL_SIZE: (u32, u32) = (800, 420);
-/// A palette that stays distinct with every kind of color blindness (Okabe and Ito).
-const COLORS: [RGBColor; 6] = [
-    RGBColor(0, 114, 178),
-    RGBColor(213, 94, 0),
-    RGBColor(0, 158, 115),
-    RGBColor(204, 121, 167),
-    RGBColor(230, 159, 0),
-    RGBColor(0, 0, 0),
-];
+use crate::chart::{Chart, Lines, Panel, Points};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum PlotKind {
@@ -75,9 +61,6 @@ struct SecondFields {
     p99_ms: f64,
 }
 
-type Points = Vec<(f64, f64)>;
-type Lines = BTreeMap<String, Points>;
-
 /// Reads `[LABEL=]FILE`.
 fn read_report(argument: &str) -> Result<(String, ReportFields)> {
     let labeled = argument.rsplit_once('=').filter(|_| !Path::new(argument).exists());
@@ -116,106 +99,35 @@ fn list_seconds(report: &ReportFields, get_value: fn(&SecondFields) -> f64) -> P
     seconds.zip(0..).map(|(second, index)| (f64::from(index), get_value(second))).collect()
 }
 
-fn format_tick(value: &f64) -> String {
-    if *value >= 1000.0 { format_count(*value) } else { format!("{}", (value * 1e3).round() / 1e3) }
-}
-
-fn draw_lines<Y>(
-    area: &DrawingArea<SVGBackend<'_>, Shift>,
-    lines: &Lines,
-    titles: [&str; 2],
-    y_axis: Y,
-) -> Result<()>
-where
-    Y: AsRangedCoord<Value = f64, CoordDescType: ValueFormatter<f64>>,
-{
-    let max_x = lines.values().flatten().map(|point| point.0).fold(0.0, f64::max);
-    ensure!(max_x > 0.0, "the reports have no data for this plot");
-    let mut builder = ChartBuilder::on(area);
-    builder.margin(16).x_label_area_size(44).y_label_area_size(72);
-    let mut chart = builder.build_cartesian_2d(0.0..max_x * 1.03, y_axis)?;
-    let mut mesh = chart.configure_mesh();
-    mesh.x_desc(titles[0]).y_desc(titles[1]).label_style(("sans-serif", 15)).max_light_lines(0);
-    mesh.x_label_formatter(&format_tick).y_label_formatter(&format_tick).draw()?;
-    for ((label, points), color) in lines.iter().zip(COLORS.into_iter().cycle()) {
-        let style = color.filled().stroke_width(2);
-        let series =
-            chart.draw_series(LineSeries::new(points.iter().copied(), style).point_size(3))?;
-        series.label(label).legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style));
-    }
-    let mut legend = chart.configure_series_labels();
-    legend.position(SeriesLabelPosition::LowerRight).label_font(("sans-serif", 15));
-    Ok(legend.background_style(WHITE.mix(0.8)).draw()?)
-}
-
-fn draw_throughput(
-    area: &DrawingArea<SVGBackend<'_>, Shift>,
-    lines: &Lines,
-    x_title: &str,
-) -> Result<()> {
-    let max = lines.values().flatten().map(|point| point.1).fold(1.0, f64::max);
-    draw_lines(area, lines, [x_title, "Operations per second"], 0.0..max * 1.1)
-}
-
-fn draw_latency(
-    area: &DrawingArea<SVGBackend<'_>, Shift>,
-    mut lines: Lines,
-    x_title: &str,
-) -> Result<()> {
-    lines.values_mut().for_each(|points| points.retain(|point| point.1 > 0.0));
-    let latencies = lines.values().flatten().map(|point| point.1);
-    let range = latencies.clone().fold(1.0, f64::min) / 2.0..latencies.fold(10.0, f64::max) * 1.5;
-    draw_lines(area, &lines, [x_title, "p99 (ms)"], range.log_scale())
-}
-
 impl PlotArguments {
     pub(crate) fn run(self) -> Result<ExitCode> {
         let reports =
             &self.reports.iter().map(|text| read_report(text)).collect::<Result<Vec<_>>>()?;
-        let panel_count = if matches!(self.kind, PlotKind::Timeline) { 2 } else { 1 };
-        let mut svg = String::new();
-        {
-            let size = (PANEL_SIZE.0, PANEL_SIZE.1 * panel_count);
-            let root = SVGBackend::with_string(&mut svg, size).into_drawing_area();
-            root.fill(&WHITE)?;
-            let panels = root.split_evenly((panel_count as usize, 1));
-            let list_scaling = |get_count: fn(&ReportFields) -> f64| {
-                collect_lines(reports, |report| vec![(get_count(report), report.ops_per_second)])
-            };
-            match self.kind {
-                PlotKind::Latency => {
-                    draw_latency(
-                        &root,
-                        collect_lines(reports, list_latencies),
-                        "Operations per second",
-                    )?;
-                }
-                PlotKind::ComputeServers => {
-                    draw_throughput(
-                        &root,
-                        &list_scaling(|report| report.compute_servers),
-                        "Compute servers",
-                    )?;
-                }
-                PlotKind::MemoryServers => {
-                    draw_throughput(
-                        &root,
-                        &list_scaling(|report| report.memory_servers),
-                        "Memory servers",
-                    )?;
-                }
-                PlotKind::Timeline => {
-                    let list_lines = |get_value| {
-                        collect_lines(reports, |report| list_seconds(report, get_value))
-                    };
-                    draw_throughput(&panels[0], &list_lines(|second| second.operations), "Second")?;
-                    draw_latency(&panels[1], list_lines(|second| second.p99_ms), "Second")?;
-                }
+        let plot_scaling = |get_count: fn(&ReportFields) -> f64| {
+            let list_points =
+                |report: &ReportFields| vec![(get_count(report), report.ops_per_second)];
+            vec![Panel::Throughput(collect_lines(reports, list_points))]
+        };
+        let (x_title, panels) = match self.kind {
+            PlotKind::Latency => (
+                "Operations per second",
+                vec![Panel::Latency(collect_lines(reports, list_latencies))],
+            ),
+            PlotKind::ComputeServers => {
+                ("Compute servers", plot_scaling(|report| report.compute_servers))
             }
-            root.present()?;
-        }
-        std::fs::write(&self.output, svg)
-            .with_context(|| format!("cannot write {}", self.output.display()))?;
+            PlotKind::MemoryServers => {
+                ("Memory servers", plot_scaling(|report| report.memory_servers))
+            }
+            PlotKind::Timeline => {
+                let list_lines =
+                    |get_value| collect_lines(reports, |report| list_seconds(report, get_value));
+                let throughput = Panel::Throughput(list_lines(|second| second.operations));
+                ("Second", vec![throughput, Panel::Latency(list_lines(|second| second.p99_ms))])
+            }
+        };
+        ensure!(panels.iter().all(Panel::has_data), "the reports have no data for this plot");
+        Chart { x_title, panels, bands: Vec::new() }.write_svg(&self.output)?;
         Ok(ExitCode::SUCCESS)
     }
 }

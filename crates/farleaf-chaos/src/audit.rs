@@ -96,6 +96,7 @@ impl<'a> Auditor<'a> {
 
     /// Reads every key of the generation once more, so that no lost write goes unseen.
     fn audit_generation(&self, generation: u32, records: Vec<Record>) -> Result<()> {
+        let (start, operation_count) = (self.clock.get_time(), records.len());
         let mut history = History::default();
         for Record { interval, operation, reply } in records {
             let (request, result) = (operation.to_request(), reply.into_result());
@@ -108,6 +109,8 @@ impl<'a> Auditor<'a> {
             self.scan_range(range, &mut history)?;
         }
         self.check_history(history);
+        let duration = self.clock.get_time() - start;
+        tracing::debug!(generation, operation_count, ?duration, "audited a generation");
         Ok(())
     }
 
