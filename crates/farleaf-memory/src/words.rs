@@ -105,26 +105,5 @@ pub(crate) fn store_words(words: &[AtomicU64], data: &[u8]) {
 /// Starts to load the first cache lines of `words`.
 #[inline]
 pub(crate) fn prefetch_words(words: &[AtomicU64]) {
-    let words = &words[..words.len().min(MAX_PREFETCH_WORDS)];
-    words.iter().step_by(CACHE_LINE_WORDS).for_each(prefetch_line);
-    // An access that is not aligned to a line can end in one more.
-    if let Some(last) = words.last() {
-        prefetch_line(last);
-    }
-}
-
-#[inline(always)]
-fn prefetch_line(word: &AtomicU64) {
-    let pointer = word.as_ptr();
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: A prefetch has no visible effect, and every x86-64 processor has SSE.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(pointer.cast());
-    }
-    #[cfg(target_arch = "aarch64")]
-    // SAFETY: A prefetch has no visible effect.
-    unsafe {
-        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) pointer, options(nostack, readonly));
-    }
+    farleaf_fabric::prefetch(&words[..words.len().min(MAX_PREFETCH_WORDS)]);
 }

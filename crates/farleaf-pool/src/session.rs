@@ -71,6 +71,14 @@ impl PendingRead {
         self.confirmation.get_data().and(self.data.get_data())
     }
 
+    /// Starts loading the bytes into the processor's cache, if they have arrived.
+    #[inline]
+    pub fn prefetch_data(&self) {
+        if let Some(data) = self.data.get_data() {
+            farleaf_fabric::prefetch(data);
+        }
+    }
+
     /// Waits for the bytes.
     pub async fn wait(self) -> ReplyData {
         poll_fn(|context| self.poll_data(context).map_or(Poll::Pending, |_| Poll::Ready(()))).await;

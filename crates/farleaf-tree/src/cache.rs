@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::format::block::{Block, compare_joined};
 use crate::format::node::Child;
-use crate::key::{Probe, compare_keys, join_key};
+use crate::key::{Probe, compare_keys, join_key, load_word};
 use crate::range_map::RangeMap;
 use crate::request::Bytes;
 
@@ -94,6 +94,35 @@ impl Cache {
     #[inline]
     pub(crate) fn find_route(&self, child_level: u8, probe: Probe<'_>) -> Option<Route> {
         route_in_block(&self.find_block(child_level, probe)?.1, probe)
+    }
+
+    /// Loads the blocks that route `keys` to their leaves into the processor's cache.
+    pub(crate) fn prefetch_routes<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        if let Some(blocks) = self.levels.first() {
+            blocks.prefetch_values(keys, |cached| farleaf_fabric::prefetch(&*cached.bytes));
+        }
+    }
+
+    /// Returns the leaf of `key` and the position of `key` in it, from 0 to 1, where eight bytes of
+    /// each separator decide both. This is a faster form of [`Cache::find_route`].
+    #[inline]
+    pub(crate) fn find_position(&self, key: &[u8]) -> Option<(Child, f32)> {
+        let block = self.find_block(0, Probe::at(key))?.1;
+        let (key_prefix, key_suffix) = key.split_at_checked(block.prefix.len())?;
+        compare_keys(key_prefix, block.prefix).is_eq().then_some(())?;
+        let key_word = load_word(key_suffix);
+        let (mut entries, mut found) = (block.iterate_entries(), None);
+        let high_word = loop {
+            match entries.next_child() {
+                Some((word, _)) if word > key_word => break word,
+                Some(entry) => found = Some(entry),
+                None => break block.get_high_word()?,
+            }
+        };
+        let (low_word, child) = found?;
+        (low_word < key_word && high_word.checked_sub(low_word)? >= 1 << 16).then(|| {
+            (Child::decode(child), (key_word - low_word) as f32 / (high_word - low_word) as f32)
+        })
     }
 
     /// As [`Cache::find_route`], but passes over marked children to the one that takes their keys.

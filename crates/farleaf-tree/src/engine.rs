@@ -16,9 +16,12 @@ use farleaf_pool::cluster::{JoinError, Joiner, Lease, Supervisor};
 use futures::FutureExt;
 use futures::future::{Either, LocalBoxFuture, select};
 
+use smallvec::SmallVec;
+
 use crate::cache::Cache;
 use crate::options::EngineOptions;
 use crate::pending::{PendingTable, RequestId};
+use crate::range_map::PREFETCH_GROUP;
 use crate::request::{Cause, Completion, Error, Request};
 use crate::statistics::Statistics;
 use crate::tree::{Tree, WorkerState};
@@ -86,8 +89,7 @@ pub struct Engine {
     phase: Phase,
     waiting: VecDeque<RequestId>,
     timeout_check: Option<Sleep>,
-    /// The lease of the last session, and the id of its pool.
-    previous: Option<(LeaseId, u64)>,
+    previous_lease: Option<LeaseId>,
     is_closing: bool,
 }
 
@@ -109,7 +111,7 @@ impl Engine {
             phase,
             waiting: VecDeque::new(),
             timeout_check: None,
-            previous: None,
+            previous_lease: None,
             is_closing: false,
         }
     }
@@ -158,13 +160,15 @@ impl Engine {
                 tree.poll_lookups(context);
                 // Replies are handled before new requests, which then see the freshest state.
                 session.tasks.poll_tasks(context);
+                pending.flush_results();
                 while !session.control.is_draining.get()
                     && pending.get_running_count() < MAX_RUNNING_REQUESTS
-                    && let Some(id) = self.waiting.pop_front()
+                    && !self.waiting.is_empty()
                 {
-                    if pending.mark_running(id) {
-                        tree.start_request(id);
-                    }
+                    let count = self.waiting.len().min(PREFETCH_GROUP);
+                    tree.start_requests(
+                        &self.waiting.drain(..count).collect::<SmallVec<[_; PREFETCH_GROUP]>>(),
+                    );
                 }
                 if self.is_closing
                     && pending.get_request_count() == 0
@@ -175,6 +179,7 @@ impl Engine {
                 let end = session.end.poll_unpin(context);
                 session.tasks.poll_tasks(context);
                 tree.mailbox.flush();
+                pending.flush_results();
                 std::task::ready!(end);
                 self.phase = start_joining(&self.joiner);
                 self.waiting = self.worker.pending.reset_running().into();
@@ -185,15 +190,11 @@ impl Engine {
     }
 
     fn start_session(&mut self, lease: Rc<Lease>) -> RunningSession {
-        let pool_id = lease.configuration.pool_id;
-        let previous = self.previous.replace((lease.id, pool_id));
-        if previous.is_some_and(|previous| previous.1 != pool_id) {
-            self.worker.cache.replace(Cache::new(self.worker.options.cache_bytes));
-        }
+        let previous_lease = self.previous_lease.replace(lease.id);
         let tasks = TaskSet::default();
         let supervisor = Supervisor::new(self.joiner.clone(), lease.clone());
         let session = Session::start(lease.clone(), supervisor.clone(), tasks.get_spawner());
-        let tree = Tree::start(self.worker.clone(), session, previous.map(|previous| previous.0));
+        let tree = Tree::start(self.worker.clone(), session, previous_lease);
         let control = Rc::<SessionControl>::default();
         // A task of its own is polled only when it is woken.
         let (sender, receiver) = futures::channel::oneshot::channel();

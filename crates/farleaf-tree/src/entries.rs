@@ -4,6 +4,23 @@ use std::ops::Range;
 
 use crate::key::compare_keys;
 
+/// Byte strings up to this size are copied with one fixed-size move and a truncation, which is
+/// several times faster than a call of `memcpy`.
+pub(crate) const SHORT_BYTES: usize = 48;
+
+/// Appends the first `length` bytes of `source` to `target`.
+#[inline(always)]
+fn append_leading(target: &mut Vec<u8>, source: &[u8], length: usize) {
+    match source.first_chunk::<SHORT_BYTES>() {
+        Some(chunk) if length <= SHORT_BYTES => {
+            let end = target.len() + length;
+            target.extend_from_slice(chunk);
+            target.truncate(end);
+        }
+        _ => target.extend_from_slice(&source[..length]),
+    }
+}
+
 /// The position of one entry in the buffer. The value follows the key.
 #[derive(Clone, Copy, Debug)]
 struct Slot {
@@ -113,6 +130,56 @@ impl Entries {
         self.bytes.extend_from_slice(value.bytes);
     }
 
+    /// Appends `count` entries of equal size, each `prefix` and the next bytes of `source`. Returns
+    /// `false`, having appended nothing, if `prefix` is long or `source` is too short.
+    #[inline]
+    pub(crate) fn push_short_entries(
+        &mut self,
+        prefix: &[u8],
+        source: &[u8],
+        count: usize,
+        suffix_length: usize,
+        value_length: usize,
+    ) -> bool {
+        let stride = suffix_length + value_length;
+        if prefix.len() > SHORT_BYTES || count.saturating_mul(stride) > source.len() {
+            return false;
+        }
+        let mut padded_prefix = [0; SHORT_BYTES];
+        padded_prefix[..prefix.len()].copy_from_slice(prefix);
+        let (start, key_length) = (self.bytes.len(), prefix.len() + suffix_length);
+        for index in 0..count {
+            append_leading(&mut self.bytes, &padded_prefix, prefix.len());
+            append_leading(&mut self.bytes, &source[index * stride..], stride);
+        }
+        self.slots.extend((0..count).map(|index| Slot {
+            offset: (start + index * (key_length + value_length)) as u32,
+            key_length: key_length as u32,
+            value_length: value_length as u32,
+            is_reference: false,
+        }));
+        true
+    }
+
+    /// Appends the entry at `index` to `target`, without the first `prefix_length` bytes of its key.
+    #[inline]
+    pub(crate) fn copy_suffix_and_value(
+        &self,
+        index: usize,
+        prefix_length: usize,
+        target: &mut Vec<u8>,
+    ) {
+        let slot = self.slots[index];
+        let length = (slot.key_length + slot.value_length) as usize - prefix_length;
+        append_leading(target, &self.bytes[slot.offset as usize + prefix_length..], length);
+    }
+
+    /// Starts loading a list of the size of a node into the processor's cache.
+    pub(crate) fn prefetch_entries(&self) {
+        farleaf_fabric::prefetch(&self.slots[..self.len().min(256)]);
+        farleaf_fabric::prefetch(&self.bytes[..self.bytes.len().min(8192)]);
+    }
+
     /// Returns the key at `index`, followed by its value.
     #[inline]
     pub(crate) fn get_key_and_value(&self, index: usize) -> &[u8] {
@@ -168,7 +235,7 @@ impl Entries {
         self.slots.reserve(indexes.len());
         for index in indexes {
             self.slots.push(Slot { offset: self.bytes.len() as u32, ..other.slots[index] });
-            self.bytes.extend_from_slice(other.get_key_and_value(index));
+            other.copy_suffix_and_value(index, 0, &mut self.bytes);
         }
     }
 

@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, SeededBug, Timestamp};
-use slab::Slab;
 
 use crate::request::{Cause, Completion, Error, Request, Response};
+
+const PREFETCH_DISTANCE: usize = 8;
 
 /// Names a request for as long as it is pending.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +30,11 @@ struct PendingRequest {
 
 #[derive(Default)]
 struct State {
-    requests: Slab<PendingRequest>,
+    /// Indexed by [`RequestId`]. Unlike a slab, it can prefetch an element without reading it.
+    requests: Vec<Option<PendingRequest>>,
+    free_indexes: Vec<u32>,
+    /// Results whose requests are still in `requests`, where they are being prefetched.
+    results: Vec<(RequestId, Result<Response, Error>, Option<u32>)>,
     completions: VecDeque<Completion>,
     next_serial: u32,
     running_count: usize,
@@ -37,12 +42,36 @@ struct State {
 
 impl State {
     #[inline]
+    fn find(&self, id: RequestId) -> Option<&PendingRequest> {
+        self.requests.get(id.index as usize)?.as_ref().filter(|pending| pending.serial == id.serial)
+    }
+
+    #[inline]
     fn find_mut(&mut self, id: RequestId) -> Option<&mut PendingRequest> {
-        self.requests.get_mut(id.index as usize).filter(|pending| pending.serial == id.serial)
+        self.requests
+            .get_mut(id.index as usize)?
+            .as_mut()
+            .filter(|pending| pending.serial == id.serial)
+    }
+
+    #[inline]
+    fn prefetch_request(&self, id: RequestId) {
+        self.requests.get(id.index as usize).inspect(|pending| farleaf_fabric::prefetch(*pending));
+    }
+
+    #[inline]
+    fn remove_request(&mut self, id: RequestId) {
+        self.requests[id.index as usize] = None;
+        self.free_indexes.push(id.index);
     }
 
     fn list_ids(&self, is_selected: impl Fn(&PendingRequest) -> bool) -> Vec<RequestId> {
-        let selected = self.requests.iter().filter(|(_, pending)| is_selected(pending));
+        let requests = self
+            .requests
+            .iter()
+            .enumerate()
+            .filter_map(|(index, pending)| Some((index, pending.as_ref()?)));
+        let selected = requests.filter(|(_, pending)| is_selected(pending));
         selected
             .map(|(index, pending)| RequestId { index: index as u32, serial: pending.serial })
             .collect()
@@ -60,7 +89,8 @@ impl PendingTable {
     }
 
     pub(crate) fn get_request_count(&self) -> usize {
-        self.state.borrow().requests.len()
+        let state = self.state.borrow();
+        state.requests.len() - state.free_indexes.len()
     }
 
     pub(crate) fn get_running_count(&self) -> usize {
@@ -80,7 +110,15 @@ impl PendingTable {
             is_running: false,
             may_have_applied: false,
         };
-        RequestId { index: state.requests.insert(pending) as u32, serial }
+        let index = state.free_indexes.pop().unwrap_or_else(|| {
+            state.requests.push(None);
+            state.requests.len() as u32 - 1
+        });
+        state.requests[index as usize] = Some(pending);
+        if let Some(&index) = state.free_indexes.iter().nth_back(PREFETCH_DISTANCE) {
+            state.prefetch_request(RequestId { index, serial });
+        }
+        RequestId { index, serial }
     }
 
     /// Hands a request to the current session. Returns `false` if it is no longer pending.
@@ -95,11 +133,7 @@ impl PendingTable {
     /// Returns the request, unless it has timed out.
     #[inline]
     pub(crate) fn get_request(&self, id: RequestId) -> Option<Ref<'_, Request>> {
-        Ref::filter_map(self.state.borrow(), |state| {
-            let pending = state.requests.get(id.index as usize)?;
-            (pending.serial == id.serial).then_some(&pending.request)
-        })
-        .ok()
+        Ref::filter_map(self.state.borrow(), |state| Some(&state.find(id)?.request)).ok()
     }
 
     pub(crate) fn is_pending(&self, id: RequestId) -> bool {
@@ -139,21 +173,48 @@ impl PendingTable {
         round_trips: Option<u32>,
     ) {
         let state = &mut *self.state.borrow_mut();
-        let Some(&mut PendingRequest { tag, started_at, is_running, .. }) = state.find_mut(id)
-        else {
-            return;
-        };
-        state.requests.remove(id.index as usize);
-        state.running_count -= usize::from(is_running);
-        let round_trips = round_trips.unwrap_or_else(|| {
-            let latency_ns = (self.fabric.get_time().0 - started_at.0) as f32;
-            (latency_ns / self.fabric.get_round_trip().as_nanos() as u64 as f32 + 0.5) as u32
-        });
-        state.completions.push_back(Completion { tag, result, round_trips });
+        state.results.push((id, result, round_trips));
+    }
+
+    /// Turns the results so far into completions. In a batch, the cache misses overlap.
+    pub(crate) fn flush_results(&self) {
+        let state = &mut *self.state.borrow_mut();
+        let (now, round_trip_ns) =
+            (self.fabric.get_time(), self.fabric.get_round_trip().as_nanos() as u64 as f32);
+        let mut results = std::mem::take(&mut state.results);
+        let mut remaining = results.drain(..);
+        while let Some((id, result, round_trips)) = remaining.next() {
+            if let Some(later) = remaining.as_slice().get(PREFETCH_DISTANCE) {
+                state.prefetch_request(later.0);
+            }
+            let Some(&mut PendingRequest { tag, started_at, is_running, .. }) = state.find_mut(id)
+            else {
+                continue;
+            };
+            state.remove_request(id);
+            state.running_count -= usize::from(is_running);
+            let round_trips =
+                round_trips.unwrap_or(((now.0 - started_at.0) as f32 / round_trip_ns + 0.5) as u32);
+            state.completions.push_back(Completion { tag, result, round_trips });
+        }
+        drop(remaining);
+        state.results = results;
+    }
+
+    /// Calls `visit` with the first keys that the reads among `ids` look for.
+    pub(crate) fn visit_read_keys(
+        &self,
+        ids: &[RequestId],
+        visit: impl FnOnce(&mut dyn Iterator<Item = &[u8]>),
+    ) {
+        let state = self.state.borrow();
+        ids.iter().for_each(|&id| state.prefetch_request(id));
+        visit(&mut ids.iter().filter_map(|&id| state.find(id)?.request.get_first_read_key()));
     }
 
     /// Fails a request with the error that says whether it may have taken effect.
     pub(crate) fn fail(&self, id: RequestId, cause: Cause) {
+        self.flush_results();
         let error = match self.state.borrow_mut().find_mut(id) {
             None => return,
             Some(PendingRequest { may_have_applied: false, .. }) if cause == Cause::PoolFull => {
@@ -164,6 +225,7 @@ impl PendingTable {
             Some(_) => Error::Incomplete(cause),
         };
         self.complete(id, Err(error), None);
+        self.flush_results();
     }
 
     #[inline]
@@ -175,22 +237,23 @@ impl PendingTable {
         let now = self.fabric.get_time();
         let expired = self.state.borrow().list_ids(|pending| now >= pending.started_at + timeout);
         expired.into_iter().for_each(|id| self.fail(id, cause));
-        let requests = &mut self.state.borrow_mut().requests;
-        if requests.is_empty() {
-            requests.shrink_to_fit();
+        if self.get_request_count() == 0 {
+            let mut state = self.state.borrow_mut();
+            (state.requests, state.free_indexes) = Default::default();
         }
     }
 
     /// After the end of a session: fails the requests that may have taken effect, since a write
     /// never runs twice, and returns the others.
     pub(crate) fn reset_running(&self) -> Vec<RequestId> {
+        self.flush_results();
         let uncertain = self.state.borrow().list_ids(|pending| pending.may_have_applied);
         if !self.fabric.has_bug(SeededBug("rerun-uncertain-writes")) {
             uncertain.into_iter().for_each(|id| self.fail(id, Cause::LeaseLost));
         }
         let mut state = self.state.borrow_mut();
         state.running_count = 0;
-        state.requests.iter_mut().for_each(|(_, pending)| pending.is_running = false);
+        state.requests.iter_mut().flatten().for_each(|pending| pending.is_running = false);
         state.list_ids(|_| true)
     }
 }

@@ -3,10 +3,15 @@
 //! It is a two-level sorted array of 128-bit key heads. A search is two branch-free binary
 //! searches, and compares whole keys only where heads are equal.
 
+use farleaf_fabric::prefetch;
+use smallvec::SmallVec;
+
 use crate::key::{Probe, load_word};
 
 const HEAD_BYTES: usize = 15;
-const MAX_CHUNK_LENGTH: usize = 64;
+const MAX_CHUNK_LENGTH: usize = 32;
+/// Searches whose cache misses overlap.
+pub(crate) const PREFETCH_GROUP: usize = 16;
 
 /// Returns the first 15 bytes and then the length, capped at 16. Heads order as their keys do,
 /// except that keys of 16 bytes or more may tie.
@@ -63,6 +68,28 @@ impl<V> RangeMap<V> {
             index += chunk.items[index..][..tie_count].partition_point(is_passed);
         }
         Some(Cursor(chunk_index, index))
+    }
+
+    /// Loads what searches for `keys` will touch, one step of all searches at a time, and calls
+    /// `visit` with the value that each will probably find.
+    pub(crate) fn prefetch_values<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a [u8]>,
+        visit: impl Fn(&V),
+    ) {
+        let find_chunk = |key| {
+            let head = get_head(key);
+            let chunk = self.chunks.get(self.last_heads.partition_point(|&last| last < head))?;
+            prefetch(chunk);
+            Some((head, chunk))
+        };
+        let chunks: SmallVec<[_; PREFETCH_GROUP]> = keys.filter_map(find_chunk).collect();
+        chunks.iter().for_each(|(_, chunk)| prefetch(&chunk.heads[..]));
+        let items = chunks
+            .iter()
+            .map(|(head, chunk)| &chunk.items[chunk.heads.partition_point(|other| other < head)]);
+        let items: SmallVec<[_; PREFETCH_GROUP]> = items.inspect(|item| prefetch(*item)).collect();
+        items.iter().for_each(|item| visit(&item.value));
     }
 
     #[inline]

@@ -75,8 +75,15 @@ impl Tree {
         tree
     }
 
+    /// Starts a group of requests, whose cache misses overlap.
+    pub(crate) fn start_requests(self: &Rc<Self>, ids: &[RequestId]) {
+        let pending = &self.worker.pending;
+        pending.visit_read_keys(ids, |keys| self.worker.cache.borrow().prefetch_routes(keys));
+        ids.iter().filter(|&&id| pending.mark_running(id)).for_each(|&id| self.start_request(id));
+    }
+
     #[inline]
-    pub(crate) fn start_request(self: &Rc<Self>, id: RequestId) {
+    fn start_request(self: &Rc<Self>, id: RequestId) {
         let Some(request) = self.worker.pending.get_request(id) else { return };
         match &*request {
             Request::Get(key) => self.start_lookup(id, key),

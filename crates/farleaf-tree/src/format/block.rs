@@ -25,8 +25,8 @@ use farleaf_pool::layout::{NODE_BYTES, Pointer};
 
 use super::node::{Child, Node};
 use super::varint::{push_string, push_varint, take_string, take_varint};
-use crate::entries::StoredValue;
-use crate::key::{Probe, compare_keys, count_common_bytes, join_key};
+use crate::entries::{Entries, StoredValue};
+use crate::key::{Probe, compare_keys, count_common_bytes, join_key, load_word};
 use crate::request::Bytes;
 
 pub(crate) const UNIT_BYTES: usize = 256;
@@ -74,6 +74,13 @@ impl<'a> Block<'a> {
         if difference == 0 { Self::parse(bytes) } else { None }
     }
 
+    /// As [`Block::validate`], for a block that was parsed from the rest of a read.
+    #[inline]
+    pub(crate) fn check_validity(self, pointer: Pointer, unit: usize) -> Option<Self> {
+        let (bytes, difference) = Self::compare_checksum(pointer, unit, self.bytes)?;
+        (difference == 0).then_some(Self { bytes, ..self })
+    }
+
     /// As [`Block::validate`], and accepts a retired block.
     pub(crate) fn validate_locked(pointer: Pointer, unit: usize, bytes: &'a [u8]) -> Option<Self> {
         let (bytes, difference) = Self::compare_checksum(pointer, unit, bytes)?;
@@ -88,8 +95,8 @@ impl<'a> Block<'a> {
         Some((bytes, u64::from_le_bytes(*stored) ^ compute_checksum(pointer, unit, rest)))
     }
 
-    /// Parses a block that was validated before.
-    #[inline]
+    /// Parses a block without validating it.
+    #[inline(always)]
     pub(crate) fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (header, mut rest) = bytes.split_first_chunk::<FIXED_HEADER_BYTES>()?;
         let flags = header[CHECKSUM_BYTES];
@@ -159,6 +166,61 @@ impl<'a> Block<'a> {
         join_key(self.high.0, self.high.1)
     }
 
+    /// Returns the eight bytes of the high fence that follow the prefix, if it has the prefix.
+    #[inline]
+    pub(crate) fn get_high_word(&self) -> Option<u64> {
+        (self.high.0.len() == self.prefix.len() && !self.high.1.is_empty())
+            .then(|| load_word(self.high.1))
+    }
+
+    /// Returns whether the low fence, or else the high fence, equals `key`.
+    #[inline]
+    pub(crate) fn has_fence(&self, key: &[u8], is_low: bool) -> bool {
+        let (shared, rest) = if is_low { self.low } else { self.high };
+        compare_joined(key, shared, rest).is_eq()
+    }
+
+    /// Returns the number of entries whose keys are below `key`.
+    #[inline]
+    pub(crate) fn count_entries_below(&self, key: &[u8]) -> usize {
+        let (key_prefix, key_suffix) = key.split_at(self.prefix.len().min(key.len()));
+        match compare_keys(key_prefix, self.prefix) {
+            Ordering::Less => 0,
+            Ordering::Equal => self
+                .entries
+                .take_while(|(suffix, _)| compare_keys(suffix, key_suffix).is_lt())
+                .count(),
+            Ordering::Greater => self.get_entry_count(),
+        }
+    }
+
+    /// Appends the entries at `indexes` to `entries`. Returns whether one may be a reference.
+    #[inline]
+    pub(crate) fn copy_entries(&self, indexes: Range<usize>, entries: &mut Entries) -> bool {
+        if let EntryIterator {
+            rest, suffix_length: Some(suffix_length), value_tag: Some(tag), ..
+        } = self.entries
+            && tag & 1 == 0
+            && let Some(source) =
+                rest.get((suffix_length + tag / 2).saturating_mul(indexes.start)..)
+            && entries.push_short_entries(
+                self.prefix,
+                source,
+                indexes.len(),
+                suffix_length,
+                tag / 2,
+            )
+        {
+            return false;
+        }
+        let mut has_reference = false;
+        for (suffix, value) in self.entries.take(indexes.end).skip(indexes.start) {
+            has_reference |= value.is_reference;
+            entries.push_stored(self.prefix, suffix, value);
+        }
+        has_reference
+    }
+
     /// Returns whether `probe` is left of, within or right of the range of the block.
     #[inline]
     pub(crate) fn locate_probe(&self, probe: Probe<'_>) -> Ordering {
@@ -185,8 +247,11 @@ impl<'a> Block<'a> {
     pub(crate) fn find_value(&self, key: &[u8]) -> Option<StoredValue<'a>> {
         let (key_prefix, key_suffix) = key.split_at_checked(self.prefix.len())?;
         compare_keys(key_prefix, self.prefix).is_eq().then_some(())?;
-        let mut entries = self.entries;
-        entries.find(|(suffix, _)| compare_keys(suffix, key_suffix).is_eq()).map(|entry| entry.1)
+        let (mut entries, key_word) = (self.entries, load_word(key_suffix));
+        let is_match = |suffix: &[u8]| {
+            load_word(suffix) == key_word && compare_keys(suffix, key_suffix).is_eq()
+        };
+        entries.find(|(suffix, _)| is_match(suffix)).map(|entry| entry.1)
     }
 }
 
@@ -203,6 +268,21 @@ pub(crate) struct EntryIterator<'a> {
     remaining_count: usize,
     suffix_length: Option<usize>,
     value_tag: Option<usize>,
+}
+
+impl<'a> EntryIterator<'a> {
+    /// Returns the next entry of an inner block: the first eight bytes of its suffix as a number,
+    /// and its value.
+    #[inline(always)]
+    pub(crate) fn next_child(&mut self) -> Option<(u64, &'a [u8])> {
+        self.remaining_count = self.remaining_count.checked_sub(1)?;
+        let suffix_length = self.suffix_length.or_else(|| take_varint(&mut self.rest))?;
+        // The value follows the suffix, so there are always eight bytes to load.
+        let word = u64::from_be_bytes(*self.rest.first_chunk()?);
+        let mask = !u64::MAX.checked_shr(8 * suffix_length as u32).unwrap_or(0);
+        let entry = self.rest.split_off(..suffix_length + LINK_BYTES)?;
+        Some((word & mask, &entry[suffix_length..]))
+    }
 }
 
 impl<'a> Iterator for EntryIterator<'a> {
@@ -282,7 +362,7 @@ pub(super) fn encode_block(
         if !plan.has_same_value_tag {
             push_varint(image, get_value_tag(node.entries.get_stored(index)));
         }
-        image.extend_from_slice(&node.entries.get_key_and_value(index)[prefix.len()..]);
+        node.entries.copy_suffix_and_value(index, prefix.len(), image);
     }
     let end = start + (UNIT_BYTES << size_shift);
     assert!(image.len() <= end, "the packer underestimated the size of a block");

@@ -11,7 +11,7 @@ use super::block::{
 };
 use super::node::Node;
 use super::packing::{Blocks, Packer};
-use crate::entries::Entries;
+use crate::entries::{Entries, SHORT_BYTES};
 
 /// Where the entries of a node go.
 pub(crate) struct Layout {
@@ -50,7 +50,7 @@ pub(crate) struct Image {
 
 impl Image {
     pub(crate) fn encode(pointer: Pointer, node: &Node, layout: &Layout) -> Self {
-        let mut bytes = Vec::with_capacity(UNIT_COUNT * UNIT_BYTES);
+        let mut bytes = Vec::with_capacity(UNIT_COUNT * UNIT_BYTES + SHORT_BYTES);
         for (index, block) in layout.blocks.iter().enumerate() {
             let next_unit = layout.blocks.get(index + 1).map(|next| next.unit);
             encode_block(&mut bytes, (pointer, node), block, layout.size_shift, next_unit);
@@ -166,9 +166,7 @@ fn decode_blocks<'a>(
         (block.get_level() == node.level && block.get_low() == node.high).then_some(())?;
         node.high = block.get_high();
         node.is_frozen &= block.is_frozen();
-        for (suffix, value) in block.iterate_entries() {
-            node.entries.push_stored(block.prefix, suffix, value);
-        }
+        block.copy_entries(0..block.get_entry_count(), &mut node.entries);
         units.push(unit as u8);
         if block.is_last() {
             return Some((node, units));

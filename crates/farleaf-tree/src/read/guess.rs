@@ -49,15 +49,28 @@ pub(super) enum GuessKind {
     Stale,
 }
 
+impl Guess {
+    /// Returns `None` if `position` is that of a probe in the last leaf of a run.
+    #[inline]
+    pub(super) fn interpolate(child: Child, position: f32) -> Option<Self> {
+        (position >= OPEN_RANGE_POSITION).then_some(Self {
+            child,
+            position,
+            kind: GuessKind::Interpolated,
+        })
+    }
+}
+
 impl Tree {
     #[inline]
     pub(super) fn guess_position(&self, cache: &Cache, route: &Route, probe: Probe<'_>) -> Guess {
         let position =
             if probe.is_infinite() { 1.0 } else { interpolate(probe.key, &route.low, &route.high) };
-        if position >= OPEN_RANGE_POSITION || route.low.is_empty() || probe.key == &route.low[..] {
+        if route.low.is_empty() || (position == 0.0 && probe.key == &route.low[..]) {
             return Guess { child: route.child, position, kind: GuessKind::Interpolated };
         }
-        guess_in_tail(cache, route, probe)
+        Guess::interpolate(route.child, position)
+            .unwrap_or_else(|| guess_in_tail(cache, route, probe))
     }
 
     /// Returns the units that probably hold the probe of `guess` and the entries of `demand`.

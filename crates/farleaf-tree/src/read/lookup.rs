@@ -15,7 +15,7 @@ use crate::format::block::Block;
 use crate::format::node::Child;
 use crate::key::{Probe, interpolate};
 use crate::pending::RequestId;
-use crate::request::{Bytes, Request, Response};
+use crate::request::{Bytes, Response};
 use crate::tree::Tree;
 
 /// A reader asks the holder of the lock after this many reads. That ends the chase of a leaf that
@@ -23,6 +23,8 @@ use crate::tree::Tree;
 const MAX_READ_ATTEMPTS: u32 = 8;
 /// Blocks added to a read that was just beside the probe.
 const CORRECTION_BLOCKS: usize = 2;
+
+const PREFETCH_DISTANCE: usize = 4;
 
 /// A posted read of a leaf.
 pub(super) struct Attempt {
@@ -35,6 +37,7 @@ pub(super) struct Attempt {
 
 pub(super) struct PostedLookup {
     id: RequestId,
+    key: Bytes,
     attempt: Attempt,
 }
 
@@ -61,14 +64,28 @@ impl Tree {
 
     /// Posts the first read of a lookup. It needs a task only if that read does not answer it.
     #[inline]
-    pub(crate) fn start_lookup(self: &Rc<Self>, id: RequestId, key: &[u8]) {
-        match self.guess_from_cache(Probe::at(key)) {
-            Some((_, guess)) if guess.kind != GuessKind::Stale => {
+    pub(crate) fn start_lookup(self: &Rc<Self>, id: RequestId, key: &Bytes) {
+        let position = self.worker.cache.borrow().find_position(key);
+        let guess = match position.and_then(|(child, position)| Guess::interpolate(child, position))
+        {
+            Some(guess) => {
+                self.update_statistics(|statistics| statistics.cache_hits += 1);
+                Some(guess)
+            }
+            None => self.guess_from_cache(Probe::at(key)).map(|(_, guess)| guess),
+        };
+        let key = key.clone();
+        match guess.filter(|guess| guess.kind != GuessKind::Stale) {
+            Some(guess) => {
                 let member = self.session.get_primary_index(guess.child.pointer.node);
                 let attempt = self.post_attempt(guess, Demand::One, false);
-                self.reads.lookups[member].borrow_mut().push_back(PostedLookup { id, attempt });
+                self.reads.lookups[member].borrow_mut().push_back(PostedLookup {
+                    id,
+                    key,
+                    attempt,
+                });
             }
-            _ => self.spawner.spawn(self.clone().finish_lookup(id, Bytes::from_slice(key), None)),
+            None => self.spawner.spawn(self.clone().finish_lookup(id, key, None)),
         }
     }
 
@@ -76,26 +93,32 @@ impl Tree {
     pub(crate) fn poll_lookups(self: &Rc<Self>, context: &mut Context<'_>) {
         for queue in &self.reads.lookups {
             let mut queue = queue.borrow_mut();
-            while let Some(PostedLookup { id, attempt }) = queue.front()
-                && let Some(bytes) = attempt.read.poll_data(context)
+            while let Some(lookup) = queue.front()
+                && let Some(bytes) = lookup.attempt.read.poll_data(context)
             {
-                let retry_key = self.answer_lookup(*id, attempt, bytes);
-                if let (Some(lookup), Some(key)) = (queue.pop_front(), retry_key) {
-                    self.spawner.spawn(self.clone().finish_lookup(
-                        lookup.id,
-                        key,
-                        Some(lookup.attempt),
-                    ));
+                if let Some(later) = queue.get(PREFETCH_DISTANCE) {
+                    later.attempt.read.prefetch_data();
+                    queue
+                        .get(2 * PREFETCH_DISTANCE)
+                        .inspect(|latest| farleaf_fabric::prefetch(*latest));
+                }
+                let is_answered = self.answer_lookup(lookup, bytes);
+                if let Some(PostedLookup { id, key, attempt }) =
+                    queue.pop_front().filter(|_| !is_answered)
+                {
+                    self.spawner.spawn(self.clone().finish_lookup(id, key, Some(attempt)));
                 }
             }
         }
     }
 
-    /// Completes a lookup from `bytes`, or returns its key if it needs more reads.
+    /// Completes a lookup from `bytes`, or returns `false` if it needs more reads.
     #[inline]
-    fn answer_lookup(&self, id: RequestId, attempt: &Attempt, bytes: &[u8]) -> Option<Bytes> {
-        let request = self.worker.pending.get_request(id)?;
-        let Request::Get(key) = &*request else { return None };
+    fn answer_lookup(
+        &self,
+        PostedLookup { id, key, attempt }: &PostedLookup,
+        bytes: &[u8],
+    ) -> bool {
         let search = attempt.extent.search(bytes, Probe::at(key));
         if attempt.guess.kind == GuessKind::Interpolated && attempt.guess.child.size_shift < 4 {
             self.record_guess(matches!(search, Search::Found(..) | Search::Left(..)));
@@ -103,15 +126,14 @@ impl Tree {
         let value = match search {
             Search::Found(_, block) if self.is_current(&block, false) => block.find_value(key),
             Search::Left(..) if self.fabric.has_bug(SeededBug("mismatch-means-absent")) => None,
-            _ => return Some(key.clone()),
+            _ => return false,
         };
         if value.is_some_and(|value| value.is_reference) {
-            return Some(key.clone());
+            return false;
         }
         let value = value.map(|value| Bytes::from_slice(value.bytes));
-        drop(request);
-        self.worker.pending.complete(id, Ok(Response::Value(value)), Some(1));
-        None
+        self.worker.pending.complete(*id, Ok(Response::Value(value)), Some(1));
+        true
     }
 
     async fn finish_lookup(self: Rc<Self>, id: RequestId, key: Bytes, mut first: Option<Attempt>) {
@@ -164,6 +186,7 @@ impl Tree {
             let Attempt { guess, extent, read, is_via_link } = attempt;
             let data = read.wait().await;
             *round_trips += 1;
+            farleaf_fabric::prefetch(&*data);
             let search = extent.search(&data, probe);
             if matches!(guess.kind, GuessKind::Tail | GuessKind::Stale)
                 && let Some(block) = extent.get_block(&data, 0)

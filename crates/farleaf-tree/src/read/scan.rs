@@ -12,7 +12,7 @@ use super::lookup::Attempt;
 use super::window::Hit;
 use crate::cache::Route;
 use crate::entries::Entries;
-use crate::format::block::{Block, UNIT_COUNT, compare_joined};
+use crate::format::block::{Block, UNIT_COUNT};
 use crate::format::node::Child;
 use crate::format::overflow::decode_reference;
 use crate::key::Probe;
@@ -57,33 +57,42 @@ impl Scan {
         if self.is_reverse { Demand::Descending(count) } else { Demand::Ascending(count) }
     }
 
-    /// Appends the entries of `block`, which covers the cursor, and moves the cursor past it.
+    /// Appends the entries of `block` and moves the cursor past it. The block covers the cursor, and
+    /// starts exactly there if `is_adjacent`.
     #[inline]
-    fn emit_block(&mut self, block: &Block<'_>) {
-        let (low, high) = (block.get_low(), block.get_high());
-        let is_low_clipped = !Probe::at(&self.span.low).is_before(&low) && self.span.low != low;
-        let is_high_clipped =
-            !Probe::below(&self.span.high).is_after(&high) && self.span.high != high;
+    fn emit_block(&mut self, block: &Block<'_>, is_adjacent: bool) {
+        let Span { low, high } = &self.span;
+        let far_end = if self.is_reverse { Probe::at(low) } else { Probe::below(high) };
+        self.is_exhausted = block.locate_probe(far_end).is_eq();
+        let (has_low, has_high) = if self.is_reverse {
+            (self.is_exhausted, !is_adjacent)
+        } else {
+            (!is_adjacent, self.is_exhausted)
+        };
+        let start = if has_low { block.count_entries_below(low) } else { 0 };
+        let end = if has_high && !high.is_empty() {
+            block.count_entries_below(high)
+        } else {
+            block.get_entry_count()
+        };
         let first_index = self.entries.len();
-        for (suffix, value) in block.iterate_entries() {
-            if is_low_clipped && compare_joined(&self.span.low, block.prefix, suffix).is_gt() {
-                continue;
-            }
-            if is_high_clipped && compare_joined(&self.span.high, block.prefix, suffix).is_le() {
-                break;
-            }
-            if value.is_reference {
-                self.overflow_bytes += decode_reference(value.bytes).0;
-            }
-            self.entries.push_stored(block.prefix, suffix, value);
+        if first_index == 0 {
+            // The page is allocated this late so that its memory is still cached when it is filled.
+            let capacity = self.limit.min(1 << 14) + UNIT_COUNT;
+            self.entries = Entries::with_capacity(capacity, capacity * 36);
+        }
+        if block.copy_entries(start..end, &mut self.entries) {
+            let values =
+                (first_index..self.entries.len()).map(|index| self.entries.get_stored(index));
+            let references = values.filter(|value| value.is_reference);
+            self.overflow_bytes +=
+                references.map(|value| decode_reference(value.bytes).0).sum::<usize>();
         }
         if self.is_reverse {
             self.entries.reverse_from(first_index);
-            self.is_exhausted = is_low_clipped || self.span.low == low;
-            self.span.high = low;
+            self.span.high = block.get_low();
         } else {
-            self.is_exhausted = is_high_clipped || self.span.high == high;
-            self.span.low = high;
+            self.span.low = block.get_high();
         }
         if self.entries.len() > self.limit {
             self.entries.remove(self.limit..self.entries.len());
@@ -114,8 +123,7 @@ impl Tree {
         while let Some(span) = &span
             && self.worker.pending.is_pending(id)
         {
-            let capacity = limit.min(1 << 14) + 2 * UNIT_COUNT;
-            let entries = Entries::with_capacity(capacity, capacity * 40);
+            let entries = Entries::default();
             let mut scan = Scan {
                 span: span.clone(),
                 is_reverse,
@@ -206,7 +214,7 @@ impl Tree {
         let mut cursor = Bytes::from_slice(scan.get_probe().key);
         while planned.len() < MAX_PARALLEL_LEAVES {
             let probe = Probe { key: &cursor, is_below: scan.is_reverse };
-            let demand = scan.get_demand(missing_count as usize + 1);
+            let demand = scan.get_demand(missing_count.ceil() as usize);
             let Some((route, attempt)) = self.post_cached_attempt(probe, demand) else { return };
             let Guess { position, kind, .. } = attempt.guess;
             let (share, is_at_end) = match scan.is_reverse {
@@ -229,7 +237,7 @@ impl Tree {
         let (mut unit, mut block) = (hit.unit, hit.get_block());
         let (mut entry_count, mut unit_count) = (0, 0);
         loop {
-            scan.emit_block(&block);
+            scan.emit_block(&block, unit != hit.unit);
             let next = match scan.is_reverse {
                 _ if scan.is_finished() => None,
                 true => (extent.units.start..unit)
@@ -242,7 +250,7 @@ impl Tree {
             };
             let continues = |(_, next): &(usize, Block<'_>)| {
                 self.is_current(next, hit.is_via_link)
-                    && next.locate_probe(scan.get_probe()).is_eq()
+                    && next.has_fence(scan.get_probe().key, !scan.is_reverse)
             };
             let Some((next_unit, next_block)) = next.filter(continues) else { break };
             entry_count += next_block.get_entry_count();

@@ -76,12 +76,18 @@ impl Extent {
     #[inline]
     pub(crate) fn search<'a>(&self, bytes: &'a [u8], probe: Probe<'_>) -> Search<'a> {
         let mut result = Search::Unknown;
-        for (unit, block) in self.iterate_blocks(bytes) {
-            match block.locate_probe(probe) {
+        for (unit, offset) in self.units.clone().zip((0..bytes.len()).step_by(UNIT_BYTES)) {
+            // Only the block that decides is validated. A wrong direction just costs another read.
+            let Some(block) = Block::parse(&bytes[offset..]) else { continue };
+            let ordering = block.locate_probe(probe);
+            if ordering.is_gt() {
+                result = if block.is_last() { result } else { Search::Outside(ordering) };
+                continue;
+            }
+            let Some(block) = block.check_validity(self.pointer, unit) else { continue };
+            match ordering {
                 Ordering::Equal => return Search::Found(unit, block),
-                Ordering::Greater if block.is_last() => return Search::Unknown,
-                Ordering::Greater => result = Search::Outside(Ordering::Greater),
-                Ordering::Less => {
+                _ => {
                     return match (block.get_left(), result) {
                         (Some(left), _) => Search::Left(block.get_low(), left),
                         (None, Search::Unknown) => Search::Outside(Ordering::Less),

@@ -152,6 +152,8 @@ impl Tree {
             // Operations that time out during this wait are still reported as not applied.
             self.session.wait_until_writable(slot.pointer.node).await;
         }
+        guard.node.entries.prefetch_entries();
+        farleaf_fabric::prefetch(&guard.image.bytes[..]);
         let mut batch = self.take_batch(&slot);
         let is_elsewhere =
             |operation: &mut Operation| !guard.node.covers(operation.action.get_probe());
