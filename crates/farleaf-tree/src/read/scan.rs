@@ -26,6 +26,9 @@ const MAX_PAGE_BYTES: usize = 1 << 20;
 const PAGES_PER_TIMEOUT: u32 = 4;
 /// Bound on the parallel reads of one scan, so that it delays other operations by little.
 const MAX_PARALLEL_LEAVES: usize = 64;
+/// Left links yield one leaf per round trip, so a scan that needs more entries than this reads an
+/// uncached parent instead.
+const MAX_LINKED_ENTRIES: usize = 256;
 
 /// The progress of one page.
 struct Scan {
@@ -172,6 +175,11 @@ impl Tree {
             };
             while planned.pop_front_if(|(route, _)| is_passed(route)).is_some() {}
             let is_parallel = !planned.is_empty();
+            if scan.limit - scan.entries.len() > MAX_LINKED_ENTRIES
+                && self.worker.cache.borrow().find_route(0, probe).is_none()
+            {
+                link = None;
+            }
             if !is_parallel && (link.is_none() || self.is_link_cached(probe, link)) {
                 self.plan_reads(scan, &mut planned);
             }
