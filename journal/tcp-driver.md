@@ -42,5 +42,8 @@ One `READ` at a time, to sleeping servers:
 
 The first guess of 100 µs was too near the tail of the round trip. A poll that ends without an event
 suspends polling for a doubling number of waits, so the driver kept turning it off. That back-off
-makes polling cost almost nothing on a slow network or a saturated machine. Polling also needs a few
-verbs outstanding, so neither an idle worker nor a loaded one does it.
+makes polling cost almost nothing on a slow network or a saturated machine. Polling also needs a pending
+request and only a few verbs outstanding, so neither an idle worker nor a loaded one does it.
+
+Polling for background replies was suspected of causing the CPU use of an idle worker. It does not: with
+12 servers that use was 2.3 and 2.4% of a core with it, and 1.9 and 2.8% without.

@@ -75,8 +75,8 @@ impl Parcels {
     }
 }
 
-async fn run_example() -> Result<()> {
-    let parcels = Parcels(Client::connect(&Options::from_env()?).await?);
+async fn run_example(options: &Options) -> Result<()> {
+    let parcels = Parcels(Client::connect(options).await?);
     let depot = 7;
     let now: Duration = SystemTime::now().duration_since(UNIX_EPOCH)?;
     let now_us = u64::try_from(now.as_micros())?;
@@ -105,5 +105,21 @@ async fn run_example() -> Result<()> {
 }
 
 fn main() -> Result<()> {
-    futures::executor::block_on(run_example())
+    futures::executor::block_on(run_example(&Options::from_env()?))
+}
+
+#[test]
+fn retains_and_pages_the_last_ten_minutes() -> Result<()> {
+    let cluster = farleaf::testing::TestCluster::start();
+    futures::executor::block_on(async {
+        run_example(&cluster.get_options()).await?;
+        let parcels = Parcels(Client::connect(&cluster.get_options()).await?);
+        let (newest_key, _) = parcels.0.scan(..).reverse().next_entry().await?.unwrap();
+        let newest = ScanId::decode(&newest_key)?;
+        assert_eq!(parcels.get_status(newest).await?.as_deref(), Some("arrived"));
+        let page = parcels.list_recent_scans(7, newest.timestamp_us, Some(newest), 100).await?;
+        assert!(page.iter().map(|(id, _)| id.parcel_id).eq(1001..=1010));
+        assert_eq!(parcels.trim_scans(7, u64::MAX).await?, 11);
+        Ok(())
+    })
 }

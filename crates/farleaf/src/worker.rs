@@ -148,6 +148,7 @@ impl Worker {
     /// completion is ready. It may return early with no completion.
     pub fn poll(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.is_time_current = false;
+        self.driver.is_latency_sensitive = self.engine.get_pending_count() > 0;
         self.driver.run_turn(timeout, |context| {
             self.engine.poll(context);
             if self.next_completion.is_none() {

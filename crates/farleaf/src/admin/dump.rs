@@ -67,7 +67,7 @@ pub fn dump(
     let describe_failure = |error: io::Error| describe_file_error(path, error);
     let target_path = resolve_target(path).map_err(describe_failure)?;
     let directory = target_path.parent().unwrap_or(&target_path);
-    let client = blocking::Client::connect(&options.clone().with_threads(1))?;
+    let client = blocking::Client::connect(options)?;
     let file = tempfile::Builder::new().prefix(".farleaf-dump-").tempfile_in(directory);
     let file = file.map_err(describe_failure)?;
 

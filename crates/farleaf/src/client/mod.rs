@@ -2,6 +2,7 @@
 
 mod batch;
 mod load;
+mod partition;
 mod scan;
 mod thread;
 

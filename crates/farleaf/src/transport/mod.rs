@@ -47,6 +47,8 @@ pub struct Driver {
     resolver: Resolver,
     connections: Slab<Connection>,
     spin_policy: SpinPolicy,
+    /// Whether a caller waits for the replies in flight. Background traffic is not worth a busy poll.
+    pub(crate) is_latency_sensitive: bool,
     /// The number of verbs in the latest batch of frames.
     latest_verb_count: u64,
     received_at: Timestamp,
@@ -64,6 +66,7 @@ impl Driver {
             poller,
             connections: Slab::new(),
             spin_policy: SpinPolicy::default(),
+            is_latency_sensitive: true,
             latest_verb_count: 0,
             received_at: Timestamp(0),
         })
@@ -177,7 +180,9 @@ impl Driver {
         }
         let in_flight_count =
             self.connections.iter().map(|(_, connection)| connection.get_in_flight_count()).sum();
-        if self.spin_policy.should_spin(in_flight_count, self.latest_verb_count) {
+        if self.is_latency_sensitive
+            && self.spin_policy.should_spin(in_flight_count, self.latest_verb_count)
+        {
             let spin_deadline = now + SPIN_DURATION;
             let earlier_deadline = deadline.filter(|&deadline| deadline < spin_deadline);
             if self.poller.spin_until(earlier_deadline.unwrap_or(spin_deadline))? {

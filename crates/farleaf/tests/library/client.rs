@@ -1,5 +1,6 @@
 //! Connecting, closing, cancellation, limits and streams.
 
+use std::io::Write;
 use std::net::TcpListener;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use farleaf::{
     BulkLoadError, Bytes, Cause, ConnectError, Error, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request,
     Response, Worker,
 };
-use farleaf_fabric::Token;
+use farleaf_fabric::handshake::{ServerHandshake, Token};
 use futures::executor::block_on;
 use futures::future::join_all;
 use futures::{FutureExt, TryStreamExt};
@@ -32,6 +33,22 @@ fn connect_names_the_cause_of_a_failure() {
     assert_connect_fails(cluster.get_options(), "format");
     (0..3).for_each(|index| cluster.stop_server(index));
     assert_connect_fails(cluster.get_options(), "unreachable memory server 127.0.0.1:");
+}
+
+#[test]
+fn connect_refuses_another_wire_version() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let options = Options::new(listener.local_addr());
+    let server = std::thread::spawn(move || {
+        let (_, mut greeting) = ServerHandshake::start(None, [0; _]);
+        greeting[8] = 99;
+        let (mut stream, _) = listener.accept().unwrap();
+        stream.write_all(&greeting).unwrap();
+        // The listener stays open, so that a second attempt is not refused.
+        (listener, stream)
+    });
+    assert_connect_fails(options, "wire version 99");
+    server.join().unwrap();
 }
 
 #[test]
@@ -95,6 +112,34 @@ fn scans_span_many_pages_and_mix_entries_with_pages() {
         page.iter().for_each(|(key, _)| actual.extend(key));
     }
     assert!(actual == keys.concat());
+}
+
+/// The density changes abruptly, so the ranges that are read in parallel are often empty or too long.
+#[test]
+fn parallel_scans_of_uneven_keys_are_exact() {
+    let cluster = start_cluster(64);
+    let client = connect_client(&cluster.get_options().with_threads(3));
+    let (mut random, mut position, mut keys) = (fastrand::Rng::with_seed(1), 0_u64, Vec::new());
+    while keys.len() < 60_000 {
+        let step = 1 << random.u32(..40);
+        for _ in 0..random.usize(..8000) {
+            position += step;
+            keys.push(position.to_be_bytes());
+        }
+    }
+    client.bulk_load(keys.iter().map(|key| (key, [0; 400]))).unwrap();
+    for round in 0..12 {
+        let (start, end) = (random.usize(..10_000), random.usize(50_000..60_000));
+        let limit = random.usize(10_000..70_000);
+        let mut scan = client.scan(keys[start]..keys[end]).limit(limit);
+        let mut expected = keys[start..end].to_vec();
+        if round % 2 == 1 {
+            scan = scan.reverse();
+            expected.reverse();
+        }
+        let actual = scan.map(|entry| <[u8; 8]>::try_from(&entry.unwrap().0[..]).unwrap());
+        assert!(actual.eq(expected.into_iter().take(limit)), "round {round}");
+    }
 }
 
 #[test]

@@ -1,0 +1,43 @@
+# Long scans in the client
+
+A page can only start after the last key of the page before it, so a scan with one page of read-ahead
+runs on one worker. That worker was the limit: it was 70 to 100% busy, at 60 to 90 ns per entry, mostly
+in copying and in decoding blocks.
+
+The figures are for 10 million entries of 34 bytes on 12 in-process memory servers, on a 32-core
+virtual machine with a load average of 25 to 60 from other work. They vary by a factor of two between
+runs, so they show direction only.
+
+## Parallel ranges
+
+The client does not know the tree, but it does not need true boundaries. It extrapolates the keys of
+the last page to cut the rest of the range into pieces of about one page, reads the first page of each
+on different workers, and returns them in order. The pieces always partition the range, so a wrong
+estimate gives an empty piece or one of several pages, and never a wrong answer. The step is the median
+over nine parts of the page, so that one jump to the next depot does not inflate it.
+
+| Variant | Ascending pages, million entries/s |
+| --- | --- |
+| One page of read-ahead | 7 to 11 |
+| Parallel ranges, 1 thread | 7 to 13 |
+| Parallel ranges, 4 threads | 9 to 24 |
+| Parallel ranges, 8 threads | 8 to 35 |
+
+With one thread, the gain is within the noise. The pieces are requested in batches, and the next batch
+starts when the last piece of the previous one is returned, so the workers are idle about half of the
+time. Asking the tree for its separators would give exact pieces and a continuous pipeline. That was
+not built.
+
+## Descending scans with a cold cache
+
+With 8 threads, descending scans at first stayed at 5 to 13 million entries/s and used twice the CPU per
+entry. Each worker had cached only the parents of its own earlier pieces, and without a cached route a
+descending scan followed left links, at one leaf per round trip. It now reads the parent when it needs
+more than 256 entries. That change alone took a cold descending scan on one thread from between 2.9 and
+3.5 million entries/s to between 5.3 and 7.0, and one on 8 threads from between 7 and 12 to between 16
+and 32.
+
+## Entry by entry
+
+`SmallVec::from` copies a slice byte by byte, and `from_slice` uses `memcpy`. With the first, the
+entry iterator stayed at 8 to 14 million entries/s on 8 threads. With the second it reached 20.
