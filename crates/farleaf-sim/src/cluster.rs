@@ -208,7 +208,12 @@ impl Cluster {
         worker.map_or(self.pending.len(), |worker| self.workers[&worker].pending_count)
     }
 
-    /// Submits `request` and returns its tag.
+    /// Returns whether the request with `tag` has no completion yet.
+    pub fn is_pending(&self, tag: u64) -> bool {
+        self.pending.contains_key(&tag)
+    }
+
+    /// Submits `request` and returns its tag, which is about the current time in nanoseconds.
     pub fn submit(&mut self, worker: HostId, request: Request) -> u64 {
         let tag = self.take_stamp();
         tracing::debug!(?worker, tag, "submitting {:.400}", format!("{request:x?}"));
@@ -222,7 +227,7 @@ impl Cluster {
 
     /// Waits for the completion of the request with `tag`.
     pub fn wait_for_completion(&mut self, tag: u64) -> Completion {
-        self.wait_until(|cluster| !cluster.pending.contains_key(&tag));
+        self.wait_until(|cluster| !cluster.is_pending(tag));
         self.completions.remove(&tag).expect("the completion was not taken before")
     }
 
@@ -273,6 +278,12 @@ impl Cluster {
     /// Runs for `duration`.
     pub fn run_for(&mut self, duration: Duration) {
         let _ = self.run_until(duration, |_| false);
+    }
+
+    /// Runs until the servers have executed `verb_count` more verbs of `host`.
+    pub fn run_verbs(&mut self, host: HostId, verb_count: u64) {
+        let target = self.network.get_executed_verb_count(host) + verb_count;
+        self.wait_until(|cluster| cluster.network.get_executed_verb_count(host) >= target);
     }
 
     /// Runs `task` on a new host, and returns its output.

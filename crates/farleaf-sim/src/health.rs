@@ -110,7 +110,7 @@ impl Cluster {
             assert!(report.ok && report.unverified_findings == 0, "check: {report:?}");
             assert_eq!(report.entries, entry_count as u64, "check and the final scan disagree");
             // A split or a merge that needs a node cannot finish in a full pool.
-            let was_full = self.network.get_event_counts().contains_key("pool_full");
+            let was_full = self.network.get_event_count("pool_full") > 0;
             assert!(was_full || report.unfinished_splits == 0, "unfinished splits: {report:?}");
             let residue = report.locked_nodes + report.leaked_nodes + report.spare_nodes;
             if residue == 0 && (was_full || report.unfinished_merges == 0) {

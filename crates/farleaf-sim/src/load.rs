@@ -13,7 +13,7 @@ pub struct Load {
     workload: Workload,
     random: Rng,
     /// A worker gets no request while it has this many pending.
-    concurrency: usize,
+    pub concurrency: usize,
     /// The number of requests that may still be submitted.
     pub budget: usize,
     /// The completions so far. The caller may drain them.

@@ -178,6 +178,11 @@ impl Network {
         totals
     }
 
+    /// Returns the total of [`Network::get_event_counts`] for `name`.
+    pub fn get_event_count(&self, name: &str) -> u64 {
+        self.get_event_counts().get(name).copied().unwrap_or(0)
+    }
+
     /// Runs one event, which executes at most one verb. If there is none up to `deadline`, it moves
     /// the time there and returns `false`.
     pub fn step(&mut self, deadline: Timestamp) -> bool {

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Wake, Waker};
 
-use farleaf_fabric::{Fabric, LinkError, Timestamp};
+use farleaf_fabric::{Fabric, Link, LinkError, Timestamp};
 use futures::future::LocalBoxFuture;
 
 use super::clock::Clock;
@@ -36,6 +36,7 @@ pub(super) struct Host {
     /// The pipes whose end on this host is open.
     pub(super) pipes: Vec<usize>,
     pub(super) executed_verb_count: u64,
+    pub(super) rejected_frame_count: u64,
     wake_flag: Arc<WakeFlag>,
     /// The time of the earliest `RunHost` event. Other such events are obsolete.
     next_run: Option<Timestamp>,
@@ -60,6 +61,7 @@ impl Network {
             is_paused: false,
             pipes: Vec::new(),
             executed_verb_count: 0,
+            rejected_frame_count: 0,
             wake_flag: Arc::default(),
             next_run: None,
             polls: (self.now, 0),
@@ -87,6 +89,11 @@ impl Network {
     /// Returns how many verbs and control calls of `host` the servers have executed.
     pub fn get_executed_verb_count(&self, host: HostId) -> u64 {
         self.hosts[host.0].executed_verb_count
+    }
+
+    /// Returns how many frames of `host` the servers have refused or cut off for lack of a lease.
+    pub fn get_rejected_frame_count(&self, host: HostId) -> u64 {
+        self.hosts[host.0].rejected_frame_count
     }
 
     fn schedule_host(&mut self, id: HostId, time: Timestamp) {
@@ -170,7 +177,7 @@ impl Network {
         false
     }
 
-    fn close_host_end(&mut self, pipe: usize) -> Option<Rc<farleaf_fabric::Link>> {
+    fn close_host_end(&mut self, pipe: usize) -> Option<Rc<Link>> {
         self.send(pipe, Direction::Requests, None);
         self.pipes[pipe].link.take()
     }

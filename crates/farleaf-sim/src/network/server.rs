@@ -104,6 +104,7 @@ impl Network {
             self.check_fencing(server, lease, access);
         }
         self.hosts[host.0].executed_verb_count += u64::from(was_admitted && step != Step::Torn);
+        self.hosts[host.0].rejected_frame_count += u64::from(!was_admitted);
         match step {
             Step::Interrupted => self.close_server_end(index),
             Step::Finished(reply) => {

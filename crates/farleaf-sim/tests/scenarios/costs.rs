@@ -1,0 +1,94 @@
+//! Round trips and bytes per operation, which are the same on every machine.
+
+use std::time::Duration;
+
+use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{Cluster, HostId};
+use farleaf_tree::{Request, Response};
+use fastrand::Rng;
+
+use crate::support::{
+    create_key, create_options, create_range, create_value, execute_all, load_entries,
+};
+
+const ENTRY_COUNT: u64 = 20_000;
+
+/// Means per operation.
+#[derive(Debug)]
+struct Cost {
+    round_trips: f64,
+    wire_bytes: f64,
+}
+
+/// Returns a cluster with entries of 34 bytes, and a worker with a warm cache.
+fn create_loaded_cluster() -> (Cluster, HostId) {
+    let mut cluster = Cluster::new(1, create_options(None, 8));
+    let worker = cluster.connect_worker();
+    load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.scan_all(worker);
+    (cluster, worker)
+}
+
+/// Runs 1,024 requests for random indexes, `batch_size` at a time.
+fn measure_cost(batch_size: usize, create_request: impl Fn(u64) -> Request) -> Cost {
+    let (mut cluster, worker) = create_loaded_cluster();
+    let count_bytes = |cluster: &Cluster| {
+        let traffic = cluster.network.get_fabric(worker).get_traffic();
+        traffic.sent_bytes + traffic.received_bytes
+    };
+    let (mut random, initial_bytes, mut round_trips) = (Rng::with_seed(1), count_bytes(&cluster), 0);
+    for _ in 0..1024 / batch_size {
+        let requests = (0..batch_size).map(|_| create_request(random.u64(..ENTRY_COUNT)));
+        let completions = execute_all(&mut cluster, worker, requests);
+        round_trips += completions.iter().map(|completion| completion.round_trips).sum::<u32>();
+    }
+    let wire_bytes = (count_bytes(&cluster) - initial_bytes) as f64 / 1024.0;
+    cluster.finish();
+    Cost { round_trips: f64::from(round_trips) / 1024.0, wire_bytes }
+}
+
+#[track_caller]
+fn assert_cost(cost: Cost, max_round_trips: f64, max_wire_bytes: f64) {
+    println!("{cost:?}");
+    assert!(cost.round_trips <= max_round_trips && cost.wire_bytes <= max_wire_bytes, "{cost:?}");
+}
+
+#[test]
+fn a_lookup_reads_one_block() {
+    assert_cost(measure_cost(128, |index| create_get(&create_key(index))), 1.2, 400.0);
+}
+
+#[test]
+fn a_page_of_fifty_entries_reads_little_more_than_its_bytes() {
+    for reverse in [false, true] {
+        let create_scan = |index| {
+            let range = create_range(if reverse { 0..index } else { index..ENTRY_COUNT });
+            Request::Scan { range, reverse, limit: 50 }
+        };
+        assert_cost(measure_cost(128, create_scan), 1.5, 3000.0);
+    }
+}
+
+#[test]
+fn an_uncontended_update_takes_three_round_trips() {
+    let create_update = |index| create_put(&create_key(index), &create_value(!index));
+    assert_cost(measure_cost(1, create_update), 3.1, 6000.0);
+}
+
+#[test]
+fn a_scan_over_an_emptied_range_costs_about_a_lookup() {
+    let (mut cluster, worker) = create_loaded_cluster();
+    let range = create_range(1000..ENTRY_COUNT - 1000);
+    let deleted = cluster.execute(worker, Request::DeleteRange(range.clone()));
+    assert_eq!(deleted, Ok(Response::Deleted(ENTRY_COUNT - 2000)));
+    for reverse in [false, true] {
+        let count_verbs = |cluster: &Cluster| cluster.network.get_executed_verb_count(worker);
+        let initial_count = count_verbs(&cluster);
+        let scan = Request::Scan { range: range.clone(), reverse, limit: 50 };
+        let round_trips = execute_all(&mut cluster, worker, [scan])[0].round_trips;
+        let verb_count = count_verbs(&cluster) - initial_count;
+        assert!(round_trips <= 3 && verb_count <= 12, "{round_trips} round trips, {verb_count} verbs");
+    }
+    cluster.finish();
+}

@@ -1,0 +1,86 @@
+//! Workers and primaries that have been replaced without noticing.
+
+use std::time::Duration;
+
+use farleaf_fabric::SeededBug;
+use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, LOCK_RECOVERY_TIME};
+use farleaf_tree::{Error, Response};
+
+use crate::support::{connect_workers, create_key, create_options, execute_all, get_value};
+
+#[test]
+fn the_delayed_writes_of_a_fenced_worker_are_rejected() {
+    let mut unknown_count = 0;
+    for verb_count in 0..8 {
+        let mut cluster = Cluster::new(1, ClusterOptions::default());
+        let (fenced, other) = (cluster.connect_worker(), cluster.connect_worker());
+        execute_all(&mut cluster, fenced, [create_put(b"parcel", b"first")]);
+        let tag = cluster.submit(fenced, create_put(b"parcel", b"delayed"));
+        cluster.run_verbs(fenced, verb_count);
+        let cut = Cut { host: Some(fenced), server: None, direction: Some(Direction::Requests) };
+        cluster.network.add_cut(cut);
+        // The worker sends its next frames, and then stops before it can notice the silence.
+        cluster.run_for(Duration::from_millis(100));
+        cluster.network.set_host_paused(fenced, true);
+        cluster.run_for(LOCK_RECOVERY_TIME);
+        execute_all(&mut cluster, other, [create_put(b"parcel", b"second")]);
+
+        cluster.network.heal_cut(cut);
+        cluster.run_for(Duration::from_millis(100));
+        assert!(cluster.network.get_rejected_frame_count(fenced) > 0);
+        assert_eq!(get_value(&mut cluster, other, b"parcel").as_deref(), Some(&b"second"[..]));
+        cluster.network.set_host_paused(fenced, false);
+        let result = cluster.wait_for_completion(tag).result;
+        unknown_count += usize::from(matches!(result, Err(Error::OutcomeUnknown(_))));
+        cluster.finish();
+    }
+    assert!(unknown_count > 0, "no run held back a frame of the commit");
+}
+
+/// Returns the number of lookups that a stale worker answered from a deposed primary.
+fn read_from_deposed_primaries(seeded_bug: Option<SeededBug>) -> usize {
+    let mut stale_count = 0;
+    for index in 0..3 {
+        let mut options = create_options(Some(4), 4);
+        options.network.seeded_bug = seeded_bug;
+        let mut cluster = Cluster::new(1, options);
+        let (workers, servers) = (connect_workers(&mut cluster, 3), cluster.get_servers());
+        let (stale, writer, deposed) = (workers[0], workers[1], servers[index]);
+        let keys = || (0..100).map(create_key);
+        execute_all(&mut cluster, writer, keys().map(|key| create_put(&key, b"old")));
+        cluster.run_for(Duration::from_secs(1));
+        cluster.scan_all(stale);
+
+        // With these clocks the lease stays live on the server, and the worker suspects nothing.
+        cluster.network.set_host_clock_speed(stale, 1);
+        cluster.network.set_server_clock_speed(deposed, 1);
+        let cuts = Cut::isolate_pair(stale, deposed, &workers, &servers);
+        cuts.iter().for_each(|&cut| cluster.network.add_cut(cut));
+        cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
+        execute_all(&mut cluster, writer, keys().map(|key| create_put(&key, b"new")));
+        let tags: Vec<_> = keys().map(|key| cluster.submit(stale, create_get(&key))).collect();
+        cluster.run_for(Duration::from_secs(1));
+
+        cuts.iter().for_each(|&cut| cluster.network.heal_cut(cut));
+        cluster.network.set_host_clock_speed(stale, 100);
+        cluster.network.set_server_clock_speed(deposed, 100);
+        let expected = Ok(Response::Value(Some(b"new"[..].into())));
+        stale_count +=
+            tags.iter().filter(|&&tag| cluster.wait_for_completion(tag).result != expected).count();
+        if seeded_bug.is_none() {
+            cluster.finish();
+        }
+    }
+    stale_count
+}
+
+#[test]
+fn a_deposed_primary_never_answers_a_stale_worker() {
+    assert_eq!(read_from_deposed_primaries(None), 0);
+}
+
+#[test]
+fn a_read_that_the_backup_does_not_confirm_is_caught() {
+    assert!(read_from_deposed_primaries(Some(SeededBug("read-without-backup"))) > 0);
+}

@@ -1,0 +1,10 @@
+//! Scripted runs of workers on the simulated network. Each also checks its history and the pool.
+
+mod costs;
+mod crash_points;
+mod delegation;
+mod fencing;
+mod regressions;
+mod scale;
+mod space;
+mod support;

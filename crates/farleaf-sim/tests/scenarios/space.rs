@@ -1,0 +1,69 @@
+//! Deletes return space, and a full pool keeps working.
+
+use std::time::Duration;
+
+use farleaf_sim::Cluster;
+use farleaf_sim::requests::{create_delete, create_put};
+use farleaf_tree::{Error, MAX_VALUE_BYTES, Request, Response};
+use fastrand::Rng;
+
+use crate::support::{
+    create_key, create_options, create_range, execute_all, get_value, load_entries,
+};
+
+fn measure_used_bytes(cluster: &mut Cluster) -> u64 {
+    // An idle worker returns its spare nodes within this time.
+    cluster.run_for(Duration::from_secs(1));
+    cluster.wait_for_recovery().used_bytes
+}
+
+#[test]
+fn deleting_nine_tenths_at_random_returns_seven_tenths_of_the_space() {
+    let mut cluster = Cluster::new(1, create_options(None, 8));
+    let worker = cluster.connect_worker();
+    load_entries(&mut cluster, worker, 0..20_000);
+    let initial_bytes = measure_used_bytes(&mut cluster);
+    let mut indexes: Vec<u64> = (0..20_000).collect();
+    Rng::with_seed(1).shuffle(&mut indexes);
+    for batch in indexes[..18_000].chunks(50) {
+        execute_all(&mut cluster, worker, batch.iter().map(|&it| create_delete(&create_key(it))));
+    }
+    let remaining_bytes = measure_used_bytes(&mut cluster);
+    println!("{remaining_bytes} of {initial_bytes} bytes remain");
+    assert!(remaining_bytes * 10 <= initial_bytes * 3, "{remaining_bytes} of {initial_bytes}");
+    assert_eq!(cluster.finish().entries, 2000);
+}
+
+#[test]
+fn rolling_retention_passes_ten_times_the_capacity_through_the_pool() {
+    let mut cluster = Cluster::new(1, create_options(Some(8), 3));
+    let worker = cluster.connect_worker();
+    let capacity_nodes = cluster.wait_for_recovery().capacity_bytes / 2 / 4096;
+    for start in (0..10 * capacity_nodes * 8).step_by(1000) {
+        load_entries(&mut cluster, worker, start..start + 1000);
+        let deleted = cluster.execute(worker, Request::DeleteRange(create_range(0..start)));
+        assert_eq!(deleted, Ok(Response::Deleted(start.min(1000))));
+    }
+    assert_eq!(cluster.finish().entries, 1000);
+}
+
+#[test]
+fn a_full_pool_serves_reads_and_deletes_and_survives_a_lost_server() {
+    let mut cluster = Cluster::new(1, create_options(None, 4));
+    let worker = cluster.connect_worker();
+    let keys = cluster.fill_pool(worker);
+    let put = create_put(b"label", &[7; MAX_VALUE_BYTES]);
+    assert_eq!(cluster.execute(worker, put.clone()), Err(Error::PoolFull));
+
+    let lost = cluster.get_servers()[0];
+    cluster.network.kill_server(lost);
+    cluster.run_for(Duration::from_secs(2));
+    let status = cluster.get_status().unwrap();
+    assert_eq!((status.memory_servers.len(), status.degraded_shards), (2, 0));
+    assert!(get_value(&mut cluster, worker, &keys[0]).is_some());
+    execute_all(&mut cluster, worker, keys[..2].iter().map(|key| create_delete(key)));
+    cluster.run_for(Duration::from_millis(500));
+    execute_all(&mut cluster, worker, [put]);
+    cluster.network.restart_server(lost);
+    cluster.finish();
+}

@@ -1,0 +1,80 @@
+//! Clusters, keys and loads that several scenarios use.
+
+use std::ops::{Bound, Range};
+
+use farleaf_sim::requests::create_get;
+use farleaf_sim::{Cluster, ClusterOptions, HostId, KeyOrder, Load, WorkloadShape};
+use farleaf_tree::{Bytes, Completion, Entries, KeyRange, Request, Response};
+use fastrand::Rng;
+
+pub fn create_options(max_node_entries: Option<usize>, capacity_mib: u64) -> ClusterOptions {
+    let mut options = ClusterOptions::default();
+    options.engine.max_node_entries = max_node_entries;
+    options.network.memory.capacity_bytes = capacity_mib << 20;
+    options
+}
+
+/// Returns a key of 18 bytes: a depot, a timestamp that grows with `index`, and a parcel id.
+pub fn create_key(index: u64) -> Bytes {
+    let parcel = Rng::with_seed(index).u64(..);
+    [&[0, 7][..], &(index * 1000).to_be_bytes(), &parcel.to_be_bytes()].concat().into()
+}
+
+/// Returns a value of 16 bytes.
+pub fn create_value(index: u64) -> [u8; 16] {
+    u128::from(index).to_le_bytes()
+}
+
+pub fn create_range(indexes: Range<u64>) -> KeyRange {
+    KeyRange {
+        start: Bound::Included(create_key(indexes.start)),
+        end: Bound::Excluded(create_key(indexes.end)),
+    }
+}
+
+pub fn load_entries(cluster: &mut Cluster, worker: HostId, indexes: Range<u64>) {
+    let mut entries = Entries::default();
+    indexes.for_each(|index| entries.push(&create_key(index), &create_value(index)));
+    assert_eq!(cluster.execute(worker, Request::Load(entries)), Ok(Response::Loaded));
+}
+
+pub fn get_value(cluster: &mut Cluster, worker: HostId, key: &[u8]) -> Option<Bytes> {
+    match cluster.execute(worker, create_get(key)) {
+        Ok(Response::Value(value)) => value,
+        other => panic!("the lookup failed: {other:?}"),
+    }
+}
+
+/// Submits all `requests` at once, and returns their completions, which must be successes.
+pub fn execute_all(
+    cluster: &mut Cluster,
+    worker: HostId,
+    requests: impl IntoIterator<Item = Request>,
+) -> Vec<Completion> {
+    let tags: Vec<_> = requests.into_iter().map(|it| cluster.submit(worker, it)).collect();
+    let completions: Vec<_> = tags.iter().map(|&tag| cluster.wait_for_completion(tag)).collect();
+    assert_eq!(completions.iter().find_map(|completion| completion.result.as_ref().err()), None);
+    completions
+}
+
+/// Returns a load that only stores.
+pub fn create_insert_load(key_order: KeyOrder, partition_count: u8, concurrency: usize) -> Load {
+    let shape = WorkloadShape {
+        key_order,
+        partition_count,
+        prefix_bytes: 0,
+        max_suffix_bytes: 8,
+        max_value_bytes: 24,
+        large_value_percent: 0,
+        weights: [0, 0, 1, 0, 0, 0],
+    };
+    Load::new(shape, concurrency, Rng::with_seed(1))
+}
+
+pub fn connect_workers(cluster: &mut Cluster, worker_count: usize) -> Vec<HostId> {
+    let workers: Vec<_> = (0..worker_count).map(|_| cluster.start_worker()).collect();
+    for &worker in &workers {
+        cluster.wait_until(|cluster| cluster.get_lease(worker).is_some());
+    }
+    workers
+}
