@@ -197,9 +197,15 @@ impl Tree {
         let initial_count = guard.node.entries.len();
         for operation in batch.iter() {
             answers.push(match &operation.action {
-                Action::Read { .. } => None,
+                // The image from before the commit covers the probe. A split may move it out of the
+                // next one, and a reader that followed it there could be moved on for ever.
+                read @ Action::Read { .. } => {
+                    let mut blocks = guard.image.iterate_blocks().map(|(_, block)| block);
+                    let block = blocks.find(|block| block.locate_probe(read.get_probe()).is_eq());
+                    Answer::Block(block.expect("the leaf covers the probe").bytes.to_vec())
+                }
                 Action::Write(write) => {
-                    Some(match apply_inline_write(&mut guard.node, write, &mut changes) {
+                    match apply_inline_write(&mut guard.node, write, &mut changes) {
                         Some(answer) => answer,
                         None if operation.is_remote() => Answer::NeedsLock,
                         None => {
@@ -210,7 +216,7 @@ impl Tree {
                             ))
                             .await
                         }
-                    })
+                    }
                 }
             });
         }
@@ -224,16 +230,7 @@ impl Tree {
             self.note_shrinkage(guard, initial_count);
         }
         for (operation, answer) in batch.drain(..).zip(answers) {
-            let find_block = || {
-                let mut blocks = guard.image.iterate_blocks().map(|(_, block)| block);
-                let block =
-                    blocks.find(|block| block.locate_probe(operation.action.get_probe()).is_eq());
-                block.map(|block| Answer::Block(block.bytes.to_vec()))
-            };
-            match answer.or_else(find_block) {
-                Some(answer) => self.deliver_answer(operation, answer),
-                None => self.dispatch_operation(operation),
-            }
+            self.deliver_answer(operation, answer);
         }
         true
     }
