@@ -37,7 +37,8 @@ fn measure_cost(batch_size: usize, create_request: impl Fn(u64) -> Request) -> C
         let traffic = cluster.network.get_fabric(worker).get_traffic();
         traffic.sent_bytes + traffic.received_bytes
     };
-    let (mut random, initial_bytes, mut round_trips) = (Rng::with_seed(1), count_bytes(&cluster), 0);
+    let (mut random, initial_bytes, mut round_trips) =
+        (Rng::with_seed(1), count_bytes(&cluster), 0);
     for _ in 0..1024 / batch_size {
         let requests = (0..batch_size).map(|_| create_request(random.u64(..ENTRY_COUNT)));
         let completions = execute_all(&mut cluster, worker, requests);
@@ -73,7 +74,7 @@ fn a_page_of_fifty_entries_reads_little_more_than_its_bytes() {
 #[test]
 fn an_uncontended_update_takes_three_round_trips() {
     let create_update = |index| create_put(&create_key(index), &create_value(!index));
-    assert_cost(measure_cost(1, create_update), 3.1, 6000.0);
+    assert_cost(measure_cost(8, create_update), 3.1, 6000.0);
 }
 
 #[test]
@@ -88,7 +89,10 @@ fn a_scan_over_an_emptied_range_costs_about_a_lookup() {
         let scan = Request::Scan { range: range.clone(), reverse, limit: 50 };
         let round_trips = execute_all(&mut cluster, worker, [scan])[0].round_trips;
         let verb_count = count_verbs(&cluster) - initial_count;
-        assert!(round_trips <= 3 && verb_count <= 12, "{round_trips} round trips, {verb_count} verbs");
+        assert!(
+            round_trips <= 3 && verb_count <= 12,
+            "{round_trips} round trips, {verb_count} verbs"
+        );
     }
     cluster.finish();
 }

@@ -177,7 +177,8 @@ fn a_delete_in_a_full_pool_survives_a_crash_at_each_step() {
 #[test]
 fn a_recovery_survives_a_crash_at_each_step() {
     let script = find_leaf_split();
-    let commit_verb = (0..).find(|&verb_count| script.run_crash(verb_count, None).is_some()).unwrap();
+    let commit_verb =
+        (0..).find(|&verb_count| script.run_crash(verb_count, None).is_some()).unwrap();
     for recoverer_verbs in 0..MAX_RECOVERY_VERBS {
         assert_eq!(script.run_crash(commit_verb - 1, Some(recoverer_verbs)), None);
         assert!(script.run_crash(commit_verb, Some(recoverer_verbs)).is_some());

@@ -10,7 +10,9 @@ use crate::support::{connect_workers, create_insert_load, create_options};
 
 #[test]
 fn only_what_a_dead_holder_had_read_has_an_unknown_outcome() {
-    for (index, crash) in [Crash::Immediate, Crash::Process, Crash::Machine].repeat(4).into_iter().enumerate() {
+    for (index, crash) in
+        [Crash::Immediate, Crash::Process, Crash::Machine].repeat(4).into_iter().enumerate()
+    {
         let mut cluster = Cluster::new(index as u64, create_options(None, 4));
         let workers = connect_workers(&mut cluster, 4);
         let mut load = create_insert_load(KeyOrder::Ascending, 1, 8);
@@ -51,12 +53,15 @@ fn reads_at_the_moving_end_terminate_under_heavy_inserts() {
         let mut load = create_insert_load(key_order, 1, 64);
         load.budget = 20_000;
         let reverse = key_order == KeyOrder::Ascending;
-        let reads = [create_get(&[beyond_newest]), Request::Scan { range: ALL_KEYS, reverse, limit: 50 }];
+        let reads =
+            [create_get(&[beyond_newest]), Request::Scan { range: ALL_KEYS, reverse, limit: 50 }];
         let mut round_trips = Vec::new();
         while load.budget > 0 {
             for read in &reads {
                 let tag = cluster.submit(reader, read.clone());
-                assert!(load.run_until(&mut cluster, Duration::from_secs(1), |it| !it.is_pending(tag)));
+                assert!(
+                    load.run_until(&mut cluster, Duration::from_secs(1), |it| !it.is_pending(tag))
+                );
                 let completion = load.completions.drain(..).find(|it| it.tag == tag).unwrap();
                 assert!(completion.result.is_ok(), "{completion:?}");
                 round_trips.push(completion.round_trips);

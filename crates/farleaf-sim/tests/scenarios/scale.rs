@@ -17,9 +17,18 @@ fn run_thousand_workers(round_trip: Duration) {
     let mut cluster = Cluster::new(1, options);
     let workers = connect_workers(&mut cluster, WORKER_COUNT);
     let report = |cluster: &Cluster, what: &str| {
-        let frames: u64 = workers.iter().map(|&w| cluster.network.get_fabric(w).get_traffic().frame_count).sum();
-        let bytes: u64 = workers.iter().map(|&w| cluster.network.get_fabric(w).get_traffic().received_bytes).sum();
-        println!("{round_trip:?} {what} t={} frames={frames} bytes={bytes} {:?} {:?}", cluster.network.get_time().0, cluster.get_counts(), cluster.network.get_event_counts());
+        let frames: u64 =
+            workers.iter().map(|&w| cluster.network.get_fabric(w).get_traffic().frame_count).sum();
+        let bytes: u64 = workers
+            .iter()
+            .map(|&w| cluster.network.get_fabric(w).get_traffic().received_bytes)
+            .sum();
+        println!(
+            "{round_trip:?} {what} t={} frames={frames} bytes={bytes} {:?} {:?}",
+            cluster.network.get_time().0,
+            cluster.get_counts(),
+            cluster.network.get_event_counts()
+        );
     };
     report(&cluster, "joined");
     let mut load = create_insert_load(KeyOrder::Ascending, 1, 1);
