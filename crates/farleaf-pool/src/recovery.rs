@@ -54,12 +54,14 @@ impl Session {
         own_lease: Option<LeaseId>,
     ) {
         let mut known = BTreeMap::<LeaseId, EndedLease>::new();
+        // Without a listing of the live leases, every worker would take the first turn.
+        let home = self.directory.get_home(self.lease.id);
+        self.directory.updated.wait_until(|| self.directory.get_listing_count(home) > 0).await;
         loop {
             let ended = self.directory.list_ended();
             known.retain(|id, _| ended.contains_key(id));
             let own_id = self.lease.id;
-            let mut live: Vec<LeaseId> =
-                self.directory.get_table(self.directory.get_home(own_id)).keys().copied().collect();
+            let mut live: Vec<LeaseId> = self.directory.get_table(home).keys().copied().collect();
             live.retain(|id| !ended.contains_key(id));
             let own_position = live.partition_point(|&id| id < own_id);
             let now = self.fabric.get_time();
