@@ -14,7 +14,7 @@ use farleaf_fabric::{LeaseId, Ticket, Timestamp};
 use futures::future::{LocalBoxFuture, join_all};
 use futures::{StreamExt, stream};
 
-use crate::layout::{NODE_BYTES, NodeId, Pointer};
+use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 use crate::lock::ROLLBACK_BIT;
 use crate::lock_list::Record;
 use crate::scratch::RecoveryStage;
@@ -216,6 +216,36 @@ impl Session {
             stream::iter(claimed).map(decide).buffered(REPAIR_CONCURRENCY).collect().await;
         if !decisions.is_empty() {
             self.set_node_states(table_node, &decisions, Some(id)).await;
+        }
+    }
+
+    /// Settles the claims, in the table of group `group_index` modulo the number of groups, whose
+    /// leases no member knows. Their records can leave the pool before a recoverer has read them,
+    /// when one of their two servers is drained and the other is lost.
+    pub async fn settle_orphaned_claims(
+        self: &Rc<Self>,
+        group_index: usize,
+        repairer: Rc<dyn Repairer>,
+    ) {
+        let configuration = &self.lease.configuration;
+        let node_count = configuration.geometry.get_first_node(configuration.shards.len()).0;
+        let group_count = (node_count / GROUP_NODES) as usize;
+        let table_node = NodeId((group_index % group_count) as u32 * GROUP_NODES);
+        let table = Table::decode(&self.read(table_node, 0, NODE_BYTES).wait().await);
+        let get_claimant = |node| match table.get_entry(node).state {
+            NodeState::Claimed(id) => Some(id),
+            NodeState::Free | NodeState::InUse => None,
+        };
+        let claimants: BTreeSet<_> =
+            Table::list_nodes(table_node).filter_map(get_claimant).collect();
+        for id in claimants.into_iter().filter(|&id| self.list_slots(id).is_empty()) {
+            // The lease may be newer than the listings. If it is in none of the next ones, it was
+            // rolled back, or its locks have left the pool with their servers.
+            self.directory.refresh_all_tables().await;
+            if self.list_slots(id).is_empty() {
+                self.fabric.count_event("orphaned_claims_found");
+                self.settle_claims(table_node, id, &repairer).await;
+            }
         }
     }
 

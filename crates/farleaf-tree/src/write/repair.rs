@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_pool::Repairer;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, join_all};
 
 use super::merge::list_marked_children;
 use crate::format::node::ROOT;
@@ -18,6 +18,8 @@ use crate::tree::Tree;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Bound on the children that one step of the sweep reads.
 const SWEEP_CHILD_COUNT: usize = 64;
+/// The allocation tables that one step of the sweep reads.
+const SWEEP_TABLE_COUNT: usize = 4;
 
 impl Repairer for Tree {
     fn repair_node(self: Rc<Self>, pointer: Pointer) -> LocalBoxFuture<'static, bool> {
@@ -77,10 +79,12 @@ impl Tree {
     }
 
     /// Walks every level for ever, since nothing else revisits a range whose keys were deleted. It
-    /// finishes marked merges, posts unposted nodes and merges underfull ones.
+    /// finishes marked merges, posts unposted nodes and merges underfull ones. It also walks the
+    /// allocation tables, for claims that no recovery knows of.
     pub(crate) async fn sweep_periodically(self: Rc<Self>) {
         let (mut level, mut cursor) = (1, Bytes::new());
         let mut is_first_step = true;
+        let mut group_index = self.fabric.choose_index(1 << 24);
         loop {
             let mean = SWEEP_INTERVAL * self.session.directory.get_lease_count() as u32;
             let jitter =
@@ -89,6 +93,9 @@ impl Tree {
             if self.is_closing.get() {
                 return;
             }
+            let settle = |index| self.session.settle_orphaned_claims(index, self.clone());
+            join_all((group_index..group_index + SWEEP_TABLE_COUNT).map(settle)).await;
+            group_index += SWEEP_TABLE_COUNT;
             if std::mem::take(&mut is_first_step) {
                 cursor = self.worker.cache.borrow().choose_key(self.fabric.generate_random());
             }
