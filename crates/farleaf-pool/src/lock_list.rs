@@ -125,17 +125,6 @@ impl Session {
         Intent { _records: [primary, self.list_record(shard.backup, record).await] }
     }
 
-    /// If no lock and no intent exists, prevents all further ones and returns `true`. The tasks
-    /// that ask for one stay pending.
-    pub fn seal_lock_lists(&self) -> bool {
-        let mut lists = self.lock_lists.free_indexes.borrow_mut();
-        let is_idle = lists.iter().all(|list| list.len() == self.scratch.get_lock_list_capacity());
-        if is_idle {
-            lists.iter_mut().for_each(Vec::clear);
-        }
-        is_idle
-    }
-
     /// Returns how many nodes this worker may keep locked without need, so that the lock lists
     /// never fill up.
     pub fn get_lock_budget(&self) -> usize {

@@ -113,16 +113,10 @@ impl Tree {
         self.fabric.run_with_timeout(COMPACTION_TIMEOUT, self.wait_for_compactions()).await;
         self.is_closing.set(true);
         self.mailbox.stop_receiving().await;
-        // Merges and repairs go on meanwhile, so only sealed lock lists prove that nothing is left.
-        loop {
-            if self.release_all_nodes() && !self.has_remote_operations() {
-                self.allocator.close().await;
-                if self.session.seal_lock_lists() {
-                    break;
-                }
-            }
+        while !self.release_all_nodes() || self.has_remote_operations() {
             self.session.back_off(0).await;
         }
+        self.allocator.close().await;
         self.mailbox.wait_until_flushed().await;
         self.session.end_lease(self.mailbox.has_peers()).await;
     }
