@@ -104,12 +104,12 @@ impl Tree {
         for operation in slot.queue.take() {
             let is_left =
                 link.as_ref().is_some_and(|(low, _)| operation.action.get_probe().is_before(low));
-            // The holder of a leaf usually holds the leaves that it has just shed, too.
+            // The holder of a leaf usually holds the leaves that it has just shed, too. A read
+            // is here because it could not catch up with those, so it is always delegated.
+            let has_detoured =
+                operation.detour_count > 0 && matches!(operation.action, Action::Write(_));
             if is_left
-                && (operation.detour_count > 0
-                    || operation.is_remote()
-                    || operation.is_direct
-                    || !may_delegate)
+                && (has_detoured || operation.is_remote() || operation.is_direct || !may_delegate)
             {
                 misrouted.push(operation);
             } else if operation.is_remote() {
