@@ -92,14 +92,15 @@ impl Tree {
         use_cache: bool,
         round_trips: &mut u32,
     ) -> Option<Route> {
-        let mut pointer = ROOT;
-        if use_cache {
+        // The next lowest node above `level` that the cache names.
+        let top_level = if use_cache { self.worker.cache.borrow().get_top_level() } else { 0 };
+        let mut start_levels = level + 1..top_level;
+        let mut take_cached_start = || {
             let cache = self.worker.cache.borrow();
-            let find_start = |start_level| cache.find_unmarked_route(start_level, probe);
-            pointer = (level + 1..cache.get_top_level())
-                .find_map(find_start)
-                .map_or(ROOT, |route| route.child.pointer);
-        }
+            let route = start_levels.find_map(|level| cache.find_unmarked_route(level, probe));
+            route.map_or(ROOT, |route| route.child.pointer)
+        };
+        let (mut pointer, mut is_from_cache) = (take_cached_start(), true);
         let (mut attempt, mut was_root_low) = (0, false);
         loop {
             *round_trips += 1;
@@ -120,8 +121,14 @@ impl Tree {
                     });
                 }
                 Some((node_level, route)) if node_level == level + 1 => return Some(route),
-                Some((_, route)) => route.child.pointer,
+                Some((_, route)) => {
+                    is_from_cache = false;
+                    route.child.pointer
+                }
                 None => match window.extent.search(&window.data, probe) {
+                    // Left links would lead through every split since the parent was cached, and
+                    // leave the parent stale for the next descent.
+                    Search::Left(..) if is_from_cache => take_cached_start(),
                     Search::Left(_, left) => left.pointer,
                     _ => {
                         self.fabric.count_event("descent_restarted");
