@@ -155,11 +155,25 @@ impl Cluster {
         host
     }
 
-    /// Starts a worker and waits until it has joined.
+    /// Starts workers and waits until they have joined.
+    pub fn connect_workers(&mut self, worker_count: usize) -> Vec<HostId> {
+        let workers: Vec<_> = (0..worker_count).map(|_| self.start_worker()).collect();
+        for &worker in &workers {
+            self.wait_until(|cluster| cluster.get_lease(worker).is_some());
+        }
+        workers
+    }
+
+    /// As [`Cluster::connect_workers`], for one worker.
     pub fn connect_worker(&mut self) -> HostId {
-        let worker = self.start_worker();
-        self.wait_until(|cluster| cluster.get_lease(worker).is_some());
-        worker
+        self.connect_workers(1)[0]
+    }
+
+    /// Returns the worker that has committed the most operations of others.
+    pub fn find_busiest_holder(&self) -> HostId {
+        let get_served_count = |&worker: &HostId| self.get_statistics(worker).delegated_served;
+        let holders = self.get_workers().into_iter().filter(|it| get_served_count(it) > 0);
+        holders.max_by_key(get_served_count).expect("some operation was delegated")
     }
 
     /// Kills a worker or another host. Its pending writes have unknown outcomes.

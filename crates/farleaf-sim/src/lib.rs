@@ -22,6 +22,7 @@ mod network;
 mod plan;
 pub mod requests;
 mod run;
+mod scale;
 mod workload;
 
 pub use campaign::{Campaign, Failure, Summary};
@@ -30,4 +31,5 @@ pub use health::LOCK_RECOVERY_TIME;
 pub use load::Load;
 pub use network::{Crash, Cut, Direction, HostId, LockWord, Network, NetworkOptions, ServerId};
 pub use run::{RunReport, run_seed};
+pub use scale::{PhaseCost, run_at_scale};
 pub use workload::{KeyOrder, Workload, WorkloadShape};

@@ -6,7 +6,7 @@ use farleaf_tree::Completion;
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
-use crate::workload::{Workload, WorkloadShape};
+use crate::workload::{KeyOrder, Workload, WorkloadShape};
 
 /// Submits requests as long as it has a budget, to random workers that have room.
 pub struct Load {
@@ -25,6 +25,20 @@ impl Load {
     pub fn new(shape: WorkloadShape, concurrency: usize, mut random: Rng) -> Self {
         let workload = Workload::new(shape, random.fork());
         Self { workload, random, concurrency, budget: 0, completions: Vec::new() }
+    }
+
+    /// Creates a load that only stores small entries.
+    pub fn from_inserts(key_order: KeyOrder, partition_count: u8, concurrency: usize) -> Self {
+        let shape = WorkloadShape {
+            key_order,
+            partition_count,
+            prefix_bytes: 0,
+            max_suffix_bytes: 8,
+            max_value_bytes: 24,
+            large_value_percent: 0,
+            weights: [0, 0, 1, 0, 0, 0],
+        };
+        Self::new(shape, concurrency, Rng::with_seed(1))
     }
 
     /// Runs `cluster` under this load until `condition` holds. Returns `false` if `timeout` passes

@@ -51,7 +51,6 @@ fn measure_cost(batch_size: usize, create_request: impl Fn(u64) -> Request) -> C
 
 #[track_caller]
 fn assert_cost(cost: Cost, max_round_trips: f64, max_wire_bytes: f64) {
-    println!("{cost:?}");
     assert!(cost.round_trips <= max_round_trips && cost.wire_bytes <= max_wire_bytes, "{cost:?}");
 }
 
@@ -67,14 +66,14 @@ fn a_page_of_fifty_entries_reads_little_more_than_its_bytes() {
             let range = create_range(if reverse { 0..index } else { index..ENTRY_COUNT });
             Request::Scan { range, reverse, limit: 50 }
         };
-        assert_cost(measure_cost(128, create_scan), 1.5, 3000.0);
+        assert_cost(measure_cost(128, create_scan), 1.2, 2500.0);
     }
 }
 
 #[test]
 fn an_uncontended_update_takes_three_round_trips() {
     let create_update = |index| create_put(&create_key(index), &create_value(!index));
-    assert_cost(measure_cost(8, create_update), 3.1, 6000.0);
+    assert_cost(measure_cost(8, create_update), 3.1, 5500.0);
 }
 
 #[test]

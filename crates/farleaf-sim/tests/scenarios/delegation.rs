@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use farleaf_sim::requests::{ALL_KEYS, create_get};
-use farleaf_sim::{Cluster, Crash, KeyOrder};
+use farleaf_sim::{Cluster, Crash, KeyOrder, Load};
 use farleaf_tree::Request;
 
-use crate::support::{connect_workers, create_insert_load, create_options};
+use crate::support::create_options;
 
 #[test]
 fn only_what_a_dead_holder_had_read_has_an_unknown_outcome() {
@@ -14,13 +14,11 @@ fn only_what_a_dead_holder_had_read_has_an_unknown_outcome() {
         [Crash::Immediate, Crash::Process, Crash::Machine].repeat(4).into_iter().enumerate()
     {
         let mut cluster = Cluster::new(index as u64, create_options(None, 4));
-        let workers = connect_workers(&mut cluster, 4);
-        let mut load = create_insert_load(KeyOrder::Ascending, 1, 8);
+        cluster.connect_workers(4);
+        let mut load = Load::from_inserts(KeyOrder::Ascending, 1, 8);
         load.budget = usize::MAX;
         load.run_for(&mut cluster, Duration::from_micros(80_000 + 300 * index as u64));
-        let get_served = |worker: &_| cluster.get_statistics(*worker).delegated_served;
-        let holder = workers.into_iter().max_by_key(get_served).unwrap();
-        assert!(get_served(&holder) > 0);
+        let holder = cluster.find_busiest_holder();
         cluster.kill_host(holder, crash);
         let killed_at = cluster.network.get_time().0;
 
@@ -38,8 +36,8 @@ fn only_what_a_dead_holder_had_read_has_an_unknown_outcome() {
 #[test]
 fn a_holder_of_several_hot_leaves_hands_one_off() {
     let mut cluster = Cluster::new(1, create_options(None, 16));
-    connect_workers(&mut cluster, 4);
-    create_insert_load(KeyOrder::Ascending, 5, 128).run_requests(&mut cluster, 30_000);
+    cluster.connect_workers(4);
+    Load::from_inserts(KeyOrder::Ascending, 5, 128).run_requests(&mut cluster, 30_000);
     assert!(cluster.network.get_event_count("leaf_handed_off") > 0);
     assert_eq!(cluster.get_counts().acknowledged, 30_000);
     cluster.finish();
@@ -49,8 +47,8 @@ fn a_holder_of_several_hot_leaves_hands_one_off() {
 fn reads_at_the_moving_end_terminate_under_heavy_inserts() {
     for (key_order, beyond_newest) in [(KeyOrder::Ascending, 0xff), (KeyOrder::Descending, 0)] {
         let mut cluster = Cluster::new(1, create_options(Some(16), 32));
-        let reader = connect_workers(&mut cluster, 4)[3];
-        let mut load = create_insert_load(key_order, 1, 64);
+        let reader = cluster.connect_workers(4)[3];
+        let mut load = Load::from_inserts(key_order, 1, 64);
         load.budget = 20_000;
         let reverse = key_order == KeyOrder::Ascending;
         let reads =
@@ -67,7 +65,6 @@ fn reads_at_the_moving_end_terminate_under_heavy_inserts() {
                 round_trips.push(completion.round_trips);
             }
         }
-        println!("{key_order:?}: {round_trips:?}");
         // The reads finished while the inserts went on, and not because they stopped.
         assert!(round_trips.len() >= 20, "{key_order:?}: {round_trips:?}");
         assert!(round_trips.iter().all(|&count| count <= 100), "{key_order:?}: {round_trips:?}");

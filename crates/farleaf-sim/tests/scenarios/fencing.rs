@@ -7,7 +7,7 @@ use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, LOCK_RECOVERY_TIME};
 use farleaf_tree::{Error, Response};
 
-use crate::support::{connect_workers, create_key, create_options, execute_all, get_value};
+use crate::support::{create_key, create_options, execute_all, get_value};
 
 #[test]
 fn the_delayed_writes_of_a_fenced_worker_are_rejected() {
@@ -45,7 +45,7 @@ fn read_from_deposed_primaries(seeded_bug: Option<SeededBug>) -> usize {
         let mut options = create_options(Some(4), 4);
         options.network.seeded_bug = seeded_bug;
         let mut cluster = Cluster::new(1, options);
-        let (workers, servers) = (connect_workers(&mut cluster, 3), cluster.get_servers());
+        let (workers, servers) = (cluster.connect_workers(3), cluster.get_servers());
         let (stale, writer, deposed) = (workers[0], workers[1], servers[index]);
         let keys = || (0..100).map(create_key);
         execute_all(&mut cluster, writer, keys().map(|key| create_put(&key, b"old")));

@@ -29,7 +29,6 @@ fn deleting_nine_tenths_at_random_returns_seven_tenths_of_the_space() {
         execute_all(&mut cluster, worker, batch.iter().map(|&it| create_delete(&create_key(it))));
     }
     let remaining_bytes = measure_used_bytes(&mut cluster);
-    println!("{remaining_bytes} of {initial_bytes} bytes remain");
     assert!(remaining_bytes * 10 <= initial_bytes * 3, "{remaining_bytes} of {initial_bytes}");
     assert_eq!(cluster.finish().entries, 2000);
 }

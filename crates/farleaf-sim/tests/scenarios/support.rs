@@ -3,7 +3,7 @@
 use std::ops::{Bound, Range};
 
 use farleaf_sim::requests::create_get;
-use farleaf_sim::{Cluster, ClusterOptions, HostId, KeyOrder, Load, WorkloadShape};
+use farleaf_sim::{Cluster, ClusterOptions, HostId};
 use farleaf_tree::{Bytes, Completion, Entries, KeyRange, Request, Response};
 use fastrand::Rng;
 
@@ -55,26 +55,4 @@ pub fn execute_all(
     let completions: Vec<_> = tags.iter().map(|&tag| cluster.wait_for_completion(tag)).collect();
     assert_eq!(completions.iter().find_map(|completion| completion.result.as_ref().err()), None);
     completions
-}
-
-/// Returns a load that only stores.
-pub fn create_insert_load(key_order: KeyOrder, partition_count: u8, concurrency: usize) -> Load {
-    let shape = WorkloadShape {
-        key_order,
-        partition_count,
-        prefix_bytes: 0,
-        max_suffix_bytes: 8,
-        max_value_bytes: 24,
-        large_value_percent: 0,
-        weights: [0, 0, 1, 0, 0, 0],
-    };
-    Load::new(shape, concurrency, Rng::with_seed(1))
-}
-
-pub fn connect_workers(cluster: &mut Cluster, worker_count: usize) -> Vec<HostId> {
-    let workers: Vec<_> = (0..worker_count).map(|_| cluster.start_worker()).collect();
-    for &worker in &workers {
-        cluster.wait_until(|cluster| cluster.get_lease(worker).is_some());
-    }
-    workers
 }
