@@ -183,9 +183,10 @@ impl Generator {
             let action = Action::TailInsert { value, overwrites: self.random.bool() };
             return Operation { key: self.draw_key(now), action };
         }
-        let age =
-            draw_log_uniform(&mut self.random, MIN_AGE.as_secs_f64(), ACTIVE_PERIOD.as_secs_f64());
-        let age = Duration::from_secs_f64(age).min(ACTIVE_PERIOD);
+        // An age beyond the start of the run would put a large share of the operations on slot 0.
+        let max_age = now.clamp(MIN_AGE, ACTIVE_PERIOD);
+        let age = draw_log_uniform(&mut self.random, MIN_AGE.as_secs_f64(), max_age.as_secs_f64());
+        let age = Duration::from_secs_f64(age).min(max_age);
         let mut key = self.draw_key(now.saturating_sub(age));
         let action = match self.random.u32(..7000) {
             ..4200 => Action::Get,
@@ -231,9 +232,23 @@ fn draw_log_uniform(random: &mut Rng, min: f64, max: f64) -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashMap;
     use std::ops::RangeBounds;
 
     use super::*;
+
+    #[test]
+    fn no_key_has_more_writes_than_the_checker_can_order() {
+        let mut generator = Generator::new(1, 1, 100_000.0);
+        let mut counts = HashMap::<_, u32>::new();
+        for index in 0..1_000_000 {
+            let operation = generator.draw_operation(Duration::from_micros(index * 10));
+            if operation.get_class() != Class::Read {
+                *counts.entry(operation.key.encode()).or_default() += 1;
+            }
+        }
+        assert!(counts.into_values().all(|write_count| write_count <= 16));
+    }
 
     #[test]
     fn operations_stay_within_one_active_generation() {
