@@ -10,7 +10,7 @@ pub(crate) fn mix(seed: u64) -> u64 {
 }
 
 /// The sequence `h(0), h(1), ...` of one entry.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct HashStream(u64);
 
 impl HashStream {
@@ -28,7 +28,7 @@ impl HashStream {
     /// Returns `u(position)`, in [0, 1).
     #[inline]
     pub(crate) fn get_fraction(self, position: u64) -> f64 {
-        (self.get_word(position) >> 11) as f64 / (1u64 << 53) as f64
+        (self.get_word(position) >> 11) as i64 as f64 / (1u64 << 53) as f64
     }
 
     /// Returns `length(position)`, in `min..=max`.
@@ -55,7 +55,7 @@ impl HashStream {
 
     /// Returns whether `bytes`, after its first `skipped` bytes, is the start of `bytes(position)`.
     /// `bytes` has at least 8 bytes, so the last partial word is compared with a single load.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn matches_bytes(self, position: u64, bytes: &[u8], skipped: usize) -> bool {
         let (words, tail) = bytes[skipped..].as_chunks::<8>();
         let mut difference = 0;

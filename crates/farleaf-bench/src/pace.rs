@@ -34,6 +34,8 @@ pub(crate) struct Pace {
     pub(crate) event_start: f64,
     /// Wall-clock seconds per event second outside a burst.
     slowness: f64,
+    /// The inverse of `slowness`.
+    speed: f64,
     burst_factor: f64,
     burst_period: f64,
     length: f64,
@@ -43,9 +45,11 @@ impl Pace {
     pub(crate) fn new(workload: &Workload, step: &Step) -> Self {
         let (burst_factor, burst_period) = workload.get_burst();
         let mean_factor = 1.0 + BURST_SHARE * (burst_factor - 1.0);
+        let slowness = mean_factor * workload.get_operation_density() / step.rate;
         Self {
             event_start: step.event_start,
-            slowness: mean_factor * workload.get_operation_density() / step.rate,
+            slowness,
+            speed: 1.0 / slowness,
             burst_factor,
             burst_period,
             length: step.get_length().as_secs_f64(),
@@ -67,7 +71,7 @@ impl Pace {
             let in_bursts = period_count * burst_length + in_period.min(burst_length);
             progress += in_bursts * (self.burst_factor - 1.0);
         }
-        self.event_start + progress / self.slowness
+        self.event_start + progress * self.speed
     }
 
     /// Returns the wall-clock time at which `event_time` is due.

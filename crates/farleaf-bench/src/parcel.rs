@@ -3,6 +3,7 @@
 mod check;
 mod depot;
 mod history;
+mod predictor;
 mod reads;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use crate::view::{View, Violation};
 use crate::workload::ParcelMix;
 use check::Checker;
 use history::History;
+use predictor::Predictor;
 use reads::ReadSchedule;
 use writes::WriteSchedule;
 
@@ -105,10 +107,10 @@ impl Scenario for ParcelScenario {
         view: &View<'_>,
     ) -> Result<(), Violation> {
         let checker = Checker::new(&self.history, entry.depot, view);
-        let entry = self.history.get_depot(entry.depot).get_entry(entry.index);
+        let depot = self.history.get_depot(entry.depot);
         match value {
-            Some(value) => checker.check_present(entry, value),
-            None => checker.check_absent(entry),
+            Some(value) => checker.check_present(entry.index, depot.get_hashes(entry.index), value),
+            None => checker.check_absent(depot.get_entry(entry.index)),
         }
     }
 
@@ -126,10 +128,10 @@ impl Scenario for ParcelScenario {
     ) -> Result<(), Violation> {
         let depot = self.history.get_depot(scan.extent.depot);
         let checker = Checker::new(&self.history, depot.id, view);
-        let mut group = depot::TickGroup::NONE;
-        let check_entry = |key: &[u8], value: &[u8]| match depot.identify_key(key, &mut group) {
-            Some(entry) => checker.check_present(entry, value).map(|()| Some(entry.index)),
-            None => Ok(None),
+        let mut predictor = Predictor::new(depot, scan.reverse);
+        let check_entry = |key: &[u8], value: &[u8]| {
+            let Some(entry) = predictor.identify_key(key) else { return Ok(None) };
+            checker.check_present(entry.index, entry.hashes, value).map(|()| Some(entry.index))
         };
         scenario::check_page(scan, page, is_last, check_entry, |gap| checker.check_gap(gap))
     }

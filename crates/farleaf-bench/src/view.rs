@@ -62,6 +62,7 @@ pub(crate) struct OwnWrites {
     victims: Victims,
     states: FxHashMap<u64, WriteState>,
     acknowledged: VecDeque<(f64, u64)>,
+    queued_count: usize,
 }
 
 /// Packs a write into a word: 9 bits for the number, 16 for the depot and 39 for the index.
@@ -72,7 +73,13 @@ fn pack_write(write: WriteId) -> u64 {
 
 impl OwnWrites {
     pub(crate) fn new(share: Share, victims: Victims) -> Self {
-        Self { share, victims, states: FxHashMap::default(), acknowledged: VecDeque::new() }
+        Self {
+            share,
+            victims,
+            states: FxHashMap::default(),
+            acknowledged: VecDeque::new(),
+            queued_count: 0,
+        }
     }
 
     /// Adds a write that is due. Returns whether to send it now. If not, `acknowledge_write`
@@ -83,6 +90,7 @@ impl OwnWrites {
         let previous = if write.number == 0 { None } else { self.states.get(&(key - 1)) };
         let is_ready = matches!(previous, None | Some(WriteState::AcknowledgedAt(_)));
         self.states.insert(key, if is_ready { WriteState::Sent } else { WriteState::Queued(tag) });
+        self.queued_count += usize::from(!is_ready);
         is_ready
     }
 
@@ -92,10 +100,12 @@ impl OwnWrites {
         let key = pack_write(write);
         self.states.insert(key, WriteState::AcknowledgedAt(now));
         self.acknowledged.push_back((now, key));
-        match self.states.get(&(key + 1)) {
-            Some(WriteState::Queued(tag)) => Some(*tag),
-            _ => None,
+        if self.queued_count == 0 {
+            return None;
         }
+        let &WriteState::Queued(tag) = self.states.get(&(key + 1))? else { return None };
+        self.queued_count -= 1;
+        Some(tag)
     }
 
     /// Drops the writes that were acknowledged up to `time`, which no outstanding read precedes.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-const BUCKET_COUNT: i64 = 512;
+const BUCKET_COUNT: i64 = 256;
 /// Events beyond the wheel wait in groups of this many buckets.
 const GROUP_BUCKETS: i64 = BUCKET_COUNT / 4;
 /// [`Wheel::get_next_time`] inspects this many buckets.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::depot::{Depot, Entry};
 use super::history::History;
+use crate::hash::HashStream;
 use crate::scenario::{EntryId, WriteId};
 use crate::view::{Problem, View, Violation};
 
@@ -12,12 +13,23 @@ pub(super) struct Checker<'a> {
     history: &'a History,
     depot: &'a Depot,
     view: &'a View<'a>,
+    /// These entries may be present, and have no version other than 0.
+    settled: Range<i64>,
 }
 
 impl<'a> Checker<'a> {
     #[inline]
     pub(super) fn new(history: &'a History, depot: u16, view: &'a View<'a>) -> Self {
-        Self { history, depot: history.get_depot(depot), view }
+        let depot = history.get_depot(depot);
+        let mut settled = 0..0;
+        if history.is_insert_only {
+            settled.end =
+                ((view.permitted_before - history.insert_delay.end) * depot.rate) as i64 - 1;
+        }
+        if view.trim.required_before > 0.0 {
+            settled.start = ((view.trim.required_before * depot.rate) as i64).saturating_add(2);
+        }
+        Self { history, depot, view, settled }
     }
 
     fn get_id(&self, index: u64) -> EntryId {
@@ -34,18 +46,21 @@ impl<'a> Checker<'a> {
         (entry.tick + 1) as f64 * self.history.tick_seconds < time
     }
 
-    #[inline]
-    pub(super) fn check_present(&self, entry: Entry, value: &[u8]) -> Result<(), Violation> {
-        let Some(version) = self.depot.identify_value(entry, value) else {
-            return self.report_problem(entry, Problem::UnknownValue);
-        };
-        let is_settled = self.history.is_insert_only
-            && version == 0
-            && self.history.is_long_inserted(entry, self.view.permitted_before)
-            && !self.is_older(entry, self.view.trim.required_before);
-        if is_settled { Ok(()) } else { self.check_version(entry, version.into()) }
+    #[inline(always)]
+    pub(super) fn check_present(
+        &self,
+        index: u64,
+        hashes: HashStream,
+        value: &[u8],
+    ) -> Result<(), Violation> {
+        match self.depot.identify_value(hashes, value) {
+            Some(0) if self.settled.contains(&(index as i64)) => Ok(()),
+            Some(version) => self.check_version(self.depot.get_entry(index), version.into()),
+            None => Err(Violation { problem: Problem::UnknownValue, entry: self.get_id(index) }),
+        }
     }
 
+    #[inline(never)]
     fn check_version(&self, entry: Entry, version: u16) -> Result<(), Violation> {
         let times = self.history.get_write_times(entry);
         if version > times.update_count {

@@ -37,6 +37,13 @@ impl TickGroup {
         Self { tick, first_index, entry_count: 1, id_span: u64::MAX }
     }
 
+    /// Returns the first 8 bytes of the parcel id of an entry that has its tick to itself.
+    #[inline]
+    pub(super) fn get_sole_id(hashes: HashStream) -> u64 {
+        let word = hashes.get_word(1);
+        if word == u64::MAX { 0 } else { word }
+    }
+
     /// Returns the first 8 bytes of the parcel id of `entry`.
     #[inline]
     fn get_id(&self, entry: Entry, is_miss: bool) -> u64 {
@@ -73,15 +80,28 @@ impl Depot {
         }
     }
 
-    /// Conversions go through `i64`, which takes one instruction where `u64` takes several.
+    /// Returns whether most entries have a tick to themselves.
+    pub(super) fn has_short_ticks(&self) -> bool {
+        self.entries_per_tick <= 1.0
+    }
+
+    #[inline]
+    pub(super) fn get_hashes(&self, index: u64) -> HashStream {
+        HashStream::new(self.prefix_hash, index)
+    }
+
+    /// Returns the tick of an entry before it is rounded down. Conversions go through `i64`, which
+    /// takes one instruction where `u64` takes several.
+    #[inline]
+    pub(super) fn get_exact_tick(&self, index: u64, hashes: HashStream) -> f64 {
+        let ticks = (index as i64 as f64 + hashes.get_fraction(0)) / self.rate * 1e6;
+        if self.resolution_us == 1 { ticks } else { ticks / self.resolution_us as i64 as f64 }
+    }
+
     #[inline]
     pub(super) fn get_entry(&self, index: u64) -> Entry {
-        let hashes = HashStream::new(self.prefix_hash, index);
-        let mut ticks = (index as i64 as f64 + hashes.get_fraction(0)) / self.rate * 1e6;
-        if self.resolution_us != 1 {
-            ticks /= self.resolution_us as i64 as f64;
-        }
-        Entry { index, hashes, tick: ticks as i64 }
+        let hashes = self.get_hashes(index);
+        Entry { index, hashes, tick: self.get_exact_tick(index, hashes) as i64 }
     }
 
     /// Returns the first index whose tick is at least `tick`.
@@ -157,15 +177,21 @@ impl Depot {
             create_zeroed(PREFIX_BYTES + entry.hashes.get_length(2, self.parcel_id_bytes));
         let (head, tail) = key.split_at_mut(MIN_KEY_BYTES);
         self.encode_prefix(entry.tick, head);
-        let id = self.get_group(entry.tick).get_id(entry, is_miss);
+        // An entry that is more than a tick from both ends of its interval shares its tick with none.
+        let is_alone = (entry.hashes.get_fraction(0) - 0.5).abs() + self.entries_per_tick < 0.499;
+        let group = match is_alone {
+            true => TickGroup::for_single_entry(entry.tick, entry.index),
+            false => self.get_group(entry.tick),
+        };
+        let id = group.get_id(entry, is_miss);
         head[PREFIX_BYTES..].copy_from_slice(&id.to_be_bytes());
         entry.hashes.fill_bytes(16, tail);
         key
     }
 
-    /// Returns the entry whose key is `key`. `group` caches the group of the previous call.
+    /// Returns the tick of `key` and the first 8 bytes of its parcel id.
     #[inline]
-    pub(super) fn identify_key(&self, key: &[u8], group: &mut TickGroup) -> Option<Entry> {
+    pub(super) fn parse_key(&self, key: &[u8]) -> Option<(i64, u64)> {
         let (prefix, rest) = key.split_first_chunk()?;
         let (timestamp, rest) = rest.split_first_chunk()?;
         let id = u64::from_be_bytes(*rest.first_chunk()?);
@@ -177,16 +203,24 @@ impl Depot {
         if self.resolution_us != 1 {
             tick = tick.is_multiple_of(self.resolution_us).then(|| tick / self.resolution_us)?;
         }
-        if group.tick != tick as i64 {
-            *group = self.get_group(tick as i64);
+        Some((tick as i64, id))
+    }
+
+    /// Returns the entry with `tick` and `id`. `group` caches the group of the previous call.
+    pub(super) fn find_entry(&self, tick: i64, id: u64, group: &mut TickGroup) -> Option<Entry> {
+        if group.tick != tick {
+            *group = self.get_group(tick);
         }
         let position = if group.entry_count == 1 { 0 } else { id / group.id_span };
         let entry = self.get_entry(group.first_index + position);
-        let is_match = entry.tick == group.tick
-            && group.get_id(entry, false) == id
-            && key.len() == PREFIX_BYTES + entry.hashes.get_length(2, self.parcel_id_bytes)
-            && entry.hashes.matches_bytes(16, key, MIN_KEY_BYTES);
-        is_match.then_some(entry)
+        (entry.tick == tick && group.get_id(entry, false) == id).then_some(entry)
+    }
+
+    /// Returns whether `key` has the length and the last bytes of the key of `entry`.
+    #[inline]
+    pub(super) fn matches_key_tail(&self, entry: Entry, key: &[u8]) -> bool {
+        key.len() == PREFIX_BYTES + entry.hashes.get_length(2, self.parcel_id_bytes)
+            && (key.len() == MIN_KEY_BYTES || entry.hashes.matches_bytes(16, key, MIN_KEY_BYTES))
     }
 
     #[inline]
@@ -198,13 +232,13 @@ impl Depot {
         value
     }
 
-    /// Returns `v` if `value` is `value(v)` of `entry`.
-    #[inline]
-    pub(super) fn identify_value(&self, entry: Entry, value: &[u8]) -> Option<u8> {
+    /// Returns `v` if `value` is `value(v)` of the entry with `hashes`.
+    #[inline(always)]
+    pub(super) fn identify_value(&self, hashes: HashStream, value: &[u8]) -> Option<u8> {
         let version = *value.first()?;
         let position = get_value_position(version);
-        let is_match = value.len() == entry.hashes.get_length(position, self.value_bytes)
-            && entry.hashes.matches_bytes(position + 1, value, 1);
+        let is_match = value.len() == hashes.get_length(position, self.value_bytes)
+            && hashes.matches_bytes(position + 1, value, 1);
         is_match.then_some(version)
     }
 }

@@ -103,7 +103,7 @@ impl History {
 
     /// Returns whether the insert of `entry` is sure to precede `time`. It computes no hash.
     #[inline]
-    pub(super) fn is_long_inserted(&self, entry: Entry, time: f64) -> bool {
+    fn is_long_inserted(&self, entry: Entry, time: f64) -> bool {
         entry.tick as f64 * self.tick_seconds + self.insert_delay.end < time
     }
 

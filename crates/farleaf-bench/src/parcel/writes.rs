@@ -11,7 +11,7 @@ use crate::scenario::{EntryId, Operation, Share, WriteId};
 use crate::wheel::Wheel;
 use crate::workload::ParcelMix;
 
-const WRITES_PER_BUCKET: f64 = 8.0;
+const WRITES_PER_BUCKET: f64 = 32.0;
 /// A cursor visits this many entries each time that it is due.
 const CURSOR_BATCH: u64 = 4;
 /// A range delete removes this many entries of an average depot.
