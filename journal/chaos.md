@@ -34,7 +34,7 @@ does not see a lock that no write needs; the final `check` covers those.
   timeline showed a total outage of 2.4 s. Reads and writes now have separate bounds.
 - **Ages beyond the start of the run** were clamped to time 0, which put up to a sixth of the early
   operations on 12 keys. In a stall, far more than 16 writes overlapped on one key, and the checker
-  reached its step limit in one of about 45 runs. That history stayed unproven. Ages are now bounded by
+  reached its step limit in one of about 40 runs. That history stayed unproven. Ages are now bounded by
   the time since the start.
 - **60 s for all repairs** was too short with `--max-node-entries 16`. After a combined fault, one marked
   merge remained in a tree of 556 inner nodes, and the sweep visits about ten of them per second. The

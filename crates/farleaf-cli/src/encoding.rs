@@ -16,8 +16,6 @@ use crate::arguments::UsageError;
 
 /// Introduces a key that is not a tuple of the chosen types.
 const RAW_KEY_PREFIX: &[u8] = b"hex:";
-/// The bytes that a string field must escape.
-const TUPLE_DELIMITERS: &[u8] = b",() ";
 
 /// How bytes are written.
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -43,7 +41,7 @@ impl Encoding {
 
     pub(crate) fn print_bytes(self, bytes: &[u8], output: &mut Vec<u8>) {
         match self {
-            Self::Text => print_text(bytes, b"", output),
+            Self::Text => print_text(bytes, &PLAIN_TEXT, output),
             Self::Hex => print_hex(bytes, output),
         }
     }
@@ -92,8 +90,8 @@ impl KeyFormat {
     pub(crate) fn print_key(&self, key: &[u8], output: &mut Vec<u8>) {
         match (self, key) {
             (Self::Plain(Encoding::Text), [b'-', rest @ ..]) => {
-                print_escape(b'-', output);
-                print_text(rest, b"", output);
+                output.extend(escape_byte(b'-'));
+                print_text(rest, &PLAIN_TEXT, output);
             }
             (Self::Plain(encoding), _) => encoding.print_bytes(key, output),
             (Self::Tuple(types), _) => {
@@ -139,7 +137,7 @@ macro_rules! define_field_types {
                     $(Self::$variant => {
                         write!(output, "{}", <$integer>::take_from(key).ok()?).ok()?;
                     })*
-                    Self::Str => print_text(&Vec::take_from(key).ok()?, TUPLE_DELIMITERS, output),
+                    Self::Str => print_text(&Vec::take_from(key).ok()?, &FIELD_TEXT, output),
                     Self::Hex => print_hex(std::mem::take(key), output),
                 }
                 Some(())
@@ -208,33 +206,58 @@ fn parse_text(mut text: &[u8]) -> Result<Bytes, String> {
     }
 }
 
-fn print_text(bytes: &[u8], delimiters: &[u8], output: &mut Vec<u8>) {
-    let is_literal =
-        |byte: &u8| matches!(byte, b' '..=b'~') && *byte != b'\\' && !delimiters.contains(byte);
-    if bytes.iter().all(is_literal) {
-        return output.extend_from_slice(bytes);
+/// The printed form of each byte on its own, padded to four bytes, and its length.
+type TextTable = [([u8; 4], usize); 256];
+
+static PLAIN_TEXT: TextTable = create_text_table(b"");
+/// A string field also escapes what delimits a tuple.
+static FIELD_TEXT: TextTable = create_text_table(b",() ");
+
+const fn create_text_table(mut delimiters: &[u8]) -> TextTable {
+    let mut table = [([0; 4], 0); 256];
+    let mut index = 0;
+    while index < table.len() {
+        table[index] = match index as u8 {
+            b'\\' => ([b'\\'; 4], 2),
+            byte @ b' '..=b'~' => ([byte; 4], 1),
+            byte => (escape_byte(byte), 4),
+        };
+        index += 1;
     }
-    for chunk in bytes.utf8_chunks() {
-        for character in chunk.valid().chars() {
-            let mut buffer = [0; 4];
-            match character.encode_utf8(&mut buffer).as_bytes() {
-                [byte] if is_literal(byte) => output.push(*byte),
-                [b'\\'] => output.extend_from_slice(br"\\"),
-                // `escape_debug` expands every character that is not printable on its own.
-                encoded @ [_, _, ..] if character.escape_debug().len() == 1 => {
-                    output.extend_from_slice(encoded);
-                }
-                encoded => encoded.iter().for_each(|&byte| print_escape(byte, output)),
-            }
+    while let [byte, rest @ ..] = delimiters {
+        table[*byte as usize] = (escape_byte(*byte), 4);
+        delimiters = rest;
+    }
+    table
+}
+
+const fn escape_byte(byte: u8) -> [u8; 4] {
+    const DIGITS: &[u8; 16] = b"0123456789abcdef";
+    [b'\\', b'x', DIGITS[byte as usize >> 4], DIGITS[byte as usize & 15]]
+}
+
+/// Binary data makes a branch per byte unpredictable, so each byte takes the same steps.
+fn print_text(mut bytes: &[u8], table: &TextTable, output: &mut Vec<u8>) {
+    while let [byte, rest @ ..] = bytes {
+        let may_start_character = (*byte >= 0xc2) & (rest.first().unwrap_or(&0) >> 6 == 0b10);
+        if may_start_character && let Some(encoded) = find_printable_character(bytes) {
+            output.extend_from_slice(encoded);
+            bytes = &bytes[encoded.len()..];
+        } else {
+            let (text, length) = &table[usize::from(*byte)];
+            output.extend_from_slice(text);
+            output.truncate(output.len() - text.len() + length);
+            bytes = rest;
         }
-        chunk.invalid().iter().for_each(|&byte| print_escape(byte, output));
     }
 }
 
-fn print_escape(byte: u8, output: &mut Vec<u8>) {
-    const DIGITS: &[u8; 16] = b"0123456789abcdef";
-    let [high, low] = [byte >> 4, byte & 15].map(|digit| DIGITS[usize::from(digit)]);
-    output.extend_from_slice(&[b'\\', b'x', high, low]);
+/// Returns the multi-byte character at the start of `bytes`, if it is valid and visible.
+fn find_printable_character(bytes: &[u8]) -> Option<&[u8]> {
+    let encoded = bytes.get(..bytes[0].leading_ones() as usize)?;
+    let character = str::from_utf8(encoded).ok()?.chars().next()?;
+    // `escape_debug` expands every character that is not printable on its own.
+    (character.escape_debug().len() == 1).then_some(encoded)
 }
 
 #[cfg(test)]
