@@ -2,10 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
-use super::{Command, GeneratorGroup};
+use farleaf::testing::TestCluster;
+use farleaf_resp::{Server, ServerOptions};
+
+use super::{Command, GeneratorGroup, Setup};
 use crate::arguments::RunArguments;
-use crate::driver::Driver;
 use crate::driver::mock::{Bug, MockDriver, SharedMap};
+use crate::driver::{Driver, Target};
 use crate::pace::{Pace, Step};
 use crate::parcel::Retention;
 use crate::plan::Plan;
@@ -237,4 +240,35 @@ fn inspection_tells_an_earlier_run_from_other_data() {
     assert_eq!(group.execute(Command::Inspect).unwrap().findings.count_wrong_answers(), 1);
     group.execute(Command::Clear).unwrap();
     assert!(map.lock().unwrap().is_empty());
+}
+
+#[test]
+fn every_farleaf_driver_continues_the_run_of_another() {
+    let cluster = TestCluster::start();
+    let server = Server::start(ServerOptions::new("127.0.0.1:0", cluster.get_options())).unwrap();
+    let pool =
+        RunArguments::for_workload("churn").create_pool_settings(cluster.get_addresses().to_vec());
+    let resp = Target::Resp(vec![server.get_address().to_string()]);
+    let mut plan = with_retention(create_plan("churn", &["depot_count = 5"]));
+    for (index, target) in
+        [Target::Library(pool.clone()), Target::Client(pool), resp].into_iter().enumerate()
+    {
+        let context = format!("{target:?}");
+        let group =
+            GeneratorGroup::start(&Setup { plan: plan.clone(), target, process_index: 0 }, None)
+                .unwrap();
+        if index == 0 {
+            group.execute(Command::Load).unwrap();
+        }
+        let step = create_step(plan.start);
+        let record = group.execute(Command::Run(step)).unwrap();
+        assert!(
+            record.count_operations() > 0 && record.counters["received_bytes"] > 0,
+            "{context}"
+        );
+        assert_no_wrong_answer(&record, &context);
+        assert_no_wrong_answer(&group.execute(Command::Verify).unwrap(), &context);
+        group.close();
+        plan.start = Pace::new(&plan.workload, &step).get_event_end();
+    }
 }

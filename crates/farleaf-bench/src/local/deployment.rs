@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use farleaf::admin::{self, CheckReport, Status};
@@ -13,7 +13,7 @@ use farleaf::{MEMORY_VARIABLE, Options, TOKEN_VARIABLE};
 
 use super::sizing::get_available_bytes;
 use super::valkey::ValkeyCluster;
-use crate::arguments::count_cores;
+use crate::arguments::{UsageError, count_cores};
 use crate::driver::PoolSettings;
 use crate::launcher::{Launcher, MemorySettings, Node, get_cpu_seconds, list_addresses};
 use crate::plan::Plan;
@@ -61,10 +61,14 @@ impl ClusterArguments {
         let options = |addresses| Options::new(addresses).with_token(token.unwrap_or_default());
         if self.has_existing_pool() {
             deployment.options = options(self.memory.clone());
+            eprintln!("Using the pool at {}", deployment.get_addresses().join(","));
             return Ok(deployment);
         }
         let count = self.memory_servers.map_or((count_cores() * 3 / 8).clamp(3, 12), usize::from);
-        ensure!(count >= 3, "--memory-servers is {count}, and a pool needs at least 3");
+        if count < 3 {
+            let error = anyhow!("--memory-servers is {count}, and a pool needs at least 3");
+            return Err(error.context(UsageError));
+        }
         // The pool keeps room to re-replicate one server.
         let estimate_capacity =
             || (estimate_bytes() / (count - 1) as f64 + SERVER_SLACK_BYTES) as u64;
