@@ -79,6 +79,7 @@ pub struct Link {
     failure: Notify,
     reply_count: Cell<u64>,
     lease_table_version: Cell<u32>,
+    lease_table_changed: Notify,
 }
 
 impl Link {
@@ -92,6 +93,7 @@ impl Link {
             failure: Notify::default(),
             reply_count: Cell::new(0),
             lease_table_version: Cell::new(0),
+            lease_table_changed: Notify::default(),
         }
     }
 
@@ -207,6 +209,11 @@ impl Link {
         self.lease_table_version.get()
     }
 
+    /// Waits until the latest reply carries another `lease_table_version` than `version`.
+    pub async fn wait_for_lease_table_change(&self, version: u32) {
+        self.lease_table_changed.wait_until(|| self.lease_table_version.get() != version).await;
+    }
+
     /// Returns the number of frames that the driver has not taken yet.
     pub fn get_unsent_count(&self) -> usize {
         self.unsent.borrow().len()
@@ -267,7 +274,11 @@ impl Link {
             self.shared.round_trip_ns.set(((average * 31 + sample) / 32).max(1000));
         }
         self.reply_count.set(self.reply_count.get() + 1);
-        self.lease_table_version.set(header.lease_table_version);
+        if self.lease_table_version.replace(header.lease_table_version)
+            != header.lease_table_version
+        {
+            self.lease_table_changed.notify_all();
+        }
         pending.frame.complete(Ok(reply));
     }
 

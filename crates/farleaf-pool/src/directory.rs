@@ -14,6 +14,7 @@ use futures::future::join_all;
 
 use crate::cluster::Lease;
 
+/// The shortest time between two listings of one table.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// Every worker lists every table after a change, so the interval grows with their number.
 const WATCH_INTERVAL_PER_LEASE: Duration = Duration::from_micros(200);
@@ -146,16 +147,18 @@ impl Directory {
     }
 
     pub(crate) async fn watch_tables(&self) {
-        loop {
-            let is_stale = |&member: &usize| {
-                self.tables[member].version.get()
-                    != Some(self.lease.links[member].get_lease_table_version())
-            };
-            let stale_members = (0..self.tables.len()).filter(is_stale);
-            join_all(stale_members.map(|member| self.refresh_table(member))).await;
+        let watch_table = async |member: usize| loop {
+            if let Some(version) = self.tables[member].version.get() {
+                self.lease.links[member].wait_for_lease_table_change(version).await;
+                if self.tables[member].version.get() != Some(version) {
+                    continue;
+                }
+            }
+            self.refresh_table(member).await;
             let interval =
                 WATCH_INTERVAL + WATCH_INTERVAL_PER_LEASE * self.get_lease_count() as u32;
             self.lease.fabric.sleep(interval).await;
-        }
+        };
+        join_all((0..self.tables.len()).map(watch_table)).await;
     }
 }

@@ -39,6 +39,8 @@ pub(crate) struct BlockSource {
 pub(crate) struct TailHint {
     pub(crate) low: Bytes,
     pub(crate) left: Child,
+    /// The low fence of its last block, and the position of that block from 0 to 1.
+    pub(crate) last_block: Option<(Bytes, f32)>,
 }
 
 struct CachedBlock {

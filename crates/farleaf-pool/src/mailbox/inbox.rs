@@ -13,7 +13,10 @@ use crate::session::wait_for_reply;
 /// The poll interval is the time since the last activity divided by this.
 const IDLE_DIVISOR: u32 = 16;
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(50);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The shortest interval while no other lease is known.
+const SOLITARY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The stream from one peer.
 struct Inbox {
@@ -85,11 +88,10 @@ impl Mailbox {
 
     async fn wait_for_next_poll(&self) {
         let fabric = &self.session.fabric;
+        let mut interval = (fabric.get_time() - self.active_at.get()) / IDLE_DIVISOR;
         if self.session.directory.get_lease_count() == 1 {
-            fabric.sleep(MAX_POLL_INTERVAL).await;
-            return;
+            interval = interval.max(SOLITARY_POLL_INTERVAL);
         }
-        let interval = (fabric.get_time() - self.active_at.get()) / IDLE_DIVISOR;
         if interval >= MIN_POLL_INTERVAL {
             self.is_sleeping.set(true);
             fabric.run_with_timeout(interval.min(MAX_POLL_INTERVAL), self.activated.wait()).await;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::window::{ALL_UNITS, Extent};
-use crate::cache::{Cache, Route};
+use crate::cache::{Cache, Route, TailHint};
 use crate::format::block::UNIT_COUNT;
 use crate::format::node::Child;
 use crate::key::{Probe, interpolate};
@@ -47,6 +47,8 @@ pub(super) enum GuessKind {
     BesideTail,
     /// In a leaf that has been shed since the parent was cached.
     Stale,
+    /// Further left, so only the link of this leaf is needed.
+    Passing,
 }
 
 impl Guess {
@@ -81,11 +83,10 @@ impl Tree {
         let get_share =
             |count: usize| count as f32 / (self.reads.entries_per_unit.get() * UNIT_COUNT as f32);
         let (start, end) = match (demand, guess.kind) {
-            (Demand::One, GuessKind::Stale) => (0.0, 0.0),
-            // The end of the entries is unknown, and the first block has the link that is needed next.
-            (Demand::Descending(_), GuessKind::Tail)
-            | (_, GuessKind::Stale)
-            | (Demand::Whole, _) => (0.0, 1.0),
+            (Demand::Whole, _) => (0.0, 1.0),
+            (_, GuessKind::Stale | GuessKind::Passing) => (0.0, 0.0),
+            // The first block has the link that is needed next, or shows that the leaf has split.
+            (Demand::Descending(_), GuessKind::Tail) => (0.0, guess.position + margin),
             (Demand::One, _) => (guess.position - margin, guess.position + margin),
             (Demand::Ascending(count), _) => {
                 (guess.position - margin, guess.position + get_share(count) + margin)
@@ -110,20 +111,30 @@ impl Tree {
 fn guess_in_tail(cache: &Cache, route: &Route, probe: Probe<'_>) -> Guess {
     let tail =
         |position: f32, kind| Guess { child: route.child, position: position.min(1.0), kind };
+    let hint = cache.get_tail_hint(route.child.pointer).filter(|hint| hint.low >= route.low);
+    let is_shed = hint.is_some_and(|hint| probe.is_before(&hint.low));
+    if !is_shed {
+        if let Some(TailHint { low, last_block: Some((last_low, last_position)), .. }) = hint
+            && probe.is_before(last_low)
+        {
+            return tail(interpolate(probe.key, low, last_low) * last_position, GuessKind::Tail);
+        }
+        // A descending scan usually starts beyond the newest key, where a stale parent is right.
+        if probe.is_below {
+            return tail(1.0, GuessKind::Tail);
+        }
+    }
     let Some(previous) = cache.find_route(0, Probe::below(&route.low)) else {
-        return tail(0.0, GuessKind::Tail);
+        return tail(0.0, if is_shed { GuessKind::Stale } else { GuessKind::Tail });
     };
     let count_leaves = |key: &[u8]| interpolate(key, &previous.low, &route.low) - 1.0;
-    let hint = cache.get_tail_hint(route.child.pointer).filter(|hint| hint.low > route.low);
     let distance = count_leaves(probe.key) - hint.map_or(0.0, |hint| count_leaves(&hint.low));
     match hint {
-        Some(hint) if probe.is_before(&hint.low) && distance > -1.0 => {
+        Some(hint) if is_shed && distance > -1.0 => {
             Guess { child: hint.left, position: 1.0 + distance, kind: GuessKind::BesideTail }
         }
-        _ if (0.0..1.0 / DENSE_SHARE).contains(&distance) => {
-            tail(distance * DENSE_SHARE, GuessKind::Tail)
-        }
-        _ => tail(1.0, GuessKind::Stale),
+        _ if !is_shed && distance < 1.0 => tail(distance * DENSE_SHARE, GuessKind::Tail),
+        _ => tail(0.0, GuessKind::Stale),
     }
 }
 

@@ -191,7 +191,17 @@ impl Tree {
             if matches!(guess.kind, GuessKind::Tail | GuessKind::Stale)
                 && let Some(block) = extent.get_block(&data, 0)
             {
-                let hint = block.get_left().map(|left| TailHint { low: block.get_low(), left });
+                let last_block = match &search {
+                    Search::Found(unit, last) if last.is_last() => {
+                        Some((last.get_low(), *unit as f32 / ALL_UNITS.end as f32))
+                    }
+                    _ => None,
+                };
+                let hint = block.get_left().map(|left| TailHint {
+                    low: block.get_low(),
+                    left,
+                    last_block,
+                });
                 self.worker.cache.borrow_mut().set_tail_hint(extent.pointer, hint);
             }
             attempt = match search {
@@ -219,10 +229,19 @@ impl Tree {
                 Search::Outside(_) | Search::Unknown if extent.units != ALL_UNITS => {
                     self.fabric.count_event("read_widened");
                     correction_count += 1;
-                    let is_near = correction_count == 1 && guess.kind != GuessKind::Stale;
+                    let is_near = correction_count == 1
+                        && !matches!(guess.kind, GuessKind::Stale | GuessKind::Passing);
                     let step =
                         (CORRECTION_BLOCKS << guess.child.size_shift).max(extent.units.len());
                     let units = match search {
+                        // The last leaf of a run has probably split, which its first block tells.
+                        Search::Outside(Ordering::Less) | Search::Unknown
+                            if is_near
+                                && guess.kind == GuessKind::Tail
+                                && extent.units.start > 0 =>
+                        {
+                            0..1
+                        }
                         Search::Outside(Ordering::Less) if is_near => {
                             extent.units.start.saturating_sub(step)..extent.units.start
                         }
@@ -289,18 +308,24 @@ impl Tree {
         if !route.high.is_empty() && route.high < low {
             return self.post_routed_attempt(&route, probe, demand);
         }
-        let (child, position, demand) = match head.get_block(&data, 0) {
-            Some(block) => match block.get_left().filter(|_| block.locate_probe(probe).is_lt()) {
-                Some(next) => (next, 0.0, Demand::Whole),
-                None => (left, interpolate(probe.key, &block.get_low(), &low), demand),
-            },
-            None => (left, 0.0, Demand::Whole),
+        let first = head.get_block(&data, 0);
+        let (child, position, kind) = match first.map(|block| (block.get_low(), block.get_left())) {
+            Some((left_low, Some(next))) if probe.is_before(&left_low) => {
+                // The next leaf probably has the span of this one.
+                let share = interpolate(&left_low, probe.key, &low);
+                let position = 1.0 - share / (1.0 - share);
+                (
+                    next,
+                    position,
+                    if position > 0.0 { GuessKind::BesideTail } else { GuessKind::Passing },
+                )
+            }
+            Some((left_low, _)) => {
+                (left, interpolate(probe.key, &left_low, &low), GuessKind::Interpolated)
+            }
+            None => (left, 0.0, GuessKind::Passing),
         };
-        self.post_attempt(
-            Guess { child, position, kind: GuessKind::Interpolated },
-            demand,
-            is_link_current,
-        )
+        self.post_attempt(Guess { child, position, kind }, demand, is_link_current)
     }
 
     /// Returns the stored form of the value of `key`, if it is a reference to overflow nodes.

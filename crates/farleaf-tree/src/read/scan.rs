@@ -211,9 +211,7 @@ impl Tree {
     /// Returns `None` where the parent must be read first.
     fn post_cached_attempt(&self, probe: Probe<'_>, demand: Demand) -> Option<(Route, Attempt)> {
         let (route, guess) = self.guess_from_cache(probe)?;
-        // A descending scan usually starts beyond the newest key, where a stale parent is right.
-        (guess.kind != GuessKind::Stale || matches!(demand, Demand::Descending(_)))
-            .then(|| (route, self.post_attempt(guess, demand, false)))
+        (guess.kind != GuessKind::Stale).then(|| (route, self.post_attempt(guess, demand, false)))
     }
 
     /// Posts reads of consecutive leaves until they probably hold the rest of the page.
