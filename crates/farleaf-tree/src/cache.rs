@@ -35,12 +35,12 @@ pub(crate) struct BlockSource {
 }
 
 /// What the last reader saw of the newest leaf of a run, which splits faster than it is cached.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct TailHint {
-    pub(crate) low: Bytes,
-    pub(crate) left: Child,
-    /// The low fence of its last block, and the position of that block from 0 to 1.
-    pub(crate) last_block: Option<(Bytes, f32)>,
+    /// Its low fence and its left sibling.
+    pub(crate) link: Option<(Bytes, Child)>,
+    /// The low fence of its last block.
+    pub(crate) last_low: Bytes,
 }
 
 struct CachedBlock {
@@ -197,14 +197,22 @@ impl Cache {
         self.tails.get(&tail)
     }
 
-    pub(crate) fn set_tail_hint(&mut self, tail: Pointer, hint: Option<TailHint>) {
+    /// Remembers what the first or the last block of `tail` says about it.
+    pub(crate) fn update_tail_hint(&mut self, tail: Pointer, block: &Block<'_>) {
         if self.tails.len() >= MAX_TAIL_HINTS {
             self.tails.clear();
         }
-        match hint {
-            Some(hint) => self.tails.insert(tail, hint),
-            None => self.tails.remove(&tail),
-        };
+        let hint = self.tails.entry(tail).or_default();
+        if block.is_first() {
+            hint.link = block.get_left().map(|left| (block.get_low(), left));
+        }
+        if block.is_last() {
+            hint.last_low = block.get_low();
+        }
+    }
+
+    pub(crate) fn remove_tail_hint(&mut self, tail: Pointer) {
+        self.tails.remove(&tail);
     }
 }
 

@@ -6,6 +6,10 @@ use std::cmp::Ordering;
 
 use crate::request::Bytes;
 
+/// A key this close to the low fence, as a share of the range, is in the last leaf of an ascending
+/// run: the high fence of such a leaf is far beyond its entries.
+pub(crate) const OPEN_RANGE_POSITION: f32 = 1.0 / 4096.0;
+
 /// A position in the key space.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Probe<'a> {

@@ -13,7 +13,7 @@ use super::block::{
 };
 use super::node::Node;
 use super::varint::get_varint_length;
-use crate::key::{count_common_bytes, get_coordinate};
+use crate::key::{OPEN_RANGE_POSITION, count_common_bytes, get_coordinate, interpolate};
 
 /// The preferred block size holds at least this many average entries, to bound its overhead.
 const MIN_ENTRIES_PER_BLOCK: usize = 7;
@@ -279,6 +279,14 @@ impl<'a> Packer<'a> {
         let accept = |(blocks, end)| (end == self.shapes.len()).then_some(blocks);
         if self.node.level > 0 {
             return accept(self.pack_forward(0, |_| 0));
+        }
+        let Node { low, high, entries, .. } = self.node;
+        if interpolate(entries.get_key(entries.len() - 1), low, high) < OPEN_RANGE_POSITION {
+            // Readers of a run's last leaf want its newest entries, so those have a fixed position.
+            let mut blocks = accept(self.pack_forward(0, |_| 0))?;
+            let gap = (self.get_block_count() - blocks.len()) << self.size_shift;
+            blocks[1..].iter_mut().for_each(|block| block.unit += gap);
+            return Some(blocks);
         }
         let mut targets = self.compute_targets();
         accept(self.pack_forward(0, |index| targets[index].into())).or_else(|| {

@@ -3,18 +3,17 @@
 use std::ops::Range;
 
 use super::window::{ALL_UNITS, Extent};
-use crate::cache::{Cache, Route, TailHint};
+use crate::cache::{Cache, Route};
 use crate::format::block::UNIT_COUNT;
 use crate::format::node::Child;
-use crate::key::{Probe, interpolate};
+use crate::key::{OPEN_RANGE_POSITION, Probe, interpolate};
 use crate::tree::Tree;
 
-/// A probe this close to the low fence, as a share of the range, is in the last leaf of an
-/// ascending run: the high fence of such a leaf is far beyond its entries.
-const OPEN_RANGE_POSITION: f32 = 1.0 / 4096.0;
 /// The last leaf of a run is packed densely, so the span of a shed leaf takes this share of it.
 const DENSE_SHARE: f32 = 0.89;
 const ESTIMATE_MARGIN: f32 = 0.4 / UNIT_COUNT as f32;
+/// How far the entries of that leaf may have moved left since a reader saw it.
+const TAIL_DRIFT: f32 = 1.5 / UNIT_COUNT as f32;
 /// The margin settles where one guess in `MARGIN_GROWTH / MARGIN_DECAY + 1` misses.
 const MARGIN_GROWTH: f32 = 1.0 / 2048.0;
 const MARGIN_DECAY: f32 = MARGIN_GROWTH / 11.0;
@@ -41,11 +40,11 @@ pub(super) struct Guess {
 pub(super) enum GuessKind {
     /// By the fences in the parent.
     Interpolated,
-    /// In the last leaf of a run, by the span of the leaf before it.
+    /// In the last leaf of a run, by the distance from its newest entries.
     Tail,
     /// In the left sibling of the last leaf of a run, which the cached parent does not name yet.
     BesideTail,
-    /// In a leaf that has been shed since the parent was cached.
+    /// Beyond the newest key, or in a leaf that has been shed since the parent was cached.
     Stale,
     /// Further left, so only the link of this leaf is needed.
     Passing,
@@ -84,9 +83,12 @@ impl Tree {
             |count: usize| count as f32 / (self.reads.entries_per_unit.get() * UNIT_COUNT as f32);
         let (start, end) = match (demand, guess.kind) {
             (Demand::Whole, _) => (0.0, 1.0),
-            (_, GuessKind::Stale | GuessKind::Passing) => (0.0, 0.0),
-            // The first block has the link that is needed next, or shows that the leaf has split.
-            (Demand::Descending(_), GuessKind::Tail) => (0.0, guess.position + margin),
+            (_, GuessKind::Passing) => (0.0, 0.0),
+            (_, GuessKind::Stale) => (guess.position, guess.position),
+            (Demand::One, GuessKind::Tail) => {
+                (guess.position - TAIL_DRIFT, guess.position + margin)
+            }
+            (Demand::Ascending(_), GuessKind::Tail) => (guess.position - TAIL_DRIFT, 1.0),
             (Demand::One, _) => (guess.position - margin, guess.position + margin),
             (Demand::Ascending(count), _) => {
                 (guess.position - margin, guess.position + get_share(count) + margin)
@@ -108,33 +110,35 @@ impl Tree {
     }
 }
 
+/// Measures distances in spans of the last leaf that the cached parent names before the tail.
 fn guess_in_tail(cache: &Cache, route: &Route, probe: Probe<'_>) -> Guess {
-    let tail =
-        |position: f32, kind| Guess { child: route.child, position: position.min(1.0), kind };
-    let hint = cache.get_tail_hint(route.child.pointer).filter(|hint| hint.low >= route.low);
-    let is_shed = hint.is_some_and(|hint| probe.is_before(&hint.low));
-    if !is_shed {
-        if let Some(TailHint { low, last_block: Some((last_low, last_position)), .. }) = hint
-            && probe.is_before(last_low)
-        {
-            return tail(interpolate(probe.key, low, last_low) * last_position, GuessKind::Tail);
-        }
-        // A descending scan usually starts beyond the newest key, where a stale parent is right.
-        if probe.is_below {
-            return tail(1.0, GuessKind::Tail);
-        }
+    let tail = |position: f32, kind| Guess { child: route.child, position, kind };
+    let hint = cache.get_tail_hint(route.child.pointer);
+    let link = hint.and_then(|hint| hint.link.as_ref()).filter(|(low, _)| *low > route.low);
+    let last_low = hint.map(|hint| &hint.last_low).filter(|last_low| probe.is_before(last_low));
+    let shed = link.filter(|(low, _)| probe.is_before(low));
+    // A descending scan usually starts beyond the newest key, where a stale parent is right.
+    if probe.is_below && last_low.is_none() && shed.is_none() {
+        return tail(1.0, GuessKind::Tail);
     }
     let Some(previous) = cache.find_route(0, Probe::below(&route.low)) else {
-        return tail(0.0, if is_shed { GuessKind::Stale } else { GuessKind::Tail });
+        return tail(1.0, GuessKind::Stale);
     };
     let count_leaves = |key: &[u8]| interpolate(key, &previous.low, &route.low) - 1.0;
-    let distance = count_leaves(probe.key) - hint.map_or(0.0, |hint| count_leaves(&hint.low));
-    match hint {
-        Some(hint) if is_shed && distance > -1.0 => {
-            Guess { child: hint.left, position: 1.0 + distance, kind: GuessKind::BesideTail }
+    let probe_count = count_leaves(probe.key);
+    if let Some((low, left)) = shed {
+        return match 1.0 + probe_count - count_leaves(low) {
+            position @ 0.0.. => Guess { child: *left, position, kind: GuessKind::BesideTail },
+            _ => tail(0.0, GuessKind::Stale),
+        };
+    }
+    match last_low.map(|last_low| (count_leaves(last_low) - probe_count) * DENSE_SHARE) {
+        Some(distance @ ..1.0) => tail(1.0 - 1.0 / UNIT_COUNT as f32 - distance, GuessKind::Tail),
+        Some(_) => tail(0.0, GuessKind::Stale),
+        None if probe_count - link.map_or(0.0, |(low, _)| count_leaves(low)) < 1.0 => {
+            tail(1.0, GuessKind::Tail)
         }
-        _ if !is_shed && distance < 1.0 => tail(distance * DENSE_SHARE, GuessKind::Tail),
-        _ => tail(0.0, GuessKind::Stale),
+        None => tail(1.0, GuessKind::Stale),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Finding the block that covers a key: one read if the cache and the guess are right.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::rc::Rc;
 use std::task::Context;
 
@@ -10,7 +11,7 @@ use futures::future::join;
 
 use super::guess::{Demand, Guess, GuessKind, align_extent};
 use super::window::{ALL_UNITS, Extent, Hit, Search, Window, WindowData};
-use crate::cache::{Route, TailHint};
+use crate::cache::Route;
 use crate::format::block::Block;
 use crate::format::node::Child;
 use crate::key::{Probe, interpolate};
@@ -75,17 +76,16 @@ impl Tree {
             None => self.guess_from_cache(Probe::at(key)).map(|(_, guess)| guess),
         };
         let key = key.clone();
-        match guess.filter(|guess| guess.kind != GuessKind::Stale) {
-            Some(guess) => {
-                let member = self.session.get_primary_index(guess.child.pointer.node);
-                let attempt = self.post_attempt(guess, Demand::One, false);
+        match guess.map(|guess| self.post_attempt(guess, Demand::One, false)) {
+            Some(attempt) if attempt.guess.kind != GuessKind::Stale => {
+                let member = self.session.get_primary_index(attempt.extent.pointer.node);
                 self.reads.lookups[member].borrow_mut().push_back(PostedLookup {
                     id,
                     key,
                     attempt,
                 });
             }
-            None => self.spawner.spawn(self.clone().finish_lookup(id, key, None)),
+            first => self.spawner.spawn(self.clone().finish_lookup(id, key, first)),
         }
     }
 
@@ -175,11 +175,8 @@ impl Tree {
         round_trips: &mut u32,
     ) -> Hit {
         let mut attempt = match first {
-            Some(attempt) => attempt,
-            None => {
-                let route = self.refresh_route(probe, round_trips).await;
-                self.post_routed_attempt(&route, probe, demand)
-            }
+            Some(attempt) if attempt.guess.kind != GuessKind::Stale => attempt,
+            first => Box::pin(self.check_parent(probe, demand, first, round_trips)).await,
         };
         let mut correction_count = 0;
         for _ in 0..MAX_READ_ATTEMPTS {
@@ -188,21 +185,14 @@ impl Tree {
             *round_trips += 1;
             farleaf_fabric::prefetch(&*data);
             let search = extent.search(&data, probe);
-            if matches!(guess.kind, GuessKind::Tail | GuessKind::Stale)
-                && let Some(block) = extent.get_block(&data, 0)
-            {
-                let last_block = match &search {
-                    Search::Found(unit, last) if last.is_last() => {
-                        Some((last.get_low(), *unit as f32 / ALL_UNITS.end as f32))
-                    }
-                    _ => None,
-                };
-                let hint = block.get_left().map(|left| TailHint {
-                    low: block.get_low(),
-                    left,
-                    last_block,
-                });
-                self.worker.cache.borrow_mut().set_tail_hint(extent.pointer, hint);
+            let is_tail = matches!(guess.kind, GuessKind::Tail | GuessKind::Stale);
+            if is_tail {
+                let last_unit = ALL_UNITS.end - (1 << guess.child.size_shift);
+                for block in
+                    [0, last_unit].into_iter().filter_map(|unit| extent.get_block(&data, unit))
+                {
+                    self.worker.cache.borrow_mut().update_tail_hint(extent.pointer, &block);
+                }
             }
             attempt = match search {
                 Search::Found(unit, block) if self.is_current(&block, is_via_link) => {
@@ -229,25 +219,16 @@ impl Tree {
                 Search::Outside(_) | Search::Unknown if extent.units != ALL_UNITS => {
                     self.fabric.count_event("read_widened");
                     correction_count += 1;
-                    let is_near = correction_count == 1
-                        && !matches!(guess.kind, GuessKind::Stale | GuessKind::Passing);
-                    let step =
-                        (CORRECTION_BLOCKS << guess.child.size_shift).max(extent.units.len());
                     let units = match search {
-                        // The last leaf of a run has probably split, which its first block tells.
-                        Search::Outside(Ordering::Less) | Search::Unknown
-                            if is_near
-                                && guess.kind == GuessKind::Tail
-                                && extent.units.start > 0 =>
-                        {
-                            0..1
+                        _ if correction_count > 1 || guess.kind == GuessKind::Passing => ALL_UNITS,
+                        Search::Outside(Ordering::Greater) if is_tail => {
+                            extent.units.start..ALL_UNITS.end
                         }
-                        Search::Outside(Ordering::Less) if is_near => {
-                            extent.units.start.saturating_sub(step)..extent.units.start
+                        Search::Outside(Ordering::Greater) => {
+                            get_neighbors(&extent, guess.child, true)
                         }
-                        Search::Outside(Ordering::Greater) if is_near => {
-                            extent.units.end..extent.units.end + step
-                        }
+                        _ if is_tail => self.choose_tail_units(probe, demand, &extent),
+                        Search::Outside(_) => get_neighbors(&extent, guess.child, false),
                         _ => ALL_UNITS,
                     };
                     let is_empty = units.start >= units.end.min(ALL_UNITS.end);
@@ -278,10 +259,46 @@ impl Tree {
         }
     }
 
+    /// Reads the parent beside `first`, which is kept if the parent still names its leaf.
+    async fn check_parent(
+        self: &Rc<Self>,
+        probe: Probe<'_>,
+        demand: Demand,
+        first: Option<Attempt>,
+        round_trips: &mut u32,
+    ) -> Attempt {
+        let route = self.refresh_route(probe, round_trips).await;
+        match first.filter(|first| first.extent.pointer == route.child.pointer) {
+            Some(first) => {
+                *round_trips -= 1;
+                first
+            }
+            None => self.post_routed_attempt(&route, probe, demand),
+        }
+    }
+
+    /// Returns the units to read of the last leaf of a run, after `extent` was right of `probe`.
+    fn choose_tail_units(&self, probe: Probe<'_>, demand: Demand, extent: &Extent) -> Range<usize> {
+        let cache = self.worker.cache.borrow();
+        let guess =
+            cache.find_route(0, probe).map(|route| self.guess_position(&cache, &route, probe));
+        match guess {
+            Some(guess) if guess.kind == GuessKind::Tail => {
+                match self.choose_extent(guess, demand).units.start {
+                    start if start < extent.units.start => start..extent.units.start + 1,
+                    _ => 0..extent.units.start + 1,
+                }
+            }
+            // The key has probably been shed, and the first block has the link.
+            _ if extent.units.start > 0 => 0..1,
+            _ => ALL_UNITS,
+        }
+    }
+
     fn forget_tail_hint(&self, probe: Probe<'_>) {
         let mut cache = self.worker.cache.borrow_mut();
         if let Some(route) = cache.find_route(0, probe) {
-            cache.set_tail_hint(route.child.pointer, None);
+            cache.remove_tail_hint(route.child.pointer);
         }
     }
 
@@ -336,4 +353,11 @@ impl Tree {
             .filter(|value| value.is_reference)
             .map(|value| value.bytes.to_vec())
     }
+}
+
+/// Returns the units above or below `extent`.
+fn get_neighbors(extent: &Extent, child: Child, is_above: bool) -> Range<usize> {
+    let Range { start, end } = extent.units;
+    let step = (CORRECTION_BLOCKS << child.size_shift).max(end - start);
+    if is_above { end..end + step } else { start.saturating_sub(step)..start }
 }

@@ -208,10 +208,10 @@ impl Tree {
         route.map(|route| route.child.pointer) == link.map(|link| link.pointer)
     }
 
-    /// Returns `None` where the parent must be read first.
+    /// Returns `None` if the parent is not cached.
     fn post_cached_attempt(&self, probe: Probe<'_>, demand: Demand) -> Option<(Route, Attempt)> {
         let (route, guess) = self.guess_from_cache(probe)?;
-        (guess.kind != GuessKind::Stale).then(|| (route, self.post_attempt(guess, demand, false)))
+        Some((route, self.post_attempt(guess, demand, false)))
     }
 
     /// Posts reads of consecutive leaves until they probably hold the rest of the page.
@@ -229,7 +229,15 @@ impl Tree {
             };
             missing_count -= share * self.reads.entries_per_unit.get() * UNIT_COUNT as f32;
             cursor = Bytes::from_slice(if scan.is_reverse { &route.low } else { &route.high });
+            // The entries of a run's last leaf end at its top, and its link is in its first block.
+            let needs_link =
+                scan.is_reverse && kind == GuessKind::Tail && attempt.extent.units.start > 0;
+            let link = needs_link.then(|| {
+                let guess = Guess { position: 0.0, ..attempt.guess };
+                (route.clone(), self.post_attempt(guess, Demand::One, false))
+            });
             planned.push_back((route, attempt));
+            planned.extend(link);
             if missing_count <= 0.0 || is_at_end || kind != GuessKind::Interpolated {
                 return;
             }

@@ -10,6 +10,7 @@ use farleaf_pool::layout::Pointer;
 use super::apply::Changes;
 use super::held::Guard;
 use crate::format::split::RunDensity;
+use crate::key::{OPEN_RANGE_POSITION, interpolate};
 use crate::request::Bytes;
 use crate::tree::Tree;
 
@@ -70,7 +71,7 @@ impl Tree {
                 run.late_count.get() + changes.insert_count.min(initial_count - inserted.start()),
             );
         }
-        if crate::key::interpolate(newest_key, &guard.node.low, &guard.node.high) < 1.0 / 1024.0 {
+        if interpolate(newest_key, &guard.node.low, &guard.node.high) < OPEN_RANGE_POSITION {
             changes.hint.density = run.measure_density(now, newest_key);
         }
     }
