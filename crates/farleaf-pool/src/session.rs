@@ -53,6 +53,7 @@ impl<'a> Patch<'a> {
 }
 
 /// A posted read of a node.
+#[derive(Clone)]
 pub struct PendingRead {
     data: Ticket,
     /// A deposed primary may still answer. Its successor is the backup, whose epoch is raised

@@ -111,12 +111,13 @@ impl Cluster {
             assert_eq!(report.entries, entry_count as u64, "check and the final scan disagree");
             // A split or a merge that needs a node cannot finish in a full pool.
             let was_full = self.network.get_event_count("pool_full") > 0;
-            assert!(was_full || report.unfinished_splits == 0, "unfinished splits: {report:?}");
             let residue = report.locked_nodes + report.leaked_nodes + report.spare_nodes;
-            if residue == 0 && (was_full || report.unfinished_merges == 0) {
+            if residue == 0
+                && (was_full || report.unfinished_splits + report.unfinished_merges == 0)
+            {
                 return report;
             }
-            // The sweep finishes a merge whose record was lost, and a close can interrupt it.
+            // Only the sweep finds work whose record has left the pool or has moved in a split.
             assert!(self.network.get_time() < deadline, "never finished: {report:?}");
             self.connect_worker();
             self.run_for(SWEEP_TIMEOUT / 4);

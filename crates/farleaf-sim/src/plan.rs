@@ -8,7 +8,8 @@ use fastrand::Rng;
 
 use crate::cluster::ClusterOptions;
 use crate::network::NetworkOptions;
-use crate::workload::{KeyOrder, WorkloadShape, choose};
+use crate::workload::KeyOrder::{Ascending, Descending, Random};
+use crate::workload::{WorkloadShape, choose};
 
 /// The history checker is fast up to this many overlapping writes of one key.
 const MAX_REQUESTS_PER_KEY: usize = 12;
@@ -24,6 +25,8 @@ pub struct Plan {
     pub worker_count: usize,
     /// The largest number of pending requests of a worker.
     pub concurrency: usize,
+    /// The number of requests that are granted when a fault begins or ends.
+    pub burst_size: usize,
     /// If set, the pool is first filled with large values, of which this many are deleted again.
     pub free_value_count: Option<u16>,
     /// The number of groups of overlapping faults. The pool recovers between them.
@@ -36,8 +39,14 @@ impl Plan {
         let defaults = NetworkOptions::default();
         let free_value_count = (random.u8(..8) == 0).then(|| random.u16(..8));
         let capacities_mib: &[u64] = if free_value_count.is_some() { &[3] } else { &[4, 5, 7, 10] };
+        let write_modes = [WriteMode::Spin, WriteMode::Handover];
+        let write_mode = write_modes.get(random.usize(..8)).copied().unwrap_or_default();
+        // The baselines poll the lock of a dead holder once per round trip, for a second.
+        let round_trips_us = [2, 100, 500, 1000, 2000, 5000];
+        let round_trips_us =
+            &round_trips_us[if write_mode == WriteMode::Delegate { 0 } else { 2 }..];
         let network = NetworkOptions {
-            round_trip: Duration::from_micros(choose(random, &[2, 100, 500, 1000, 2000, 5000])),
+            round_trip: Duration::from_micros(choose(random, round_trips_us)),
             jitter_percent: choose(random, &[0, 20, 100, 300]),
             late_permille: choose(random, &[0, 0, 5, 30]),
             interleave_permille: choose(random, &[0, 20, 100, 300]),
@@ -49,18 +58,26 @@ impl Plan {
             },
             ..defaults
         };
-        let write_modes = [WriteMode::Spin, WriteMode::Handover];
-        let engine = EngineOptions {
-            write_mode: write_modes.get(random.usize(..8)).copied().unwrap_or_default(),
+        let mut engine = EngineOptions {
+            write_mode,
             cache_bytes: choose(random, &[0, 4 << 10, 1 << 20, 1 << 20]),
             timeout: Duration::from_millis(choose(random, &[5000, 5000, 5000, 400])),
             max_node_entries: [4, 4, 5, 8, 16, 40].get(random.usize(..8)).copied(),
             ..EngineOptions::default()
         };
-        let workload = WorkloadShape::generate(random);
+        let mut workload = WorkloadShape::generate(random);
         let worker_count = choose(random, &[1, 2, 2, 3, 3, 4, 6]);
         let mut concurrency = choose(random, &[1, 3, 8, 24]);
-        if let KeyOrder::Random(key_count) = workload.key_order {
+        let mut burst_size = 200;
+        if free_value_count.is_none() && random.u8(..12) == 0 {
+            // Many small entries, for full-sized nodes of many blocks and for large commits.
+            (burst_size, concurrency) = (1500, choose(random, &[24, 150]));
+            engine.max_node_entries = engine.max_node_entries.filter(|_| random.u8(..4) == 0);
+            workload.key_order = choose(random, &[Ascending, Ascending, Descending, Random(5000)]);
+            (workload.max_value_bytes, workload.large_value_percent) = (24, 0);
+            workload.weights[2] = 150;
+        }
+        if let Random(key_count) = workload.key_order {
             concurrency =
                 concurrency.min(MAX_REQUESTS_PER_KEY * key_count as usize / 4 / worker_count);
         }
@@ -70,6 +87,7 @@ impl Plan {
             workload,
             worker_count,
             concurrency,
+            burst_size,
             free_value_count,
             episode_count: random.usize(1..=3),
         }

@@ -31,8 +31,8 @@ const EPISODES: &[&[FaultClass]] = &[
     &[Compute, Membership],
     &[Membership, Memory],
 ];
-/// Requests that are granted when a fault begins or ends.
-const BURST_REQUESTS: usize = 100;
+/// The requests that must succeed after the last fault.
+const FINAL_REQUESTS: usize = 100;
 /// While a fault lasts, a few requests are granted at this interval.
 const TRICKLE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -66,6 +66,7 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
         cluster: Cluster::new(random.u64(..), plan.cluster.clone()),
         load: Load::new(plan.workload.clone(), plan.concurrency, random.fork()),
         random,
+        burst_size: plan.burst_size,
         fault_count: 0,
     };
     (0..plan.worker_count).for_each(|_| _ = run.cluster.start_worker());
@@ -76,7 +77,7 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
             _ = run.cluster.execute(worker, create_delete(key));
         }
     }
-    run.load.run_requests(&mut run.cluster, run.random.usize(..4 * BURST_REQUESTS));
+    run.load.run_requests(&mut run.cluster, run.random.usize(..2 * plan.burst_size));
     (0..plan.episode_count).for_each(|_| run.run_episode());
     run.check_liveness(plan.cluster.engine.timeout);
     run.cluster.finish();
@@ -94,6 +95,7 @@ struct Run {
     cluster: Cluster,
     load: Load,
     random: Rng,
+    burst_size: usize,
     fault_count: u64,
 }
 
@@ -148,8 +150,8 @@ impl Run {
 
     /// Starts a burst of requests, and stops at a random step within it.
     fn run_to_random_verb(&mut self) {
-        self.load.budget = 2 * BURST_REQUESTS;
-        let mut step_count = self.random.usize(..12 * BURST_REQUESTS);
+        self.load.budget = self.burst_size;
+        let mut step_count = self.random.usize(..6 * self.burst_size);
         let timeout = 300 * self.cluster.network.options.round_trip;
         let _ = self.load.run_until(&mut self.cluster, timeout, |_| {
             step_count = step_count.saturating_sub(1);
@@ -184,7 +186,7 @@ impl Run {
         }
         self.load.run_requests(&mut self.cluster, 0);
         self.load.completions.clear();
-        self.load.run_requests(&mut self.cluster, BURST_REQUESTS);
+        self.load.run_requests(&mut self.cluster, FINAL_REQUESTS);
         // On a slow network, a contended request can exceed a short timeout without any fault.
         let may_time_out = timeout < 4000 * self.cluster.network.options.round_trip;
         let mut timeout_count = 0;
@@ -199,6 +201,6 @@ impl Run {
                 _ => panic!("progress: {completion:?} after the last fault"),
             }
         }
-        assert!(timeout_count < BURST_REQUESTS, "progress: every request timed out");
+        assert!(timeout_count < FINAL_REQUESTS, "progress: every request timed out");
     }
 }

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use farleaf_fabric::{Fabric, Notify};
+use farleaf_fabric::{Fabric, Notify, SeededBug};
 use futures::StreamExt;
 use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -196,7 +196,10 @@ impl<'a> Attempt<'a> {
                 Ok(contact) if contact.info.incarnation != incarnation => {
                     JoinError::Restarted { address: address.clone() }
                 }
-                Ok(contact) if contact.info.epoch > epoch => return Err(JoinError::Reconfiguring),
+                Ok(contact) if contact.info.epoch > epoch => {
+                    let is_accepted = self.fabric.has_bug(SeededBug("open-in-later-epoch"));
+                    return is_accepted.then_some(contact).ok_or(JoinError::Reconfiguring);
+                }
                 Ok(contact) if contact.info.epoch == epoch => return Ok(contact),
                 Ok(contact) => {
                     match limit_request(self.fabric, &address, self.await_epoch(contact)).await {
@@ -304,7 +307,7 @@ impl<'a> Attempt<'a> {
         let repairs =
             try_join_all(lease.list_links().map(|(_, link)| record.write_if_absent(link)));
         let (_, is_changing) = futures::try_join!(repairs, lease.has_accepted_change())?;
-        if is_changing {
+        if is_changing && !self.fabric.has_bug(SeededBug("open-in-later-epoch")) {
             if self.joiner.has_awaited_change(epoch) {
                 self.fabric.count_event("interrupted_change_resumed");
                 self.install_next(&lease, None).await?;

@@ -144,6 +144,7 @@ fn the_only_complete_copy_is_not_evicted() {
     let mut pool = lose_two_servers(None);
     let refusal = ChangeError::OnlyCopy { address: "memory-1".to_owned() };
     assert_eq!(pool.workers[0].1.get_last_error(), Some(JoinError::CannotEvict(refusal)));
+    assert!(pool.get_event_count("eviction_refused") > 0);
     pool.network.set_server_paused(ServerId(1), false);
     pool.check_writes();
 

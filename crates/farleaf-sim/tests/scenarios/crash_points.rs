@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::{create_delete, create_put};
-use farleaf_sim::{Cluster, Crash, HostId, LOCK_RECOVERY_TIME};
+use farleaf_sim::{Cluster, Crash, Cut, HostId, LOCK_RECOVERY_TIME};
 use farleaf_tree::{Bytes, Request};
 use fastrand::Rng;
 
-use crate::support::{create_key, create_options, create_value, get_value};
+use crate::support::{create_key, create_options, create_value, get_value, load_entries};
 
 /// The background work of an operation, such as a post or a merge, ends within this time.
 const OPERATION_TIME: Duration = Duration::from_millis(30);
@@ -112,7 +113,12 @@ impl Script {
         assert!(!cluster.list_lock_holders().iter().any(|holder| ended_leases.contains(holder)));
         cluster.settle_killed_requests();
         let report = cluster.check_pool();
-        assert_eq!(report.leaked_nodes, 0, "after verb {verb_count}: {report:?}");
+        let unfinished_count = report.unfinished_splits + report.unfinished_merges;
+        assert_eq!(
+            report.leaked_nodes + unfinished_count,
+            0,
+            "after verb {verb_count}: {report:?}"
+        );
         let Request::Write(write) = self.get_last_write() else { unreachable!() };
         let value = get_value(&mut cluster, survivor, &write.key);
         cluster.finish();
@@ -183,4 +189,31 @@ fn a_recovery_survives_a_crash_at_each_step() {
         assert_eq!(script.run_crash(commit_verb - 1, Some(recoverer_verbs)), None);
         assert!(script.run_crash(commit_verb, Some(recoverer_verbs)).is_some());
     }
+}
+
+/// Splits leaves while the writer cannot reach one server, and kills the writer. Returns whether
+/// the pool is intact in every case.
+fn split_with_broken_link(seeded_bug: Option<SeededBug>) -> bool {
+    (0..20).all(|seed| {
+        let mut options = create_options(Some(4), 4);
+        (options.server_count, options.network.seeded_bug) = (5, seeded_bug);
+        let mut cluster = Cluster::new(seed, options);
+        let victim = cluster.connect_worker();
+        load_entries(&mut cluster, victim, 0..8);
+        cluster.run_for(OPERATION_TIME);
+        let server = Some(cluster.get_servers()[seed as usize % 5]);
+        cluster.network.add_cut(Cut { host: Some(victim), server, direction: None });
+        cluster.submit(victim, create_put(&create_key(8), &create_value(8)));
+        cluster.run_for(OPERATION_TIME);
+        cluster.kill_host(victim, Crash::Immediate);
+        cluster.connect_worker();
+        cluster.run_for(LOCK_RECOVERY_TIME);
+        cluster.check_pool().ok
+    })
+}
+
+#[test]
+fn a_new_node_is_on_both_replicas_before_it_is_linked() {
+    assert!(split_with_broken_link(None));
+    assert!(!split_with_broken_link(Some(SeededBug("link-before-write"))));
 }

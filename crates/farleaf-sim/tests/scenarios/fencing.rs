@@ -38,8 +38,9 @@ fn the_delayed_writes_of_a_fenced_worker_are_rejected() {
     assert!(unknown_count > 0, "no run held back a frame of the commit");
 }
 
-/// Returns the number of lookups that a stale worker answered from a deposed primary.
-fn read_from_deposed_primaries(seeded_bug: Option<SeededBug>) -> usize {
+/// Returns the number of lookups that a stale worker answered from a deposed primary. With
+/// `keeps_lease` the worker notices nothing. Without, it tries to join again all the time.
+fn read_from_deposed_primaries(keeps_lease: bool, seeded_bug: Option<SeededBug>) -> usize {
     let mut stale_count = 0;
     for index in 0..3 {
         let mut options = create_options(Some(4), 4);
@@ -52,14 +53,19 @@ fn read_from_deposed_primaries(seeded_bug: Option<SeededBug>) -> usize {
         cluster.run_for(Duration::from_secs(1));
         cluster.scan_all(stale);
 
-        // With these clocks the lease stays live on the server, and the worker suspects nothing.
-        cluster.network.set_host_clock_speed(stale, 1);
-        cluster.network.set_server_clock_speed(deposed, 1);
+        if keeps_lease {
+            cluster.network.set_host_clock_speed(stale, 1);
+            cluster.network.set_server_clock_speed(deposed, 1);
+        }
         let cuts = Cut::isolate_pair(stale, deposed, &workers, &servers);
         cuts.iter().for_each(|&cut| cluster.network.add_cut(cut));
         cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
         execute_all(&mut cluster, writer, keys().map(|key| create_put(&key, b"new")));
         let tags: Vec<_> = keys().map(|key| cluster.submit(stale, create_get(&key))).collect();
+        cluster.run_for(Duration::from_secs(1));
+        // The worker now reaches every server, and nobody else reaches the deposed one.
+        let own_cuts = cuts.iter().filter(|cut| cut.host == Some(stale));
+        own_cuts.for_each(|&cut| cluster.network.heal_cut(cut));
         cluster.run_for(Duration::from_secs(1));
 
         cuts.iter().for_each(|&cut| cluster.network.heal_cut(cut));
@@ -77,10 +83,16 @@ fn read_from_deposed_primaries(seeded_bug: Option<SeededBug>) -> usize {
 
 #[test]
 fn a_deposed_primary_never_answers_a_stale_worker() {
-    assert_eq!(read_from_deposed_primaries(None), 0);
+    assert_eq!(read_from_deposed_primaries(true, None), 0);
+    assert_eq!(read_from_deposed_primaries(false, None), 0);
 }
 
 #[test]
 fn a_read_that_the_backup_does_not_confirm_is_caught() {
-    assert!(read_from_deposed_primaries(Some(SeededBug("read-without-backup"))) > 0);
+    assert!(read_from_deposed_primaries(true, Some(SeededBug("read-without-backup"))) > 0);
+}
+
+#[test]
+fn a_lease_that_spans_two_epochs_is_caught() {
+    assert!(read_from_deposed_primaries(false, Some(SeededBug("open-in-later-epoch"))) > 0);
 }

@@ -4,6 +4,7 @@ mod costs;
 mod crash_points;
 mod delegation;
 mod fencing;
+mod rare_branches;
 mod regressions;
 mod scale;
 mod space;

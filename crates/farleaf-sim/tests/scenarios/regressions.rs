@@ -1,1 +1,114 @@
-//! Bugs that the simulator found.
+//! Bugs that random seeds found, each reduced to a script. journal/simulator.md has their causes.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use farleaf_pool::cluster::replace_server;
+use farleaf_pool::layout::{Geometry, NodeId};
+use farleaf_sim::requests::create_put;
+use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, Load};
+use farleaf_tree::{Entries, Request};
+
+use crate::support::{create_key, create_options, execute_all, load_entries};
+
+fn insert_keys(cluster: &mut Cluster, worker: HostId, indexes: std::ops::Range<u64>) {
+    for index in indexes {
+        execute_all(cluster, worker, [create_put(&create_key(index), &index.to_le_bytes())]);
+    }
+}
+
+/// Returns a cluster with small nodes, on which many frames are late.
+fn create_unsteady_cluster(seed: u64) -> Cluster {
+    let mut options = create_options(Some(4), 4);
+    options.server_count = 5;
+    options.network.round_trip = Duration::from_millis(5);
+    options.network.late_permille = 100;
+    Cluster::new(seed, options)
+}
+
+#[test]
+fn a_slow_scan_returns_short_pages_instead_of_timing_out() {
+    let mut options = create_options(Some(4), 4);
+    options.network.round_trip = Duration::from_millis(5);
+    options.engine.cache_bytes = 0;
+    let mut cluster = Cluster::new(1, options);
+    let writer = cluster.connect_worker();
+    load_entries(&mut cluster, writer, 0..500);
+    cluster.engine_options.timeout = Duration::from_millis(400);
+    let reader = cluster.connect_worker();
+    assert_eq!(cluster.scan_all(reader).len(), 500);
+}
+
+#[test]
+fn two_recoverers_never_post_a_leaf_that_was_not_linked() {
+    for seed in 0..300 {
+        let mut cluster = create_unsteady_cluster(seed);
+        let workers = cluster.connect_workers(2);
+        let victim = workers[0];
+        let mut entries = Entries::default();
+        (0..90).for_each(|index| entries.push(&create_key(index), b""));
+        cluster.submit(victim, Request::Load(entries));
+        cluster.wait_until(|cluster| cluster.get_statistics(victim).splits > 0);
+        cluster.run_verbs(victim, 40);
+        // The victim recovers its own lease, and so does the other worker if the first turn is its.
+        // Both rejoin at the same time, so that they contend for the unlinked leaves.
+        let server = cluster.get_servers()[0];
+        workers.iter().for_each(|&worker| cluster.network.reset_connections(worker, server));
+        cluster.run_for(Duration::from_secs(2));
+        cluster.finish();
+    }
+}
+
+#[test]
+fn an_allocation_passes_over_a_free_node_that_is_still_locked() {
+    let mut cluster = Cluster::new(1, create_options(None, 4));
+    let (worker, bystander) = (cluster.connect_worker(), cluster.connect_worker());
+    let set_lock_words = |cluster: &Cluster, word| {
+        for (server, extent) in
+            cluster.get_servers().into_iter().flat_map(|it| [0, 1, 2].map(|extent| (it, extent)))
+        {
+            let address = Geometry { shard_shift: 8 }.locate_lock(extent, NodeId(3));
+            let memory = cluster.network.get_memory(server).unwrap();
+            memory.get_words(address, 8).unwrap()[0].store(word, Relaxed);
+        }
+    };
+    set_lock_words(&cluster, cluster.get_lease(bystander).unwrap().0);
+    execute_all(&mut cluster, worker, [create_put(b"label", &[1; 20_000])]);
+    assert!(cluster.network.get_event_count("claimed_node_busy") > 0);
+
+    // The claim stays open for as long as the lock does, so the close must give up.
+    cluster.close_worker(worker);
+    cluster.wait_for_exit(&[worker]);
+    assert_eq!(cluster.network.get_event_count("close_timed_out"), 1);
+    set_lock_words(&cluster, 0);
+    cluster.finish();
+}
+
+#[test]
+fn a_read_of_the_root_from_before_it_grew_misleads_no_writer() {
+    for seed in 0..300 {
+        let mut cluster = create_unsteady_cluster(seed);
+        cluster.connect_workers(3);
+        Load::from_inserts(KeyOrder::Random(2000), 1, 32).run_requests(&mut cluster, 200);
+        cluster.check_history();
+    }
+}
+
+#[test]
+fn claims_are_freed_after_every_server_that_knew_their_lease_has_left() {
+    let mut cluster = Cluster::new(1, create_options(Some(4), 4));
+    let victim = cluster.connect_worker();
+    insert_keys(&mut cluster, victim, 0..20);
+    cluster.kill_host(victim, Crash::Immediate);
+    assert!(cluster.check_pool().leaked_nodes > 0);
+    for old in cluster.get_servers() {
+        let addresses = cluster.engine_options.memory_servers.clone();
+        let (old, new) = (old.get_address(), cluster.network.add_server().get_address());
+        let result = cluster
+            .run_task(async move |fabric| replace_server(&fabric, &addresses, &old, &new).await);
+        result.unwrap();
+        cluster.wait_for_recovery();
+    }
+    assert_eq!(cluster.finish().entries, 20);
+    assert!(cluster.network.get_event_count("orphaned_claims_found") > 0);
+}

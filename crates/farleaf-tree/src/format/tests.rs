@@ -151,3 +151,13 @@ fn format_version_1_has_fixed_bytes() {
     assert_eq!(image.bytes[CHECKSUM_BYTES..], expected);
     assert_eq!(image.bytes[..CHECKSUM_BYTES], 16_047_189_180_628_119_891_u64.to_le_bytes());
 }
+
+#[test]
+fn one_long_separator_among_short_ones_does_not_isolate_every_child() {
+    let mut node = Node { level: 1, ..Node::default() };
+    for key in [&[][..], &[1], &[2; 245], &[3], &[4]] {
+        node.entries.push(key, &Child::new(POINTER, 0).encode());
+    }
+    assert!(Layout::plan(&node, None).is_some());
+    assert_eq!(split_node(&node, &SplitHint::default(), Some(4)).len(), 2);
+}

@@ -77,13 +77,16 @@ impl Tree {
         };
         let key = key.clone();
         match guess.map(|guess| self.post_attempt(guess, Demand::One, false)) {
-            Some(attempt) if attempt.guess.kind != GuessKind::Stale => {
+            Some(mut attempt) if attempt.guess.kind != GuessKind::Stale => {
                 let member = self.session.get_primary_index(attempt.extent.pointer.node);
-                self.reads.lookups[member].borrow_mut().push_back(PostedLookup {
-                    id,
-                    key,
-                    attempt,
-                });
+                let mut queue = self.reads.lookups[member].borrow_mut();
+                if self.fabric.has_bug(SeededBug("share-earlier-read"))
+                    && let Some(earlier) =
+                        queue.iter().find(|it| it.attempt.extent == attempt.extent)
+                {
+                    attempt.read = earlier.attempt.read.clone();
+                }
+                queue.push_back(PostedLookup { id, key, attempt });
             }
             first => self.spawner.spawn(self.clone().finish_lookup(id, key, first)),
         }

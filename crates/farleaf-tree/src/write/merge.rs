@@ -10,6 +10,7 @@
 
 use std::rc::Rc;
 
+use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::{PoolFull, Priority};
 use futures::future::join_all;
@@ -84,6 +85,9 @@ impl Tree {
         pointer: Pointer,
     ) -> Result<Option<(Pointer, Node)>, PoolFull> {
         let Some(mut guard) = self.lock_node(pointer).await else { return Ok(None) };
+        if self.fabric.has_bug(SeededBug("absorb-without-freeze")) {
+            return Ok(Some((pointer, guard.node.clone())));
+        }
         guard.node.is_frozen = true;
         guard.get_slot().is_frozen.set(true);
         self.index_leaf(guard.get_slot(), &guard.node);

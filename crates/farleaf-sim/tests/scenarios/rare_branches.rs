@@ -1,0 +1,68 @@
+//! Recovery branches that random seeds reach too seldom or never.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use farleaf_fabric::wire::METADATA_REGION_BYTES;
+use farleaf_fabric::{Address, Region};
+use farleaf_sim::requests::{create_delete, create_put};
+use farleaf_sim::{Cluster, ClusterOptions, Crash};
+
+use crate::support::{create_key, create_options, execute_all, load_entries};
+
+#[test]
+fn a_reader_repairs_an_inner_node_that_a_crash_left_unreadable() {
+    let is_repaired = |verb_count| {
+        let mut cluster = Cluster::new(1, create_options(Some(4), 3));
+        let victim = cluster.connect_worker();
+        load_entries(&mut cluster, victim, 0..16);
+        cluster.run_for(Duration::from_millis(20));
+        cluster.submit(victim, create_put(&create_key(16), b"grows the root"));
+        cluster.run_verbs(victim, verb_count);
+        cluster.kill_host(victim, Crash::Immediate);
+        assert!(cluster.finish().entries >= 16);
+        cluster.network.get_event_count("image_repaired") > 0
+    };
+    assert!((0..100).any(is_repaired));
+}
+
+#[test]
+fn leaves_stay_reachable_when_no_node_is_free_for_their_parents() {
+    let mut cluster = Cluster::new(1, create_options(Some(4), 3));
+    let worker = cluster.connect_worker();
+    load_entries(&mut cluster, worker, 0..640);
+    let keys = cluster.fill_pool(worker);
+    execute_all(&mut cluster, worker, keys[..2].iter().map(|key| create_delete(key)));
+    cluster.run_for(Duration::from_secs(1));
+    // The leaves take every free node, and their full parents need more than the reserve.
+    for index in (0..640).step_by(16) {
+        cluster.submit(worker, create_put(&[&create_key(index)[..], b"+"].concat(), b""));
+    }
+    cluster.finish();
+    assert!(cluster.network.get_event_count("post_abandoned") > 0);
+}
+
+#[test]
+fn a_worker_joins_although_some_copies_of_the_configuration_are_damaged() {
+    let mut cluster = Cluster::new(1, ClusterOptions::default());
+    let address = Address { region: Region::Metadata, offset: 4096 };
+    for server in cluster.get_servers().into_iter().skip(1) {
+        let memory = cluster.network.get_memory(server).unwrap();
+        let words = memory.get_words(address, METADATA_REGION_BYTES as usize - 4096).unwrap();
+        words.iter().for_each(|word| word.store(0, Relaxed));
+    }
+    cluster.connect_workers(8);
+    assert!(cluster.network.get_event_count("configuration_damaged") > 0);
+    cluster.finish();
+}
+
+#[test]
+fn a_planned_change_waits_until_every_worker_can_get_a_second_slot() {
+    let mut cluster = Cluster::new(1, ClusterOptions::default());
+    cluster.connect_workers(20);
+    let restarted = cluster.get_servers()[0];
+    cluster.network.restart_server(restarted);
+    cluster.wait_for_recovery();
+    assert!(cluster.network.get_event_count("change_awaits_slots") > 0);
+    cluster.finish();
+}
