@@ -387,8 +387,8 @@ impl Session {
         let is_changed = |(new, old): (&u8, &u8)| new != old;
         if let Some(last) = table.as_bytes().iter().zip(image.iter()).rposition(is_changed) {
             let patches = [Patch::new(0, &table.as_bytes()[..(last + 1).next_multiple_of(8)])];
-            wait_for_reply(self.replicate(&lock, &patches)).await;
-            let published = self.publish(&lock, &patches);
+            wait_for_reply(self.replicate(&lock, patches)).await;
+            let published = self.publish(&lock, patches);
             drop(lock);
             wait_for_reply(published).await;
         }

@@ -120,8 +120,7 @@ impl Session {
         self.fabric.count_event("lock_rolled_back");
         if !self.fabric.has_bug(SeededBug("steal-without-rollback")) {
             let patches = [Patch::new(0, image)];
-            wait_for_reply(self.write_patches(self.get_shard(node).backup, node, patches.iter()))
-                .await;
+            wait_for_reply(self.write_patches(self.get_shard(node).backup, node, patches)).await;
         }
         self.swap_lock_word(node, self.lease.id.0 | ROLLBACK_BIT, self.lease.id.0);
     }

@@ -181,23 +181,27 @@ impl Session {
 
     /// Posts the first half of a commit, to the backup. From now on the write may take effect.
     /// The caller has awaited [`Session::wait_until_writable`].
-    pub fn replicate(&self, lock: &Lock, patches: &[Patch<'_>]) -> Ticket {
+    pub fn replicate<'a>(
+        &self,
+        lock: &Lock,
+        patches: impl IntoIterator<Item = Patch<'a>>,
+    ) -> Ticket {
         let shard = self.get_shard(lock.get_node());
         if self.fabric.has_bug(SeededBug("primary-first")) {
-            return self.write_patches(shard.primary, lock.get_node(), patches.iter());
+            return self.write_patches(shard.primary, lock.get_node(), patches);
         }
-        let patches = patches.iter().filter(|patch| !patch.is_primary_only);
+        let patches = patches.into_iter().filter(|patch| !patch.is_primary_only);
         self.write_patches(shard.backup, lock.get_node(), patches)
     }
 
     /// Posts the second half of a commit, to the primary, where readers see it. The caller has
     /// awaited [`Session::replicate`], unless the node is not reachable yet. It may drop the lock
     /// at once, since the unlock follows on the same connection.
-    pub fn publish(&self, lock: &Lock, patches: &[Patch<'_>]) -> Ticket {
+    pub fn publish<'a>(&self, lock: &Lock, patches: impl IntoIterator<Item = Patch<'a>>) -> Ticket {
         let shard = self.get_shard(lock.get_node());
         let is_reversed = self.fabric.has_bug(SeededBug("primary-first"));
         let replica = if is_reversed { shard.backup } else { shard.primary };
-        self.write_patches(replica, lock.get_node(), patches.iter())
+        self.write_patches(replica, lock.get_node(), patches)
     }
 
     /// Writes the images of nodes that nothing points to yet, to both replicas at once.
@@ -206,7 +210,7 @@ impl Session {
         for &(lock, image) in nodes {
             self.wait_until_writable(lock.get_node()).await;
             let patches = [Patch::new(0, image)];
-            tickets.extend([self.replicate(lock, &patches), self.publish(lock, &patches)]);
+            tickets.extend([self.replicate(lock, patches), self.publish(lock, patches)]);
         }
         if self.fabric.has_bug(SeededBug("link-before-write")) {
             return;
@@ -220,13 +224,13 @@ impl Session {
         &self,
         replica: Replica,
         node: NodeId,
-        patches: impl Iterator<Item = &'a Patch<'a>>,
+        patches: impl IntoIterator<Item = Patch<'a>>,
     ) -> Ticket {
         let link = self.get_link(replica);
-        let write = |patch: &Patch<'_>| {
+        let write = |patch: Patch<'_>| {
             link.write(self.locate_image(replica, node, patch.offset), patch.bytes)
         };
-        patches.map(write).last().unwrap_or_else(|| link.ping())
+        patches.into_iter().map(write).last().unwrap_or_else(|| link.ping())
     }
 
     /// Sleeps for a random time that starts at one round trip and doubles with `attempt`.

@@ -8,6 +8,8 @@ use crate::key::compare_keys;
 /// several times faster than a call of `memcpy`.
 pub(crate) const SHORT_BYTES: usize = 48;
 
+const NEWEST_COUNT: usize = 16;
+
 /// Appends the first `length` bytes of `source` to `target`.
 #[inline(always)]
 fn append_leading(target: &mut Vec<u8>, source: &[u8], length: usize) {
@@ -174,10 +176,12 @@ impl Entries {
         append_leading(target, &self.bytes[slot.offset as usize + prefix_length..], length);
     }
 
-    /// Starts loading a list of the size of a node into the processor's cache.
-    pub(crate) fn prefetch_entries(&self) {
-        farleaf_fabric::prefetch(&self.slots[..self.len().min(256)]);
-        farleaf_fabric::prefetch(&self.bytes[..self.bytes.len().min(8192)]);
+    /// Starts loading the last `count` entries into the processor's cache, if they were appended in
+    /// about their order.
+    pub(crate) fn prefetch_newest(&self, count: usize) {
+        let byte_count = count * self.bytes.len() / self.len().max(1);
+        farleaf_fabric::prefetch(&self.slots[self.len().saturating_sub(count)..]);
+        farleaf_fabric::prefetch(&self.bytes[self.bytes.len().saturating_sub(byte_count)..]);
     }
 
     /// Returns the key at `index`, followed by its value.
@@ -198,7 +202,16 @@ impl Entries {
     /// Searches ascending keys, as [`slice::binary_search`] does.
     #[inline]
     pub(crate) fn search_key(&self, key: &[u8]) -> Result<usize, usize> {
-        let index = self.partition_keys(|other| compare_keys(other, key).is_lt());
+        let is_left = |slot: &Slot| {
+            compare_keys(&self.bytes[slot.offset as usize..][..slot.key_length as usize], key)
+                .is_lt()
+        };
+        // Most searches in a contended leaf end among its newest entries, which are still cached.
+        let newest_start = self.len().saturating_sub(NEWEST_COUNT);
+        let index = match self.slots.get(newest_start).is_some_and(is_left) {
+            true => newest_start + self.slots[newest_start..].partition_point(is_left),
+            false => self.slots[..newest_start].partition_point(is_left),
+        };
         if index < self.len() && compare_keys(self.get_key(index), key).is_eq() {
             Ok(index)
         } else {

@@ -8,12 +8,14 @@
 //! | 8 | Checksum of the rest of the block, bound to the pointer and the unit |
 //! | 1 | Flags, and the size of the block in the top three bits |
 //! | 1 | Level; leaves are 0 |
-//! | 1 | Unit of the next block |
 //! | 2 | Entry count |
 //! | 8 | Left link, in the first block only |
 //! | | Common prefix of the keys; then the low and the high fence, each as the length that it shares with the prefix and the remaining bytes |
 //! | | Suffix length, and value tag, if all entries have the same |
 //! | | Entries: suffix length and value tag unless shared, suffix, value |
+//!
+//! The first block is at unit 0. Units between blocks are zero, and units after the last block hold
+//! no valid block.
 //!
 //! Lengths are varints. A value tag is twice the length, plus 1 for an overflow reference. A
 //! *retired* block has the complement of its checksum: only the holder of the lock may use it.
@@ -33,7 +35,7 @@ pub(crate) const UNIT_BYTES: usize = 256;
 pub(crate) const UNIT_COUNT: usize = NODE_BYTES / UNIT_BYTES;
 pub(crate) const MAX_SIZE_SHIFT: u8 = UNIT_COUNT.ilog2() as u8;
 pub(crate) const CHECKSUM_BYTES: usize = 8;
-pub(super) const FIXED_HEADER_BYTES: usize = 13;
+pub(super) const FIXED_HEADER_BYTES: usize = 12;
 pub(super) const LINK_BYTES: usize = 8;
 
 const FIRST: u8 = 1;
@@ -46,8 +48,12 @@ const SIZE_SHIFT_POSITION: u32 = 5;
 /// Returns the checksum of `bytes` as stored at `unit` of `pointer`.
 #[inline]
 pub(super) fn compute_checksum(pointer: Pointer, unit: usize, bytes: &[u8]) -> u64 {
-    let location = pointer.to_word() | (unit as u64) << 60;
-    rapidhash::v3::rapidhash_v3(bytes) ^ location.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    rapidhash::v3::rapidhash_v3(bytes) ^ hash_location(pointer, unit)
+}
+
+#[inline]
+pub(super) fn hash_location(pointer: Pointer, unit: usize) -> u64 {
+    (pointer.to_word() | (unit as u64) << 60).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
 #[inline]
@@ -91,7 +97,9 @@ impl<'a> Block<'a> {
     fn compare_checksum(pointer: Pointer, unit: usize, bytes: &[u8]) -> Option<(&[u8], u64)> {
         let bytes =
             bytes.get(..UNIT_BYTES << (*bytes.get(CHECKSUM_BYTES)? >> SIZE_SHIFT_POSITION))?;
-        let (stored, rest) = bytes.split_first_chunk()?;
+        let (stored, rest) = bytes
+            .split_first_chunk()
+            .filter(|(stored, _)| **stored != [0; CHECKSUM_BYTES] || bytes[CHECKSUM_BYTES] != 0)?;
         Some((bytes, u64::from_le_bytes(*stored) ^ compute_checksum(pointer, unit, rest)))
     }
 
@@ -112,7 +120,7 @@ impl<'a> Block<'a> {
         };
         let (suffix_length, value_tag) =
             (take_shared(SAME_SUFFIX_LENGTH)?, take_shared(SAME_VALUE_TAG)?);
-        let remaining_count = u16::from_le_bytes([header[11], header[12]]).into();
+        let remaining_count = u16::from_le_bytes([header[10], header[11]]).into();
         let entries = EntryIterator { rest, remaining_count, suffix_length, value_tag };
         Some(Self { bytes, prefix, low, high, entries })
     }
@@ -142,8 +150,8 @@ impl<'a> Block<'a> {
         self.bytes[9]
     }
 
-    pub(crate) fn get_next_unit(&self) -> usize {
-        self.bytes[10].into()
+    pub(crate) fn get_unit_count(&self) -> usize {
+        1 << self.get_size_shift()
     }
 
     pub(crate) fn get_entry_count(&self) -> usize {
@@ -309,41 +317,39 @@ pub(super) struct BlockPlan {
     pub(super) has_same_value_tag: bool,
 }
 
-/// Appends a block of `node` to `image`. `next_unit` is `None` for the last block.
+/// Appends a block of `node` to `image`. `node` may be a part of a node, with the fences of that part.
 pub(super) fn encode_block(
     image: &mut Vec<u8>,
     (pointer, node): (Pointer, &Node),
     plan: &BlockPlan,
     size_shift: u8,
-    next_unit: Option<usize>,
+    is_last: bool,
 ) {
-    let (start, indexes) = (plan.unit * UNIT_BYTES, plan.entries.clone());
+    let (start, indexes) = (image.len(), plan.entries.clone());
     image.resize(start + CHECKSUM_BYTES, 0);
     let flags = [
         (plan.unit == 0, FIRST),
-        (next_unit.is_none(), LAST),
+        (is_last, LAST),
         (node.is_frozen, FROZEN),
         (plan.has_same_key_length, SAME_SUFFIX_LENGTH),
         (plan.has_same_value_tag, SAME_VALUE_TAG),
     ];
     let flags: u8 = flags.iter().map(|&(is_set, flag)| u8::from(is_set) * flag).sum();
     let [count_low, count_high] = (indexes.len() as u16).to_le_bytes();
-    let next_unit = next_unit.unwrap_or(0) as u8;
-    image.extend([
-        flags | size_shift << SIZE_SHIFT_POSITION,
-        node.level,
-        next_unit,
-        count_low,
-        count_high,
-    ]);
+
+    image.extend([flags | size_shift << SIZE_SHIFT_POSITION, node.level, count_low, count_high]);
     if plan.unit == 0 {
         image.extend(node.left.map_or([0; LINK_BYTES], Child::encode));
     }
     let first_key = if indexes.is_empty() { &[] } else { node.entries.get_key(indexes.start) };
     let prefix = &first_key[..plan.prefix_length];
     push_string(image, prefix);
-    let low = if plan.unit == 0 { &node.low } else { node.get_separator(indexes.start) };
-    let high = if flags & LAST != 0 { &node.high } else { node.get_separator(indexes.end) };
+    let low = if indexes.start == 0 { &node.low } else { node.get_separator(indexes.start) };
+    let high = if indexes.end == node.entries.len() {
+        &node.high
+    } else {
+        node.get_separator(indexes.end)
+    };
     for fence in [low, high] {
         let shared_length = count_common_bytes(fence, prefix);
         push_varint(image, shared_length);

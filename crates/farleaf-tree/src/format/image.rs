@@ -44,32 +44,46 @@ impl Layout {
 pub(crate) struct Image {
     pub(crate) bytes: Vec<u8>,
     pub(crate) size_shift: u8,
+    /// A crash has left a block retired, so the next commit encodes the whole node.
+    pub(crate) has_retired_block: bool,
     /// The unit of each block.
-    units: SmallVec<[u8; UNIT_COUNT]>,
+    pub(super) units: SmallVec<[u8; UNIT_COUNT]>,
 }
 
 impl Image {
     pub(crate) fn encode(pointer: Pointer, node: &Node, layout: &Layout) -> Self {
         let mut bytes = Vec::with_capacity(UNIT_COUNT * UNIT_BYTES + SHORT_BYTES);
         for (index, block) in layout.blocks.iter().enumerate() {
-            let next_unit = layout.blocks.get(index + 1).map(|next| next.unit);
-            encode_block(&mut bytes, (pointer, node), block, layout.size_shift, next_unit);
+            bytes.resize(block.unit * UNIT_BYTES, 0);
+            encode_block(
+                &mut bytes,
+                (pointer, node),
+                block,
+                layout.size_shift,
+                index + 1 == layout.blocks.len(),
+            );
         }
         let units = layout.blocks.iter().map(|block| block.unit as u8).collect();
-        Self { bytes, size_shift: layout.size_shift, units }
+        Self { bytes, size_shift: layout.size_shift, has_retired_block: false, units }
     }
 
     /// Decodes a whole node that was read under its lock. Returns `None` if the node is not a tree
     /// node of that generation.
     pub(crate) fn decode_locked(pointer: Pointer, bytes: &[u8]) -> Option<(Node, Self)> {
-        let (node, units) =
-            decode_blocks(bytes, |unit, bytes| Block::validate_locked(pointer, unit, bytes))?;
+        let intact = decode_blocks(bytes, |unit, bytes| Block::validate(pointer, unit, bytes));
+        let has_retired_block = intact.is_none();
+        let (node, units) = intact.or_else(|| {
+            decode_blocks(bytes, |unit, bytes| Block::validate_locked(pointer, unit, bytes))
+        })?;
         let size_shift = Block::parse(bytes)?.get_size_shift();
         let length = usize::from(*units.last()?) * UNIT_BYTES + (UNIT_BYTES << size_shift);
-        Some((node, Self { bytes: bytes.get(..length)?.to_vec(), size_shift, units }))
+        Some((
+            node,
+            Self { bytes: bytes.get(..length)?.to_vec(), size_shift, has_retired_block, units },
+        ))
     }
 
-    fn get_block_range(&self, unit: u8) -> Range<usize> {
+    pub(super) fn get_block_range(&self, unit: u8) -> Range<usize> {
         let start = usize::from(unit) * UNIT_BYTES;
         start..start + (UNIT_BYTES << self.size_shift)
     }
@@ -90,14 +104,20 @@ impl Image {
         let is_changed = |&&unit: &&u8| self.find_block(unit) != new.find_block(unit);
         let first = *new.units.iter().find(is_changed)?;
         let last = *new.units.iter().rfind(is_changed)?;
-        let written = new.get_block_range(first).start..new.get_block_range(last).end;
+        let mut written = new.get_block_range(first).start..new.get_block_range(last).end;
         let mut retired = SmallVec::new();
         for &unit in self.units.iter().filter(is_changed) {
             let old_bytes = &self.bytes[self.get_block_range(unit)];
             let blocks = Block::parse(old_bytes).zip(new.find_block(unit).and_then(Block::parse));
             if !blocks.is_some_and(|(old, new)| has_same_range(&old, &new)) {
                 let checksum = compute_checksum(pointer, unit.into(), &old_bytes[CHECKSUM_BYTES..]);
-                retired.push((usize::from(unit) * UNIT_BYTES, (!checksum).to_le_bytes()));
+                retired.push((unit, (!checksum).to_le_bytes()));
+                // A retired block between two blocks would be taken for a part of the node.
+                let range = self.get_block_range(unit);
+                if range.start < new.bytes.len() {
+                    written = written.start.min(range.start)
+                        ..written.end.max(range.end.min(new.bytes.len()));
+                }
             }
         }
         Some(Difference { retired, written })
@@ -119,23 +139,24 @@ fn has_same_range(old: &Block<'_>, new: &Block<'_>) -> bool {
 /// A crash after a retirement leaves the old node intact for the next holder of the lock, and the
 /// write that follows is one packet, which lands whole or not at all.
 pub(crate) struct Difference {
-    /// Offsets of old blocks, and their complemented checksums.
-    retired: SmallVec<[(usize, [u8; CHECKSUM_BYTES]); UNIT_COUNT]>,
-    written: Range<usize>,
+    /// Units of old blocks, and their complemented checksums.
+    pub(super) retired: SmallVec<[(u8, [u8; CHECKSUM_BYTES]); UNIT_COUNT]>,
+    pub(super) written: Range<usize>,
 }
 
 impl Difference {
-    pub(crate) fn list_patches<'a>(
-        &'a self,
-        new: &'a Image,
-    ) -> SmallVec<[Patch<'a>; UNIT_COUNT + 1]> {
-        let retire = |(offset, bytes): &'a (usize, [u8; CHECKSUM_BYTES])| Patch {
-            offset: *offset,
-            bytes,
-            is_primary_only: self.written.contains(offset),
+    pub(crate) fn list_patches<'a>(&'a self, new: &'a Image) -> impl Iterator<Item = Patch<'a>> {
+        let retire = |(unit, bytes): &'a (u8, [u8; CHECKSUM_BYTES])| {
+            let offset = usize::from(*unit) * UNIT_BYTES;
+            Patch { offset, bytes, is_primary_only: self.written.contains(&offset) }
         };
         let write = Patch::new(self.written.start, &new.bytes[self.written.clone()]);
-        self.retired.iter().map(retire).chain([write]).collect()
+        self.retired.iter().map(retire).chain([write])
+    }
+
+    /// Seeds a bug in the simulator.
+    pub(crate) fn forget_retirements(&mut self) {
+        self.retired.clear();
     }
 }
 
@@ -171,7 +192,7 @@ fn decode_blocks<'a>(
         if block.is_last() {
             return Some((node, units));
         }
-        unit = Some(block.get_next_unit()).filter(|&next_unit| next_unit > unit)?;
-        block = validate(unit, bytes.get(unit * UNIT_BYTES..)?)?;
+        (unit, block) = (unit + block.get_unit_count()..UNIT_COUNT)
+            .find_map(|unit| Some((unit, validate(unit, bytes.get(unit * UNIT_BYTES..)?)?)))?;
     }
 }

@@ -5,6 +5,7 @@ pub(crate) mod image;
 pub(crate) mod node;
 pub(crate) mod overflow;
 mod packing;
+mod splice;
 pub(crate) mod split;
 #[cfg(test)]
 mod tests;

@@ -10,7 +10,7 @@ use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 
 use super::block::{MAX_SIZE_SHIFT, UNIT_BYTES};
 use crate::entries::{Entries, StoredValue};
-use crate::key::{Probe, count_common_bytes};
+use crate::key::{OPEN_RANGE_POSITION, Probe, count_common_bytes, interpolate};
 use crate::request::Bytes;
 
 /// The root never moves. It grows by moving its entries down, and never shrinks.
@@ -61,6 +61,12 @@ pub(crate) struct Node {
 impl Node {
     pub(crate) fn covers(&self, probe: Probe<'_>) -> bool {
         probe.is_within(&self.low, &self.high)
+    }
+
+    /// Returns whether this is the last leaf of an ascending run.
+    pub(crate) fn is_run_end(&self) -> bool {
+        let is_near_low = |key| interpolate(key, &self.low, &self.high) < OPEN_RANGE_POSITION;
+        self.entries.get_last_key().is_some_and(is_near_low)
     }
 
     /// Returns the fence between the entries at `index - 1` and `index`.

@@ -13,7 +13,7 @@ use super::block::{
 };
 use super::node::Node;
 use super::varint::get_varint_length;
-use crate::key::{OPEN_RANGE_POSITION, count_common_bytes, get_coordinate, interpolate};
+use crate::key::{count_common_bytes, get_coordinate};
 
 /// The preferred block size holds at least this many average entries, to bound its overhead.
 const MIN_ENTRIES_PER_BLOCK: usize = 7;
@@ -103,6 +103,8 @@ pub(super) struct Packer<'a> {
     /// The low and the high fence of the node, as [`BlockSize::count_bytes`] takes them.
     outer_fences: [(usize, usize); 2],
     pub(super) size_shift: u8,
+    /// The first block has a left link.
+    has_link: bool,
 }
 
 impl<'a> Packer<'a> {
@@ -131,7 +133,7 @@ impl<'a> Packer<'a> {
             + (key_bytes + MIN_ENTRIES_PER_BLOCK * distinct_bytes) / entries.len().max(1);
         let unit_count = preferred_bytes.div_ceil(UNIT_BYTES).next_power_of_two();
         let size_shift = (unit_count.ilog2() as u8).min(MAX_SIZE_SHIFT);
-        let mut packer = Self { node, shapes, outer_fences, size_shift };
+        let mut packer = Self { node, shapes, outer_fences, size_shift, has_link: true };
         // An entry far above the average would otherwise end every node that reaches it, and a
         // level of such nodes can have as many entries as the level below.
         let max_fence_bytes = max_entry_bytes.max(node.low.len()).max(node.high.len());
@@ -141,6 +143,12 @@ impl<'a> Packer<'a> {
             }
         }
         packer
+    }
+
+    /// Packs a part of a node densely into blocks of the given size.
+    pub(super) fn pack_part(part: &'a Node, size_shift: u8, has_link: bool) -> Option<Blocks> {
+        let (blocks, end) = Self { size_shift, has_link, ..Self::new(part) }.pack_forward(0, |_| 0);
+        (end == part.entries.len()).then_some(blocks)
     }
 
     fn can_hold_each_entry(&self) -> bool {
@@ -171,7 +179,7 @@ impl<'a> Packer<'a> {
             end if end == self.shapes.len() => self.outer_fences[1],
             end => (get_length(end), self.get_shared_length(end)),
         };
-        size.count_bytes([low, high], is_first) <= UNIT_BYTES << self.size_shift
+        size.count_bytes([low, high], is_first && self.has_link) <= UNIT_BYTES << self.size_shift
     }
 
     /// Fills the block at `block_index` from `start`, while entries fit and `is_wanted` holds.
@@ -280,8 +288,7 @@ impl<'a> Packer<'a> {
         if self.node.level > 0 {
             return accept(self.pack_forward(0, |_| 0));
         }
-        let Node { low, high, entries, .. } = self.node;
-        if interpolate(entries.get_key(entries.len() - 1), low, high) < OPEN_RANGE_POSITION {
+        if self.node.is_run_end() {
             // Readers of a run's last leaf want its newest entries, so those have a fixed position.
             let mut blocks = accept(self.pack_forward(0, |_| 0))?;
             let gap = (self.get_block_count() - blocks.len()) << self.size_shift;

@@ -6,10 +6,11 @@ use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use fastrand::Rng;
 
 use super::block::{Block, CHECKSUM_BYTES, UNIT_BYTES, UNIT_COUNT, compute_checksum};
-use super::image::{Image, Layout, decode_node};
+use super::image::{Difference, Image, Layout, decode_node};
 use super::node::{Child, Node};
 use super::overflow;
 use super::split::{SplitHint, split_node};
+use crate::entries::StoredValue;
 use crate::key::Probe;
 use crate::request::Bytes;
 
@@ -82,29 +83,83 @@ fn at_most_one_valid_block_covers_a_key_during_a_commit() {
         let old_image = Image::encode(POINTER, &old, &old_layout);
         let new_image = Image::encode(POINTER, &new, &Layout::plan_any_size(&new).unwrap());
         let Some(difference) = old_image.compute_difference(POINTER, &new_image) else { continue };
-        let (mut memory, patches) = (store_image(&old_image), difference.list_patches(&new_image));
-        for (index, patch) in patches.iter().enumerate() {
-            // A crash before the last patch leaves the old node to the next holder of the lock.
-            assert_eq!(
-                Image::decode_locked(POINTER, &memory).unwrap().0,
-                old,
-                "seed {seed}, patch {index}"
+        apply_difference(
+            &mut store_image(&old_image),
+            &difference,
+            &new_image,
+            [&old, &new],
+            &mut random,
+        );
+    }
+}
+
+/// Applies a commit unit by unit in random order, and checks every state that a reader can see.
+fn apply_difference(
+    memory: &mut [u8],
+    difference: &Difference,
+    image: &Image,
+    [old, new]: [&Node; 2],
+    random: &mut Rng,
+) {
+    for patch in difference.list_patches(image) {
+        // A crash before the last patch leaves the old node to the next holder of the lock.
+        assert_eq!(&Image::decode_locked(POINTER, memory).unwrap().0, old);
+        let mut pieces: Vec<_> = patch.bytes.chunks(UNIT_BYTES).enumerate().collect();
+        random.shuffle(&mut pieces);
+        for (index, piece) in pieces {
+            memory[patch.offset + index * UNIT_BYTES..][..piece.len()].copy_from_slice(piece);
+            let blocks = list_valid_blocks(memory);
+            assert!(
+                blocks.is_sorted_by(
+                    |left, right| !left.is_last() && left.get_high() <= right.get_low()
+                )
             );
-            let mut pieces: Vec<_> = patch.bytes.chunks(UNIT_BYTES).enumerate().collect();
-            random.shuffle(&mut pieces);
-            for (piece_index, piece) in pieces {
-                memory[patch.offset + piece_index * UNIT_BYTES..][..piece.len()]
-                    .copy_from_slice(piece);
-                let blocks = list_valid_blocks(&memory);
-                for (key, _) in old.entries.iter() {
-                    let covering =
-                        blocks.iter().filter(|block| block.locate_probe(Probe::at(key)).is_eq());
-                    assert!(covering.count() <= 1, "seed {seed}");
+        }
+    }
+    assert_eq!(decode_node(POINTER, memory).as_ref(), Some(new));
+    assert_eq!(&Image::decode_locked(POINTER, memory).unwrap().0, new);
+}
+
+#[test]
+fn splices_of_a_growing_run_keep_the_image_whole() {
+    let mut splice_count = 0;
+    for seed in 0..200 {
+        let mut random = Rng::with_seed(seed);
+        let create_key = |number: u64| [&[1], &number.to_be_bytes()[..], &[7; 4]].concat();
+        let high = if seed % 4 == 0 { create_key(3000) } else { vec![2] };
+        let mut leaf = Node { low: create_key(0).into(), high: high.into(), ..Node::default() };
+        let mut image = Image::encode(POINTER, &leaf, &Layout::plan(&leaf, None).unwrap());
+        let (mut memory, lateness) = (store_image(&image), random.u64(1..400));
+        for step in 0..250 {
+            let old = leaf.clone();
+            let mut keys: Vec<_> = (0..random.usize(1..6))
+                .map(|_| create_key(step * 10 + random.u64(..lateness)))
+                .collect();
+            keys.sort();
+            for key in &keys {
+                match leaf.entries.search_key(key) {
+                    Ok(index) => leaf.entries.remove(index..index + 1),
+                    Err(index) => leaf.entries.insert(
+                        index,
+                        key,
+                        StoredValue::from_inline(&[9; 16][..random.usize(15..17)]),
+                    ),
                 }
             }
+            let mut difference = image.splice(POINTER, &leaf, [&keys[0], &keys[keys.len() - 1]]);
+            splice_count += usize::from(difference.is_some());
+            if difference.is_none() {
+                let Some(layout) = Layout::plan(&leaf, None) else { break };
+                let new_image = Image::encode(POINTER, &leaf, &layout);
+                difference =
+                    std::mem::replace(&mut image, new_image).compute_difference(POINTER, &image);
+            }
+            if let Some(difference) = difference {
+                apply_difference(&mut memory, &difference, &image, [&old, &leaf], &mut random);
+            }
         }
-        assert_eq!(decode_node(POINTER, &memory), Some(new), "seed {seed}");
     }
+    assert!(splice_count > 5000, "splice_count is {splice_count}");
 }
 
 #[test]
@@ -139,7 +194,7 @@ fn format_version_1_has_fixed_bytes() {
     node.entries.push(b"kc", b"22");
     let image = Image::encode(POINTER, &node, &Layout::plan(&node, None).unwrap());
     let expected: &[&[u8]] = &[
-        &[0b1011, 0, 0, 2, 0],
+        &[0b1011, 0, 2, 0],
         &[5, 0, 0, 0, 2, 0, 0, 0x10],
         b"\x01k",
         b"\x01\x01a\x00\x00",
@@ -149,7 +204,7 @@ fn format_version_1_has_fixed_bytes() {
     let mut expected = expected.concat();
     expected.resize(UNIT_BYTES - CHECKSUM_BYTES, 0);
     assert_eq!(image.bytes[CHECKSUM_BYTES..], expected);
-    assert_eq!(image.bytes[..CHECKSUM_BYTES], 16_047_189_180_628_119_891_u64.to_le_bytes());
+    assert_eq!(image.bytes[..CHECKSUM_BYTES], [13, 244, 149, 184, 58, 255, 166, 89]);
 }
 
 #[test]

@@ -250,17 +250,14 @@ impl Tree {
         let (extent, data) = (&hit.window.extent, &*hit.window.data);
         let (mut unit, mut block) = (hit.unit, hit.get_block());
         let (mut entry_count, mut unit_count) = (0, 0);
+        let find_block = |unit| Some((unit, extent.get_block(data, unit)?));
         loop {
             scan.emit_block(&block, unit != hit.unit);
             let next = match scan.is_reverse {
                 _ if scan.is_finished() => None,
-                true => (extent.units.start..unit)
-                    .rev()
-                    .find_map(|unit| Some((unit, extent.get_block(data, unit)?))),
+                true => (extent.units.start..unit).rev().find_map(find_block),
                 false if block.is_last() => None,
-                false => extent
-                    .get_block(data, block.get_next_unit())
-                    .map(|next| (block.get_next_unit(), next)),
+                false => (unit + block.get_unit_count()..extent.units.end).find_map(find_block),
             };
             let continues = |(_, next): &(usize, Block<'_>)| {
                 self.is_current(next, hit.is_via_link)

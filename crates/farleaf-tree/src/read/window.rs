@@ -65,7 +65,7 @@ impl Extent {
             let found =
                 (unit..self.units.end).find_map(|unit| Some((unit, self.get_block(bytes, unit)?)));
             unit = match found {
-                Some((unit, block)) if !block.is_last() => block.get_next_unit().max(unit + 1),
+                Some((unit, block)) if !block.is_last() => unit + block.get_unit_count(),
                 _ => self.units.end,
             };
             found

@@ -7,18 +7,21 @@
 
 use std::rc::Rc;
 
+use farleaf_fabric::SeededBug;
 use farleaf_pool::table::NodeState;
 use farleaf_pool::{PoolFull, Priority, SpareNode, wait_for_reply};
 
 use super::held::{Guard, LockedNode};
 use crate::entries::{Entries, StoredValue};
-use crate::format::image::{Image, Layout};
+use crate::format::image::{Difference, Image, Layout};
 use crate::format::node::{Child, Node, ROOT};
 use crate::format::split::{SplitHint, split_node};
 use crate::tree::Tree;
 
 /// The buffer of a node is compacted when replaced entries have grown it to this size.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+
+const PREFETCHED_ENTRY_COUNT: usize = 160;
 
 /// A node that the commit will link.
 struct NewNode {
@@ -38,6 +41,8 @@ impl Tree {
     ) -> Result<(), PoolFull> {
         let (pointer, max_entries) =
             (guard.get_slot().pointer, self.worker.options.max_node_entries);
+        guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
+        farleaf_fabric::prefetch(&guard.image.bytes[..]);
         let mut layout = Layout::plan(&guard.node, max_entries);
         if layout.is_none() && priority == Priority::Structure && hint.inserted.is_none() {
             // A node that has not grown is split only if no block size holds it.
@@ -50,10 +55,10 @@ impl Tree {
                 guard.node = restored.expect("the image was decoded before").0;
             })?,
         };
-        if guard.node.entries.get_byte_count() > MAX_BUFFER_BYTES {
-            guard.node.entries.compact();
-        }
-        self.write_image(guard, Image::encode(pointer, &guard.node, &layout)).await;
+        let image = Image::encode(pointer, &guard.node, &layout);
+        let difference = guard.image.compute_difference(pointer, &image);
+        guard.image = image;
+        self.write_difference(guard, difference).await;
         if pointer == ROOT {
             shed.iter().for_each(|guard| {
                 self.allocator.settle(guard.get_slot().pointer, NodeState::InUse)
@@ -69,28 +74,38 @@ impl Tree {
         self.commit_node(guard, &SplitHint::default(), Priority::Structure).await
     }
 
-    async fn write_image(&self, guard: &mut Guard, image: Image) {
+    /// Returns what to write for a leaf that has changed only between two keys, if its layout holds.
+    pub(super) fn splice_leaf(&self, guard: &mut Guard, keys: [&[u8]; 2]) -> Option<Difference> {
         let pointer = guard.get_slot().pointer;
-        let Some(difference) = guard.image.compute_difference(pointer, &image) else {
+        let LockedNode { node, image, .. } = &mut **guard;
+        let fits = self.worker.options.max_node_entries.is_none_or(|max| node.entries.len() <= max);
+        fits.then(|| image.splice(pointer, node, keys))?
+    }
+
+    /// Writes the part of `guard.image` that has changed, to the backup and then to the primary.
+    pub(super) async fn write_difference(&self, guard: &mut Guard, difference: Option<Difference>) {
+        let pointer = guard.get_slot().pointer;
+        let Some(mut difference) = difference else {
             return self.session.confirm_lock(&guard.lock).await;
         };
+        if self.fabric.has_bug(SeededBug("keep-moved-blocks")) {
+            difference.forget_retirements();
+        }
         self.session.wait_until_writable(pointer.node).await;
-        let patches = difference.list_patches(&image);
-        let skipped_count = if self.fabric.has_bug(farleaf_fabric::SeededBug("keep-moved-blocks")) {
-            patches.len() - 1
-        } else {
-            0
-        };
-        wait_for_reply(self.session.replicate(&guard.lock, &patches[skipped_count..])).await;
-        wait_for_reply(self.session.publish(&guard.lock, &patches[skipped_count..])).await;
-        drop(patches);
+        wait_for_reply(self.session.replicate(&guard.lock, difference.list_patches(&guard.image)))
+            .await;
+        wait_for_reply(self.session.publish(&guard.lock, difference.list_patches(&guard.image)))
+            .await;
         if guard.node.level > 0 {
             let mut cache = self.worker.cache.borrow_mut();
-            image
+            guard
+                .image
                 .iterate_blocks()
                 .for_each(|(unit, block)| cache.insert_block(pointer, unit, &block));
         }
-        guard.image = image;
+        if guard.node.entries.get_byte_count() > MAX_BUFFER_BYTES {
+            guard.node.entries.compact();
+        }
         self.update_statistics(|statistics| statistics.commits += 1);
     }
 

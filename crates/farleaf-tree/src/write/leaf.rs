@@ -10,7 +10,8 @@ use super::apply::{Changes, apply_inline_write};
 use super::held::{Guard, Slot};
 use super::operation::{Action, Answer, Operation};
 use super::run::Run;
-use crate::format::block::Block;
+use crate::format::block::{Block, UNIT_BYTES};
+use crate::key::compare_keys;
 use crate::options::WriteMode;
 use crate::read::window::{ALL_UNITS, Extent};
 use crate::request::Span;
@@ -19,6 +20,7 @@ use crate::tree::Tree;
 /// In `handover` mode, the lock is released after this many commits, so that other workers get it.
 const MAX_HANDOVERS: u32 = 8;
 const MAX_HANDOVER_BACKOFF: u32 = 4;
+const PREFETCHED_ENTRY_COUNT: usize = 20;
 /// Bound on the nodes' worth of entries in one commit.
 pub(super) const MAX_NODES_PER_COMMIT: usize = 48;
 
@@ -152,8 +154,9 @@ impl Tree {
             // Operations that time out during this wait are still reported as not applied.
             self.session.wait_until_writable(slot.pointer.node).await;
         }
-        guard.node.entries.prefetch_entries();
-        farleaf_fabric::prefetch(&guard.image.bytes[..]);
+        let image_bytes = &guard.image.bytes;
+        farleaf_fabric::prefetch(&image_bytes[image_bytes.len().saturating_sub(2 * UNIT_BYTES)..]);
+        guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
         let mut batch = self.take_batch(&slot);
         let is_elsewhere =
             |operation: &mut Operation| !guard.node.covers(operation.action.get_probe());
@@ -222,7 +225,17 @@ impl Tree {
         }
         self.measure_run(guard, &mut changes, initial_count);
         let priority = if changes.has_grown { Priority::Growth } else { Priority::Structure };
-        if self.commit_leaf(guard, &changes.hint, priority, changes.overflow).await.is_err() {
+        let shortcut = match find_changed_keys(batch, &answers) {
+            _ if guard.image.has_retired_block || !changes.overflow.is_empty() => None,
+            Some(keys) => self.splice_leaf(guard, keys).map(Some),
+            None => Some(None),
+        };
+        if let Some(difference) = shortcut {
+            self.write_difference(guard, difference).await;
+        } else if Box::pin(self.commit_leaf(guard, &changes.hint, priority, changes.overflow))
+            .await
+            .is_err()
+        {
             batch.retain(|operation| self.set_may_apply(operation, false));
             return false;
         }
@@ -234,4 +247,19 @@ impl Tree {
         }
         true
     }
+}
+
+/// Returns the lowest and the highest key of the writes that were applied.
+fn find_changed_keys<'a>(batch: &'a [Operation], answers: &[Answer]) -> Option<[&'a [u8]; 2]> {
+    let applied = batch
+        .iter()
+        .zip(answers)
+        .filter(|(_, answer)| matches!(answer, Answer::Written { applied: true, .. }));
+    let keys = applied.map(|(operation, _)| [operation.action.get_probe().key; 2]);
+    keys.reduce(|[first, last], [key, _]| {
+        [
+            if compare_keys(key, first).is_lt() { key } else { first },
+            if compare_keys(key, last).is_gt() { key } else { last },
+        ]
+    })
 }

@@ -23,6 +23,10 @@ pub(super) struct OverflowChanges {
 }
 
 impl OverflowChanges {
+    pub(super) fn is_empty(&self) -> bool {
+        self.linked.is_empty() && self.unlinked.is_empty()
+    }
+
     #[inline]
     pub(super) fn unlink_value(&mut self, value: Option<StoredValue<'_>>) {
         if let Some(value) = value.filter(|value| value.is_reference) {

@@ -10,7 +10,7 @@ use farleaf_pool::layout::Pointer;
 use super::apply::Changes;
 use super::held::Guard;
 use crate::format::split::RunDensity;
-use crate::key::{OPEN_RANGE_POSITION, interpolate};
+
 use crate::request::Bytes;
 use crate::tree::Tree;
 
@@ -71,7 +71,7 @@ impl Tree {
                 run.late_count.get() + changes.insert_count.min(initial_count - inserted.start()),
             );
         }
-        if interpolate(newest_key, &guard.node.low, &guard.node.high) < OPEN_RANGE_POSITION {
+        if guard.node.is_run_end() {
             changes.hint.density = run.measure_density(now, newest_key);
         }
     }
