@@ -23,7 +23,7 @@ fn read_sources(directories: &[&str]) -> String {
 /// that a scripted test names.
 fn list_unscripted_arguments(function: &str) -> BTreeSet<String> {
     let sources = read_sources(&["../farleaf-pool/src", "../farleaf-tree/src"]);
-    let scripts = read_sources(&["tests/scenarios", "tests/membership"]);
+    let scripts = read_sources(&["tests"]);
     let call = format!("{function}(");
     let arguments = sources.split(&call).skip(1).filter_map(|rest| rest.split(';').next());
     let literals = arguments.flat_map(|text| {

@@ -86,12 +86,11 @@ fn a_scan_over_an_emptied_range_costs_about_a_lookup() {
         let count_verbs = |cluster: &Cluster| cluster.network.get_executed_verb_count(worker);
         let initial_count = count_verbs(&cluster);
         let scan = Request::Scan { range: range.clone(), reverse, limit: 50 };
-        let round_trips = execute_all(&mut cluster, worker, [scan])[0].round_trips;
-        let verb_count = count_verbs(&cluster) - initial_count;
-        assert!(
-            round_trips <= 3 && verb_count <= 12,
-            "{round_trips} round trips, {verb_count} verbs"
-        );
+        // Many scans, so that the periodic verbs of the worker do not count.
+        let completions = execute_all(&mut cluster, worker, vec![scan; 100]);
+        let round_trips = completions.iter().map(|completion| completion.round_trips).max();
+        let verb_count = (count_verbs(&cluster) - initial_count) / 100;
+        assert!(round_trips <= Some(3) && verb_count <= 4, "{round_trips:?}, {verb_count} verbs");
     }
     cluster.finish();
 }
