@@ -46,9 +46,6 @@ pub const COMPUTE_SUBCOMMAND: &str = "chaos-compute";
 const AUDIT_THREAD_COUNT: usize = 4;
 /// The background work that the last faults and deletes left must finish within this time.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// A merge whose record was lost with a memory server waits for the sweep, which inspects about ten
-/// inner nodes per second.
-const SETTLE_TIMEOUT_PER_INNER_NODE: Duration = Duration::from_millis(300);
 const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs the faults and the checks, and writes the timeline. An error means that the run could not be
@@ -110,9 +107,10 @@ fn wait_for_clean_pool(options: &Options) -> Result<()> {
         if remainders.iter().all(|&count| count == 0) {
             return Ok(());
         }
-        let inner_node_count = report.nodes_by_level.iter().skip(1).sum::<u64>() as u32;
-        let timeout = SETTLE_TIMEOUT + SETTLE_TIMEOUT_PER_INNER_NODE * inner_node_count;
-        ensure!(start.elapsed() < timeout, "repairs remain after {timeout:?}: {report:?}");
+        ensure!(
+            start.elapsed() < SETTLE_TIMEOUT,
+            "repairs remain after {SETTLE_TIMEOUT:?}: {report:?}"
+        );
         thread::sleep(SETTLE_POLL_INTERVAL);
     }
 }

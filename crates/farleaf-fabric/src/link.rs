@@ -224,6 +224,12 @@ impl Link {
         self.in_flight.borrow().len()
     }
 
+    /// Returns when the oldest frame without a reply was sent.
+    #[inline]
+    pub fn get_oldest_send_time(&self) -> Option<Timestamp> {
+        self.in_flight.borrow().front().map(|pending| pending.sent_at)
+    }
+
     /// For the driver: returns whether to drop the connection, because the link has failed or the
     /// driver holds the only reference to it.
     pub fn is_finished(self: &Rc<Self>) -> bool {

@@ -9,7 +9,9 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use farleaf_fabric::{Address, Fabric, LeaseId, Link, ReplyData, SeededBug, Spawner, Ticket};
+use farleaf_fabric::{
+    Address, Fabric, LeaseId, Link, ReplyData, SeededBug, Spawner, Ticket, Timestamp,
+};
 
 use crate::cluster::{Lease, Replica, Shard, Supervisor};
 use crate::directory::Directory;
@@ -19,6 +21,9 @@ use crate::lock_list::LockLists;
 use crate::scratch::ScratchLayout;
 
 const MAX_BACKOFF: Duration = Duration::from_millis(50);
+/// A reply is overdue after this time and [`OVERDUE_ROUND_TRIPS`].
+const MIN_OVERDUE_TIME: Duration = Duration::from_millis(20);
+const OVERDUE_ROUND_TRIPS: u32 = 32;
 
 /// One worker's access to the pool, from joining until the first failure.
 pub struct Session {
@@ -171,11 +176,27 @@ impl Session {
         self.supervisor.is_writable(self.lease.configuration.geometry.get_shard(node))
     }
 
-    /// Waits until the shard of `node` has two complete replicas and is not being moved.
+    /// Returns whether the reply to something that was sent at `sent_at` is overdue. No further
+    /// write should then be sent that way, since a failure would make its outcome unknown.
+    #[inline]
+    pub fn is_overdue(&self, sent_at: Timestamp) -> bool {
+        let now = self.fabric.get_time();
+        now > sent_at + MIN_OVERDUE_TIME
+            && now > sent_at + self.fabric.get_round_trip() * OVERDUE_ROUND_TRIPS
+    }
+
+    /// Waits until the shard of `node` has two complete replicas and is not being moved, and for
+    /// a reply from a replica whose server is overdue.
     pub async fn wait_until_writable(&self, node: NodeId) {
         if !self.is_writable(node) && !self.fabric.has_bug(SeededBug("write-with-one-copy")) {
             let shard = self.lease.configuration.geometry.get_shard(node);
             self.supervisor.clone().wait_until_writable(shard).await;
+        }
+        let shard = self.get_shard(node);
+        for link in [self.get_link(shard.backup), self.get_link(shard.primary)] {
+            if link.get_oldest_send_time().is_some_and(|sent_at| self.is_overdue(sent_at)) {
+                wait_for_reply(link.ping()).await;
+            }
         }
     }
 

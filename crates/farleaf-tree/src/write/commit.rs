@@ -55,10 +55,15 @@ impl Tree {
                 guard.node = restored.expect("the image was decoded before").0;
             })?,
         };
+        let mut adoptions = Vec::new();
+        for new in shed.iter().filter(|new| new.node.level > 0) {
+            adoptions.extend(Box::pin(self.adopt_merges(new)).await);
+        }
         let image = Image::encode(pointer, &guard.node, &layout);
         let difference = guard.image.compute_difference(pointer, &image);
         guard.image = image;
         self.write_difference(guard, difference).await;
+        adoptions.into_iter().for_each(|adoption| self.start_adopted_merges(adoption));
         if pointer == ROOT {
             shed.iter().for_each(|guard| {
                 self.allocator.settle(guard.get_slot().pointer, NodeState::InUse)

@@ -12,7 +12,7 @@ use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
 use super::message::{Message, decode_message, encode_answer, encode_release, encode_request};
-use super::operation::{Answer, Operation, Origin};
+use super::operation::{Action, Answer, Operation, Origin};
 use crate::key::{Probe, join_key};
 use crate::range_map::RangeMap;
 use crate::request::{Bytes, Cause, Span};
@@ -23,6 +23,9 @@ const HINT_LINGERS: u32 = 8;
 const BALANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker hands off a leaf only if it commits this many operations per interval beyond its own.
 const MIN_HANDOFF_SURPLUS: u32 = 1000;
+/// A failed holder is fenced within this time. An operation that is unanswered for longer waits for
+/// something else, such as a shard without a backup, and must not block the writes of other leaves.
+const MAX_STALL: Duration = Duration::from_secs(3);
 
 /// The worker that probably holds the leaves from `low` to the high fence that the hint is under.
 struct Hint {
@@ -31,11 +34,19 @@ struct Hint {
     used_at: Timestamp,
 }
 
+struct SentOperation {
+    operation: Operation,
+    stream_offset: u64,
+    sent_at: Timestamp,
+}
+
 /// Both directions of the exchange with one other worker.
 #[derive(Default)]
 struct Peer {
-    /// Operations sent from `first_sequence` on, with their stream offsets. Answered ones are `None`.
-    sent: VecDeque<Option<(Operation, u64)>>,
+    /// Operations sent from `first_sequence` on. Answered ones are `None`, and the first is not.
+    sent: VecDeque<Option<SentOperation>>,
+    /// Writes that wait while the peer is stalled. If it fails, their outcome is still known.
+    deferred: Vec<Operation>,
     first_sequence: u32,
     last_received_answer: u32,
     received_count: u32,
@@ -97,17 +108,40 @@ impl Tree {
 
     #[inline]
     pub(super) fn delegate_operation(&self, holder: LeaseId, operation: Operation) {
+        let mut peers = self.delegation.peers.borrow_mut();
+        let peer = peers.entry(holder).or_default();
+        if self.is_stalled(peer) && matches!(operation.action, Action::Write(_)) {
+            peer.deferred.push(operation);
+        } else {
+            self.send_operation(holder, peer, operation);
+        }
+    }
+
+    #[inline]
+    fn send_operation(&self, holder: LeaseId, peer: &mut Peer, operation: Operation) {
         if self.set_may_apply(&operation, true) {
-            let offset =
+            let stream_offset =
                 self.mailbox.send(holder, |stream| encode_request(stream, &operation.action));
-            self.delegation
-                .peers
-                .borrow_mut()
-                .entry(holder)
-                .or_default()
-                .sent
-                .push_back(Some((operation, offset)));
+            let sent_at = self.fabric.get_time();
+            peer.sent.push_back(Some(SentOperation { operation, stream_offset, sent_at }));
             self.update_statistics(|statistics| statistics.delegated_sent += 1);
+        }
+    }
+
+    /// Returns whether the answer to the oldest operation at `peer` is overdue.
+    #[inline]
+    fn is_stalled(&self, peer: &Peer) -> bool {
+        let Some(Some(oldest)) = peer.sent.front() else { return false };
+        self.session.is_overdue(oldest.sent_at)
+            && self.fabric.get_time() < oldest.sent_at + MAX_STALL
+    }
+
+    fn send_deferred(&self, holder: LeaseId, peer: &mut Peer) {
+        if !peer.deferred.is_empty() && !self.is_stalled(peer) {
+            self.fabric.count_event("delegation_resumed");
+            for operation in std::mem::take(&mut peer.deferred) {
+                self.send_operation(holder, peer, operation);
+            }
         }
     }
 
@@ -156,7 +190,9 @@ impl Tree {
                 peer.last_received_answer =
                     peer.last_received_answer.wrapping_add_signed(sequence_step);
                 let index = peer.last_received_answer.wrapping_sub(peer.first_sequence) as usize;
-                let Some((operation, _)) = peer.sent.get_mut(index).and_then(Option::take) else {
+                let Some(SentOperation { operation, .. }) =
+                    peer.sent.get_mut(index).and_then(Option::take)
+                else {
                     return;
                 };
                 while peer.sent.pop_front_if(|sent| sent.is_none()).is_some() {
@@ -196,6 +232,9 @@ impl Tree {
             self.fabric.sleep(BALANCE_INTERVAL.max(self.get_linger())).await;
             let (now, hint_lifetime) = (self.fabric.get_time(), self.get_linger() * HINT_LINGERS);
             self.delegation.hints.borrow_mut().retain(|hint| now - hint.used_at < hint_lifetime);
+            for (&holder, peer) in self.delegation.peers.borrow_mut().iter_mut() {
+                self.send_deferred(holder, peer);
+            }
 
             let runs = self.take_run_loads();
             let own_count = self.delegation.own_count.take();
@@ -231,15 +270,19 @@ impl Receiver for Tree {
             consumed_count = bytes.len() - rest.len();
             self.handle_message(sender, message);
         }
+        if let Some(peer) = self.delegation.peers.borrow_mut().get_mut(&sender) {
+            self.send_deferred(sender, peer);
+        }
         consumed_count
     }
 
     fn handle_peer_end(self: Rc<Self>, peer: LeaseId, unread_offset: u64) {
         self.delegation.hints.borrow_mut().retain(|hint| hint.holder != peer);
-        let sent = self.delegation.peers.borrow_mut().remove(&peer).unwrap_or_default().sent;
-        for (operation, offset) in sent.into_iter().flatten() {
+        let Peer { sent, deferred, .. } =
+            self.delegation.peers.borrow_mut().remove(&peer).unwrap_or_default();
+        for SentOperation { operation, stream_offset, .. } in sent.into_iter().flatten() {
             match operation.origin {
-                Origin::Request(id) if offset < unread_offset => {
+                Origin::Request(id) if stream_offset < unread_offset => {
                     self.fabric.count_event("holder_failed_after_reading");
                     self.worker.pending.fail(id, Cause::HolderFailed);
                 }
@@ -249,5 +292,6 @@ impl Receiver for Tree {
                 }
             }
         }
+        deferred.into_iter().for_each(|operation| self.retry_operation(operation));
     }
 }

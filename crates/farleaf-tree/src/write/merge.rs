@@ -7,12 +7,15 @@
 //! 5. Remove it from the parent.
 //!
 //! Each step checks whether it is still needed, so any number of workers can run a merge.
+//!
+//! The merger records an intent on the parent, so that its recoverer finds the marks. A worker that
+//! moves marks to another node, by a split or a merge of the parent, *adopts* their merges.
 
 use std::rc::Rc;
 
 use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::Pointer;
-use farleaf_pool::{PoolFull, Priority};
+use farleaf_pool::{Intent, PoolFull, Priority};
 use futures::future::join_all;
 
 use super::held::Guard;
@@ -30,7 +33,33 @@ const MAX_MARKED_RUN_BYTES: usize = 1536;
 /// A child and its high fence.
 pub(super) type Separator = (Pointer, Bytes);
 
+/// The marked children that a commit moves to a node, and the intent on that node.
+pub(super) struct Adoption {
+    _intent: Intent,
+    level: u8,
+    marked: Vec<Separator>,
+}
+
 impl Tree {
+    /// Records an intent on `parent` if it has marked children. It precedes the commit that moves
+    /// them there, and [`Tree::start_adopted_merges`] follows that commit.
+    pub(super) async fn adopt_merges(&self, parent: &Guard) -> Option<Adoption> {
+        let level = parent.node.level.checked_sub(1)?;
+        let marked =
+            Some(list_marked_children(&parent.node)).filter(|marked| !marked.is_empty())?;
+        let _intent = self.session.record_intent(parent.get_slot().pointer).await;
+        Some(Adoption { _intent, level, marked })
+    }
+
+    pub(super) fn start_adopted_merges(self: &Rc<Self>, adoption: Adoption) {
+        self.fabric.count_event("merge_adopted");
+        let tree = self.clone();
+        self.spawner.spawn(async move {
+            _ = tree.finish_merges(adoption.level, &adoption.marked).await;
+            drop(adoption);
+        });
+    }
+
     /// Merges each of `nodes`, which are at `level` and in key order, into its right sibling. It
     /// skips those that have changed their parent. Returns whether it merged any.
     pub(super) async fn merge_nodes(self: &Rc<Self>, level: u8, nodes: &[Separator]) -> bool {
@@ -128,7 +157,9 @@ impl Tree {
                 entries.extend_from(&node.entries, 0..node.entries.len());
             }
             right.node.entries = entries;
+            let adoption = self.adopt_merges(&right).await;
             self.commit_node(&mut right, &SplitHint::default(), Priority::Structure).await?;
+            adoption.into_iter().for_each(|adoption| self.start_adopted_merges(adoption));
             self.index_leaf(right.get_slot(), &right.node);
             self.update_statistics(|statistics| statistics.merges += absorbed.len() as u64);
             // The last child of each absorbed node now has a right sibling in the same parent.
