@@ -177,7 +177,10 @@ impl<'a> Attempt<'a> {
         self.lease.borrow_mut().members[member] = Some(open.clone());
         self.changed.notify_all();
         let end = monitor_link(self.fabric, id, &open.link).await;
-        self.joiner.record_session_end(&end);
+        // After an eviction the next survey need not wait for the previous suspect.
+        if end.get_suspect().is_some() {
+            self.joiner.record_session_end(&end);
+        }
         Err(end.into())
     }
 
@@ -351,6 +354,7 @@ impl<'a> Attempt<'a> {
         self.joiner.set_last_error(self.get_error(suspect));
         lease.report_suspect(suspect, true);
         let mut is_due = false;
+        let fast_until = self.fabric.get_time() + get_silence_timeout(self.fabric);
         loop {
             let tally = lease.count_reports(suspect).await?;
             let mut error = self.get_error(suspect);
@@ -370,11 +374,36 @@ impl<'a> Attempt<'a> {
             }
             self.joiner.set_last_error(error);
             is_due = is_lost;
+            // Most workers report within a few ticks of each other. After that, the fault is
+            // probably one link, or the eviction is refused, and polling slows down.
+            let is_recent = self.fabric.get_time() < fast_until;
+            let is_awaiting_majority = is_recent && !is_lost && tally.rank == 0;
             // The interval grows with the rank, so the total work is logarithmic in the number of
             // workers, and one of them is normally done before the next one starts.
             let step = 2 * POLL_INTERVAL + 12 * self.fabric.get_round_trip();
-            self.fabric.sleep((step * 2 * tally.rank).min(MAX_VOTE_INTERVAL)).await;
-            sleep_randomly(self.fabric, step).await;
+            let delay = async {
+                self.fabric.sleep((step * 2 * tally.rank).min(MAX_VOTE_INTERVAL)).await;
+                sleep_randomly(
+                    self.fabric,
+                    if is_awaiting_majority { POLL_INTERVAL } else { step },
+                )
+                .await;
+            };
+            if is_recent {
+                select(pin!(delay), pin!(self.probe_epoch(lease))).await;
+            } else {
+                delay.await;
+            }
+        }
+    }
+
+    /// Sends frames more often than the heartbeats do, so that a link fails as soon as another
+    /// worker has raised the epoch.
+    async fn probe_epoch(&self, lease: &PartialLease) -> Infallible {
+        let links: Vec<_> = lease.list_links().collect();
+        loop {
+            self.fabric.sleep(POLL_INTERVAL).await;
+            _ = links[self.fabric.choose_index(links.len())].1.ping().await;
         }
     }
 

@@ -9,6 +9,8 @@ use futures::future::{Either, select};
 use super::error::SessionEnd;
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
+/// A link gets a heartbeat once it has had no reply for this long.
+const HEARTBEAT_SILENCE: Duration = Duration::from_millis(100);
 const MIN_SILENCE: Duration = Duration::from_millis(600);
 const MIN_SILENT_ROUND_TRIPS: u32 = 20;
 
@@ -47,10 +49,9 @@ async fn wait_for_silence(fabric: &Fabric, lease: LeaseId, link: &Link) -> Durat
     while silence < get_silence_timeout(fabric) {
         let earlier_count = link.get_reply_count();
         wait_for_tick(fabric, lease).await;
-        let reply_count = link.get_reply_count() - earlier_count;
-        silence = if reply_count == 0 { silence + TICK } else { Duration::ZERO };
-        // One reply may be that of the previous heartbeat. More show other traffic.
-        if reply_count <= 1 {
+        let has_replied = link.get_reply_count() > earlier_count;
+        silence = if has_replied { Duration::ZERO } else { silence + TICK };
+        if silence >= HEARTBEAT_SILENCE {
             link.ping();
         }
     }

@@ -23,8 +23,9 @@ use super::upkeep::Upkeep;
 
 /// After one formatted server has answered, the others get this long.
 const SURVEY_GRACE: Duration = Duration::from_millis(20);
-/// The proposer of a planned change waits at most this long for the sessions to close.
-const CLOSE_TIMEOUT: Duration = Duration::from_millis(300);
+/// The proposer of a planned change waits at most this long for the sessions to close. A busy
+/// session needs several hundred milliseconds, and a forced close causes unknown outcomes.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The other workers take over from the proposer at a random time between one and two of these
 /// after [`CLOSE_TIMEOUT`].
 const TAKEOVER_DELAY: Duration = Duration::from_millis(100);

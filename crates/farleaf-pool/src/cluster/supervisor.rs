@@ -37,7 +37,7 @@ impl Supervisor {
         self.upkeep.transfers.wait_until_writable(shard).await;
     }
 
-    /// Waits until a next configuration is accepted. The caller then has about 300 ms to finish
+    /// Waits until a next configuration is accepted. The caller then has about 1 s to finish
     /// its writes and close the links, before the new epoch ends the lease.
     pub async fn wait_for_planned_change(&self) {
         self.upkeep.wait_for_accepted_change().await;

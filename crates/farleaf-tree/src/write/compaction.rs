@@ -125,12 +125,12 @@ impl Tree {
     }
 
     /// Merges underfull neighbours among the children of `parent` at `indexes`, which ascend, and
-    /// posts the unposted nodes that it finds between them.
+    /// posts the unposted nodes that it finds between them. Returns whether it merged any.
     pub(super) async fn compact_children(
         self: &Rc<Self>,
         parent: &Node,
         indexes: impl IntoIterator<Item = usize>,
-    ) {
+    ) -> bool {
         let inspect = async |index: usize| (index, self.measure_child(parent, index).await);
         let fills = join_all(indexes.into_iter().map(inspect)).await;
         let mut merged = Vec::<Separator>::new();
@@ -168,6 +168,7 @@ impl Tree {
         group_ends.into_iter().for_each(|index| {
             self.schedule_compaction(level, Bytes::from_slice(parent.get_child_high(index)))
         });
+        has_merged
     }
 
     /// Returns the fill of a child, or `None` if it is in use or is not next to the previous child.

@@ -16,6 +16,9 @@ use crate::tree::Tree;
 
 /// All workers together inspect about one parent per interval.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// Each step without work lengthens the shortest interval of one worker by this, up to the maximum.
+const SWEEP_BACKOFF_STEP: Duration = Duration::from_millis(50);
+const MAX_SWEEP_BACKOFF: Duration = Duration::from_millis(800);
 /// Bound on the children that one step of the sweep reads.
 const SWEEP_CHILD_COUNT: usize = 64;
 /// The allocation tables that one step of the sweep reads.
@@ -85,8 +88,11 @@ impl Tree {
         let (mut level, mut cursor) = (1, Bytes::new());
         let mut is_first_step = true;
         let mut group_index = self.fabric.choose_index(1 << 24);
+        let mut backoff = Duration::ZERO;
         loop {
-            let mean = SWEEP_INTERVAL * self.session.directory.get_lease_count() as u32;
+            backoff = MAX_SWEEP_BACKOFF.min(backoff + SWEEP_BACKOFF_STEP);
+            let mean =
+                backoff.max(SWEEP_INTERVAL * self.session.directory.get_lease_count() as u32);
             let jitter =
                 Duration::from_nanos(self.fabric.choose_index(mean.as_nanos() as usize) as u64);
             self.fabric.sleep(mean / 2 + jitter).await;
@@ -106,12 +112,15 @@ impl Tree {
             let marked = list_marked_children(&parent);
             if !marked.is_empty() {
                 self.fabric.count_event("merge_swept");
+                backoff = Duration::ZERO;
                 _ = self.finish_merges(level - 1, &marked).await;
                 continue;
             }
             let start = parent.find_child(Probe::at(&cursor));
             let end = parent.entries.len().min(start + SWEEP_CHILD_COUNT);
-            self.compact_children(&parent, start.saturating_sub(1)..end).await;
+            if self.compact_children(&parent, start.saturating_sub(1)..end).await {
+                backoff = Duration::ZERO;
+            }
             cursor = Bytes::from_slice(parent.get_child_high(end - 1));
             level += u8::from(cursor.is_empty());
         }
