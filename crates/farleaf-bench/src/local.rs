@@ -132,6 +132,7 @@ impl LocalArguments {
         let full_scan = coordinator.verify_entries()?;
         deployment.stop_resp_servers();
         report.add_full_scan(&full_scan, Some(deployment.get_used_bytes()?));
+        report.epoch = deployment.get_status()?.map(|status| status.epoch);
         if self.check {
             report.add_check(deployment.check_pool()?);
         }

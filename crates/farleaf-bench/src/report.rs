@@ -80,6 +80,8 @@ pub(crate) struct StepReport {
     late_writes: u64,
     unjudged_answers: u64,
     dropped_reads: u64,
+    /// Sessions of generators that ended by a failure or a change of the configuration.
+    sessions_lost: u64,
     wire_bytes_per_op: f64,
     frames_per_op: f64,
     verbs_per_op: f64,
@@ -141,6 +143,8 @@ pub(crate) struct Report {
     #[serde(flatten)]
     headline: StepReport,
     pool_bytes_per_entry: Option<f64>,
+    /// The epoch of the pool at the end. It is 1 if no memory server was ever evicted or added.
+    pub(crate) epoch: Option<u64>,
     pub(crate) load: Option<PassReport>,
     full_scan: Option<PassReport>,
     check: Option<CheckReport>,
@@ -166,6 +170,7 @@ impl Report {
             p99_limit_ms: plan.p99_limit.as_secs_f64() * 1e3,
             headline: StepReport::default(),
             pool_bytes_per_entry: None,
+            epoch: None,
             load: None,
             full_scan: None,
             check: None,
@@ -226,6 +231,7 @@ impl Report {
             late_writes: record.findings.late_writes,
             unjudged_answers: record.findings.count_unjudged_answers(),
             dropped_reads: record.findings.dropped_reads,
+            sessions_lost: get_counter("sessions_lost") as u64,
             wire_bytes_per_op: (get_counter("sent_bytes") + get_counter("received_bytes"))
                 / operation_count,
             frames_per_op: get_counter("frame_count") / operation_count,
@@ -292,6 +298,7 @@ impl Report {
         self.headline = StepReport {
             wrong_answers: totals.wrong_answers,
             failed_operations: totals.failed_operations + summary.failed_operations,
+            sessions_lost: totals.sessions_lost + summary.sessions_lost,
             late_writes: totals.late_writes + summary.late_writes,
             ..if self.steps.is_empty() || is_better { &summary } else { totals }.clone()
         };

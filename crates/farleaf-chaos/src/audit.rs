@@ -1,13 +1,17 @@
 //! Checks each finished generation, and deletes it from the pool.
 
 use std::ops::Bound;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use farleaf::{Bytes, Entries, Error, KeyRange, Request, Response, blocking, keys};
+use farleaf::{
+    Bytes, Condition, Entries, Error, KeyRange, Request, Response, Write, blocking, keys,
+};
 use farleaf_history::History;
+use futures::executor::block_on;
+use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::clock::Clock;
@@ -29,12 +33,25 @@ pub(crate) struct Auditor<'a> {
     client: blocking::Client,
     clock: Clock,
     recorder: &'a Recorder,
+    deletes_singly: bool,
+    /// The keys and values of the generations that were deleted.
+    deleted_bytes: AtomicU64,
     violations: Mutex<Vec<String>>,
 }
 
 impl<'a> Auditor<'a> {
-    pub(crate) fn new(client: blocking::Client, clock: Clock, recorder: &'a Recorder) -> Self {
-        Self { client, clock, recorder, violations: Mutex::default() }
+    pub(crate) fn new(
+        client: blocking::Client,
+        clock: Clock,
+        recorder: &'a Recorder,
+        deletes_singly: bool,
+    ) -> Self {
+        let (deleted_bytes, violations) = Default::default();
+        Self { client, clock, recorder, deletes_singly, deleted_bytes, violations }
+    }
+
+    pub(crate) fn get_deleted_bytes(&self) -> u64 {
+        self.deleted_bytes.load(Ordering::Relaxed)
     }
 
     pub(crate) fn report_violation(&self, description: String) {
@@ -104,8 +121,15 @@ impl<'a> Auditor<'a> {
         }
         for depot in 0..DEPOT_COUNT {
             let range = get_generation_range(depot, generation);
-            self.scan_range(range.clone(), &mut history)?;
-            self.execute_request(&Request::DeleteRange(range.clone()), &mut history)?;
+            let pages = self.scan_range(range.clone(), &mut history)?;
+            if self.deletes_singly {
+                pages.iter().try_for_each(|page| self.delete_keys(page, &mut history))?;
+            } else {
+                self.execute_request(&Request::DeleteRange(range.clone()), &mut history)?;
+            }
+            let entries = pages.iter().flat_map(Entries::iter);
+            let byte_count: usize = entries.map(|(key, value)| key.len() + value.len()).sum();
+            self.deleted_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
             self.scan_range(range, &mut history)?;
         }
         self.check_history(history);
@@ -120,36 +144,71 @@ impl<'a> Auditor<'a> {
         }
     }
 
-    fn scan_range(&self, mut range: KeyRange, history: &mut History<Bytes>) -> Result<()> {
+    /// Returns the pages of `range`.
+    fn scan_range(
+        &self,
+        mut range: KeyRange,
+        history: &mut History<Bytes>,
+    ) -> Result<Vec<Entries>> {
+        let mut pages = Vec::new();
         loop {
             let request =
                 Request::Scan { range: range.clone(), reverse: false, limit: PAGE_ENTRIES };
-            match self.execute_request(&request, history)? {
-                Response::Page { entries, is_last: false } if !entries.is_empty() => {
-                    range.start = Bound::Excluded(entries.get_key(entries.len() - 1).into());
-                }
-                _ => return Ok(()),
+            let Response::Page { entries, is_last } = self.execute_request(&request, history)?
+            else {
+                bail!("a scan returned no page")
+            };
+            let last_key = entries.len().checked_sub(1).map(|index| entries.get_key(index).into());
+            pages.push(entries);
+            match last_key {
+                Some(key) if !is_last => range.start = Bound::Excluded(key),
+                _ => return Ok(pages),
             }
         }
     }
 
-    /// Repeats `request` until it succeeds, and records every attempt.
+    /// Deletes the keys of `page` concurrently, and repeats the deletes that fail.
+    fn delete_keys(&self, page: &Entries, history: &mut History<Bytes>) -> Result<()> {
+        let create_delete = |(key, _): (&[u8], _)| {
+            let (key, condition) = (key.into(), Condition::Always);
+            Request::Write(Write { key, value: None, condition, return_previous: false })
+        };
+        self.execute_requests(page.iter().map(create_delete).collect(), history).map(drop)
+    }
+
     fn execute_request(&self, request: &Request, history: &mut History<Bytes>) -> Result<Response> {
-        let deadline = self.clock.get_time() + PROGRESS_TIMEOUT;
+        Ok(self.execute_requests(vec![request.clone()], history)?.remove(0))
+    }
+
+    /// Runs `requests` concurrently, repeats each until it succeeds, and records every attempt.
+    /// Returns the responses in the order of their success.
+    fn execute_requests(
+        &self,
+        mut requests: Vec<Request>,
+        history: &mut History<Bytes>,
+    ) -> Result<Vec<Response>> {
+        let (client, deadline) = (self.client.as_async(), self.clock.get_time() + PROGRESS_TIMEOUT);
+        let mut responses = Vec::new();
         loop {
             let start = self.clock.get_time();
-            let result = self.client.execute(request.clone());
+            let results = block_on(join_all(requests.iter().cloned().map(|it| client.execute(it))));
             let end = self.clock.get_time();
-            let interval =
-                create_interval(start, end, result.as_ref().is_err_and(Error::may_have_applied));
-            history.record_request(interval, request, &result, Bytes::from_slice);
-            match result {
-                Ok(response) => return Ok(response),
-                Err(error) if end > deadline => {
-                    bail!("an audit request still fails after {PROGRESS_TIMEOUT:?}: {error}")
+            for (request, result) in std::mem::take(&mut requests).into_iter().zip(results) {
+                let is_unknown = result.as_ref().is_err_and(Error::may_have_applied);
+                let interval = create_interval(start, end, is_unknown);
+                history.record_request(interval, &request, &result, Bytes::from_slice);
+                match result {
+                    Ok(response) => responses.push(response),
+                    Err(error) if end > deadline => {
+                        bail!("an audit request still fails after {PROGRESS_TIMEOUT:?}: {error}")
+                    }
+                    Err(_) => requests.push(request),
                 }
-                Err(_) => thread::sleep(RETRY_DELAY),
             }
+            if requests.is_empty() {
+                return Ok(responses);
+            }
+            thread::sleep(RETRY_DELAY);
         }
     }
 }

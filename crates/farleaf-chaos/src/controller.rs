@@ -11,6 +11,7 @@ use crate::audit::{Auditor, MAX_VIOLATIONS};
 use crate::clock::Clock;
 use crate::cluster::Cluster;
 use crate::faults::{Fault, Schedule, Step};
+use crate::locks::LockSampler;
 use crate::recorder::Recorder;
 use crate::recovery::{BASELINE_PERIOD, measure_recovery};
 use crate::report::FaultRecord;
@@ -61,6 +62,8 @@ impl Controller<'_> {
     }
 
     fn run_fault(&mut self, fault: &Fault) -> Result<()> {
+        let start_sampler = || LockSampler::start(self.cluster.list_memory_addresses(), self.clock);
+        let lock_sampler = fault.kind.is_compute_fault().then(start_sampler);
         self.recorder.start_sampling();
         thread::sleep(BASELINE_PERIOD);
         // An eviction that the previous fault triggered may have begun only after its end.
@@ -93,10 +96,26 @@ impl Controller<'_> {
         let mut samples = self.recorder.stop_sampling();
         samples.retain(|sample| survivors.contains(&sample.stream));
         let recovery = measure_recovery(samples, &starts);
-        let record = FaultRecord { kind: fault.kind, start: starts[0], end, recovery };
+        // The sampler fails if the configuration changes. The final check covers those locks.
+        let locks_free = lock_sampler
+            .and_then(|sampler| sampler.stop().ok())
+            .map(|time| time.saturating_sub(starts[0]));
+        let status = admin::get_status(&self.cluster.create_options());
+        let used_bytes = status.ok().map(|status| status.used_bytes);
+        let record = FaultRecord {
+            kind: fault.kind,
+            start: starts[0],
+            end,
+            recovery,
+            locks_free,
+            used_bytes,
+        };
         eprintln!("fault {}: {record}", self.faults.len() + 1);
-        if fault.kind.is_compute_fault() && recovery.max_write_stall > self.settings.lock_bound {
-            let bound = self.settings.lock_bound;
+        let bound = self.settings.lock_bound;
+        if let Some(time) = locks_free.filter(|&time| time > bound) {
+            self.auditor.report_violation(format!("a lock was held for {time:?}: {record}"));
+        }
+        if fault.kind.is_compute_fault() && recovery.max_write_stall > bound {
             self.auditor.report_violation(format!("a write waited more than {bound:?}: {record}"));
         }
         self.faults.push(record);

@@ -10,6 +10,7 @@ mod cluster;
 mod compute;
 mod controller;
 mod faults;
+mod locks;
 mod network;
 mod protocol;
 mod recorder;
@@ -38,6 +39,7 @@ use crate::clock::Clock;
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::recorder::Recorder;
+use crate::report::Space;
 use crate::timeline::Timeline;
 
 /// The subcommand under which the current executable must call [`run_compute_server`].
@@ -61,7 +63,8 @@ pub fn run_chaos(settings: &Settings) -> Result<Report> {
     let mut cluster = Cluster::start(settings, assignment.clone(), recorder.clone())?;
     let client =
         blocking::Client::connect(&assignment.configure_options(cluster.create_options()))?;
-    let auditor = &Auditor::new(client, clock, &recorder);
+    let auditor = &Auditor::new(client, clock, &recorder, settings.single_deletes);
+    let capacity_bytes = admin::get_status(&cluster.create_options())?.capacity_bytes;
     let archive = auditor.store_archive()?;
 
     let mut faults = Vec::new();
@@ -87,7 +90,8 @@ pub fn run_chaos(settings: &Settings) -> Result<Report> {
     }
     let violations = auditor.close();
     recorder.get_timeline().write_svg(path, &faults)?;
-    Ok(Report::new(seed, load_end - load_start, recorder.get_totals(), &faults, violations))
+    let space = Space::new(capacity_bytes, auditor.get_deleted_bytes(), &faults);
+    Ok(Report::new(seed, load_end - load_start, recorder.get_totals(), &faults, space, violations))
 }
 
 /// Waits until recovery and the background sweep have nothing left to repair.

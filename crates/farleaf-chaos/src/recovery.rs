@@ -34,8 +34,8 @@ pub(crate) struct Sample {
 /// The effect of one fault on the survivors. Times run from the start of the fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Recovery {
-    /// When no single-key write was blocked any more, so no lock of the victim was in the way.
-    pub(crate) locks_free: Duration,
+    /// When no single-key write was blocked any more.
+    pub(crate) writes_resume: Duration,
     pub(crate) reads_resume: Duration,
     pub(crate) tail_inserts_resume: Duration,
     pub(crate) throughput_recovers: Duration,
@@ -59,7 +59,7 @@ pub(crate) fn measure_recovery(mut samples: Vec<Sample>, starts: &[Duration]) ->
     };
     let writes = select(WRITE_CLASSES);
     Recovery {
-        locks_free: measure_longest(WRITE_CLASSES),
+        writes_resume: measure_longest(WRITE_CLASSES),
         reads_resume: measure_longest(&[Class::Read]),
         tail_inserts_resume: measure_longest(&[Class::TailInsert]),
         throughput_recovers: measure_throughput_recovery(&samples, fault_start),
@@ -133,7 +133,7 @@ mod tests {
         });
         samples.extend(create_samples(Class::Read, |start_ms| (start_ms + 2, Outcome::Succeeded)));
         let expected = Recovery {
-            locks_free: Duration::from_millis(800),
+            writes_resume: Duration::from_millis(800),
             reads_resume: Duration::from_millis(2),
             tail_inserts_resume: Duration::from_millis(800),
             throughput_recovers: Duration::from_millis(800),

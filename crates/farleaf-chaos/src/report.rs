@@ -18,6 +18,50 @@ pub(crate) struct FaultRecord {
     /// When its disruptions were reversed.
     pub(crate) end: Duration,
     pub(crate) recovery: Recovery,
+    /// The time until no lock word named the victim of a compute fault.
+    pub(crate) locks_free: Option<Duration>,
+    /// The used bytes of the pool after the recovery.
+    pub(crate) used_bytes: Option<u64>,
+}
+
+/// How much data has passed through the pool, and how much of the pool it has taken.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Space {
+    capacity_bytes: u64,
+    /// Both copies of the expired keys and values, as a multiple of `capacity_bytes`.
+    capacity_turnover: f64,
+    /// After each fault.
+    used_bytes: Vec<u64>,
+}
+
+impl Space {
+    pub(crate) fn new(capacity_bytes: u64, deleted_bytes: u64, faults: &[FaultRecord]) -> Self {
+        Self {
+            capacity_bytes,
+            capacity_turnover: 2.0 * deleted_bytes as f64 / capacity_bytes as f64,
+            used_bytes: faults.iter().filter_map(|fault| fault.used_bytes).collect(),
+        }
+    }
+}
+
+impl fmt::Display for Space {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { capacity_bytes, capacity_turnover, used_bytes } = self;
+        let capacity_mib = capacity_bytes >> 20;
+        write!(
+            formatter,
+            "{capacity_turnover:.1} times the {capacity_mib} MiB of the pool expired"
+        )?;
+        let (earlier, later) = used_bytes.split_at(used_bytes.len() / 2);
+        if let Some((earlier, later)) = earlier.iter().max().zip(later.iter().max()) {
+            let (earlier, later) = (earlier >> 20, later >> 20);
+            write!(
+                formatter,
+                "; at most {earlier} MiB used in the first half, {later} in the second"
+            )?;
+        }
+        Ok(())
+    }
 }
 
 impl fmt::Display for FaultRecord {
@@ -42,6 +86,15 @@ struct Spread {
     max: u64,
 }
 
+impl Spread {
+    /// Returns `None` if there is no measure.
+    fn from_measures(measures: impl Iterator<Item = u64>) -> Option<Self> {
+        let mut measures: Vec<u64> = measures.collect();
+        measures.sort_unstable();
+        Some(Self { median: *measures.get(measures.len() / 2)?, max: *measures.last()? })
+    }
+}
+
 impl fmt::Display for Spread {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(&format!("{} / {}", self.median, self.max))
@@ -51,7 +104,8 @@ impl fmt::Display for Spread {
 #[derive(Clone, Debug, Serialize)]
 struct KindSummary {
     faults: usize,
-    locks_free_ms: Spread,
+    locks_free_ms: Option<Spread>,
+    writes_resume_ms: Spread,
     reads_resume_ms: Spread,
     tail_inserts_resume_ms: Spread,
     throughput_recovers_ms: Spread,
@@ -60,18 +114,19 @@ struct KindSummary {
 }
 
 impl KindSummary {
-    fn new(recoveries: &[Recovery]) -> Self {
+    fn new(faults: &[&FaultRecord]) -> Self {
         let compute_spread = |get_measure: &dyn Fn(&Recovery) -> u64| {
-            let mut measures: Vec<u64> = recoveries.iter().map(get_measure).collect();
-            measures.sort_unstable();
-            Spread { median: measures[measures.len() / 2], max: measures[measures.len() - 1] }
+            Spread::from_measures(faults.iter().map(|fault| get_measure(&fault.recovery)))
+                .expect("a listed kind has a fault")
         };
         let compute_spread_ms = |get_time: fn(&Recovery) -> Duration| {
             compute_spread(&|recovery| get_time(recovery).as_millis() as u64)
         };
+        let lock_times = faults.iter().filter_map(|fault| fault.locks_free);
         Self {
-            faults: recoveries.len(),
-            locks_free_ms: compute_spread_ms(|recovery| recovery.locks_free),
+            faults: faults.len(),
+            locks_free_ms: Spread::from_measures(lock_times.map(|time| time.as_millis() as u64)),
+            writes_resume_ms: compute_spread_ms(|recovery| recovery.writes_resume),
             reads_resume_ms: compute_spread_ms(|recovery| recovery.reads_resume),
             tail_inserts_resume_ms: compute_spread_ms(|recovery| recovery.tail_inserts_resume),
             throughput_recovers_ms: compute_spread_ms(|recovery| recovery.throughput_recovers),
@@ -92,6 +147,8 @@ pub struct Report {
     faults: usize,
     fault_kinds: BTreeMap<FaultKind, KindSummary>,
     max_write_stall_ms: u64,
+    #[serde(flatten)]
+    space: Space,
     violations: usize,
     violation_details: Vec<String>,
 }
@@ -102,11 +159,12 @@ impl Report {
         duration: Duration,
         totals: Totals,
         faults: &[FaultRecord],
+        space: Space,
         violations: Vec<String>,
     ) -> Self {
-        let mut recoveries = BTreeMap::<_, Vec<_>>::new();
+        let mut faults_by_kind = BTreeMap::<_, Vec<_>>::new();
         for fault in faults {
-            recoveries.entry(fault.kind).or_default().push(fault.recovery);
+            faults_by_kind.entry(fault.kind).or_default().push(fault);
         }
         let max_write_stall = faults.iter().map(|fault| fault.recovery.max_write_stall).max();
         Self {
@@ -116,11 +174,12 @@ impl Report {
             ops_per_second: totals.success_count as f64 / duration.as_secs_f64(),
             failed_operations: totals.failure_counts,
             faults: faults.len(),
-            fault_kinds: recoveries
+            fault_kinds: faults_by_kind
                 .iter()
                 .map(|(kind, all)| (*kind, KindSummary::new(all)))
                 .collect(),
             max_write_stall_ms: max_write_stall.unwrap_or_default().as_millis() as u64,
+            space,
             violations: violations.len(),
             violation_details: violations,
         }
@@ -135,9 +194,9 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "At the surviving compute servers, median / maximum, times in ms:")?;
-        let mut write_row = |kind: &dyn fmt::Display, cells: [&dyn fmt::Display; 7]| {
+        let mut write_row = |kind: &dyn fmt::Display, cells: [&dyn fmt::Display; 8]| {
             write!(formatter, "{kind:<20}{:>6}", cells[0])?;
-            cells[1..].iter().try_for_each(|cell| write!(formatter, "{cell:>15}"))?;
+            cells[1..].iter().try_for_each(|cell| write!(formatter, "{cell:>14}"))?;
             writeln!(formatter)
         };
         write_row(
@@ -145,6 +204,7 @@ impl fmt::Display for Report {
             [
                 &"count",
                 &"locks free",
+                &"writes",
                 &"reads",
                 &"tail inserts",
                 &"80% rate",
@@ -157,7 +217,8 @@ impl fmt::Display for Report {
                 kind,
                 [
                     &summary.faults,
-                    &summary.locks_free_ms,
+                    &summary.locks_free_ms.map_or("-".to_owned(), |spread| spread.to_string()),
+                    &summary.writes_resume_ms,
                     &summary.reads_resume_ms,
                     &summary.tail_inserts_resume_ms,
                     &summary.throughput_recovers_ms,
@@ -166,7 +227,7 @@ impl fmt::Display for Report {
                 ],
             )?;
         }
-        writeln!(formatter)?;
+        writeln!(formatter, "\n{}", self.space)?;
         for (message, count) in &self.failed_operations {
             writeln!(formatter, "{count} operations failed with \"{message}\"")?;
         }

@@ -44,7 +44,7 @@ pub struct Settings {
     /// The time between the recovery from one fault and the next fault, at least 500ms
     #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_duration)]
     pub fault_gap: Duration,
-    /// A longer write at a survivor of a compute fault is a violation
+    /// A lock that stays longer after a compute fault, or a longer write at a survivor, is a violation
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
     pub lock_bound: Duration,
     /// The SVG file for the timeline of throughput, p99 latency and faults
@@ -53,6 +53,9 @@ pub struct Settings {
     /// Split nodes above N entries, for a deep tree with frequent splits and merges
     #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::from(4..))]
     pub max_node_entries: Option<usize>,
+    /// Delete expired keys one by one instead of with range deletes
+    #[arg(long)]
+    pub single_deletes: bool,
     /// Make the memory servers tear reads on purpose, which slows them
     #[arg(long)]
     pub torn_reads: bool,

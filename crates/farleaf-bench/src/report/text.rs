@@ -168,6 +168,14 @@ impl Display for Report {
         if let Some(bytes) = self.pool_bytes_per_entry {
             write_field(output, "Memory", format_args!("{bytes:.1} bytes per entry, both copies"))?;
         }
+        if let Some(epoch) = self.epoch {
+            let sessions_lost = self.headline.sessions_lost;
+            write_field(
+                output,
+                "Membership",
+                format_args!("epoch {epoch}, {sessions_lost} sessions lost"),
+            )?;
+        }
         self.full_scan.iter().try_for_each(|scan| write_field(output, "Full scan", scan))?;
         if let Some(check) = &self.check {
             let summary = format_args!(

@@ -4,15 +4,18 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 
+use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Fabric, LeaseId, Link};
 use futures::StreamExt;
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, join_all, select, try_join_all};
 use futures::stream::FuturesUnordered;
 
 use super::configuration::{Configuration, Purpose, Shard};
 use super::contact::{list_leases, release_lease};
 use super::error::{JoinError, SessionEnd};
 use super::heartbeat::{get_silence_timeout, monitor_link};
+use super::metadata::wait_for_verb;
+use crate::lock::get_lock_holder;
 
 /// One lease, open on every member in one epoch.
 pub struct Lease {
@@ -62,6 +65,20 @@ impl Lease {
     pub async fn list_live_leases(&self) -> Result<BTreeSet<LeaseId>, JoinError> {
         let leases = list_leases(&self.links[0]).await?.leases.into_iter();
         Ok(leases.filter(|lease| lease.ended_for_ms.is_none()).map(|lease| lease.id).collect())
+    }
+
+    /// Reads the lock word of every node, and returns the leases that hold a lock.
+    pub async fn list_lock_holders(&self) -> Result<BTreeSet<LeaseId>, JoinError> {
+        let Configuration { geometry, shards, .. } = &*self.configuration;
+        let length = geometry.get_shard_nodes() as usize * WORD_BYTES;
+        let reads = shards.iter().enumerate().map(|(index, Shard { primary, .. })| {
+            let link = &self.links[primary.get_member_index()];
+            let address = geometry.locate_lock(primary.extent, geometry.get_first_node(index));
+            wait_for_verb(link, link.read(address, length))
+        });
+        let replies = try_join_all(reads).await?;
+        let words = replies.iter().flat_map(|reply| reply.as_chunks().0);
+        Ok(words.filter_map(|word| get_lock_holder(u64::from_le_bytes(*word))).collect())
     }
 
     pub(super) fn to_partial(&self) -> PartialLease {
