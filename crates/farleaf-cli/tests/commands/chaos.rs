@@ -26,6 +26,13 @@ fn a_short_run_breaks_no_promise() {
 }
 
 #[test]
+fn the_locks_of_a_killed_compute_server_are_measured_beside_single_deletes() {
+    let (report, _) = run_chaos(&["--duration=3s", "--faults=compute-kill", "--single-deletes"], 0);
+    assert!(report["fault_kinds"]["compute-kill"]["locks_free_ms"]["max"].is_number(), "{report}");
+    assert!(report["capacity_turnover"].as_f64().unwrap() > 0.0, "{report}");
+}
+
+#[test]
 fn lost_writes_are_reported() {
     let (report, _) = run_chaos(&["--duration=5s", "--fault-gap=1min", "--lose-writes"], 1);
     let details = report["violation_details"][0].as_str().unwrap();

@@ -86,3 +86,14 @@ fn bench_reports_checked_answers_as_json() {
         }
     }
 }
+
+#[test]
+fn overload_evicts_no_server_and_fences_no_worker() {
+    let mut command = create_command(&["bench", "--json", "--entries=200k", "--rate=5M"]);
+    command.args(["--memory-servers=3", "--compute-servers=2", "--warmup=0s", "--duration=300ms"]);
+    // The exit status reports the operations that were too late.
+    let output = command.args(["--write-timeout=2min", "--tolerate-faults"]).output().unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["epoch"] == 1 && report["sessions_lost"] == 0, "{report}");
+    assert_eq!(report["wrong_answers"], 0);
+}

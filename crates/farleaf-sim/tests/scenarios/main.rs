@@ -6,6 +6,8 @@ mod delegation;
 mod fencing;
 mod rare_branches;
 mod regressions;
+mod retention;
 mod scale;
 mod space;
+mod stalls;
 mod support;

@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use farleaf_sim::Cluster;
 use farleaf_sim::requests::{create_delete, create_put};
-use farleaf_tree::{Error, MAX_VALUE_BYTES, Request, Response};
+use farleaf_tree::{Error, MAX_VALUE_BYTES};
 use fastrand::Rng;
 
-use crate::support::{
-    create_key, create_options, create_range, execute_all, get_value, load_entries,
-};
+use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
 
 fn measure_used_bytes(cluster: &mut Cluster) -> u64 {
     // An idle worker returns its spare nodes within this time.
@@ -31,19 +29,6 @@ fn deleting_nine_tenths_at_random_returns_seven_tenths_of_the_space() {
     let remaining_bytes = measure_used_bytes(&mut cluster);
     assert!(remaining_bytes * 10 <= initial_bytes * 3, "{remaining_bytes} of {initial_bytes}");
     assert_eq!(cluster.finish().entries, 2000);
-}
-
-#[test]
-fn rolling_retention_passes_ten_times_the_capacity_through_the_pool() {
-    let mut cluster = Cluster::new(1, create_options(Some(8), 3));
-    let worker = cluster.connect_worker();
-    let capacity_nodes = cluster.wait_for_recovery().capacity_bytes / 2 / 4096;
-    for start in (0..10 * capacity_nodes * 8).step_by(1000) {
-        load_entries(&mut cluster, worker, start..start + 1000);
-        let deleted = cluster.execute(worker, Request::DeleteRange(create_range(0..start)));
-        assert_eq!(deleted, Ok(Response::Deleted(start.min(1000))));
-    }
-    assert_eq!(cluster.finish().entries, 1000);
 }
 
 #[test]

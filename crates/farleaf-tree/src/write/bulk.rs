@@ -7,11 +7,12 @@ use farleaf_pool::layout::NODE_BYTES;
 use farleaf_pool::{PoolFull, Priority};
 use futures::{StreamExt, stream};
 
-use super::held::Guard;
+use super::held::{Guard, Slot};
 use super::leaf::MAX_NODES_PER_COMMIT;
 use super::merge::MAX_MARKED_RUN;
 use super::overflow::OverflowChanges;
 use crate::entries::{Entries, StoredValue};
+use crate::format::node::Node;
 use crate::format::overflow::MAX_INLINE_BYTES;
 use crate::format::split::SplitHint;
 use crate::key::Probe;
@@ -23,6 +24,13 @@ use crate::tree::Tree;
 const MAX_PARALLEL_PARENTS: usize = 4;
 /// A range delete waits this long for its last merges, so that its space is free when it returns.
 const COMPACTION_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What a range delete has removed from the range of one child.
+struct Deletion {
+    key_count: u64,
+    /// The leaf, if it covers exactly the deleted range.
+    emptied: Option<Rc<Slot>>,
+}
 
 /// What is left of the entries that one commit may add.
 pub(super) struct CommitBudget {
@@ -152,26 +160,8 @@ impl Tree {
                 .then(|| Span { low: parent.high.clone(), high: span.high.clone() });
             Some(((parent, span), rest))
         };
-        let delete_children = async |(parent, span): (crate::format::node::Node, Span)| {
-            let indexes = parent.find_child(Probe::at(&span.low))
-                ..parent.find_child(Probe::below(&span.high)) + 1;
-            let delete_child = |index: usize| {
-                let (low, high) = (parent.entries.get_key(index), parent.get_child_high(index));
-                let high = if Probe::below(&span.high).is_after(high) { high } else { &span.high };
-                self.delete_span(id, low.max(&span.low), high)
-            };
-            let deletes =
-                stream::iter(indexes.clone()).map(delete_child).buffer_unordered(MAX_MARKED_RUN);
-            let counts: Vec<_> = deletes.collect().await;
-            self.compact_children(
-                &parent,
-                indexes.start.saturating_sub(1)..parent.entries.len().min(indexes.end + 1),
-            )
-            .await;
-            counts.into_iter().sum::<Result<u64, PoolFull>>()
-        };
         let counts: Vec<_> = stream::unfold(span, next_parent)
-            .map(delete_children)
+            .map(|(parent, span)| self.delete_children(id, parent, span))
             .buffer_unordered(MAX_PARALLEL_PARENTS)
             .collect()
             .await;
@@ -184,36 +174,73 @@ impl Tree {
         }
     }
 
-    /// Deletes `[low, high)` leaf by leaf, from the right, and returns the number of keys.
+    /// Deletes `span` from the children of `parent`, merges them, and returns the number of keys.
+    async fn delete_children(
+        self: &Rc<Self>,
+        id: RequestId,
+        parent: Node,
+        span: Span,
+    ) -> Result<u64, PoolFull> {
+        let indexes = parent.find_child(Probe::at(&span.low))
+            ..parent.find_child(Probe::below(&span.high)) + 1;
+        let delete_child = |index: usize| {
+            let (low, high) = (parent.entries.get_key(index), parent.get_child_high(index));
+            let high = if Probe::below(&span.high).is_after(high) { high } else { &span.high };
+            self.delete_span(id, low.max(&span.low), high)
+        };
+        let deletes = stream::iter(indexes.clone()).map(delete_child).buffered(MAX_MARKED_RUN);
+        let deletions: Vec<_> = deletes.collect().await;
+        let get_emptied = |index: usize| {
+            deletions.get(index.checked_sub(indexes.start)?)?.as_ref().ok()?.emptied.as_ref()
+        };
+        let neighbourhood =
+            indexes.start.saturating_sub(1)..parent.entries.len().min(indexes.end + 1);
+        self.compact_children(&parent, neighbourhood, |index| get_emptied(index).is_some()).await;
+        for slot in indexes.clone().filter_map(get_emptied) {
+            slot.linger_until.take();
+            self.settle_slot(slot);
+        }
+        deletions.into_iter().map(|deletion| Ok(deletion?.key_count)).sum()
+    }
+
+    /// Deletes `[low, high)` leaf by leaf, from the right.
     async fn delete_span(
         self: &Rc<Self>,
         id: RequestId,
         low: &[u8],
         high: &[u8],
-    ) -> Result<u64, PoolFull> {
-        let (mut high, mut deleted_count) = (Bytes::from_slice(high), 0);
+    ) -> Result<Deletion, PoolFull> {
+        let (mut cursor, mut key_count) = (Bytes::from_slice(high), 0);
         loop {
-            let mut guard = self.acquire_node(0, Probe::below(&high)).await;
+            let mut guard = self.acquire_node(0, Probe::below(&cursor)).await;
             self.session.wait_until_writable(guard.get_slot().pointer.node).await;
             if !self.worker.pending.set_may_have_applied(id, true) {
-                return Ok(deleted_count);
+                return Ok(Deletion { key_count, emptied: None });
             }
             let (leaf_low, entries) = (guard.node.low.clone(), &mut guard.node.entries);
             let indexes = entries.partition_keys(|key| key < low)
-                ..entries.partition_keys(|key| !Probe::at(key).is_after(&high));
+                ..entries.partition_keys(|key| !Probe::at(key).is_after(&cursor));
             let mut changes = OverflowChanges::default();
             indexes.clone().for_each(|index| changes.unlink_value(Some(entries.get_stored(index))));
-            deleted_count += indexes.len() as u64;
+            key_count += indexes.len() as u64;
             entries.remove(indexes);
             self.commit_leaf(&mut guard, &SplitHint::default(), Priority::Structure, changes)
                 .await?;
-            // The compaction that follows leaves locked nodes alone.
-            guard.unlock();
             self.worker.pending.record_progress(id);
-            if leaf_low[..] <= *low {
-                return Ok(deleted_count);
+            let is_whole_span = leaf_low[..] == *low && guard.node.high[..] == *high;
+            let emptied = is_whole_span.then(|| guard.get_slot().clone());
+            // Keeping the lock saves the merge a read of the leaf. Half of the locks that may
+            // linger are left to hot leaves. The compaction skips other nodes that are locked.
+            if is_whole_span && self.held.slots.borrow().len() < self.session.get_lock_budget() / 4
+            {
+                self.extend_linger(guard.get_slot());
+            } else {
+                guard.unlock();
             }
-            high = leaf_low;
+            if leaf_low[..] <= *low {
+                return Ok(Deletion { key_count, emptied });
+            }
+            cursor = leaf_low;
         }
     }
 }

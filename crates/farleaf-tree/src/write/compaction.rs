@@ -94,7 +94,7 @@ impl Tree {
                 indexes.extend(index.saturating_sub(1)..parent.entries.len().min(index + 2));
                 queue.nodes.borrow_mut().remove(&(level, high));
             }
-            self.compact_children(&parent, indexes).await;
+            self.compact_children(&parent, indexes, |_| false).await;
         }
         queue.compactor_count.set(queue.compactor_count.get() - 1);
         queue.finished.notify_all();
@@ -125,13 +125,18 @@ impl Tree {
     }
 
     /// Merges underfull neighbours among the children of `parent` at `indexes`, which ascend, and
-    /// posts the unposted nodes that it finds between them. Returns whether it merged any.
+    /// posts the unposted nodes that it finds between them. Returns whether it merged any. Children
+    /// that the caller has just emptied are not read.
     pub(super) async fn compact_children(
         self: &Rc<Self>,
         parent: &Node,
         indexes: impl IntoIterator<Item = usize>,
+        is_emptied: impl Fn(usize) -> bool,
     ) -> bool {
-        let inspect = async |index: usize| (index, self.measure_child(parent, index).await);
+        let inspect = async |index: usize| match is_emptied(index) {
+            true => (index, Some(0.0)),
+            false => (index, self.measure_child(parent, index).await),
+        };
         let fills = join_all(indexes.into_iter().map(inspect)).await;
         let mut merged = Vec::<Separator>::new();
         let mut group_ends = Vec::new();

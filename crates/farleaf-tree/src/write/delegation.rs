@@ -23,9 +23,6 @@ const HINT_LINGERS: u32 = 8;
 const BALANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker hands off a leaf only if it commits this many operations per interval beyond its own.
 const MIN_HANDOFF_SURPLUS: u32 = 1000;
-/// A failed holder is fenced within this time. An operation that is unanswered for longer waits for
-/// something else, such as a shard without a backup, and must not block the writes of other leaves.
-const MAX_STALL: Duration = Duration::from_secs(3);
 
 /// The worker that probably holds the leaves from `low` to the high fence that the hint is under.
 struct Hint {
@@ -131,9 +128,7 @@ impl Tree {
     /// Returns whether the answer to the oldest operation at `peer` is overdue.
     #[inline]
     fn is_stalled(&self, peer: &Peer) -> bool {
-        let Some(Some(oldest)) = peer.sent.front() else { return false };
-        self.session.is_overdue(oldest.sent_at)
-            && self.fabric.get_time() < oldest.sent_at + MAX_STALL
+        matches!(peer.sent.front(), Some(Some(oldest)) if self.session.is_overdue(oldest.sent_at))
     }
 
     fn send_deferred(&self, holder: LeaseId, peer: &mut Peer) {
@@ -233,6 +228,8 @@ impl Tree {
             let (now, hint_lifetime) = (self.fabric.get_time(), self.get_linger() * HINT_LINGERS);
             self.delegation.hints.borrow_mut().retain(|hint| now - hint.used_at < hint_lifetime);
             for (&holder, peer) in self.delegation.peers.borrow_mut().iter_mut() {
+                // Drops the operations that have timed out.
+                peer.deferred.retain(|operation| self.set_may_apply(operation, false));
                 self.send_deferred(holder, peer);
             }
 

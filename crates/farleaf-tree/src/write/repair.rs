@@ -118,7 +118,7 @@ impl Tree {
             }
             let start = parent.find_child(Probe::at(&cursor));
             let end = parent.entries.len().min(start + SWEEP_CHILD_COUNT);
-            if self.compact_children(&parent, start.saturating_sub(1)..end).await {
+            if self.compact_children(&parent, start.saturating_sub(1)..end, |_| false).await {
                 backoff = Duration::ZERO;
             }
             cursor = Bytes::from_slice(parent.get_child_high(end - 1));
