@@ -1,0 +1,149 @@
+//! Each check accepts a valid history and reports a seeded violation.
+
+use super::Promise::*;
+use super::*;
+use crate::encoding::{ABSENT, Key, PIPELINE_PARTITION, ValueId, make_key};
+use crate::history::Condition;
+use Outcome::{Changed, Entries, NoReply, NotApplied, Unknown, Value};
+use Request::{Delete, DeleteRange, Get};
+
+/// The start and the end in milliseconds, the request and the outcome.
+type Row = (u64, u64, Request, Outcome);
+
+fn make_set(key: Key, value: ValueId, condition: Condition) -> Request {
+    Request::Set { key, value, condition, returns_previous: false }
+}
+
+fn make_put(key: Key, value: ValueId) -> Request {
+    make_set(key, value, Condition::Always)
+}
+
+fn make_scan(is_reverse: bool) -> Request {
+    Request::Scan { range: 0..10, is_reverse, page_limit: 10 }
+}
+
+/// Returns a history in which key 1 has the value 1 and key 2 the value 2 before `rows`.
+fn make_history(rows: &[Row]) -> History {
+    let initial_rows = [1, 2].map(|key| (0, 1, make_put(key, key), Changed(true)));
+    let operations: Vec<_> = (initial_rows.iter().chain(rows).cloned())
+        .map(|(start_ms, end_ms, request, outcome)| Operation {
+            server: 0,
+            start_ns: start_ms * 1_000_000,
+            end_ns: end_ms * 1_000_000,
+            request,
+            outcome,
+        })
+        .collect();
+    History { read_back_index: operations.len(), operations, ..History::default() }
+}
+
+fn list_violated(history: &History) -> Vec<Promise> {
+    check_history(history).violations.into_keys().collect()
+}
+
+#[track_caller]
+fn assert_violated(rows: &[Row], expected: &[Promise]) {
+    assert_eq!(list_violated(&make_history(rows)), expected);
+}
+
+#[test]
+fn reports_stale_reads() {
+    let put = (10, 20, make_put(1, 3), Changed(true));
+    assert_violated(&[put.clone(), (15, 30, Get(1), Value(1))], &[]);
+    assert_violated(&[put.clone(), (21, 30, Get(1), Value(1))], &[Linearizability]);
+    let reads = [(11, 12, Get(1), Value(3)), (13, 14, Get(1), Value(1))];
+    assert_violated(&[&[put], &reads[..]].concat(), &[Linearizability]);
+    for delete in [Delete(1), DeleteRange(0..2)] {
+        let rows = [(10, 20, delete, Changed(true)), (21, 22, Get(1), Value(1))];
+        assert_violated(&rows, &[Linearizability]);
+    }
+}
+
+#[test]
+fn reports_two_winners_of_a_conditional_write() {
+    let swap = |value, wins| (10, 20, make_set(1, value, Condition::Equals(1)), Changed(wins));
+    assert_violated(&[swap(3, true), swap(4, false)], &[]);
+    assert_violated(&[swap(3, true), swap(4, true)], &[Linearizability]);
+    assert_violated(&[swap(3, false), swap(4, false)], &[Linearizability]);
+}
+
+#[test]
+fn reports_an_interrupted_write_that_is_undone_or_repeated() {
+    let (put, read) = ((10, 20, make_put(1, 3), NoReply), (30, 31, Get(1), Value(3)));
+    assert_violated(&[put.clone(), (30, 31, Get(1), Value(1))], &[]);
+    assert_violated(&[put.clone(), read.clone()], &[]);
+    assert_violated(&[put.clone(), read.clone(), (40, 41, Get(1), Value(1))], &[Linearizability]);
+    let rows = [put, read, (40, 41, Delete(1), Changed(true)), (50, 51, Get(1), Value(3))];
+    assert_violated(&rows, &[Linearizability]);
+}
+
+#[test]
+fn reports_a_visible_write_that_was_not_applied() {
+    let rows = [(10, 20, make_put(1, 3), NotApplied), (30, 31, Get(1), Value(3))];
+    assert_violated(&rows, &[NoUnappliedValue]);
+}
+
+#[test]
+fn reports_a_key_missing_from_the_read_back() {
+    let mut history = make_history(&[(10, 20, make_scan(false), Entries(vec![(1, 1)]))]);
+    history.read_back_index -= 1;
+    assert_eq!(list_violated(&history), [Durability]);
+}
+
+#[test]
+fn reports_wrong_scans() {
+    let check_scan = |is_reverse, entries: &[_], expected: &[_]| {
+        assert_violated(&[(10, 20, make_scan(is_reverse), Entries(entries.to_vec()))], expected);
+    };
+    check_scan(false, &[(1, 1), (2, 2)], &[]);
+    check_scan(true, &[(2, 2), (1, 1)], &[]);
+    check_scan(true, &[(1, 1), (2, 2)], &[ScanOrder]);
+    check_scan(false, &[(1, 1), (1, 1), (2, 2)], &[ScanOrder]);
+    check_scan(false, &[(1, 1), (2, 2), (10, 3)], &[ScanOrder]);
+    check_scan(false, &[(2, 2)], &[ScanContents]);
+    check_scan(false, &[(1, 1), (2, 2), (3, 3)], &[NoUnappliedValue]);
+    check_scan(false, &[(1, 1), (2, CORRUPT)], &[NoUnappliedValue, NoTornValue]);
+}
+
+#[test]
+fn reports_a_reordered_pipeline() {
+    let key = make_key(PIPELINE_PARTITION, 0);
+    let put = (10, 20, make_put(key, 3), Changed(true));
+    assert_violated(&[put.clone(), (10, 20, Get(key), Value(3))], &[]);
+    assert_violated(&[put, (10, 20, Get(key), Value(ABSENT))], &[PipelineOrder]);
+}
+
+#[test]
+fn reports_a_write_that_applies_after_its_lease() {
+    let make_rows = |old_read_ms| {
+        [
+            (10, 20, make_put(1, 3), Unknown),
+            (old_read_ms, old_read_ms, Get(1), Value(1)),
+            (5000, 5001, Get(1), Value(3)),
+        ]
+    };
+    assert_violated(&make_rows(1000), &[]);
+    assert_violated(&make_rows(3000), &[Fencing]);
+}
+
+#[test]
+fn reports_blocked_writes_and_acknowledgements_during_a_compute_fault() {
+    let check_write = |server, start_ms, end_ms, outcome, expected: &[_]| {
+        let mut history = make_history(&[(start_ms, end_ms, make_put(1, 3), outcome)]);
+        let interval_ns = 1_000_000_000..5_000_000_000;
+        history.compute_faults.push(ComputeFault { server, interval_ns });
+        assert_eq!(list_violated(&history), expected);
+    };
+    check_write(1, 900, 2990, Changed(true), &[]);
+    check_write(1, 900, 3010, Changed(true), &[LockBound]);
+    check_write(1, 1500, 1600, Unknown, &[]);
+    check_write(1, 3500, 3600, NotApplied, &[LockBound]);
+    check_write(0, 3500, 3600, NotApplied, &[]);
+    check_write(0, 900, 3600, Changed(true), &[Fencing]);
+}
+
+#[test]
+fn reports_invalid_replies_and_empty_histories() {
+    assert_violated(&[(10, 20, Get(1), Outcome::Invalid("ERR".into()))], &[ValidReply]);
+    assert_eq!(list_violated(&History::default()), [Conclusive]);
+}

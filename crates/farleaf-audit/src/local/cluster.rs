@@ -1,0 +1,135 @@
+//! The processes of a pool on loopback.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+
+use super::Options;
+use super::node::Node;
+use super::proxy::Network;
+
+pub const MEMORY_SERVER_COUNT: usize = 5;
+pub const COMPUTE_SERVER_COUNT: usize = 4;
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct Cluster {
+    pub network: Arc<Network>,
+    pub memory_nodes: Vec<Node>,
+    pub compute_nodes: Vec<Node>,
+    pub compute_addresses: Vec<String>,
+    options: Options,
+    log_path: PathBuf,
+    /// The addresses of the proxies, separated by commas.
+    pool_addresses: String,
+}
+
+impl Cluster {
+    /// Starts and formats a pool whose processes log to `servers.log` in `directory`.
+    pub fn start_pool(options: &Options, directory: &Path) -> Result<Self> {
+        let network = Arc::<Network>::default();
+        network.update_routes(|routes| {
+            routes.memory_addresses = vec![None; MEMORY_SERVER_COUNT];
+            routes.compute_pids = vec![0; COMPUTE_SERVER_COUNT];
+        });
+        let proxies = (0..MEMORY_SERVER_COUNT)
+            .map(|index| Ok(network.start_proxy(index)?.to_string()))
+            .collect::<Result<Vec<_>>>()?;
+        let mut cluster = Self {
+            network,
+            memory_nodes: Vec::new(),
+            compute_nodes: Vec::new(),
+            compute_addresses: vec![String::new(); COMPUTE_SERVER_COUNT],
+            options: options.clone(),
+            log_path: directory.join("servers.log"),
+            pool_addresses: proxies.join(","),
+        };
+        for index in 0..MEMORY_SERVER_COUNT {
+            let node = cluster.start_memory_server(index)?;
+            cluster.memory_nodes.push(node);
+        }
+        cluster.run_command(&["init"])?;
+        for index in 0..COMPUTE_SERVER_COUNT {
+            let node = cluster.start_compute_server(index)?;
+            cluster.compute_nodes.push(node);
+        }
+        Ok(cluster)
+    }
+
+    fn make_command(&self, arguments: &[&str]) -> Result<Command> {
+        let mut command = Command::new(self.options.get_farleaf_path()?);
+        command.args(arguments).env("FARLEAF_MEMORY", &self.pool_addresses);
+        command.stderr(File::options().create(true).append(true).open(&self.log_path)?);
+        Ok(command)
+    }
+
+    pub fn start_memory_server(&self, index: usize) -> Result<Node> {
+        let mut command =
+            self.make_command(&["memory", "--threads", "1", "--capacity", &self.options.capacity])?;
+        command.args(self.options.torn_reads.then_some("--force-torn-reads"));
+        let mut node = Node::spawn_process(command)?;
+        let address = node.read_address()?;
+        self.network.update_routes(|routes| routes.memory_addresses[index] = Some(address));
+        Ok(node)
+    }
+
+    pub fn start_compute_server(&mut self, index: usize) -> Result<Node> {
+        // Servers with one worker thread and with two.
+        let threads = (1 + index % 2).to_string();
+        let command = self.make_command(&["serve", "--threads", &threads])?;
+        let mut spawned = None;
+        // The proxies wait for the routes, so they know the pid at its first connection.
+        self.network.update_routes(|routes| {
+            let result = spawned.insert(Node::spawn_process(command));
+            routes.compute_pids[index] = result.as_ref().map_or(0, Node::get_pid);
+        });
+        let mut node = spawned.expect("the update has run")?;
+        self.compute_addresses[index] = node.read_address()?;
+        Ok(node)
+    }
+
+    /// Runs `farleaf` with `arguments`, and returns its standard output if it succeeds.
+    pub fn run_command(&self, arguments: &[&str]) -> Result<String> {
+        let output = self.make_command(arguments)?.output().context("cannot run farleaf")?;
+        let stdout = String::from_utf8(output.stdout)?;
+        ensure!(output.status.success(), "farleaf {arguments:?}: {}: {stdout}", output.status);
+        Ok(stdout)
+    }
+
+    pub fn query_json(&self, command: &str) -> Result<Value> {
+        Ok(serde_json::from_str(&self.run_command(&[command, "--json"])?)?)
+    }
+
+    /// Waits for the condition under which the manual allows the next restart.
+    pub fn wait_until_redundant(&mut self) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            for node in self.memory_nodes.iter_mut().chain(&mut self.compute_nodes) {
+                node.check_running()?;
+            }
+            let status = self.query_json("status");
+            if status.as_ref().is_ok_and(is_redundant) {
+                return Ok(());
+            }
+            ensure!(
+                start.elapsed() < RECOVERY_TIMEOUT,
+                "the pool did not recover within {RECOVERY_TIMEOUT:?}: {}",
+                status?
+            );
+            thread::sleep(STATUS_INTERVAL);
+        }
+    }
+}
+
+fn is_redundant(status: &Value) -> bool {
+    let is_up = |index: usize| status["memory_servers"][index]["state"] == "up";
+    status["degraded_shards"] == 0
+        && status["is_reconfiguring"] == false
+        && (0..MEMORY_SERVER_COUNT).all(is_up)
+}

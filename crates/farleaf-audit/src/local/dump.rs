@@ -1,0 +1,40 @@
+//! A reader of the dump format, written from its documentation.
+
+use anyhow::{Context, Result, ensure};
+
+use crate::encoding::{Key, Namespace, ValueId};
+
+const HEADER: &[u8] = b"FARLEAF-DUMP\x01\0\0\0";
+const CHECKSUM_BYTES: usize = 8;
+
+/// Returns the entries of the dump file `bytes`.
+pub fn parse_dump(bytes: &[u8], namespace: Namespace) -> Result<Vec<(Key, ValueId)>> {
+    let mut input = bytes.strip_prefix(HEADER).context("the dump has a wrong header")?;
+    let mut entries = Vec::new();
+    loop {
+        let payload_length = take_integer(&mut input, 4)?;
+        let entry_count = take_integer(&mut input, 4)?;
+        let mut payload = take_bytes(&mut input, payload_length)?;
+        take_bytes(&mut input, CHECKSUM_BYTES)?;
+        if entry_count == 0 {
+            let is_complete = take_integer(&mut payload, 8)? == entries.len() && input.is_empty();
+            ensure!(is_complete, "the dump has a wrong end block");
+            return Ok(entries);
+        }
+        for _ in 0..entry_count {
+            let key_length = take_integer(&mut payload, 2)?;
+            let value_length = take_integer(&mut payload, 4)?;
+            let key = take_bytes(&mut payload, key_length)?;
+            entries.push(namespace.decode_entry(key, take_bytes(&mut payload, value_length)?));
+        }
+    }
+}
+
+fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8]> {
+    input.split_off(..length).context("the dump is truncated")
+}
+
+fn take_integer(input: &mut &[u8], length: usize) -> Result<usize> {
+    let bytes = take_bytes(input, length)?;
+    Ok(bytes.iter().rfold(0, |integer, &byte| integer << 8 | usize::from(byte)))
+}

@@ -1,0 +1,168 @@
+//! The schedule of faults.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use fastrand::Rng;
+use rustix::process::Signal;
+
+use super::cluster::{COMPUTE_SERVER_COUNT, Cluster, MEMORY_SERVER_COUNT};
+use super::proxy::{Cut, Direction};
+use crate::history::ComputeFault;
+use crate::workload::Recorder;
+
+/// Long enough for a write that waits more than 2 s, or applies that late, to be observed.
+const LONG_FAULT: Duration = Duration::from_millis(3500);
+/// Long enough for operations to fail at the 5 s timeout of their server.
+const BEYOND_TIMEOUT: Duration = Duration::from_millis(5500);
+const FAULT_GAP: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Copy, Debug)]
+enum Action {
+    /// `SIGKILL`, and a new, empty process when the fault ends.
+    Kill,
+    Pause,
+    Cut(Option<Direction>),
+}
+
+const ACTIONS: [Action; 5] = [
+    Action::Kill,
+    Action::Pause,
+    Action::Cut(None),
+    Action::Cut(Some(Direction::Requests)),
+    Action::Cut(Some(Direction::Replies)),
+];
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Compute(usize, Action),
+    Memory(usize, Action),
+    Link { compute: usize, memory: usize },
+}
+
+/// Returns one round of scenarios: lists of overlapping faults, each with its duration. No scenario
+/// destroys more than one memory server.
+fn generate_round(rng: &mut Rng) -> Vec<(Vec<Fault>, Duration)> {
+    let mut round = Vec::new();
+    for action in ACTIONS {
+        let (compute, memory) =
+            (rng.usize(..COMPUTE_SERVER_COUNT), rng.usize(..MEMORY_SERVER_COUNT));
+        let other_action = ACTIONS[rng.usize(..ACTIONS.len())];
+        let other_memory = (memory + rng.usize(1..MEMORY_SERVER_COUNT)) % MEMORY_SERVER_COUNT;
+        let second_fault = match rng.u32(..4) {
+            0 => Fault::Memory(other_memory, ACTIONS[rng.usize(1..ACTIONS.len())]),
+            1 => Fault::Link { compute, memory: other_memory },
+            _ => Fault::Compute(compute, other_action),
+        };
+        round.push((vec![Fault::Compute(compute, action)], LONG_FAULT));
+        // These end near the timeouts for eviction (0.6 s) and for leases (1 s).
+        for faults in [
+            vec![Fault::Compute(compute, other_action)],
+            vec![Fault::Memory(memory, action)],
+            vec![Fault::Memory(memory, action), second_fault],
+        ] {
+            round.push((faults, Duration::from_millis(rng.u64(..1800))));
+        }
+    }
+    let (compute, memory) = (rng.usize(..COMPUTE_SERVER_COUNT), rng.usize(..MEMORY_SERVER_COUNT));
+    round.push((vec![Fault::Link { compute, memory }], BEYOND_TIMEOUT));
+    let pauses = [memory, (memory + 1) % MEMORY_SERVER_COUNT];
+    round.push((pauses.map(|index| Fault::Memory(index, Action::Pause)).into(), BEYOND_TIMEOUT));
+    round.push((vec![Fault::Memory(memory, Action::Kill)], Duration::ZERO));
+    rng.shuffle(&mut round);
+    round
+}
+
+pub struct Injector<'a> {
+    pub cluster: &'a mut Cluster,
+    pub recorder: &'a Recorder,
+    pub compute_faults: Vec<ComputeFault>,
+}
+
+impl Injector<'_> {
+    /// Injects faults for `duration`, and waits for redundancy after each scenario.
+    pub fn inject_faults(&mut self, seed: u64, duration: Duration) -> Result<()> {
+        let (start, mut rng) = (Instant::now(), Rng::with_seed(seed));
+        let (clock, mut round) = (self.recorder.clock, Vec::new());
+        loop {
+            thread::sleep(FAULT_GAP);
+            self.cluster.wait_until_redundant()?;
+            if start.elapsed() >= duration {
+                return Ok(());
+            }
+            if round.is_empty() {
+                round = generate_round(&mut rng);
+            }
+            let (faults, fault_duration) = round.remove(0);
+            let seconds = clock.get_time_ns() as f64 / 1e9;
+            eprintln!("{seconds:8.3} s: {faults:?} for {fault_duration:?}");
+            for (index, &fault) in faults.iter().enumerate() {
+                if index > 0 {
+                    thread::sleep(Duration::from_millis(rng.u64(..900)));
+                }
+                self.begin_fault(fault)?;
+            }
+            let start_ns = clock.get_time_ns();
+            thread::sleep(fault_duration);
+            if let [Fault::Compute(server, _)] = faults[..] {
+                let interval_ns = start_ns..clock.get_time_ns();
+                self.compute_faults.push(ComputeFault { server, interval_ns });
+            }
+            self.cluster.network.update_routes(|routes| routes.cuts.clear());
+            for &fault in &faults {
+                self.end_fault(fault)?;
+            }
+        }
+    }
+
+    fn begin_fault(&mut self, fault: Fault) -> Result<()> {
+        let Cluster { network, compute_nodes, memory_nodes, .. } = self.cluster;
+        let (compute, memory_index, direction) = match fault {
+            Fault::Compute(index, Action::Kill) => {
+                // Another program may take the port, so nothing connects to it any more.
+                self.recorder.addresses.write().unwrap()[index] = None;
+                return compute_nodes[index].send_signal(Signal::KILL);
+            }
+            Fault::Memory(index, Action::Kill) => {
+                network.update_routes(|routes| routes.memory_addresses[index] = None);
+                return memory_nodes[index].send_signal(Signal::KILL);
+            }
+            Fault::Compute(index, Action::Pause) => {
+                return compute_nodes[index].send_signal(Signal::STOP);
+            }
+            Fault::Memory(index, Action::Pause) => {
+                return memory_nodes[index].send_signal(Signal::STOP);
+            }
+            Fault::Compute(index, Action::Cut(direction)) => (Some(index), None, direction),
+            Fault::Memory(index, Action::Cut(direction)) => (None, Some(index), direction),
+            Fault::Link { compute, memory } => (Some(compute), Some(memory), None),
+        };
+        let compute_pid = compute.map(|index| compute_nodes[index].get_pid());
+        network
+            .update_routes(|routes| routes.cuts.push(Cut { compute_pid, memory_index, direction }));
+        Ok(())
+    }
+
+    fn end_fault(&mut self, fault: Fault) -> Result<()> {
+        let cluster = &mut *self.cluster;
+        match fault {
+            Fault::Compute(index, Action::Kill) => {
+                cluster.compute_nodes[index] = cluster.start_compute_server(index)?;
+                let address = cluster.compute_addresses[index].clone();
+                self.recorder.addresses.write().unwrap()[index] = Some(address);
+            }
+            Fault::Memory(index, Action::Kill) => {
+                cluster.memory_nodes[index] = cluster.start_memory_server(index)?;
+            }
+            Fault::Compute(index, Action::Pause) => {
+                cluster.compute_nodes[index].send_signal(Signal::CONT)?;
+            }
+            Fault::Memory(index, Action::Pause) => {
+                cluster.memory_nodes[index].send_signal(Signal::CONT)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

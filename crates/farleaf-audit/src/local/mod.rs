@@ -1,0 +1,99 @@
+//! The audit on one machine: a pool on loopback, with faults.
+
+mod cluster;
+mod dump;
+mod faults;
+mod node;
+mod peer;
+mod proxy;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use anyhow::{Result, ensure};
+
+use crate::check::{Promise, Report, check_history};
+use crate::encoding::ALL_KEYS;
+use crate::history::{History, Operation, Outcome, Request};
+use crate::{read_back, workload};
+use cluster::Cluster;
+
+/// The counts of `farleaf check` that must reach 0 on an idle pool.
+const SETTLED_COUNTS: [&str; 5] =
+    ["locked_nodes", "leaked_nodes", "unfinished_splits", "unfinished_merges", "degraded_shards"];
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The workload and the pool of a local audit.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "local")]
+pub struct Options {
+    /// The workload.
+    #[command(flatten)]
+    pub workload: workload::Options,
+    /// The capacity of each memory server.
+    #[arg(long, default_value = "512MiB")]
+    pub capacity: String,
+    /// Make the memory servers tear reads.
+    #[arg(long)]
+    pub torn_reads: bool,
+    /// The binary to audit [default: `farleaf` in the directory of this program].
+    #[arg(long)]
+    pub farleaf: Option<PathBuf>,
+}
+
+impl Options {
+    fn get_farleaf_path(&self) -> Result<PathBuf> {
+        match &self.farleaf {
+            Some(path) => Ok(path.clone()),
+            None => Ok(env::current_exe()?.with_file_name("farleaf")),
+        }
+    }
+}
+
+/// Runs an audit, with the log of the servers and the final dump in `directory`.
+pub fn run_audit(options: &Options, directory: &Path) -> Result<(History, Report)> {
+    let mut cluster = Cluster::start_pool(options, directory)?;
+    let recorder = workload::Recorder::new(&cluster.compute_addresses, &options.workload)?;
+    let mut injector =
+        faults::Injector { cluster: &mut cluster, recorder: &recorder, compute_faults: Vec::new() };
+    let (mut history, result) = recorder
+        .record_during(|| injector.inject_faults(options.workload.seed, options.workload.duration));
+    history.compute_faults = injector.compute_faults;
+    let result = result
+        .and_then(|()| read_back::append_scans(&mut history, &cluster.compute_addresses))
+        .and_then(|()| append_dump(&mut history, &cluster, &directory.join("final.dump")))
+        .and_then(|()| wait_until_settled(&cluster));
+    drop(cluster);
+    let mut report = check_history(&history);
+    if let Err(error) = result {
+        report.add_violation(Promise::Recovery, format!("{error:#}"));
+    }
+    Ok((history, report))
+}
+
+/// Appends a dump to `history`, as a scan of all keys.
+fn append_dump(history: &mut History, cluster: &Cluster, path: &Path) -> Result<()> {
+    cluster.run_command(&["dump", &path.to_string_lossy()])?;
+    let time_ns = history.get_end_ns() + 1;
+    history.operations.push(Operation {
+        server: cluster::COMPUTE_SERVER_COUNT,
+        start_ns: time_ns,
+        end_ns: time_ns,
+        request: Request::Scan { range: ALL_KEYS, is_reverse: false, page_limit: u32::MAX },
+        outcome: Outcome::Entries(dump::parse_dump(&fs::read(path)?, history.namespace)?),
+    });
+    Ok(())
+}
+
+fn wait_until_settled(cluster: &Cluster) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        let check = cluster.query_json("check")?;
+        if SETTLED_COUNTS.iter().all(|name| check[name] == 0) {
+            return Ok(());
+        }
+        ensure!(start.elapsed() < SETTLE_TIMEOUT, "unsettled after {SETTLE_TIMEOUT:?}: {check}");
+        thread::sleep(Duration::from_secs(1));
+    }
+}

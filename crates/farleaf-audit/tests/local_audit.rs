@@ -1,0 +1,57 @@
+//! A short audit of real processes.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use farleaf_audit::check::{Promise, Report, check_history};
+use farleaf_audit::history::{History, Outcome};
+use farleaf_audit::{local, workload};
+
+/// Cargo does not build the binaries of other packages for a test. Naming a test target selects the
+/// features of `cargo test --workspace`, so that after that command nothing is compiled again.
+fn build_farleaf() -> PathBuf {
+    let status = Command::new(env!("CARGO"))
+        .args(["build", "--quiet", "--workspace", "--bin", "farleaf", "--test", "local_audit"])
+        .args((!cfg!(debug_assertions)).then_some("--release"))
+        .status()
+        .unwrap();
+    assert!(status.success());
+    Path::new(env!("CARGO_BIN_EXE_farleaf-audit")).with_file_name("farleaf")
+}
+
+fn run_audit(farleaf: PathBuf, duration: Duration) -> (History, Report) {
+    let options = local::Options {
+        workload: workload::Options { duration, rate: 2000, connections: 3, seed: 1 },
+        capacity: "64MiB".into(),
+        torn_reads: true,
+        farleaf: Some(farleaf),
+    };
+    local::run_audit(&options, tempfile::tempdir().unwrap().path()).unwrap()
+}
+
+#[test]
+fn reports_a_failed_structure_check() {
+    let directory = tempfile::tempdir().unwrap();
+    let wrapper = directory.path().join("farleaf");
+    let script = "#!/bin/sh\n[ \"$1\" != check ] && exec";
+    fs::write(&wrapper, format!("{script} '{}' \"$@\"", build_farleaf().display())).unwrap();
+    fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o755)).unwrap();
+    let (_, report) = run_audit(wrapper, Duration::ZERO);
+    assert!(report.violations[&Promise::Recovery][0].contains("check"), "{report}");
+}
+
+#[test]
+fn keeps_every_promise_under_faults() {
+    let (mut history, report) = run_audit(build_farleaf(), Duration::from_secs(15));
+    assert!(report.violations.is_empty(), "{report}");
+
+    // The same history is rejected if the final dump lacks one key in ten.
+    let Outcome::Entries(entries) = &mut history.operations.last_mut().unwrap().outcome else {
+        panic!("the last operation is not the dump");
+    };
+    entries.retain(|(key, _)| key % 10 != 0);
+    assert!(check_history(&history).violations.contains_key(&Promise::Durability));
+}
