@@ -158,7 +158,9 @@ fn check_compute_fault(operations: &[Operation], fault: &ComputeFault, report: &
         let after_bound = fault_start + LOCK_BOUND_NS..fault_end;
         let ends_late = after_bound.contains(&operation.end_ns);
         if operation.server == fault.server {
-            if operation.is_acknowledged() && operation.is_single_key_write() && ends_late {
+            // The reply to an earlier write can be late because a pipeline keeps the request order.
+            let is_new_write = operation.is_single_key_write() && operation.start_ns > fault_start;
+            if is_new_write && operation.is_acknowledged() && ends_late {
                 report.add_violation(Promise::Fencing, format!("{operation} during {fault:?}"));
             }
         } else if operation.is_single_key_write() {

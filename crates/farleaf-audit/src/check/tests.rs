@@ -139,7 +139,8 @@ fn reports_blocked_writes_and_acknowledgements_during_a_compute_fault() {
     check_write(1, 1500, 1600, Unknown, &[]);
     check_write(1, 3500, 3600, NotApplied, &[LockBound]);
     check_write(0, 3500, 3600, NotApplied, &[]);
-    check_write(0, 900, 3600, Changed(true), &[Fencing]);
+    check_write(0, 900, 3600, Changed(true), &[]);
+    check_write(0, 1100, 3600, Changed(true), &[Fencing]);
 }
 
 #[test]
