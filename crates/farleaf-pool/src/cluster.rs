@@ -31,6 +31,7 @@ pub use admin::{add_server, drain_server, replace_server};
 pub use configuration::{Configuration, Member, Replica, Shard};
 pub use error::{AdminError, ChangeError, FormatError, JoinError, SessionEnd};
 pub use format::format;
+pub(crate) use heartbeat::wait_for_tick_within;
 pub use joiner::{Joiner, observe};
 pub use lease::Lease;
 pub use status::{MemberState, MemberStatus, Status, get_status};

@@ -10,10 +10,10 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use farleaf_fabric::{
-    Address, Fabric, LeaseId, Link, ReplyData, SeededBug, Spawner, Ticket, Timestamp,
+    Address, Fabric, LeaseId, Link, ReplyData, SeededBug, Sleep, Spawner, Ticket, Timestamp,
 };
 
-use crate::cluster::{Lease, Replica, Shard, Supervisor};
+use crate::cluster::{Lease, Replica, Shard, Supervisor, wait_for_tick_within};
 use crate::directory::Directory;
 use crate::layout::{NODE_BYTES, NodeId};
 use crate::lock::Lock;
@@ -252,6 +252,12 @@ impl Session {
             link.write(self.locate_image(replica, node, patch.offset), patch.bytes)
         };
         patches.into_iter().map(write).last().unwrap_or_else(|| link.ping())
+    }
+
+    /// Sleeps for up to 50 ms less than `duration`, which is at least that long, so that the periodic
+    /// tasks of an idle worker share their wake-ups.
+    pub fn sleep_coarsely(&self, duration: Duration) -> Sleep {
+        wait_for_tick_within(&self.fabric, self.lease.id, duration)
     }
 
     /// Sleeps for a random time that starts at one round trip and doubles with `attempt`.

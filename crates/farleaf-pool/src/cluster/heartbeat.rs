@@ -9,8 +9,8 @@ use futures::future::{Either, select};
 use super::error::SessionEnd;
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
-/// A link gets a heartbeat once it has had no reply for this long.
-const HEARTBEAT_SILENCE: Duration = Duration::from_millis(100);
+/// The links without traffic get their heartbeats together, on one of this many ticks.
+const TICKS_PER_HEARTBEAT: u32 = 3;
 const MIN_SILENCE: Duration = Duration::from_millis(600);
 const MIN_SILENT_ROUND_TRIPS: u32 = 20;
 
@@ -22,9 +22,18 @@ pub(super) fn get_silence_timeout(fabric: &Fabric) -> Duration {
 /// Sleeps until the next tick of `lease`. All periodic work of one worker shares a wake-up, and
 /// different workers have different phases.
 pub(super) fn wait_for_tick(fabric: &Fabric, lease: LeaseId) -> Sleep {
-    let tick_ns = TICK.as_nanos() as u64;
-    let phase_ns = (fabric.get_time().0 % tick_ns + lease.0 % tick_ns) % tick_ns;
-    fabric.sleep(Duration::from_nanos(tick_ns - phase_ns))
+    wait_for_tick_within(fabric, lease, TICK)
+}
+
+/// Sleeps until the last tick of `lease` within `duration`, which is at least [`TICK`].
+pub(crate) fn wait_for_tick_within(fabric: &Fabric, lease: LeaseId, duration: Duration) -> Sleep {
+    let deadline_ns = get_shifted_time(fabric, lease) + duration.as_nanos() as u64;
+    fabric.sleep(duration - Duration::from_nanos(deadline_ns % TICK.as_nanos() as u64))
+}
+
+/// Returns the nanoseconds on a clock whose multiples of [`TICK`] are the ticks of `lease`.
+fn get_shifted_time(fabric: &Fabric, lease: LeaseId) -> u64 {
+    fabric.get_time().0 + lease.0 % (TICKS_PER_HEARTBEAT * TICK).as_nanos() as u64
 }
 
 /// Sends heartbeats on `link` until it fails or is silent.
@@ -51,7 +60,9 @@ async fn wait_for_silence(fabric: &Fabric, lease: LeaseId, link: &Link) -> Durat
         wait_for_tick(fabric, lease).await;
         let has_replied = link.get_reply_count() > earlier_count;
         silence = if has_replied { Duration::ZERO } else { silence + TICK };
-        if silence >= HEARTBEAT_SILENCE {
+        let tick_number = get_shifted_time(fabric, lease) / TICK.as_nanos() as u64;
+        let is_heartbeat_tick = tick_number.is_multiple_of(TICKS_PER_HEARTBEAT.into());
+        if is_heartbeat_tick && !has_replied || silence >= TICKS_PER_HEARTBEAT * TICK {
             link.ping();
         }
     }

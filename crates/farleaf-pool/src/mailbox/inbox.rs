@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Ticket};
+use futures::future::select;
 
 use super::ring::StreamId;
 use super::{Mailbox, Receiver};
@@ -94,7 +95,11 @@ impl Mailbox {
         }
         if interval >= MIN_POLL_INTERVAL {
             self.is_sleeping.set(true);
-            fabric.run_with_timeout(interval.min(MAX_POLL_INTERVAL), self.activated.wait()).await;
+            let sleep = match interval < MAX_POLL_INTERVAL {
+                true => fabric.sleep(interval),
+                false => self.session.sleep_coarsely(MAX_POLL_INTERVAL),
+            };
+            select(self.activated.wait(), sleep).await;
             self.is_sleeping.set(false);
         }
     }

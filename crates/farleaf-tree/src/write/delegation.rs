@@ -224,7 +224,7 @@ impl Tree {
     /// it submits. Otherwise the holder of the first leaf would inherit every run.
     pub(crate) async fn balance_delegation(self: Rc<Self>) {
         loop {
-            self.fabric.sleep(BALANCE_INTERVAL.max(self.get_linger())).await;
+            self.session.sleep_coarsely(BALANCE_INTERVAL.max(self.get_linger())).await;
             let (now, hint_lifetime) = (self.fabric.get_time(), self.get_linger() * HINT_LINGERS);
             self.delegation.hints.borrow_mut().retain(|hint| now - hint.used_at < hint_lifetime);
             for (&holder, peer) in self.delegation.peers.borrow_mut().iter_mut() {
