@@ -26,7 +26,7 @@ each cut. The cut now lists the connections once before it begins, and again onl
 **Recovery times as clients see them.** "The first success after the fault" is too early, because other
 shards keep answering. "The longest latency" is too early as well, because a write that fails and a later
 one that blocks are one outage. The measure is the end of the chain of failed or slow operations. It
-does not see a lock that no write needs; the final `check` covers those.
+does not see a lock that no write needs, so the lock words are read as well.
 
 ## What failed
 
@@ -37,5 +37,5 @@ does not see a lock that no write needs; the final `check` covers those.
   reached its step limit in one of about 40 runs. That history stayed unproven. Ages are now bounded by
   the time since the start.
 - **60 s for all repairs** was too short with `--max-node-entries 16`. After a combined fault, one marked
-  merge remained in a tree of 556 inner nodes, and the sweep visits about ten of them per second. The
-  timeout now grows with the number of inner nodes.
+  merge remained in a tree of 556 inner nodes, and the sweep visits about ten of them per second. A
+  longer timeout only hid that. [The faults entry](faults.md) has the cause and the fix.

@@ -9,7 +9,6 @@ use futures::{StreamExt, stream};
 
 use super::held::{Guard, Slot};
 use super::leaf::MAX_NODES_PER_COMMIT;
-use super::merge::MAX_MARKED_RUN;
 use super::overflow::OverflowChanges;
 use crate::entries::{Entries, StoredValue};
 use crate::format::node::Node;
@@ -188,7 +187,9 @@ impl Tree {
             let high = if Probe::below(&span.high).is_after(high) { high } else { &span.high };
             self.delete_span(id, low.max(&span.low), high)
         };
-        let deletes = stream::iter(indexes.clone()).map(delete_child).buffered(MAX_MARKED_RUN);
+        // Many leaves at a time make large frames, which cost less per leaf.
+        let concurrency = (self.session.get_lock_budget() / (2 * MAX_PARALLEL_PARENTS)).max(1);
+        let deletes = stream::iter(indexes.clone()).map(delete_child).buffered(concurrency);
         let deletions: Vec<_> = deletes.collect().await;
         let get_emptied = |index: usize| {
             deletions.get(index.checked_sub(indexes.start)?)?.as_ref().ok()?.emptied.as_ref()
