@@ -24,6 +24,9 @@ use crate::table::{NodeState, Table};
 /// Live leases take turns, in an order that depends on the ended lease, so that usually one of
 /// them does the work and a few confirm it.
 const ROLLBACK_TURN: Duration = Duration::from_millis(40);
+const TURN_ROUND_TRIPS: u32 = 12;
+/// A few leases that miss their turn must not delay a rollback past its promised 2 s.
+const MAX_ROLLBACK_TURN: Duration = Duration::from_millis(160);
 const SETTLEMENT_TURN: Duration = Duration::from_millis(500);
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
 const ROLLBACK_CONCURRENCY: usize = 256;
@@ -65,13 +68,15 @@ impl Session {
             live.retain(|id| !ended.contains_key(id));
             let own_position = live.partition_point(|&id| id < own_id);
             let now = self.fabric.get_time();
+            let turn_length = (self.fabric.get_round_trip() * TURN_ROUND_TRIPS)
+                .clamp(ROLLBACK_TURN, MAX_ROLLBACK_TURN);
             for (&id, &age) in ended.iter().filter(|(id, _)| **id != own_id) {
                 let new = EndedLease { detected_at: now, age_at_detection: age, is_started: false };
                 let state = known.entry(id).or_insert(new);
                 let distance =
                     own_position + live.len() - live.partition_point(|&other| other < id);
                 let turn = if Some(id) == own_lease { 0 } else { distance % live.len().max(1) };
-                if !state.is_started && now >= state.detected_at + ROLLBACK_TURN * turn as u32 {
+                if !state.is_started && now >= state.detected_at + turn_length * turn as u32 {
                     state.is_started = true;
                     let release_at =
                         state.detected_at + RELEASE_DELAY.saturating_sub(state.age_at_detection);

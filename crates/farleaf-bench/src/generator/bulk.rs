@@ -19,7 +19,7 @@ const CHUNK_BYTES: usize = 1 << 20;
 const CHUNK_INCREMENT: u64 = 256;
 const PAGE_LIMIT: usize = 10_000;
 /// A request is sent at most this often. All are idempotent.
-const MAX_ATTEMPTS: u32 = 10;
+const MAX_ATTEMPTS: u32 = 60;
 const POLL_TIMEOUT: Duration = Duration::from_millis(100);
 /// Beyond the event time of any write.
 const DISTANT_TIME: f64 = 1e9;

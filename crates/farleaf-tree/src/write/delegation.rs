@@ -21,8 +21,9 @@ use crate::tree::Tree;
 /// An unused hint expires after this many linger times of a holder.
 const HINT_LINGERS: u32 = 8;
 const BALANCE_INTERVAL: Duration = Duration::from_millis(100);
-/// A worker hands off a leaf only if it commits this many operations per interval beyond its own.
-const MIN_HANDOFF_SURPLUS: u32 = 1000;
+/// A worker hands off a leaf only if it commits this many operations per second beyond its own.
+/// Each handoff makes every sender read the leaf again and wait several round trips.
+const MIN_HANDOFF_SURPLUS: f32 = 30_000.0;
 
 /// The worker that probably holds the leaves from `low` to the high fence that the hint is under.
 struct Hint {
@@ -224,7 +225,8 @@ impl Tree {
     /// it submits. Otherwise the holder of the first leaf would inherit every run.
     pub(crate) async fn balance_delegation(self: Rc<Self>) {
         loop {
-            self.session.sleep_coarsely(BALANCE_INTERVAL.max(self.get_linger())).await;
+            let interval = BALANCE_INTERVAL.max(self.get_linger());
+            self.session.sleep_coarsely(interval).await;
             let (now, hint_lifetime) = (self.fabric.get_time(), self.get_linger() * HINT_LINGERS);
             self.delegation.hints.borrow_mut().retain(|hint| now - hint.used_at < hint_lifetime);
             for (&holder, peer) in self.delegation.peers.borrow_mut().iter_mut() {
@@ -241,7 +243,8 @@ impl Tree {
             let mut kept_count = runs.len();
             for &(pointer, count) in runs[first_index..].iter().chain(&runs[..first_index]) {
                 // Handing off a run that is larger than the surplus would only move the imbalance.
-                if surplus >= MIN_HANDOFF_SURPLUS && kept_count > 1 && count <= surplus {
+                let is_overloaded = surplus as f32 >= MIN_HANDOFF_SURPLUS * interval.as_secs_f32();
+                if is_overloaded && kept_count > 1 && count <= surplus {
                     self.fabric.count_event("leaf_handed_off");
                     self.request_release(pointer);
                     (surplus, kept_count) = (surplus - count, kept_count - 1);
