@@ -10,6 +10,9 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::scenario::MAX_INDEX;
+use crate::ycsb::{KEY_BYTES, SLOTS_PER_RECORD};
+
 pub(crate) use parcel::ParcelMix;
 pub(crate) use ycsb::{Distribution, YcsbMix};
 
@@ -113,16 +116,16 @@ impl Workload {
         let get_mean = |[min, max]: [usize; 2]| (min + max) as f64 / 2.0;
         match &self.mix {
             Mix::Parcel(mix) => 10.0 + get_mean(mix.parcel_id_bytes) + get_mean(mix.value_bytes),
-            Mix::Ycsb(mix) => (crate::ycsb::KEY_BYTES + mix.value_bytes) as f64,
+            Mix::Ycsb(mix) => (KEY_BYTES + mix.value_bytes) as f64,
         }
     }
 
     /// Returns the last event time that a history of `entry_count` entries can be continued to.
     pub(crate) fn get_max_time(&self, entry_count: u64) -> f64 {
         match &self.mix {
-            Mix::Parcel(mix) => crate::scenario::MAX_INDEX as f64 / 2.0 / mix.event_rate,
+            Mix::Parcel(mix) => MAX_INDEX as f64 / 2.0 / mix.event_rate,
             Mix::Ycsb(mix) => {
-                let free_slots = entry_count * (crate::ycsb::SLOTS_PER_RECORD - 1);
+                let free_slots = entry_count * (SLOTS_PER_RECORD - 1);
                 let insert_rate = mix.insert_ratio * YcsbMix::OPERATION_DENSITY;
                 YcsbMix::HISTORY_LENGTH + free_slots as f64 / insert_rate
             }

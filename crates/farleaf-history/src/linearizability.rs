@@ -94,8 +94,8 @@ fn describe(kind: ViolationKind, operations: &[Operation], culprit: usize) -> Vi
     let first = culprit.saturating_sub(CONTEXT_OPERATIONS);
     let is_write = |operation: &&Operation| operation.effect != Effect::None;
     let earlier_writes = operations[..first].iter().rev().filter(is_write).take(3);
-    let neighbours = operations[first..].iter().take(culprit - first + CONTEXT_OPERATIONS);
-    for operation in earlier_writes.collect::<Vec<_>>().into_iter().rev().chain(neighbours) {
+    let neighbors = operations[first..].iter().take(culprit - first + CONTEXT_OPERATIONS);
+    for operation in earlier_writes.collect::<Vec<_>>().into_iter().rev().chain(neighbors) {
         write!(details, "\n  {operation}").expect("a String accepts every write");
     }
     Violation { kind, details }

@@ -85,8 +85,7 @@ impl Session {
                 }
                 return LockAttempt { lock: Ok(Lock { node, record }), image };
             }
-            if previous_word != 0 {
-                let holder = LeaseId(previous_word & !ROLLBACK_BIT);
+            if let Some(holder) = get_lock_holder(previous_word) {
                 if self.directory.check_live(holder).await {
                     return LockAttempt { lock: Err(holder), image };
                 }

@@ -3,19 +3,19 @@
 //! Every failure has the same handling. The links are closed, all tasks are dropped, and the old
 //! lease is recovered like that of a crashed worker.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use farleaf_fabric::{Epoch, Fabric, LeaseId, Notify, Sleep, TaskSet};
 use farleaf_pool::Session;
 use farleaf_pool::cluster::{JoinError, Joiner, Lease, Supervisor};
 use futures::FutureExt;
+use futures::channel::oneshot;
 use futures::future::{Either, LocalBoxFuture, select};
-
 use smallvec::SmallVec;
 
 use crate::cache::Cache;
@@ -64,7 +64,7 @@ struct RunningSession {
 #[derive(Default)]
 struct SessionControl {
     /// The session starts no more requests, and ends once the running ones have finished.
-    is_draining: std::cell::Cell<bool>,
+    is_draining: Cell<bool>,
     changed: Notify,
 }
 
@@ -152,7 +152,7 @@ impl Engine {
             Phase::Closed => return Poll::Pending,
             Phase::Joining(_) if is_finished => self.phase = Phase::Closed,
             Phase::Joining(join) => {
-                let lease = std::task::ready!(join.poll_unpin(context));
+                let lease = ready!(join.poll_unpin(context));
                 self.phase = Phase::Running(self.start_session(lease));
             }
             Phase::Running(session) => {
@@ -165,9 +165,12 @@ impl Engine {
                     && pending.get_running_count() < MAX_RUNNING_REQUESTS
                     && !self.waiting.is_empty()
                 {
-                    let count = self.waiting.len().min(PREFETCH_GROUP);
+                    let group_size = self.waiting.len().min(PREFETCH_GROUP);
                     tree.start_requests(
-                        &self.waiting.drain(..count).collect::<SmallVec<[_; PREFETCH_GROUP]>>(),
+                        &self
+                            .waiting
+                            .drain(..group_size)
+                            .collect::<SmallVec<[_; PREFETCH_GROUP]>>(),
                     );
                 }
                 if self.is_closing
@@ -180,7 +183,7 @@ impl Engine {
                 session.tasks.poll_tasks(context);
                 tree.mailbox.flush();
                 pending.flush_results();
-                std::task::ready!(end);
+                ready!(end);
                 self.phase = start_joining(&self.joiner);
                 self.waiting = self.worker.pending.reset_running().into();
                 self.worker.statistics.borrow_mut().sessions_lost += u64::from(!self.is_closing);
@@ -197,7 +200,7 @@ impl Engine {
         let tree = Tree::start(self.worker.clone(), session, previous_lease);
         let control = Rc::<SessionControl>::default();
         // A task of its own is polled only when it is woken.
-        let (sender, receiver) = futures::channel::oneshot::channel();
+        let (sender, receiver) = oneshot::channel();
         let supervision = supervise_session(tree.clone(), supervisor, control.clone());
         tasks.get_spawner().spawn(supervision.map(|()| _ = sender.send(())));
         RunningSession { lease, tree, tasks, end: receiver.map(|_| ()).boxed_local(), control }

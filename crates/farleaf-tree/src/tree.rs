@@ -4,6 +4,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::{Fabric, LeaseId, Spawner};
 use farleaf_pool::{Allocator, Mailbox, Session};
@@ -20,7 +21,7 @@ use crate::write::held::HeldNodes;
 use crate::write::post::PostQueue;
 
 /// A closing session waits this long for the merges that its deletes have called for.
-const COMPACTION_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(100);
+const COMPACTION_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What a worker keeps from one session to the next.
 pub(crate) struct WorkerState {

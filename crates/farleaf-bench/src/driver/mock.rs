@@ -11,6 +11,7 @@ use farleaf::{
 };
 
 use super::Driver;
+use crate::hash::mix;
 use crate::record::Counters;
 
 /// A bug affects one of this many requests.
@@ -123,8 +124,7 @@ impl MockDriver {
 
     fn execute_request(&mut self, request: Request) -> Result<Response, Error> {
         self.request_count += 1;
-        let bug =
-            self.bug.filter(|_| crate::hash::mix(self.request_count).is_multiple_of(BUG_PERIOD));
+        let bug = self.bug.filter(|_| mix(self.request_count).is_multiple_of(BUG_PERIOD));
         let map = &mut *self.map.lock().unwrap();
         Ok(match request {
             Request::Get(key) => {

@@ -44,7 +44,10 @@ impl Process {
                 Err(io::ErrorKind::BrokenPipe.into())
             }
         };
-        #[allow(unsafe_code)]
+        #[expect(
+            unsafe_code,
+            reason = "`pre_exec` is the only way to set the parent death signal"
+        )]
         // SAFETY: the closure makes two async-signal-safe system calls and does not allocate.
         unsafe {
             command.process_group(0).pre_exec(bind_to_parent)

@@ -12,7 +12,7 @@ use std::time::Duration;
 use farleaf_fabric::control::{Call, LeaseTable};
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{LeaseId, Notify, SeededBug, Timestamp};
-use futures::future::try_join_all;
+use futures::future::{select_all, try_join_all};
 
 use super::configuration::{Purpose, Transfer};
 use super::contact::{list_leases, send_call};
@@ -140,7 +140,7 @@ impl Transfers {
     /// Copies the shards that local writers wait for.
     pub(super) async fn run_urgent_copies(&self) -> Result<Infallible, JoinError> {
         let copiers = (0..URGENT_COPY_COUNT).map(|_| Box::pin(self.run_urgent_copier()));
-        futures::future::select_all(copiers).await.0
+        select_all(copiers).await.0
     }
 
     async fn run_urgent_copier(&self) -> Result<Infallible, JoinError> {

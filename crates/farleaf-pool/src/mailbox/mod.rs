@@ -15,6 +15,7 @@ mod ring;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Notify, Timestamp};
 
@@ -23,7 +24,7 @@ use self::ring::RingSpace;
 use crate::session::Session;
 
 /// A worker that holds an uncontended lock polls as if it had been idle for this long.
-const CONTENTION_IDLE_TIME: std::time::Duration = std::time::Duration::from_millis(8);
+const CONTENTION_IDLE_TIME: Duration = Duration::from_millis(8);
 
 /// The consumer of a [`Mailbox`].
 pub trait Receiver {

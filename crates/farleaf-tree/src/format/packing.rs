@@ -182,17 +182,17 @@ impl<'a> Packer<'a> {
         size.count_bytes([low, high], is_first && self.has_link) <= UNIT_BYTES << self.size_shift
     }
 
-    /// Fills the block at `block_index` from `start`, while entries fit and `is_wanted` holds.
+    /// Fills the block at `block_index` from `start`, while entries fit and `is_eligible` holds.
     #[inline]
     fn fill_block(
         &self,
         block_index: usize,
         start: usize,
-        is_wanted: impl Fn(usize) -> bool,
+        is_eligible: impl Fn(usize) -> bool,
     ) -> Option<BlockPlan> {
         let mut size = BlockSize::new(self.shapes[start]);
         self.can_hold(&size, start..start + 1, block_index == 0).then_some(())?;
-        for index in (start + 1..self.shapes.len()).take_while(|&index| is_wanted(index)) {
+        for index in (start + 1..self.shapes.len()).take_while(|&index| is_eligible(index)) {
             let grown = size.add_entry(self.shapes[index], self.shapes[index].shared_length);
             if !self.can_hold(&grown, start..index + 1, block_index == 0) {
                 break;
@@ -220,8 +220,8 @@ impl<'a> Packer<'a> {
             if block_index > 0 {
                 block_index = block_index.max(get_target(start));
             }
-            let is_wanted = |index| get_target(index) <= block_index;
-            let Some(block) = self.fill_block(block_index, start, is_wanted) else { break };
+            let is_eligible = |index| get_target(index) <= block_index;
+            let Some(block) = self.fill_block(block_index, start, is_eligible) else { break };
             start = block.entries.end;
             blocks.push(block);
             block_index += 1;

@@ -10,7 +10,7 @@ use super::image::Layout;
 use super::node::Node;
 use super::packing::Packer;
 use crate::key::{count_common_bytes, get_coordinate, interpolate, join_key};
-use crate::request::Bytes;
+use crate::request::{Bytes, MAX_KEY_BYTES};
 
 /// Fill of a shed leaf. With 8 entries per block it leaves a free position in most blocks, so that
 /// entries stay in the block where readers look first, and a late insert does not split the leaf.
@@ -229,7 +229,7 @@ impl Splitter<'_> {
             let fence =
                 join_key(&newest_key[..skip_count], &position.to_be_bytes()[..fence_length]);
             let end = entries.partition_keys(|key| key < &fence[..]);
-            if end == entries.len() || end == start || fence.len() > crate::MAX_KEY_BYTES {
+            if end == entries.len() || end == start || fence.len() > MAX_KEY_BYTES {
                 break;
             }
             cuts.push((end, fence));

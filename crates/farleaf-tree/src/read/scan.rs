@@ -7,6 +7,8 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use futures::future::join_all;
+
 use super::guess::{Demand, Guess, GuessKind};
 use super::lookup::Attempt;
 use super::window::Hit;
@@ -293,8 +295,7 @@ impl Tree {
             }
             value => Some(value.bytes.to_vec()),
         };
-        let values =
-            futures::future::join_all((0..entries.len()).take_while(fits).map(read_value)).await;
+        let values = join_all((0..entries.len()).take_while(fits).map(read_value)).await;
         let mut resolved = Entries::default();
         for (index, value) in values.iter().map_while(Option::as_ref).enumerate() {
             resolved.push(entries.get_key(index), value);

@@ -1,7 +1,7 @@
 //! A part of a node as one read returned it.
 
 use std::cmp::Ordering;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 use farleaf_fabric::ReplyData;
 use farleaf_pool::layout::Pointer;
@@ -112,7 +112,7 @@ pub(crate) enum WindowData {
     Received(Vec<u8>),
 }
 
-impl std::ops::Deref for WindowData {
+impl Deref for WindowData {
     type Target = [u8];
 
     #[inline]

@@ -78,16 +78,16 @@ impl Tree {
         self.lock_node_unless(pointer, |_| false).await
     }
 
-    /// As [`Tree::lock_node`], and gives up if `is_unwanted` holds for the image of the busy node.
+    /// As [`Tree::lock_node`], and gives up if `should_abandon` holds for the image of the busy node.
     async fn lock_node_unless(
         self: &Rc<Self>,
         pointer: Pointer,
-        mut is_unwanted: impl FnMut(&[u8]) -> bool,
+        mut should_abandon: impl FnMut(&[u8]) -> bool,
     ) -> Option<Guard> {
         for attempt in 0.. {
             match self.try_lock_node(self.wait_for_turn(self.get_slot(pointer)).await).await {
                 LockOutcome::Locked(guard) => return Some(guard),
-                LockOutcome::Busy { holder, image } if !is_unwanted(&image) => {
+                LockOutcome::Busy { holder, image } if !should_abandon(&image) => {
                     drop(image);
                     self.wait_for_holder(pointer, holder, attempt).await.then_some(())?;
                 }

@@ -194,9 +194,9 @@ impl Tree {
         let get_emptied = |index: usize| {
             deletions.get(index.checked_sub(indexes.start)?)?.as_ref().ok()?.emptied.as_ref()
         };
-        let neighbourhood =
+        let neighborhood =
             indexes.start.saturating_sub(1)..parent.entries.len().min(indexes.end + 1);
-        self.compact_children(&parent, neighbourhood, |index| get_emptied(index).is_some()).await;
+        self.compact_children(&parent, neighborhood, |index| get_emptied(index).is_some()).await;
         for slot in indexes.clone().filter_map(get_emptied) {
             slot.linger_until.take();
             self.settle_slot(slot);

@@ -10,7 +10,7 @@ use farleaf_pool::wait_for_reply;
 use futures::future::join_all;
 
 use super::held::Guard;
-use super::merge::Separator;
+use super::merge::{MAX_MARKED_RUN, Separator};
 use crate::format::image::decode_node;
 use crate::format::node::{Node, ROOT};
 use crate::key::Probe;
@@ -124,7 +124,7 @@ impl Tree {
         decode_node(pointer, &self.session.read(pointer.node, 0, NODE_BYTES).wait().await)
     }
 
-    /// Merges underfull neighbours among the children of `parent` at `indexes`, which ascend, and
+    /// Merges underfull neighbors among the children of `parent` at `indexes`, which ascend, and
     /// posts the unposted nodes that it finds between them. Returns whether it merged any. Children
     /// that the caller has just emptied are not read.
     pub(super) async fn compact_children(
@@ -163,7 +163,7 @@ impl Tree {
         }
         let level = parent.level - 1;
         let mut has_merged = false;
-        for nodes in merged.chunks(super::merge::MAX_MARKED_RUN) {
+        for nodes in merged.chunks(MAX_MARKED_RUN) {
             has_merged |= self.merge_nodes(level, nodes).await;
         }
         // A merged node that is still underfull may fit with a sibling that was not read.

@@ -2,7 +2,6 @@
 
 use std::rc::Rc;
 
-use farleaf_pool::layout::Pointer;
 use futures::channel::oneshot;
 
 use super::held::Slot;
@@ -118,7 +117,7 @@ impl Tree {
                     .await
                     .expect("the root is not a leaf")
             };
-            let pointer: Pointer = match &link {
+            let pointer = match &link {
                 Some((low, left)) if route.high.is_empty() || route.high > *low => left.pointer,
                 _ => route.child.pointer,
             };

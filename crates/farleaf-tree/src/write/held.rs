@@ -4,12 +4,15 @@
 //! without a round trip. A contended leaf stays locked, and in local memory, until it is idle.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::collections::VecDeque;
+use std::ops::{Deref, DerefMut};
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use farleaf_fabric::{Notify, Timestamp};
 use farleaf_pool::Lock;
 use farleaf_pool::layout::Pointer;
+use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 
 use super::operation::Operation;
@@ -70,8 +73,7 @@ pub(crate) struct HeldNodes {
     leaves: RefCell<RangeMap<Rc<Slot>>>,
     pub(super) runner_count: Cell<usize>,
     /// Dropping a sender wakes one runner.
-    pub(super) waiting_runners:
-        RefCell<std::collections::VecDeque<futures::channel::oneshot::Sender<()>>>,
+    pub(super) waiting_runners: RefCell<VecDeque<oneshot::Sender<()>>>,
     has_lingering: Cell<bool>,
     lingering_added: Notify,
 }
@@ -109,7 +111,7 @@ impl Guard {
     }
 }
 
-impl std::ops::Deref for Guard {
+impl Deref for Guard {
     type Target = LockedNode;
 
     fn deref(&self) -> &LockedNode {
@@ -117,7 +119,7 @@ impl std::ops::Deref for Guard {
     }
 }
 
-impl std::ops::DerefMut for Guard {
+impl DerefMut for Guard {
     fn deref_mut(&mut self) -> &mut LockedNode {
         self.0.locked.as_mut().expect("a guard has the lock")
     }
@@ -139,7 +141,7 @@ impl Turn {
 
 /// Keeps a node locked.
 pub(super) struct Pin {
-    tree: std::rc::Weak<Tree>,
+    tree: Weak<Tree>,
     pub(super) slot: Rc<Slot>,
 }
 

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use farleaf_fabric::LeaseId;
 use farleaf_pool::Priority;
+use futures::channel::oneshot;
 
 use super::acquire::LockOutcome;
 use super::apply::{Changes, apply_inline_write};
@@ -31,7 +32,7 @@ impl Tree {
         let held = &self.held;
         // Runners hold locks while they wait for spare nodes, whose locks need the same lists.
         while held.runner_count.get() >= self.session.get_lock_budget() / 2 {
-            let (sender, receiver) = futures::channel::oneshot::channel();
+            let (sender, receiver) = oneshot::channel();
             held.waiting_runners.borrow_mut().push_back(sender);
             _ = receiver.await;
         }

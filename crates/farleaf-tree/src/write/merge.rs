@@ -20,7 +20,7 @@ use futures::future::join_all;
 
 use super::held::Guard;
 use crate::entries::Entries;
-use crate::format::node::Node;
+use crate::format::node::{Child, Node};
 use crate::format::split::SplitHint;
 use crate::key::Probe;
 use crate::request::Bytes;
@@ -192,7 +192,7 @@ fn mark_child(parent: &mut Node, separator: &Separator) -> bool {
         return false;
     }
     let child = parent.get_child(index);
-    parent.set_child(index, crate::format::node::Child { is_marked: true, ..child });
+    parent.set_child(index, Child { is_marked: true, ..child });
     true
 }
 
