@@ -93,7 +93,9 @@ impl Tree {
                 drop(request);
                 self.start_write(id, write);
             }
-            Request::Scan { range, reverse, limit } => self.start_scan(id, range, *reverse, *limit),
+            Request::Scan { range, reverse, limit } => {
+                self.spawner.spawn(self.clone().scan_page(id, range.to_span(), *reverse, *limit))
+            }
             Request::DeleteRange(range) => {
                 self.spawner.spawn(self.clone().delete_range(id, range.to_span()))
             }
@@ -114,7 +116,7 @@ impl Tree {
         self.fabric.run_with_timeout(COMPACTION_TIMEOUT, self.wait_for_compactions()).await;
         self.is_closing.set(true);
         self.mailbox.stop_receiving().await;
-        while !self.release_all_nodes() || self.has_remote_operations() {
+        while !self.settle_all_slots() || self.has_remote_operations() {
             self.session.back_off(0).await;
         }
         self.allocator.close().await;

@@ -347,15 +347,6 @@ impl Tree {
         };
         self.post_attempt(Guess { child, position, kind }, demand, is_link_current)
     }
-
-    /// Returns the stored form of the value of `key`, if it is a reference to overflow nodes.
-    pub(crate) async fn read_reference(self: &Rc<Self>, key: &[u8]) -> Option<Vec<u8>> {
-        let hit = self.find_block(Probe::at(key), Demand::One, None, &mut 0).await;
-        hit.get_block()
-            .find_value(key)
-            .filter(|value| value.is_reference)
-            .map(|value| value.bytes.to_vec())
-    }
 }
 
 /// Returns the units above or below `extent`.

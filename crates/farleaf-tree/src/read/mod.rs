@@ -3,6 +3,7 @@
 mod descent;
 mod guess;
 mod lookup;
+mod overflow;
 mod scan;
 pub(crate) mod window;
 

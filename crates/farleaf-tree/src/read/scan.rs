@@ -19,7 +19,7 @@ use crate::format::node::Child;
 use crate::format::overflow::decode_reference;
 use crate::key::Probe;
 use crate::pending::RequestId;
-use crate::request::{Bytes, KeyRange, Response, Span};
+use crate::request::{Bytes, Response, Span};
 use crate::tree::Tree;
 
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -107,17 +107,8 @@ impl Scan {
 }
 
 impl Tree {
-    pub(crate) fn start_scan(
-        self: &Rc<Self>,
-        id: RequestId,
-        range: &KeyRange,
-        is_reverse: bool,
-        limit: usize,
-    ) {
-        self.spawner.spawn(self.clone().scan_page(id, range.to_span(), is_reverse, limit));
-    }
-
-    async fn scan_page(
+    /// Completes a request with the first page of `span`, which is `None` for an empty range.
+    pub(crate) async fn scan_page(
         self: Rc<Self>,
         id: RequestId,
         span: Option<Span>,

@@ -7,8 +7,8 @@ use farleaf_pool::layout::NODE_BYTES;
 use farleaf_pool::{PoolFull, Priority};
 use futures::{StreamExt, stream};
 
+use super::budget::MAX_NODES_PER_COMMIT;
 use super::held::{Guard, Slot};
-use super::leaf::MAX_NODES_PER_COMMIT;
 use super::overflow::OverflowChanges;
 use crate::entries::{Entries, StoredValue};
 use crate::format::node::Node;
@@ -31,32 +31,7 @@ struct Deletion {
     emptied: Option<Rc<Slot>>,
 }
 
-/// What is left of the entries that one commit may add.
-pub(super) struct CommitBudget {
-    entry_count: usize,
-    byte_count: usize,
-}
-
-impl CommitBudget {
-    #[inline]
-    pub(super) fn admit_entry(&mut self, key: &[u8], value: &[u8]) -> bool {
-        let is_admitted = self.entry_count > 0 && self.byte_count > 0;
-        self.entry_count = self.entry_count.saturating_sub(1);
-        self.byte_count = self.byte_count.saturating_sub(key.len() + value.len() + 2);
-        is_admitted
-    }
-}
-
 impl Tree {
-    pub(super) fn get_commit_budget(&self) -> CommitBudget {
-        let entry_count = self
-            .worker
-            .options
-            .max_node_entries
-            .map_or(usize::MAX, |max| max * MAX_NODES_PER_COMMIT / 2);
-        CommitBudget { entry_count, byte_count: MAX_NODES_PER_COMMIT * NODE_BYTES }
-    }
-
     /// Calls `read` with the entries of a load, unless it has timed out.
     fn with_load<T>(&self, id: RequestId, read: impl FnOnce(&Entries) -> T) -> Option<T> {
         match &*self.worker.pending.get_request(id)? {

@@ -288,7 +288,7 @@ impl Tree {
     }
 
     /// Unlocks what can be unlocked, and returns whether that was everything.
-    pub(crate) fn release_all_nodes(self: &Rc<Self>) -> bool {
+    pub(crate) fn settle_all_slots(self: &Rc<Self>) -> bool {
         self.held.has_lingering.set(false);
         let slots: Vec<Rc<Slot>> = self.held.slots.borrow().values().cloned().collect();
         slots.iter().for_each(|slot| self.settle_slot(slot));
@@ -299,7 +299,7 @@ impl Tree {
         loop {
             self.held.lingering_added.wait_until(|| self.held.has_lingering.get()).await;
             self.fabric.sleep(self.get_linger() / 2).await;
-            self.release_all_nodes();
+            self.settle_all_slots();
         }
     }
 }

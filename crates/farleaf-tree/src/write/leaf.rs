@@ -22,8 +22,6 @@ use crate::tree::Tree;
 const MAX_HANDOVERS: u32 = 8;
 const MAX_HANDOVER_BACKOFF: u32 = 4;
 const PREFETCHED_ENTRY_COUNT: usize = 20;
-/// Bound on the nodes' worth of entries in one commit.
-pub(super) const MAX_NODES_PER_COMMIT: usize = 48;
 
 impl Tree {
     /// Locks the leaf of `slot` and commits its queue, until the queue is empty.

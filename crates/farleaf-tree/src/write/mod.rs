@@ -8,6 +8,7 @@
 
 mod acquire;
 mod apply;
+mod budget;
 mod bulk;
 mod commit;
 pub(crate) mod compaction;

@@ -1,4 +1,4 @@
-//! Values in overflow nodes, and the commit of a leaf that links or unlinks them.
+//! Writes of values to overflow nodes, and the commit of a leaf that links or unlinks them.
 
 use std::rc::Rc;
 
@@ -9,8 +9,7 @@ use farleaf_pool::{PoolFull, Priority};
 use super::held::Guard;
 use crate::entries::StoredValue;
 use crate::format::overflow::{
-    decode_node, decode_reference, encode_node, encode_reference, get_chunk_capacity,
-    get_node_length,
+    decode_reference, encode_node, encode_reference, get_chunk_capacity,
 };
 use crate::format::split::SplitHint;
 use crate::tree::Tree;
@@ -36,25 +35,6 @@ impl OverflowChanges {
 }
 
 impl Tree {
-    /// Reads the value of a reference. Returns `None` if it was replaced and its nodes reused.
-    pub(crate) async fn read_overflow(&self, key: &[u8], reference: &[u8]) -> Option<Vec<u8>> {
-        let ((length, pointers), capacity) = (decode_reference(reference), get_chunk_capacity(key));
-        let post_read = |(index, pointer): (usize, Pointer)| {
-            let chunk_length = length.saturating_sub(index * capacity).min(capacity);
-            (pointer, self.session.read(pointer.node, 0, get_node_length(key, chunk_length)))
-        };
-        let mut value = Vec::with_capacity(length);
-        for (pointer, read) in pointers.enumerate().map(post_read).collect::<Vec<_>>() {
-            let image = read.wait().await;
-            let Some((_, chunk)) = decode_node(pointer, &image) else {
-                self.fabric.count_event("overflow_value_replaced");
-                return None;
-            };
-            value.extend_from_slice(chunk);
-        }
-        Some(value)
-    }
-
     /// Reads the value of a reference in a locked leaf. That fails only if the lock has been lost,
     /// in which case the session is about to end.
     pub(super) async fn read_locked_overflow(&self, key: &[u8], reference: &[u8]) -> Vec<u8> {

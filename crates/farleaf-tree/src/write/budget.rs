@@ -1,0 +1,35 @@
+//! The bound on the entries that one commit adds to a leaf, and so on the nodes that it sheds.
+
+use farleaf_pool::layout::NODE_BYTES;
+
+use crate::tree::Tree;
+
+/// Bound on the nodes' worth of entries in one commit.
+pub(super) const MAX_NODES_PER_COMMIT: usize = 48;
+
+/// What is left of the entries that one commit may add.
+pub(super) struct CommitBudget {
+    entry_count: usize,
+    byte_count: usize,
+}
+
+impl CommitBudget {
+    #[inline]
+    pub(super) fn admit_entry(&mut self, key: &[u8], value: &[u8]) -> bool {
+        let is_admitted = self.entry_count > 0 && self.byte_count > 0;
+        self.entry_count = self.entry_count.saturating_sub(1);
+        self.byte_count = self.byte_count.saturating_sub(key.len() + value.len() + 2);
+        is_admitted
+    }
+}
+
+impl Tree {
+    pub(super) fn get_commit_budget(&self) -> CommitBudget {
+        let entry_count = self
+            .worker
+            .options
+            .max_node_entries
+            .map_or(usize::MAX, |max| max * MAX_NODES_PER_COMMIT / 2);
+        CommitBudget { entry_count, byte_count: MAX_NODES_PER_COMMIT * NODE_BYTES }
+    }
+}
