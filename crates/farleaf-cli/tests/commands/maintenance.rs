@@ -139,7 +139,13 @@ fn add_replace_and_drain_work_under_load() {
         assert!(members.len() == 5 && members.iter().all(|m| m["primary_shards"] != 0), "{status}");
         writers.wait_for_progress();
 
-        pool.run(&["add", spare_nodes[0].get_address(), "--replace", pool.nodes[0].get_address()]);
+        let (new_address, old_address) =
+            (spare_nodes[0].get_address(), pool.nodes[0].get_address());
+        pool.run(&["add", new_address, "--replace", old_address]);
+        pool.run(&["add", new_address, "--replace", old_address]);
+        let member_alias = pool.nodes[1].get_address().replace("127.0.0.1", "localhost");
+        pool.create_command(&["add", new_address, "--replace", &member_alias])
+            .expect_failure(1, "not the address");
         pool.nodes[0] = spare_nodes.remove(0);
         writers.wait_for_progress();
 

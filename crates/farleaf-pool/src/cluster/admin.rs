@@ -13,6 +13,7 @@ use futures::future::{Either, select};
 
 use super::admission::prepare_admission;
 use super::change::Change;
+use super::contact::Contact;
 use super::error::{AdminError, ChangeError, JoinError};
 use super::heartbeat::TICK;
 use super::joiner::Joiner;
@@ -49,11 +50,11 @@ pub async fn drain_server(
     addresses: &[String],
     address: &str,
 ) -> Result<(), AdminError> {
-    drain_member(&Joiner::new(fabric.clone(), addresses.to_vec()), address).await
+    drain_member(&Joiner::new(fabric.clone(), addresses.to_vec()), address, false).await
 }
 
 /// Adds the server at `new_address` without adding shards, and drains the one at `old_address`.
-/// The room that is reserved for a lost server remains.
+/// The room that is reserved for a lost server remains. Repeating a finished replacement succeeds.
 pub async fn replace_server(
     fabric: &Rc<Fabric>,
     addresses: &[String],
@@ -62,7 +63,7 @@ pub async fn replace_server(
 ) -> Result<(), AdminError> {
     let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
     let plan_step = async |lease: &Lease| {
-        if !is_known(lease, old_address) {
+        if !is_known(lease, old_address) && !is_replaced(lease, old_address, new_address).await {
             return Err(ChangeError::NotMember { address: old_address.to_owned() }.into());
         }
         match plan_addition(lease, new_address, false).await? {
@@ -71,7 +72,16 @@ pub async fn replace_server(
         }
     };
     run_steps(&joiner, plan_step).await?;
-    drain_member(&joiner, old_address).await
+    drain_member(&joiner, old_address, true).await
+}
+
+/// Returns whether the new server is a member, and `old_address` is not another name of a member.
+/// After a success the caller stops the server at `old_address`.
+async fn is_replaced(lease: &Lease, old_address: &str, new_address: &str) -> bool {
+    let configuration = &lease.configuration;
+    let is_member = |old: Contact| configuration.find_member(old.info.incarnation).is_some();
+    configuration.find_address(new_address).is_some()
+        && !Contact::connect(&lease.fabric, old_address).await.is_ok_and(is_member)
 }
 
 fn is_known(lease: &Lease, address: &str) -> bool {
@@ -96,8 +106,12 @@ async fn plan_addition(
     }
 }
 
-async fn drain_member(joiner: &Joiner, address: &str) -> Result<(), AdminError> {
-    let mut was_known = false;
+/// An `address` that the pool does not know has left it if `was_known`, and is an error otherwise.
+async fn drain_member(
+    joiner: &Joiner,
+    address: &str,
+    mut was_known: bool,
+) -> Result<(), AdminError> {
     let plan_step = async |lease: &Lease| {
         let configuration = &lease.configuration;
         if was_known && !is_known(lease, address) {

@@ -105,6 +105,26 @@ fn replacing_a_server_keeps_the_reserve() {
     pool.check_writes();
 }
 
+#[test]
+fn a_finished_replacement_can_be_repeated() {
+    let mut pool = Pool::with_workers(5, 3, 2);
+    let (addresses, new_address) = (pool.get_addresses(), pool.network.add_server().get_address());
+    let run_replace = |pool: &mut Pool, old_address: &'static str| {
+        let (addresses, new_address) = (addresses.clone(), new_address.clone());
+        pool.network.run_task(async move |fabric| {
+            replace_server(&fabric, &addresses, old_address, &new_address).await
+        })
+    };
+    let stranger = pool.network.add_server().get_address();
+    let not_member = ChangeError::NotMember { address: stranger };
+    assert_eq!(run_replace(&mut pool, "memory-4"), Err(not_member.into()));
+    assert_eq!(run_replace(&mut pool, "memory-0"), Ok(()));
+    assert_eq!(run_replace(&mut pool, "memory-0"), Ok(()));
+    pool.network.kill_server(ServerId(0));
+    assert_eq!(run_replace(&mut pool, "memory-0"), Ok(()));
+    pool.check_writes();
+}
+
 /// Returns the number of unlocked nodes whose replicas differ after a drain.
 fn drain_with_interrupted_commits(seeded_bug: Option<SeededBug>) -> usize {
     let mut pool = Pool::new(6, 4, NetworkOptions { seeded_bug, ..NetworkOptions::default() });
