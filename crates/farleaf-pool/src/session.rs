@@ -172,7 +172,10 @@ impl Session {
         self.read(lock.get_node(), 0, 0).wait().await;
     }
 
-    pub(crate) fn is_writable(&self, node: NodeId) -> bool {
+    /// Returns whether the shard of `node` has two complete replicas and is not being moved. If so,
+    /// it stays writable for the rest of the session.
+    #[inline]
+    pub fn is_writable(&self, node: NodeId) -> bool {
         self.supervisor.is_writable(self.lease.configuration.geometry.get_shard(node))
     }
 

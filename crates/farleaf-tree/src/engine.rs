@@ -215,9 +215,11 @@ impl Engine {
         {
             return;
         }
-        if self.timeout_check.take().is_some() {
-            pending.fail_older_than(timeout, Cause::Timeout);
+        if self.timeout_check.take().is_some() && pending.fail_timed_out(timeout) {
             self.waiting.retain(|&id| pending.is_pending(id));
+            if let Phase::Running(session) = &self.phase {
+                session.tree.drop_timed_out_writes();
+            }
         }
         if pending.get_request_count() > 0 {
             let interval = (timeout / TIMEOUT_CHECKS_PER_TIMEOUT).max(Duration::from_micros(100));

@@ -233,14 +233,16 @@ impl PendingTable {
         self.state.borrow_mut().completions.pop_front()
     }
 
-    pub(crate) fn fail_older_than(&self, timeout: Duration, cause: Cause) {
+    /// Fails the requests that are older than `timeout`, and returns whether there were any.
+    pub(crate) fn fail_timed_out(&self, timeout: Duration) -> bool {
         let now = self.fabric.get_time();
         let expired = self.state.borrow().list_ids(|pending| now >= pending.started_at + timeout);
-        expired.into_iter().for_each(|id| self.fail(id, cause));
+        expired.iter().for_each(|&id| self.fail(id, Cause::Timeout));
         if self.get_request_count() == 0 {
             let mut state = self.state.borrow_mut();
             (state.requests, state.free_indexes) = Default::default();
         }
+        !expired.is_empty()
     }
 
     /// After the end of a session: fails the requests that may have taken effect, since a write

@@ -2,8 +2,10 @@
 
 mod costs;
 mod crash_points;
+mod degraded;
 mod delegation;
 mod fencing;
+mod limits;
 mod rare_branches;
 mod regressions;
 mod retention;

@@ -29,7 +29,7 @@ impl Tree {
             .worker
             .options
             .max_node_entries
-            .map_or(usize::MAX, |max| max * MAX_NODES_PER_COMMIT / 2);
+            .map_or(usize::MAX, |max| max.saturating_mul(MAX_NODES_PER_COMMIT / 2));
         CommitBudget { entry_count, byte_count: MAX_NODES_PER_COMMIT * NODE_BYTES }
     }
 }

@@ -69,6 +69,17 @@ impl Tree {
         }
     }
 
+    /// Drops the queued writes that have timed out. Otherwise the queue of a leaf that cannot be
+    /// written would keep every key and value that was ever sent to it.
+    pub(crate) fn drop_timed_out_writes(&self) {
+        let is_timed_out = |operation: &mut Operation| matches!(operation.origin, Origin::Request(id) if !self.worker.pending.is_pending(id));
+        for slot in self.held.slots.borrow().values() {
+            for _ in slot.queue.borrow_mut().extract_if(.., is_timed_out) {
+                self.fabric.count_event("timed_out_write_dropped");
+            }
+        }
+    }
+
     /// Dispatches an operation again that its holder has certainly not applied.
     pub(super) fn retry_operation(self: &Rc<Self>, mut operation: Operation) {
         if self.set_may_apply(&operation, false) {

@@ -15,7 +15,7 @@ use farleaf_pool::layout::Pointer;
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 
-use super::operation::Operation;
+use super::operation::{Action, Operation};
 use super::run::Run;
 use crate::format::image::Image;
 use crate::format::node::Node;
@@ -63,6 +63,11 @@ pub(super) struct Slot {
 impl Slot {
     pub(super) fn is_pinned(&self) -> bool {
         self.pin_count.get() > 0
+    }
+
+    #[inline]
+    pub(super) fn has_queued_write(&self) -> bool {
+        self.queue.borrow().iter().any(|operation| matches!(operation.action, Action::Write(_)))
     }
 }
 

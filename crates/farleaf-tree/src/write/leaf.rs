@@ -28,6 +28,11 @@ impl Tree {
     pub(super) async fn run_leaf(self: Rc<Self>, slot: Rc<Slot>) {
         let (mut attempt, mut commit_count) = (0, 0);
         let held = &self.held;
+        // A shard may stay without a backup for the whole session. Runners that waited for it with
+        // their locks would use up the budget below, and block the writes to every other shard.
+        if !self.session.is_writable(slot.pointer.node) && slot.has_queued_write() {
+            Box::pin(self.session.wait_until_writable(slot.pointer.node)).await;
+        }
         // Runners hold locks while they wait for spare nodes, whose locks need the same lists.
         while held.runner_count.get() >= self.session.get_lock_budget() / 2 {
             let (sender, receiver) = oneshot::channel();
@@ -148,8 +153,7 @@ impl Tree {
 
     async fn commit_queue(self: &Rc<Self>, guard: &mut Guard) {
         let slot = guard.get_slot().clone();
-        if slot.queue.borrow().iter().any(|operation| matches!(operation.action, Action::Write(_)))
-        {
+        if slot.has_queued_write() {
             // Operations that time out during this wait are still reported as not applied.
             self.session.wait_until_writable(slot.pointer.node).await;
         }
