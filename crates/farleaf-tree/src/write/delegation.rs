@@ -165,9 +165,9 @@ impl Tree {
     #[inline]
     fn handle_message(self: &Rc<Self>, sender: LeaseId, message: Message) {
         let mut peers = self.delegation.peers.borrow_mut();
-        let peer = peers.entry(sender).or_default();
         match message {
             Message::Request(action) => {
+                let peer = peers.entry(sender).or_default();
                 let sequence = peer.received_count;
                 peer.received_count = sequence.wrapping_add(1);
                 drop(peers);
@@ -178,11 +178,13 @@ impl Tree {
                     Origin::Remote { sender, sequence, was_held: false },
                 ));
             }
+            // It has no answer, so no stream would end and remove an entry in `peers`.
             Message::Release(pointer) => {
                 drop(peers);
                 self.request_release(pointer);
             }
             Message::Answer { sequence_step, was_held, answer } => {
+                let Some(peer) = peers.get_mut(&sender) else { return };
                 peer.last_received_answer =
                     peer.last_received_answer.wrapping_add_signed(sequence_step);
                 let index = peer.last_received_answer.wrapping_sub(peer.first_sequence) as usize;
