@@ -24,8 +24,10 @@ Why this is safe without an adoption rule:
 - A request carries one bit, set before it can take effect. With the bit it fails as "outcome
   unknown", and without it it runs again.
 
-The simulator, which runs this code, is the model check. The seeded bugs `session-on-majority`,
-`read-without-backup` and `rerun-uncertain-writes` each remove one of the three points.
+The simulator, which runs this code, is the model check. The seeded bug `open-in-later-epoch` lets a
+lease open outside its epoch, `read-without-backup` removes the second point, and
+`rerun-uncertain-writes` the third. No seeded bug opens a lease on only some of the members, so
+the checkers have not been shown to detect a violation of that half of the first point.
 
 ## Cost
 

@@ -29,8 +29,8 @@ use crate::tree::{Tree, WorkerState};
 const TIMEOUT_CHECKS_PER_TIMEOUT: u32 = 32;
 /// A graceful end that takes longer than this becomes an abrupt one.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Requests beyond this many wait in order of arrival. That bounds the size of frames, and with it
-/// the round trip of the heartbeats, however large the backlog is.
+/// Requests beyond this many wait in a queue. That bounds the size of frames, and with it the round
+/// trip of the heartbeats, however large the backlog is.
 const MAX_RUNNING_REQUESTS: usize = 16_384;
 
 /// What an [`Engine`] is doing.

@@ -33,7 +33,7 @@ pub struct EngineOptions {
     /// Operations beyond this many pending ones are refused.
     pub max_pending: usize,
     /// Splits nodes above this many entries, at least 4, so that tests reach deep trees with few
-    /// keys. Leave it `None` otherwise.
+    /// keys (journal/review.md). It wastes memory, so leave it `None` otherwise.
     pub max_node_entries: Option<usize>,
 }
 

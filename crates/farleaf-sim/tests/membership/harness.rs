@@ -264,7 +264,7 @@ impl Pool {
     }
 
     pub fn get_event_count(&self, name: &str) -> u64 {
-        self.network.get_event_counts().get(name).copied().unwrap_or(0)
+        self.network.get_event_count(name)
     }
 
     pub fn count_lost_writes(&self) -> u32 {
