@@ -158,7 +158,12 @@ impl RunArguments {
     }
 
     pub(crate) fn create_pool_settings(&self, addresses: Vec<String>) -> PoolSettings {
-        PoolSettings { addresses, write_mode: self.write_mode, cache_bytes: self.cache }
+        PoolSettings {
+            addresses,
+            write_mode: self.write_mode,
+            cache_bytes: self.cache,
+            preload_cache: false,
+        }
     }
 
     pub(crate) fn describe_environment(&self, memory_servers: usize) -> Environment {

@@ -138,7 +138,8 @@ impl ProcessArguments {
         let list_generators = |index| index * plan.thread_count..(index + 1) * plan.thread_count;
         let generators = self.victims.iter().copied().flat_map(list_generators).collect();
         plan.victims = Victims { generators, from_time: self.victims_from.unwrap_or(plan.start) };
-        let pool = self.run.create_pool_settings(self.memory.clone());
+        let mut pool = self.run.create_pool_settings(self.memory.clone());
+        pool.preload_cache = matches!(self.phase, Phase::Run);
         let target = match self.run.driver {
             DriverName::Library => Target::Library(pool),
             DriverName::Client => Target::Client(pool),

@@ -48,6 +48,8 @@ pub(crate) struct PoolSettings {
     pub(crate) write_mode: WriteMode,
     /// The cache bound of one process.
     pub(crate) cache_bytes: u64,
+    /// Whether to fill the cache while waiting for the start, as a running server has done.
+    pub(crate) preload_cache: bool,
 }
 
 impl PoolSettings {
@@ -56,6 +58,7 @@ impl PoolSettings {
             .with_token(token.unwrap_or_default())
             .with_write_mode(self.write_mode)
             .with_cache_bytes(self.cache_bytes as usize)
+            .with_cache_preload(self.preload_cache)
     }
 }
 

@@ -59,6 +59,7 @@ impl Plan {
             ..defaults
         };
         let mut engine = EngineOptions {
+            preload_cache: true,
             write_mode,
             cache_bytes: choose(random, &[0, 4 << 10, 1 << 20, 1 << 20]),
             timeout: Duration::from_millis(choose(random, &[5000, 5000, 5000, 400])),

@@ -80,6 +80,11 @@ impl Cache {
         self.used_bytes
     }
 
+    /// Returns whether blocks can be added without evictions for a while.
+    pub(crate) fn has_room(&self) -> bool {
+        self.used_bytes < self.capacity_bytes - self.capacity_bytes / 64
+    }
+
     /// Returns the highest level that has ever been cached.
     pub(crate) fn get_top_level(&self) -> u8 {
         self.levels.len() as u8

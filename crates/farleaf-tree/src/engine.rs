@@ -18,6 +18,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, LocalBoxFuture, select};
 use smallvec::SmallVec;
 
+use crate::admission::AdmissionLimit;
 use crate::cache::Cache;
 use crate::options::EngineOptions;
 use crate::pending::{PendingTable, RequestId};
@@ -29,9 +30,6 @@ use crate::tree::{Tree, WorkerState};
 const TIMEOUT_CHECKS_PER_TIMEOUT: u32 = 32;
 /// A graceful end that takes longer than this becomes an abrupt one.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Requests beyond this many wait in a queue. That bounds the size of frames, and with it the round
-/// trip of the heartbeats, however large the backlog is.
-const MAX_RUNNING_REQUESTS: usize = 16_384;
 
 /// What an [`Engine`] is doing.
 #[derive(Clone, Debug)]
@@ -88,6 +86,7 @@ pub struct Engine {
     worker: Rc<WorkerState>,
     phase: Phase,
     waiting: VecDeque<RequestId>,
+    admission: AdmissionLimit,
     timeout_check: Option<Sleep>,
     previous_lease: Option<LeaseId>,
     is_closing: bool,
@@ -100,6 +99,7 @@ impl Engine {
         let worker = Rc::new(WorkerState {
             pending: PendingTable::new(fabric.clone()),
             cache: RefCell::new(Cache::new(options.cache_bytes)),
+            is_preloaded: false.into(),
             statistics: RefCell::default(),
             options,
         });
@@ -110,6 +110,7 @@ impl Engine {
             worker,
             phase,
             waiting: VecDeque::new(),
+            admission: AdmissionLimit::default(),
             timeout_check: None,
             previous_lease: None,
             is_closing: false,
@@ -161,8 +162,14 @@ impl Engine {
                 // Replies are handled before new requests, which then see the freshest state.
                 session.tasks.poll_tasks(context);
                 pending.flush_results();
+                let (now, round_trip) = (self.fabric.get_time(), self.fabric.get_round_trip());
+                let limit = self.admission.update_limit(
+                    now,
+                    round_trip,
+                    pending.get_running_count() + self.waiting.len(),
+                );
                 while !session.control.is_draining.get()
-                    && pending.get_running_count() < MAX_RUNNING_REQUESTS
+                    && pending.get_running_count() < limit
                     && !self.waiting.is_empty()
                 {
                     let group_size = self.waiting.len().min(PREFETCH_GROUP);

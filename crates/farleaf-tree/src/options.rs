@@ -28,6 +28,11 @@ pub struct EngineOptions {
     pub write_mode: WriteMode,
     /// Bound on the cache of inner nodes.
     pub cache_bytes: usize,
+    /// Fills the cache in the background after joining, until it is full. On a tree of 3 billion
+    /// entries that saves a fifth of the lookups a read of 4 KiB for minutes
+    /// (journal/large-clusters.md). It is off because it reads about 4 bytes per 25 entries, which
+    /// a short-lived process never earns back. Turn it on in a server.
+    pub preload_cache: bool,
     /// Time after which an operation fails.
     pub timeout: Duration,
     /// Operations beyond this many pending ones are refused.
@@ -43,6 +48,7 @@ impl Default for EngineOptions {
             memory_servers: Vec::new(),
             write_mode: WriteMode::default(),
             cache_bytes: 512 << 20,
+            preload_cache: false,
             timeout: Duration::from_secs(5),
             max_pending: 1 << 18,
             max_node_entries: None,

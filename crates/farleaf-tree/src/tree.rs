@@ -28,6 +28,7 @@ pub(crate) struct WorkerState {
     pub(crate) options: EngineOptions,
     pub(crate) pending: PendingTable,
     pub(crate) cache: RefCell<Cache>,
+    pub(crate) is_preloaded: Cell<bool>,
     pub(crate) statistics: RefCell<Statistics>,
 }
 
@@ -73,6 +74,9 @@ impl Tree {
         tree.spawner.spawn(tree.clone().release_idle_nodes());
         tree.spawner.spawn(tree.clone().balance_delegation());
         tree.spawner.spawn(tree.clone().sweep_periodically());
+        if tree.worker.options.preload_cache && !tree.worker.is_preloaded.get() {
+            tree.spawner.spawn(tree.clone().preload_cache());
+        }
         tree
     }
 

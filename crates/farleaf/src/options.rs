@@ -91,6 +91,14 @@ impl Options {
         self
     }
 
+    /// Fills the cache in the background after connecting, which is worthwhile in a server. It is
+    /// off by default, since it reads about 160 KB per million entries.
+    #[must_use]
+    pub fn with_cache_preload(mut self, preload_cache: bool) -> Self {
+        self.engine.preload_cache = preload_cache;
+        self
+    }
+
     /// Sets the time after which an operation or a connection attempt fails. The default is 5 s.
     #[must_use]
     pub fn with_timeout(mut self, timeout: Duration) -> Self {

@@ -1,6 +1,6 @@
 //! `farleaf check`
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -15,6 +15,9 @@ pub(crate) struct Arguments {
     /// The number of parts to check in parallel
     #[arg(long, value_name = "N", default_value = "4")]
     threads: NonZeroUsize,
+    /// Check only share I, from 0, of N, so that N machines with the same --threads divide the work
+    #[arg(long, value_name = "I/N", default_value = "0/1", value_parser = parse_share)]
+    share: (u32, NonZeroU32),
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
@@ -24,9 +27,19 @@ pub(crate) struct Arguments {
 impl Arguments {
     pub(crate) fn run(self) -> Result<ExitCode> {
         let options = self.pool.create_options()?.with_threads(self.threads.get());
-        let report = admin::check_pool(&options)?;
+        let report = admin::check_pool_part(&options, self.share.0, self.share.1)?;
         self.output.print_verdict(&report, describe_report(&report), report.ok)
     }
+}
+
+fn parse_share(text: &str) -> Result<(u32, NonZeroU32), &'static str> {
+    let parse = |(index, count): (&str, &str)| {
+        Some((index.trim().parse().ok()?, count.trim().parse().ok()?))
+    };
+    let share: Option<(u32, NonZeroU32)> = text.split_once('/').and_then(parse);
+    share
+        .filter(|(index, count)| *index < count.get() && count.get() <= 4096)
+        .ok_or("expected I/N with I below N and N at most 4096, such as 0/8")
 }
 
 fn describe_report(report: &CheckReport) -> String {

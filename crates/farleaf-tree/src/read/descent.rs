@@ -27,7 +27,7 @@ pub(super) struct InnerReads(RefCell<FxHashMap<(Pointer, usize, usize), WeakShar
 
 impl Tree {
     /// Reads an extent of an inner node, and caches its blocks.
-    fn read_inner(self: &Rc<Self>, extent: Extent) -> Shared<InnerRead> {
+    pub(super) fn read_inner(self: &Rc<Self>, extent: Extent) -> Shared<InnerRead> {
         let key = (extent.pointer, extent.units.start, extent.units.end);
         let mut in_flight = self.reads.inner_reads.0.borrow_mut();
         if let Some(shared) = in_flight.get(&key).and_then(WeakShared::upgrade) {

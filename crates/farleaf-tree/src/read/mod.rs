@@ -4,6 +4,7 @@ mod descent;
 mod guess;
 mod lookup;
 mod overflow;
+mod preload;
 mod scan;
 pub(crate) mod window;
 

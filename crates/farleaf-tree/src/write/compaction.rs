@@ -120,7 +120,7 @@ impl Tree {
         }
     }
 
-    pub(super) async fn read_node(&self, pointer: Pointer) -> Option<Node> {
+    pub(crate) async fn read_node(&self, pointer: Pointer) -> Option<Node> {
         decode_node(pointer, &self.session.read(pointer.node, 0, NODE_BYTES).wait().await)
     }
 

@@ -24,6 +24,7 @@ const BALANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker hands off a leaf only if it commits this many operations per second beyond its own.
 /// Each handoff makes every sender read the leaf again and wait several round trips.
 const MIN_HANDOFF_SURPLUS: f32 = 30_000.0;
+const MAX_HANDOFF_ROUND_TRIP: Duration = Duration::from_millis(15);
 
 /// The worker that probably holds the leaves from `low` to the high fence that the hint is under.
 struct Hint {
@@ -243,9 +244,12 @@ impl Tree {
                 runs.iter().map(|run| run.1).sum::<u32>().saturating_sub(own_count + own_count / 4);
             let first_index = self.fabric.choose_index(runs.len().max(1));
             let mut kept_count = runs.len();
+            // In a congested network every holder works off bursts, and handoffs only add traffic.
+            let is_congested = self.fabric.get_round_trip() > MAX_HANDOFF_ROUND_TRIP;
             for &(pointer, count) in runs[first_index..].iter().chain(&runs[..first_index]) {
                 // Handing off a run that is larger than the surplus would only move the imbalance.
-                let is_overloaded = surplus as f32 >= MIN_HANDOFF_SURPLUS * interval.as_secs_f32();
+                let is_overloaded =
+                    surplus as f32 >= MIN_HANDOFF_SURPLUS * interval.as_secs_f32() && !is_congested;
                 if is_overloaded && kept_count > 1 && count <= surplus {
                     self.fabric.count_event("leaf_handed_off");
                     self.request_release(pointer);

@@ -104,8 +104,25 @@ pub fn get_status(options: &Options) -> Result<Status, AdminError> {
 /// Verifies the tree, both replicas and the allocator, on as many threads as `options` has. It changes
 /// nothing, and the pool may be in use. Every member must be reachable.
 pub fn check_pool(options: &Options) -> Result<CheckReport, AdminError> {
+    check_pool_part(options, 0, NonZeroU32::MIN)
+}
+
+/// As [`check_pool`], for the share at `index` of `count` machines. The pool is intact if the report
+/// of every share is, and [`CheckReport::merge`] combines them.
+///
+/// # Panics
+///
+/// If `index` is not below `count`.
+pub fn check_pool_part(
+    options: &Options,
+    index: u32,
+    count: NonZeroU32,
+) -> Result<CheckReport, AdminError> {
+    assert!(index < count.get(), "index {index} is not below count {count}");
     options.validate()?;
-    let part_count = NonZeroU32::new(options.thread_count as u32).expect("the options are valid");
+    let thread_count = NonZeroU32::new(options.thread_count as u32).expect("the options are valid");
+    let (part_count, first_index) =
+        (count.saturating_mul(thread_count), index * thread_count.get());
     let check_part = |part_index| {
         let part = CheckOptions { part_count, part_index, ..CheckOptions::default() };
         run_on_fabric(options, async |fabric, addresses| {
@@ -114,7 +131,8 @@ pub fn check_pool(options: &Options) -> Result<CheckReport, AdminError> {
     };
     thread::scope(|scope| {
         let start_part = |part_index| scope.spawn(move || check_part(part_index));
-        let threads: Vec<_> = (0..part_count.get()).map(start_part).collect();
+        let threads: Vec<_> =
+            (first_index..first_index + thread_count.get()).map(start_part).collect();
         let mut report = CheckReport::default();
         for thread in threads {
             report.merge(thread.join().unwrap_or_else(|payload| panic::resume_unwind(payload))?);
