@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_pool::cluster::replace_server;
 use farleaf_pool::layout::{Geometry, NodeId};
-use farleaf_sim::requests::create_put;
+use farleaf_sim::requests::{create_delete, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, Load};
 use farleaf_tree::{Entries, Request};
 
@@ -111,4 +111,25 @@ fn claims_are_freed_after_every_server_that_knew_their_lease_has_left() {
     }
     assert_eq!(cluster.finish().entries, 20);
     assert!(cluster.network.get_event_count("orphaned_claims_found") > 0);
+}
+
+#[test]
+fn a_cached_parent_that_was_merged_away_is_not_used_for_ever() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, create_options(Some(8), 16));
+        let [writer, reader] = cluster.connect_workers(2)[..] else { unreachable!() };
+        insert_keys(&mut cluster, writer, 0..200);
+        insert_keys(&mut cluster, writer, 100_000..100_200);
+        assert_eq!(cluster.scan_all(reader).len(), 400);
+        let deletes = (20..200).chain(100_000..100_180).filter(|index| index % 20 != 0);
+        execute_all(&mut cluster, writer, deletes.map(|index| create_delete(&create_key(index))));
+        cluster.run_for(Duration::from_secs(1));
+        insert_keys(&mut cluster, writer, 1000..1400);
+
+        for index in (1000..1400).step_by(10) {
+            let tag = cluster.submit(reader, Request::Get(create_key(index)[..].into()));
+            let round_trips = cluster.wait_for_completion(tag).round_trips;
+            assert!(round_trips <= 12, "seed {seed}: key {index} took {round_trips} round trips");
+        }
+    }
 }

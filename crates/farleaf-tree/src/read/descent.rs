@@ -62,7 +62,7 @@ impl Tree {
             *round_trips += 1;
             let window =
                 self.read_inner(align_extent(child, start..start + (2 << source.size_shift))).await;
-            if let Some((1, route)) = route_in_window(&window, probe) {
+            if let Some((1, route)) = route_in_window(&window, probe, false) {
                 return route;
             }
         }
@@ -101,11 +101,19 @@ impl Tree {
             route.map_or(ROOT, |route| route.child.pointer)
         };
         let (mut pointer, mut is_from_cache) = (take_cached_start(), true);
-        let (mut attempt, mut was_root_low) = (0, false);
+        let (mut attempt, mut was_root_low, mut follows_link) = (0, false, false);
         loop {
             *round_trips += 1;
             let window = self.read_inner(Extent { pointer, units: ALL_UNITS }).await;
-            pointer = match route_in_window(&window, probe) {
+            let is_via_link = std::mem::take(&mut follows_link);
+            let is_linked = || {
+                is_via_link
+                    || window
+                        .extent
+                        .get_block(&window.data, 0)
+                        .is_some_and(|block| !block.is_frozen())
+            };
+            pointer = match route_in_window(&window, probe, is_via_link) {
                 Some((node_level, _)) if node_level < level => {
                     // The first read may be a shared one from before the root grew.
                     if std::mem::replace(&mut was_root_low, true) {
@@ -129,7 +137,10 @@ impl Tree {
                     // Left links would lead through every split since the parent was cached, and
                     // leave the parent stale for the next descent.
                     Search::Left(..) if is_from_cache => take_cached_start(),
-                    Search::Left(_, left) => left.pointer,
+                    Search::Left(_, left) if is_linked() => {
+                        follows_link = true;
+                        left.pointer
+                    }
                     _ => {
                         self.fabric.count_event("descent_restarted");
                         attempt += 1;
@@ -147,9 +158,12 @@ impl Tree {
 }
 
 /// Returns the level of an inner node and its first unmarked child at or right of `probe`.
-fn route_in_window(window: &Window, probe: Probe<'_>) -> Option<(u8, Route)> {
+///
+/// A frozen node counts only if a left link led to it. Otherwise it may have been merged away long
+/// ago, and its blocks stay valid until the node is reused.
+fn route_in_window(window: &Window, probe: Probe<'_>, is_via_link: bool) -> Option<(u8, Route)> {
     let find_route = |probe: Probe<'_>| match window.extent.search(&window.data, probe) {
-        Search::Found(_, block) if block.get_level() > 0 => {
+        Search::Found(_, block) if block.get_level() > 0 && (is_via_link || !block.is_frozen()) => {
             Some((block.get_level(), route_in_block(&block, probe)?))
         }
         _ => None,
