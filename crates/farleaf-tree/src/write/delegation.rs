@@ -24,6 +24,7 @@ const BALANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker hands off a leaf only if it commits this many operations per second beyond its own.
 /// Each handoff makes every sender read the leaf again and wait several round trips.
 const MIN_HANDOFF_SURPLUS: f32 = 30_000.0;
+const CONGESTED_RUN_COUNT: usize = 8;
 const MAX_HANDOFF_ROUND_TRIP: Duration = Duration::from_millis(15);
 
 /// The worker that probably holds the leaves from `low` to the high fence that the hint is under.
@@ -60,6 +61,7 @@ pub(crate) struct Delegation {
     unanswered_count: Cell<usize>,
     /// Writes of this worker since the load was last balanced.
     own_count: Cell<u32>,
+    declined_at: Cell<Option<Timestamp>>,
 }
 
 impl Delegation {
@@ -72,6 +74,15 @@ impl Delegation {
 impl Tree {
     pub(super) fn can_delegate_to(&self, holder: LeaseId) -> bool {
         holder != self.session.get_lease_id() && self.mailbox.is_peer_usable(holder)
+    }
+
+    /// Waits a random time before a lock attempt that follows a decline. A holder hands off several
+    /// leaves at once, and the first sender to hear of it would otherwise take them all.
+    pub(super) async fn stagger_takeover(&self) {
+        let is_recent = |time| self.fabric.get_time() - time < self.fabric.get_round_trip() * 2;
+        if self.delegation.declined_at.get().is_some_and(is_recent) {
+            self.session.back_off(2).await;
+        }
     }
 
     pub(crate) fn has_remote_operations(&self) -> bool {
@@ -198,6 +209,9 @@ impl Tree {
                     peer.first_sequence = peer.first_sequence.wrapping_add(1);
                 }
                 drop(peers);
+                if answer == Answer::Declined {
+                    self.delegation.declined_at.set(Some(self.fabric.get_time()));
+                }
                 if !was_held || answer == Answer::Declined {
                     self.correct_hint(
                         sender,
@@ -244,13 +258,14 @@ impl Tree {
                 runs.iter().map(|run| run.1).sum::<u32>().saturating_sub(own_count + own_count / 4);
             let first_index = self.fabric.choose_index(runs.len().max(1));
             let mut kept_count = runs.len();
-            // In a congested network every holder works off bursts, and handoffs only add traffic.
+            // In a congested network every holder works off bursts, and a handoff only adds traffic.
+            // But a holder of many runs may itself be why its round trip is long.
             let is_congested = self.fabric.get_round_trip() > MAX_HANDOFF_ROUND_TRIP;
+            let min_kept_count = if is_congested { CONGESTED_RUN_COUNT } else { 1 };
             for &(pointer, count) in runs[first_index..].iter().chain(&runs[..first_index]) {
                 // Handing off a run that is larger than the surplus would only move the imbalance.
-                let is_overloaded =
-                    surplus as f32 >= MIN_HANDOFF_SURPLUS * interval.as_secs_f32() && !is_congested;
-                if is_overloaded && kept_count > 1 && count <= surplus {
+                let is_overloaded = surplus as f32 >= MIN_HANDOFF_SURPLUS * interval.as_secs_f32();
+                if is_overloaded && kept_count > min_kept_count && count <= surplus {
                     self.fabric.count_event("leaf_handed_off");
                     self.request_release(pointer);
                     (surplus, kept_count) = (surplus - count, kept_count - 1);

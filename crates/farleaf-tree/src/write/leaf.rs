@@ -40,6 +40,9 @@ impl Tree {
             _ = receiver.await;
         }
         held.runner_count.set(held.runner_count.get() + 1);
+        if slot.span.borrow().is_none() {
+            self.stagger_takeover().await;
+        }
         while !slot.queue.borrow().is_empty() {
             self.wait_for_post_backlog().await;
             match self.try_lock_node(self.wait_for_turn(slot.clone()).await).await {
