@@ -1,0 +1,41 @@
+# CPU per operation
+
+## Problem
+
+15 million operations per second on 32 cores allows 2.1 µs each. The first run took 5.2 µs at
+saturation, 84% of it in user space, with a flat profile: no function had more than 9%.
+
+We had expected the kernel's copies to dominate. A pointer-chasing test explained the difference. On
+these virtual machines every access beyond the 1 MiB L2 cache takes 200 to 400 ns, and `qsort` of
+4,096 integers takes 90 ns per element. The budget is about ten cache misses.
+
+## Attempts
+
+All on an 8-core virtual machine with 3 memory servers and 5 to 7 compute servers, overloaded, old and
+new alternating. The machine drifted by up to 2 times between groups, so compare within a row only.
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Prefetch routes in groups of 16, replies and pending requests; route by 8-byte words; copy short entries with fixed-size moves; validate only the deciding block. These were timed together. | 6,453 and 5,447 ns/op | 5,688 and 4,460 | Yes |
+| Start at most 256 requests per turn, so that replies stay in L2 | 1.14 and 1.24 M ops/s | 0.78 and 0.83 | No |
+| Commit by splicing the changed blocks instead of encoding the leaf | 624, 652, 717 k ops/s | 752, 754, 789 | Yes |
+| Pin each process to a core | p99 5.6 and 6.1 ms | 9.5, 40.5, 4.7 | No |
+| Never return freed memory to the kernel | p99 373 and 48 ms | 287 and 19 | No: within the noise |
+
+The second row was the instructive failure. Shorter turns meant more commits with fewer inserts each,
+and a commit cost about 30 µs, mostly cache misses on 11 KB of leaf. That led to the third row.
+
+## A stall that looked like slowness
+
+Some runs ended with a full scan at 0.5 to 6 million entries/s instead of 50. One worker was taking one
+lock after another. Its cache named an inner node that had been merged away. The frozen blocks of that
+node stay valid until it is reused, so each refresh "succeeded" with the same stale leaf. Every answer
+was right, so no checker saw it. A frozen inner node now counts only when a left link led to it, and a
+scenario test bounds the round trips (38 before the fix, at most 12 after).
+
+## Not tried
+
+- Reading the rings of busy peers speculatively, which would save 2 of an insert's 12 round trips. The
+  rate at a latency limit follows that count.
+- Scans without a task each, and a decoded cache with a vectorized search.
+- `io_uring`. System calls were 12 to 21% of the profile.
