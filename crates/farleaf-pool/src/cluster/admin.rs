@@ -42,7 +42,8 @@ pub async fn add_server(
 }
 
 /// Moves every replica off the member at `address` and removes it, after which it can be stopped.
-/// For the address of an evicted server, it stops the pool from admitting that server again.
+/// For the address of an evicted server, it stops the pool from admitting that server again. Both
+/// fail if fewer than three members would remain, or a shard would have no backup.
 ///
 /// Shards are never removed, so this uses the room that is reserved for a lost server.
 pub async fn drain_server(

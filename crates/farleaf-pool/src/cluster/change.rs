@@ -130,8 +130,7 @@ impl Configuration {
 
     fn start_drain(&mut self, address: &str) -> Result<(), ChangeError> {
         if self.evicted_addresses.iter().any(|evicted| evicted == address) {
-            self.evicted_addresses.retain(|evicted| evicted != address);
-            return Ok(());
+            return self.forget_evicted_address(address);
         }
         let address = address.to_owned();
         let Some(member) = self.find_address(&address) else {
@@ -147,6 +146,19 @@ impl Configuration {
             return Err(ChangeError::NoRoom { address });
         }
         self.members[member].is_draining = true;
+        Ok(())
+    }
+
+    /// Stops the readmission of `address`. It refuses what the drain of a member would refuse, since
+    /// the caller may not know that the member was evicted.
+    fn forget_evicted_address(&mut self, address: &str) -> Result<(), ChangeError> {
+        if self.members.len() < MIN_MEMBERS {
+            return Err(ChangeError::TooFewMembers { member_count: self.members.len() });
+        }
+        if !self.shards.iter().all(Shard::has_backup) {
+            return Err(ChangeError::NoRoom { address: address.to_owned() });
+        }
+        self.evicted_addresses.retain(|evicted| evicted != address);
         Ok(())
     }
 

@@ -83,6 +83,24 @@ fn draining_an_evicted_address_prevents_its_readmission() {
 }
 
 #[test]
+fn an_evicted_server_that_the_pool_needs_is_not_drained() {
+    let too_few = ChangeError::TooFewMembers { member_count: 2 };
+    let no_room = ChangeError::NoRoom { address: "memory-1".to_owned() };
+    for (server_count, member_count, expected) in [(3, 3, too_few), (5, 4, no_room)] {
+        let mut pool = Pool::with_workers(3, server_count, 2);
+        if member_count < server_count {
+            // This drain uses the reserve.
+            run_drain(&mut pool, ServerId(4)).unwrap();
+        }
+        pool.network.kill_server(ServerId(1));
+        assert_eq!(run_drain(&mut pool, ServerId(1)), Err(expected.into()));
+        pool.network.restart_server(ServerId(1));
+        pool.wait_until_stable(member_count);
+        pool.check_writes();
+    }
+}
+
+#[test]
 fn a_server_of_another_pool_is_not_added() {
     let mut pool = Pool::with_workers(4, 3, 0);
     let others: Vec<_> = (0..3).map(|_| pool.network.add_server().get_address()).collect();
