@@ -31,6 +31,8 @@ The protocols have a failure case between any two verbs, and real processes reac
 | Claimed nodes leaked for good. | 7 in 16,000 | A drain and a loss removed both records of a claim before its recovery. The sweep now reads the allocation tables. | `claims_are_freed_after_every_server_that_knew_their_lease_has_left` |
 | A scan timed out on the same page every time. | 5 in 200 | A page had no time bound, and without a cache each leaf costs a descent. | `a_slow_scan_returns_short_pages_instead_of_timing_out` |
 | Reads at the newest key took up to 406 round trips under descending inserts. | Script | Three causes. The holder answered from the image after its commit, from which the split had just moved the key (243 with that fixed). A read that had made a detour was not delegated (200). A descent from a stale cached inner node followed left links and never read the level above, so its cost grew with every split (61). | `reads_at_the_moving_end_terminate_under_heavy_inserts` |
+| The pool stayed at two members and stopped at the next loss, or kept shards without a backup. | 3 in 100,000 | A drain began just before its server failed, and joined after the eviction. It then only forgot the evicted address, which skipped the checks of the member count and of the room, so the server was never readmitted. Both checks now apply to an evicted address too. | `an_evicted_server_that_the_pool_needs_is_not_drained` |
+| The final scan timed out in a full pool. | 1 in 100,000 | The parents of the last leaves found no free node, so a chain of leaves stayed unposted. Without a cache, each left link cost a descent of 6 round trips. A reader now reads an uncached parent once per chain, and an operation that takes locks reads it with exponential backoff. The cost is still linear in the length of the chain. | `a_chain_of_unposted_leaves_does_not_cost_a_descent_per_leaf` |
 | After an epoch change, 1,000 workers settled about 1,000 leases 164,505 times and read 26 GB. | Script | A worker chose its turn before it had listed the live leases, so many took the first turn. The phase now moves 3.9 GB. | `--scale 1000` |
 
 ## Failures that were the simulator's

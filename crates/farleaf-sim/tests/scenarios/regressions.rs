@@ -133,3 +133,39 @@ fn a_cached_parent_that_was_merged_away_is_not_used_for_ever() {
         }
     }
 }
+
+/// Loads ascending keys in batches of `batch_size` until the pool is full. Returns the cluster, whose
+/// worker has no cache, and the number of submitted keys.
+fn create_full_cluster(batch_size: u64) -> (Cluster, u64) {
+    let mut options = create_options(Some(4), 3);
+    options.engine.cache_bytes = 0;
+    let mut cluster = Cluster::new(1, options);
+    let (worker, mut key_count) = (cluster.connect_worker(), 0);
+    while cluster.network.get_event_count("pool_full") == 0 {
+        let mut entries = Entries::default();
+        (key_count..key_count + batch_size).for_each(|index| entries.push(&create_key(index), b""));
+        _ = cluster.execute(worker, Request::Load(entries));
+        key_count += batch_size;
+    }
+    cluster.run_for(Duration::from_secs(1));
+    (cluster, key_count)
+}
+
+#[test]
+fn a_chain_of_unposted_leaves_does_not_cost_a_descent_per_leaf() {
+    // The chain forms when the last commit that fits leaves no node for the parents of its leaves.
+    let find_chain = |batch_size| {
+        let (mut cluster, key_count) = create_full_cluster(batch_size);
+        let unposted_count = cluster.check_pool().unfinished_splits;
+        (unposted_count >= 20).then_some((cluster, key_count, unposted_count))
+    };
+    let (mut cluster, key_count, unposted_count) =
+        (1400..1700).step_by(5).find_map(find_chain).expect("some batch_size leaves a chain");
+    let worker = cluster.get_workers()[0];
+    for index in (0..key_count).step_by(20) {
+        let tag = cluster.submit(worker, Request::Get(create_key(index)));
+        let round_trips = u64::from(cluster.wait_for_completion(tag).round_trips);
+        // A descent takes at least 6 round trips.
+        assert!(round_trips <= 4 * unposted_count, "{round_trips} for {unposted_count} leaves");
+    }
+}

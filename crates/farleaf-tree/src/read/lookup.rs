@@ -215,6 +215,7 @@ impl Tree {
                         demand,
                         (low, left),
                         is_link_current,
+                        is_via_link,
                         round_trips,
                     ))
                     .await
@@ -311,21 +312,31 @@ impl Tree {
     }
 
     /// Continues from a leaf whose low fence is above `probe`. It reads the parent and the head of
-    /// the left sibling at once, and follows whichever leads further.
+    /// the left sibling at once, and follows whichever leads further. An uncached parent costs a
+    /// descent, so it is not read again between two current links.
     async fn step_left(
         self: &Rc<Self>,
         probe: Probe<'_>,
         demand: Demand,
         (low, left): (Bytes, Child),
         is_link_current: bool,
+        is_via_link: bool,
         round_trips: &mut u32,
     ) -> Attempt {
         self.fabric.count_event("read_stepped_left");
         let head = align_extent(left, 0..1);
-        let (data, route) =
-            join(head.post_read(&self.session).wait(), self.refresh_route(probe, round_trips))
-                .await;
-        if !route.high.is_empty() && route.high < low {
+        let skips_parent = is_via_link
+            && is_link_current
+            && self.worker.cache.borrow().find_source(0, probe).is_none();
+        let read_parent = async {
+            if skips_parent {
+                *round_trips += 1;
+                return None;
+            }
+            Some(self.refresh_route(probe, round_trips).await)
+        };
+        let (data, route) = join(head.post_read(&self.session).wait(), read_parent).await;
+        if let Some(route) = route.filter(|route| !route.high.is_empty() && route.high < low) {
             return self.post_routed_attempt(&route, probe, demand);
         }
         let first = head.get_block(&data, 0);

@@ -6,6 +6,7 @@ use futures::channel::oneshot;
 
 use super::held::Slot;
 use super::operation::{Action, Answer, Operation, Origin};
+use crate::cache::Route;
 use crate::format::node::Child;
 use crate::key::Probe;
 use crate::pending::RequestId;
@@ -118,23 +119,47 @@ impl Tree {
     ) {
         self.fabric.count_event("write_rerouted");
         for (index, operation) in operations.into_iter().enumerate() {
-            let (probe, mut round_trips) = (operation.action.get_probe(), 0);
-            let route = if index > 0 {
-                self.find_route(probe, &mut round_trips).await
-            } else if operation.detour_count < UNCACHED_DETOUR_COUNT || link.is_some() {
-                self.refresh_route(probe, &mut round_trips).await
-            } else {
-                self.descend(0, probe, false, &mut round_trips)
-                    .await
-                    .expect("the root is not a leaf")
-            };
             let pointer = match &link {
-                Some((low, left)) if route.high.is_empty() || route.high > *low => left.pointer,
-                _ => route.child.pointer,
+                Some((_, left)) if !should_read_parent(operation.detour_count) => left.pointer,
+                _ => {
+                    let route = self.read_route(&operation, index == 0, link.is_some()).await;
+                    match &link {
+                        Some((low, left)) if route.high.is_empty() || route.high > *low => {
+                            left.pointer
+                        }
+                        _ => route.child.pointer,
+                    }
+                }
             };
             if let Some(operation) = self.dispatch_to_known_holder(operation) {
                 self.enqueue_operation(&self.get_slot(pointer), operation);
             }
         }
     }
+
+    /// Returns the route of `operation`. Only the first operation of a batch bypasses the cache.
+    async fn read_route(
+        self: &Rc<Self>,
+        operation: &Operation,
+        is_first: bool,
+        has_link: bool,
+    ) -> Route {
+        let (probe, mut round_trips) = (operation.action.get_probe(), 0);
+        if !is_first {
+            self.find_route(probe, &mut round_trips).await
+        } else if operation.detour_count < UNCACHED_DETOUR_COUNT || has_link {
+            self.refresh_route(probe, &mut round_trips).await
+        } else {
+            self.descend(0, probe, false, &mut round_trips).await.expect("the root is not a leaf")
+        }
+    }
+}
+
+/// Returns whether an operation that has a left link also reads the parent. A full pool can leave a
+/// long chain of leaves unposted, and an uncached parent costs a descent, so the reads back off
+/// exponentially until `detour_count` saturates.
+fn should_read_parent(detour_count: u8) -> bool {
+    detour_count <= UNCACHED_DETOUR_COUNT
+        || detour_count.is_power_of_two()
+        || detour_count == u8::MAX
 }
