@@ -214,6 +214,12 @@ impl Link {
         self.lease_table_changed.wait_until(|| self.lease_table_version.get() != version).await;
     }
 
+    /// Returns the bytes that posted reads have yet to receive.
+    pub fn count_awaited_bytes(&self) -> usize {
+        let (unsent, in_flight) = (self.unsent.borrow(), self.in_flight.borrow());
+        unsent.iter().chain(&*in_flight).filter_map(|pending| pending.reply_length).sum()
+    }
+
     /// Returns the number of frames that the driver has not taken yet.
     pub fn get_unsent_count(&self) -> usize {
         self.unsent.borrow().len()

@@ -14,6 +14,10 @@ const MAX_LIMIT: usize = 16_384;
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(40);
 const SLOWDOWN_FACTOR: u32 = 4;
 
+/// While the round trip is long, no request starts as long as this many bytes are awaited. That also
+/// counts the reads of recovery and of requests that have timed out.
+pub(crate) const MAX_CONGESTED_BYTES: usize = 192 << 10;
+
 pub(crate) struct AdmissionLimit {
     limit: usize,
     shortest_round_trip: Duration,
@@ -27,6 +31,10 @@ impl Default for AdmissionLimit {
 }
 
 impl AdmissionLimit {
+    pub(crate) fn is_congested(&self, round_trip: Duration) -> bool {
+        round_trip > LONG_ROUND_TRIP.max(self.shortest_round_trip.saturating_mul(SLOWDOWN_FACTOR))
+    }
+
     /// Adjusts the limit, at most once in two round trips, and returns it.
     pub(crate) fn update_limit(
         &mut self,
@@ -39,7 +47,7 @@ impl AdmissionLimit {
             // The minimum drifts upward, so that it follows a network that has become slower.
             let drifted = self.shortest_round_trip.saturating_add(self.shortest_round_trip / 256);
             self.shortest_round_trip = round_trip.min(drifted);
-            if round_trip > LONG_ROUND_TRIP.max(self.shortest_round_trip * SLOWDOWN_FACTOR) {
+            if self.is_congested(round_trip) {
                 self.limit = (self.limit - self.limit / 8).max(MIN_LIMIT);
             } else if running_count >= self.limit / 2 {
                 self.limit = (self.limit + self.limit / 16).min(MAX_LIMIT);

@@ -18,7 +18,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, LocalBoxFuture, select};
 use smallvec::SmallVec;
 
-use crate::admission::AdmissionLimit;
+use crate::admission::{AdmissionLimit, MAX_CONGESTED_BYTES};
 use crate::cache::Cache;
 use crate::options::EngineOptions;
 use crate::pending::{PendingTable, RequestId};
@@ -168,8 +168,13 @@ impl Engine {
                     round_trip,
                     pending.get_running_count() + self.waiting.len(),
                 );
+                let is_congested = self.admission.is_congested(round_trip);
+                let count_awaited_bytes = || {
+                    session.lease.links.iter().map(|link| link.count_awaited_bytes()).sum::<usize>()
+                };
                 while !session.control.is_draining.get()
                     && pending.get_running_count() < limit
+                    && (!is_congested || count_awaited_bytes() < MAX_CONGESTED_BYTES)
                     && !self.waiting.is_empty()
                 {
                     let group_size = self.waiting.len().min(PREFETCH_GROUP);
