@@ -1,0 +1,59 @@
+# Hot leaves
+
+## Problem
+
+Every compute server inserts at the newest timestamp of each depot, so all of them want the same few
+leaves. A commit takes three round trips under a lock. At about 90 µs each, one operation per
+acquisition gives under 4,000 inserts per second and leaf, however many servers there are.
+
+## Options
+
+All three modes share the commit path, and stay selectable.
+
+| Mode | On a held lock | Inserts per commit |
+| --- | --- | --- |
+| `spin` | Retry the `CAS` | One |
+| `handover` | Queue locally, and back off against other workers | All of one worker's |
+| `delegate` (chosen) | Send the operations to the holder through a [mailbox](mailboxes.md) | All of every worker's |
+
+Not built: routing each depot to one server, which the job rules out; direct connections between compute
+servers, which cost about a frame per insert; and reserving slots in an unsorted ring with `FAA`, which
+makes each recent read fetch the whole unsorted window.
+
+## Results
+
+`single-tail` on 32 shared cores with 12 memory servers, one search per cell, held for 3 s. The limit on
+p99 is 10 ms, and 100 ms for 200 compute servers.
+
+| Mode | Compute servers | Inserts/s within the limit | p99, ms | Wire bytes per insert | Most completed in any probe |
+| --- | --- | --- | --- | --- | --- |
+| `spin` | 1 | 3,600 | 4.4 | 5,400 | 4,000 |
+| `spin` | 16 | 2,000 | 1.9 | 13,000 | 4,000 |
+| `spin` | 200 | 870 | 2.2 | 89,000 | 1,000 |
+| `handover` | 1 | 470,000 | 1.9 | 129 | 840,000 |
+| `handover` | 16 | None (76,000 missed it) | 19 | 3,900 | 490,000, at p99 133 ms |
+| `handover` | 200 | 1,300 | 36 | 90,000 | 3,000 |
+| `delegate` | 1 | 310,000 | 8.3 | 124 | 560,000 |
+| `delegate` | 16 | 670,000 | 6.2 | 252 | 695,000 |
+| `delegate` | 200 | 46,000 | 91 | 8,500 | 257,000, at p99 211 ms |
+
+- Local batching alone gains a factor of 100 on one server. There the last two modes do the same work, so
+  their two rows show the noise of one run.
+- With 16 servers, `handover` still moves many inserts, since a batch grows while it waits. But the lock
+  visits the servers in turn, so p99 is 15 to 26 ms even at 4,000 to 64,000 inserts/s. With 200 it is no
+  better than `spin`.
+- With `delegate` the lock stays where it is. The price is about 13 round trips per insert instead of 3,
+  and one core that commits everything. That core limits the rate to a quarter of the 3 million aimed for.
+- With 200 servers, 212 processes share 32 cores and each insert costs 5.9 frames, mostly polls. We had
+  expected no loss against one server, because batches grow with the round trip. That ignored the CPU
+  time of polling.
+
+On the parcel mix, with 300 tails and 18 compute servers, the first version completed 1.21 million ops/s
+(1.18 to 1.31) with `handover` and 2.71 million (2.04 to 2.92) with `delegate`, in three alternating
+overloaded runs. The bytes per operation fell from 3,900 to 1,300.
+
+## What is left
+
+A run starts slowly. At 1.2 to 1.5 million ops/s, p99 in the first second was 82 to 721 ms, and three of
+eight starts at 1.5 million had writes later than 1 s. The likely cause is that the first workers to
+lock the tails keep them, and shed them only every 100 ms; cold caches add to it. This was not isolated.
