@@ -43,7 +43,7 @@ p99 is 10 ms, and 100 ms for 200 compute servers.
   visits the servers in turn, so p99 is 15 to 26 ms even at 4,000 to 64,000 inserts/s. With 200 it is no
   better than `spin`.
 - With `delegate` the lock stays where it is. The price is about 13 round trips per insert instead of 3,
-  and one core that commits everything. That core limits the rate to a quarter of the 3 million aimed for.
+  and one core that commits everything. That core limits the rate to at most a third of the 3 million aimed for.
 - With 200 servers, 212 processes share 32 cores and each insert costs 5.9 frames, mostly polls. We had
   expected no loss against one server, because batches grow with the round trip. That ignored the CPU
   time of polling.
@@ -57,3 +57,5 @@ overloaded runs. The bytes per operation fell from 3,900 to 1,300.
 A run starts slowly. At 1.2 to 1.5 million ops/s, p99 in the first second was 82 to 721 ms, and three of
 eight starts at 1.5 million had writes later than 1 s. The likely cause is that the first workers to
 lock the tails keep them, and shed them only every 100 ms; cold caches add to it. This was not isolated.
+At 2 million ops/s, one start took 10 s to recover. On a single tail with 16 compute servers, two of three
+runs fell more than 1 s behind at 500,000 inserts/s, and the third held 1 million at p99 7.4 ms.
