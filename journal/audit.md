@@ -31,6 +31,12 @@ e2f158a. Seeds 7 and 8 ran on 2056c86, with faults added that outlast the 5 s ti
 | 7 | 34 | 615,901 | 934 | 180 | 1,266 ms | 0 |
 | 8 | 30 | 598,992 | 748 | 87 | 1,673 ms | 0 |
 
+On commit 40efad1, four more runs of 120 s, one with torn reads, had 2.76 million acknowledged writes and no
+violation. The longest write during a compute fault took 1,459 ms. A run of 175 s on ten machines (5 memory
+servers, 4 compute servers and the recorder) had pauses, cuts in one and in both directions, kills and empty
+restarts. It had 507,000 acknowledged writes, no violation, a longest such write of 1,111 ms, and a clean
+`check`.
+
 `record` and `verify` also ran for 30 s against a pool with a token and a password, through a pause, a
 memory server restart, `add`, `add --replace`, `drain` and a `SIGTERM`, with no violation.
 

@@ -25,6 +25,18 @@ new alternating. The machine drifted by up to 2 times between groups, so compare
 The second row was the instructive failure. Shorter turns meant more commits with fewer inserts each,
 and a commit cost about 30 µs, mostly cache misses on 11 KB of leaf. That led to the third row.
 
+## Bulk loads and build options
+
+A load takes about 470 ns of CPU per entry, and its profile is flat too: packing leaves 13%, copying entries
+11%, the generator 11%, and 20% idle. These runs loaded 40 million entries on two 8-core machines, with 3
+memory servers and 6 compute servers. Each cell has three runs per machine.
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Copy adjacent entries in one move. Million entries/s. | 14.7, 8.6, 17.5 and 10.3, 10.5, 6.6 | 17.2, 6.1, 17.9 and 13.3, 11.0, 11.8 | No: within the noise |
+| That and `codegen-units = 1`. Million entries/s. | The same | 16.7, 15.7, 14.9 and 11.9, 11.9, 12.6 | No |
+| `codegen-units = 1`. Million ops/s of the overloaded parcel mix. | 1.43, 1.43, 1.49 and 1.36, 1.13, 1.37 | 1.50, 1.59, 1.50 and 1.38, 1.20, 1.69 | No: about 5%, for twice the build time |
+
 ## A stall that looked like slowness
 
 Some runs ended with a full scan at 0.5 to 6 million entries/s instead of 50. One worker was taking one
