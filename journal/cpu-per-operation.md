@@ -37,6 +37,10 @@ memory servers and 6 compute servers. Each cell has three runs per machine.
 | That and `codegen-units = 1`. Million entries/s. | The same | 16.7, 15.7, 14.9 and 11.9, 11.9, 12.6 | No |
 | `codegen-units = 1`. Million ops/s of the overloaded parcel mix. | 1.43, 1.43, 1.49 and 1.36, 1.13, 1.37 | 1.50, 1.59, 1.50 and 1.38, 1.20, 1.69 | No: about 5%, for twice the build time |
 
+On 32 cores with 100 million entries and 18 compute servers, the load ran at 25.5, 15.2 and 32.2 million
+entries/s. With both changes it ran at 17.1, 31.9 and 31.9, and unchanged with 28 compute servers at 28.2, 33.6
+and 27.4. The target of 50 million needs fewer copies of each entry between the input and its leaf.
+
 ## A stall that looked like slowness
 
 Some runs ended with a full scan at 0.5 to 6 million entries/s instead of 50. One worker was taking one
