@@ -21,5 +21,6 @@ mod message;
 mod operation;
 mod overflow;
 pub(crate) mod post;
+mod range_delete;
 mod repair;
 mod run;
