@@ -35,6 +35,11 @@ pub(crate) trait Driver {
     /// Returns a request whose reply arrived before the last `poll` returned.
     fn pop_completion(&mut self) -> Option<Completion>;
 
+    /// Appends at most `limit` results of `pop_completion` to `completions`, with one dynamic call.
+    fn pop_completions(&mut self, completions: &mut Vec<Completion>, limit: usize) {
+        completions.extend(std::iter::from_fn(|| self.pop_completion()).take(limit));
+    }
+
     /// Returns totals since the connection began, among them `sent_bytes` and `received_bytes`.
     fn get_counters(&self) -> Counters;
 

@@ -4,6 +4,7 @@ mod bulk;
 mod group;
 mod request;
 mod step;
+mod table;
 #[cfg(test)]
 mod tests;
 
@@ -64,8 +65,8 @@ impl Generator {
         Ok(Self {
             plan: plan.clone(),
             scenario: plan.create_scenario(share),
+            own_writes: OwnWrites::new(share, plan.victims.clone(), plan.get_table_capacity()),
             driver: connect()?,
-            own_writes: OwnWrites::new(share, plan.victims.clone()),
             time: plan.start,
             trim: TrimBounds { permitted_before, ..TrimBounds::NONE },
         })

@@ -3,22 +3,24 @@
 mod check;
 mod depot;
 mod history;
-mod predictor;
+mod identifier;
 mod reads;
 #[cfg(test)]
 mod tests;
 mod writes;
 
+use std::cell::RefCell;
 use std::ops::{Bound, Range};
 
 use farleaf::{Bytes, Entries, KeyRange};
 
-use crate::scenario::{self, EntryId, Extent, Operation, Scan, Scenario, Share, WriteId};
+use crate::scenario::{EntryId, Extent, Operation, PageCheck, Scan, Scenario, Share, WriteId};
 use crate::view::{View, Violation};
 use crate::workload::ParcelMix;
 use check::Checker;
+use depot::TickGroup;
 use history::History;
-use predictor::Predictor;
+use identifier::{BATCH_LENGTH, Batch};
 use reads::ReadSchedule;
 use writes::WriteSchedule;
 
@@ -28,6 +30,8 @@ pub(crate) struct ParcelScenario {
     history: History,
     writes: WriteSchedule,
     reads: ReadSchedule,
+    /// Reused for every page.
+    batch: RefCell<Batch>,
 }
 
 impl ParcelScenario {
@@ -42,7 +46,7 @@ impl ParcelScenario {
         let history = History::new(mix, history_length);
         let writes = WriteSchedule::new(&history, share, start, retention);
         let reads = ReadSchedule::new(&history, share, start);
-        Self { history, writes, reads }
+        Self { history, writes, reads, batch: RefCell::new(Batch::EMPTY) }
     }
 }
 
@@ -54,6 +58,11 @@ impl Scenario for ParcelScenario {
 
     fn get_next_time(&self) -> f64 {
         self.writes.get_next_time().min(self.reads.get_next_time())
+    }
+
+    fn get_write_time(&self, write: WriteId) -> f64 {
+        let entry = self.history.get_depot(write.entry.depot).get_entry(write.entry.index);
+        self.history.get_write_times(entry).get_time(write.number).unwrap_or(f64::INFINITY)
     }
 
     fn create_key(&self, entry: EntryId, is_miss: bool) -> Bytes {
@@ -128,11 +137,25 @@ impl Scenario for ParcelScenario {
     ) -> Result<(), Violation> {
         let depot = self.history.get_depot(scan.extent.depot);
         let checker = Checker::new(&self.history, depot.id, view);
-        let mut predictor = Predictor::new(depot, scan.reverse);
-        let check_entry = |key: &[u8], value: &[u8]| {
-            let Some(entry) = predictor.identify_key(key) else { return Ok(None) };
-            checker.check_present(entry.index, entry.hashes, value).map(|()| Some(entry.index))
-        };
-        scenario::check_page(scan, page, is_last, check_entry, |gap| checker.check_gap(gap))
+        let suspects = checker.find_suspects();
+        let check_gap = |gap| checker.check_gap(gap, &suspects);
+        let mut check = PageCheck::start(scan, page.len(), is_last, check_gap)?;
+        let (mut batch, mut group) = (self.batch.borrow_mut(), TickGroup::NONE);
+        for start in (0..page.len()).step_by(BATCH_LENGTH) {
+            let positions = start..page.len().min(start + BATCH_LENGTH);
+            let entries = positions.map(|index| (page.get_key(index), page.get_value(index)));
+            for (position, &index) in (start..).zip(batch.identify_inserts(depot, entries)) {
+                if index >= 0 {
+                    checker.check_version(index as u64, 0)?;
+                    check.add_entry(index as u64)?;
+                    continue;
+                }
+                let entry = depot.identify_key(page.get_key(position), &mut group);
+                let entry = entry.ok_or_else(|| check.report_unknown_key())?;
+                checker.check_present(entry.index, entry.hashes, page.get_value(position))?;
+                check.add_entry(entry.index)?;
+            }
+        }
+        check.finish()
     }
 }

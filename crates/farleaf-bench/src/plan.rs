@@ -45,6 +45,11 @@ impl Plan {
         self.process_count * self.thread_count
     }
 
+    /// Returns the number of operations for which a generator prepares its tables.
+    pub(crate) fn get_table_capacity(&self) -> usize {
+        self.max_outstanding.min(1 << 16)
+    }
+
     /// Returns the age at which a write is required, in wall-clock seconds.
     pub(crate) fn get_visibility_delay(&self) -> Duration {
         self.write_timeout + self.clock_error

@@ -160,6 +160,9 @@ pub(crate) trait Scenario {
     /// Returns a lower bound on the time of the next operation.
     fn get_next_time(&self) -> f64;
 
+    /// Returns the time at which `write` is due.
+    fn get_write_time(&self, write: WriteId) -> f64;
+
     fn create_key(&self, entry: EntryId, is_miss: bool) -> Bytes;
 
     /// Returns the key and the value of an insert or an update.
@@ -195,7 +198,7 @@ pub(crate) trait Scenario {
         false
     }
 
-    /// Checks the next `page` of `scan` with [`check_page`], and moves `scan` past it.
+    /// Checks the next `page` of `scan` with a [`PageCheck`], and moves `scan` past it.
     fn check_page(
         &self,
         scan: &mut Scan,
@@ -213,43 +216,68 @@ pub(crate) trait Scenario {
     }
 }
 
-/// Checks the order, the bounds and the completeness of a page, and moves `scan` past it.
-///
-/// `check_entry` checks one returned entry and gives its index, or `None` for a key that is not
-/// generated. `check_gap` checks that a range of indexes, never empty, may be absent.
-#[inline]
-pub(crate) fn check_page(
-    scan: &mut Scan,
-    page: &Entries,
+/// Checks the order, the bounds and the completeness of a page, and moves its scan past it.
+pub(crate) struct PageCheck<'a, F> {
+    scan: &'a mut Scan,
+    /// The indexes that the rest of the page may hold.
+    remaining: Range<u64>,
+    entry_count: usize,
     is_last: bool,
-    mut check_entry: impl FnMut(&[u8], &[u8]) -> Result<Option<u64>, Violation>,
-    check_gap: impl Fn(Range<u64>) -> Result<(), Violation>,
-) -> Result<(), Violation> {
-    let (depot, Range { mut start, mut end }) = (scan.extent.depot, scan.extent.indexes.clone());
-    let report = |problem, index| Err(Violation { problem, entry: EntryId { depot, index } });
-    if page.len() > scan.missing_count || (page.is_empty() && !is_last) {
-        return report(Problem::PageLength, start);
-    }
-    for (key, value) in page.iter() {
-        let Some(index) = check_entry(key, value)? else {
-            return report(Problem::UnknownKey, if scan.reverse { end } else { start });
-        };
-        if !(start..end).contains(&index) {
-            return report(Problem::OutOfOrder, index);
+    /// Checks that a range of indexes, never empty, may be absent.
+    check_gap: F,
+}
+
+impl<'a, F: Fn(Range<u64>) -> Result<(), Violation>> PageCheck<'a, F> {
+    /// Starts the check of a page of `entry_count` entries.
+    #[inline]
+    pub(crate) fn start(
+        scan: &'a mut Scan,
+        entry_count: usize,
+        is_last: bool,
+        check_gap: F,
+    ) -> Result<Self, Violation> {
+        let remaining = scan.extent.indexes.clone();
+        let check = Self { scan, remaining, entry_count, is_last, check_gap };
+        if entry_count > check.scan.missing_count || (entry_count == 0 && !is_last) {
+            return Err(check.report_problem(Problem::PageLength, check.remaining.start));
         }
-        let gap = if scan.reverse {
-            index + 1..std::mem::replace(&mut end, index)
+        Ok(check)
+    }
+
+    #[inline]
+    fn report_problem(&self, problem: Problem, index: u64) -> Violation {
+        Violation { problem, entry: EntryId { depot: self.scan.extent.depot, index } }
+    }
+
+    /// Returns the violation of a page whose next key is not generated.
+    #[inline]
+    pub(crate) fn report_unknown_key(&self) -> Violation {
+        let Range { start, end } = self.remaining;
+        self.report_problem(Problem::UnknownKey, if self.scan.reverse { end } else { start })
+    }
+
+    /// Checks the position of the next entry of the page, which has `index`.
+    #[inline(always)]
+    pub(crate) fn add_entry(&mut self, index: u64) -> Result<(), Violation> {
+        if !self.remaining.contains(&index) {
+            return Err(self.report_problem(Problem::OutOfOrder, index));
+        }
+        let gap = if self.scan.reverse {
+            index + 1..std::mem::replace(&mut self.remaining.end, index)
         } else {
-            std::mem::replace(&mut start, index + 1)..index
+            std::mem::replace(&mut self.remaining.start, index + 1)..index
         };
-        if !gap.is_empty() {
-            check_gap(gap)?;
+        if gap.is_empty() { Ok(()) } else { (self.check_gap)(gap) }
+    }
+
+    /// Ends the check, after every entry was added.
+    #[inline]
+    pub(crate) fn finish(self) -> Result<(), Violation> {
+        if self.is_last && !self.remaining.is_empty() {
+            (self.check_gap)(self.remaining.clone())?;
         }
+        self.scan.extent.indexes = self.remaining;
+        self.scan.missing_count -= self.entry_count;
+        Ok(())
     }
-    if is_last && start < end {
-        check_gap(start..end)?;
-    }
-    scan.extent.indexes = start..end;
-    scan.missing_count -= page.len();
-    Ok(())
 }

@@ -47,22 +47,34 @@ pub(crate) struct Victims {
     pub(crate) from_time: f64,
 }
 
-#[derive(Clone, Copy)]
-enum WriteState {
-    /// The previous write of the entry is not acknowledged. The number is the caller's tag.
-    Queued(usize),
-    Sent,
-    AcknowledgedAt(f64),
-}
-
 /// The recent writes of one generator. A write that is due and not listed was acknowledged before
-/// every outstanding read was sent, so the table is as small as the set of operations in flight.
+/// every outstanding read was sent.
+///
+/// Every write is added, acknowledged and dropped, and few are ever searched for. So this is a log
+/// in the order of the due times, which touches memory sequentially, and not a hash table.
 pub(crate) struct OwnWrites {
     pub(crate) share: Share,
     victims: Victims,
-    states: FxHashMap<u64, WriteState>,
-    acknowledged: VecDeque<(f64, u64)>,
-    queued_count: usize,
+    log: VecDeque<LoggedWrite>,
+    /// The position of the front of `log`.
+    first_position: LogPosition,
+    /// For each slice of event time that has writes in `log`, its end and its first position.
+    slices: VecDeque<(f64, LogPosition)>,
+    /// The caller's tag for each write that waits for the write at a position.
+    queued: FxHashMap<LogPosition, usize>,
+    /// For each depot, the index after the highest that has an acknowledged write.
+    acknowledged_ends: Box<[u64]>,
+}
+
+/// The number of writes that were added before a write. It wraps around.
+pub(crate) type LogPosition = u32;
+
+#[derive(Clone, Copy, Default)]
+struct LoggedWrite {
+    /// See [`pack_write`].
+    key: u64,
+    /// Infinite until the acknowledgement.
+    acknowledged_at: f64,
 }
 
 /// Packs a write into a word: 9 bits for the number, 16 for the depot and 39 for the index.
@@ -72,46 +84,91 @@ fn pack_write(write: WriteId) -> u64 {
 }
 
 impl OwnWrites {
-    pub(crate) fn new(share: Share, victims: Victims) -> Self {
+    /// Creates a log that holds `capacity` writes without an allocation or a page fault.
+    pub(crate) fn new(share: Share, victims: Victims, capacity: usize) -> Self {
+        let mut log = VecDeque::from(vec![LoggedWrite::default(); capacity]);
+        log.clear();
         Self {
             share,
             victims,
-            states: FxHashMap::default(),
-            acknowledged: VecDeque::new(),
-            queued_count: 0,
+            log,
+            first_position: 0,
+            slices: VecDeque::new(),
+            queued: FxHashMap::default(),
+            acknowledged_ends: vec![0; 1 << u16::BITS].into(),
         }
     }
 
-    /// Adds a write that is due. Returns whether to send it now. If not, `acknowledge_write`
-    /// returns `tag` later.
     #[inline]
-    pub(crate) fn add_write(&mut self, write: WriteId, tag: usize) -> bool {
-        let key = pack_write(write);
-        let previous = if write.number == 0 { None } else { self.states.get(&(key - 1)) };
-        let is_ready = matches!(previous, None | Some(WriteState::AcknowledgedAt(_)));
-        self.states.insert(key, if is_ready { WriteState::Sent } else { WriteState::Queued(tag) });
-        self.queued_count += usize::from(!is_ready);
-        is_ready
+    fn get_offset(&self, position: LogPosition) -> usize {
+        position.wrapping_sub(self.first_position) as usize
     }
 
-    /// Returns the tag of the next write of the entry, if that is due.
+    /// Adds a write that is due before `slice_end`, and not before any earlier `slice_end`.
     #[inline]
-    pub(crate) fn acknowledge_write(&mut self, write: WriteId, now: f64) -> Option<usize> {
-        let key = pack_write(write);
-        self.states.insert(key, WriteState::AcknowledgedAt(now));
-        self.acknowledged.push_back((now, key));
-        if self.queued_count == 0 {
-            return None;
+    pub(crate) fn add_write(&mut self, write: WriteId, slice_end: f64) -> LogPosition {
+        let position = self.first_position.wrapping_add(self.log.len() as LogPosition);
+        if self.slices.back().is_none_or(|&(end, _)| end != slice_end) {
+            self.slices.push_back((slice_end, position));
         }
-        let &WriteState::Queued(tag) = self.states.get(&(key + 1))? else { return None };
-        self.queued_count -= 1;
-        Some(tag)
+        self.log.push_back(LoggedWrite { key: pack_write(write), acknowledged_at: f64::INFINITY });
+        position
     }
 
-    /// Drops the writes that were acknowledged up to `time`, which no outstanding read precedes.
+    /// Returns the offset in the log of `write`, which is due at `time`.
+    fn find_write(&self, write: WriteId, time: f64) -> Option<usize> {
+        let slice = self.slices.partition_point(|&(end, _)| end <= time);
+        let start = self.get_offset(self.slices.get(slice)?.1);
+        let next = self.slices.get(slice + 1);
+        let end = next.map_or(self.log.len(), |&(_, position)| self.get_offset(position));
+        let key = pack_write(write);
+        Some(start + self.log.range(start..end).position(|logged| logged.key == key)?)
+    }
+
+    /// Returns whether `write`, which is due at `time`, is outstanding. If so, its
+    /// `acknowledge_write` returns `tag`.
+    pub(crate) fn queue_after(&mut self, write: WriteId, time: f64, tag: usize) -> bool {
+        let offset = self.find_write(write, time);
+        let Some(offset) = offset.filter(|&offset| self.log[offset].acknowledged_at.is_infinite())
+        else {
+            return false;
+        };
+        self.queued.insert(self.first_position.wrapping_add(offset as LogPosition), tag);
+        true
+    }
+
+    /// Returns the tag of the next write of `entry`, if that is due.
+    #[inline]
+    pub(crate) fn acknowledge_write(
+        &mut self,
+        entry: EntryId,
+        position: LogPosition,
+        now: f64,
+    ) -> Option<usize> {
+        let offset = self.get_offset(position);
+        self.log[offset].acknowledged_at = now;
+        let end = &mut self.acknowledged_ends[usize::from(entry.depot)];
+        *end = (*end).max(entry.index + 1);
+        if self.queued.is_empty() { None } else { self.queued.remove(&position) }
+    }
+
+    /// Returns an index from which no entry of `depot` has an acknowledged write of this generator.
+    #[inline]
+    pub(crate) fn get_acknowledged_end(&self, depot: u16) -> u64 {
+        self.acknowledged_ends[usize::from(depot)]
+    }
+
+    /// Drops the oldest writes that were acknowledged up to `time`, which no outstanding read
+    /// precedes.
     pub(crate) fn forget_writes(&mut self, time: f64) {
-        while let Some((_, key)) = self.acknowledged.pop_front_if(|(at, _)| *at <= time) {
-            self.states.remove(&key);
+        let count = self.log.iter().take_while(|logged| logged.acknowledged_at <= time).count();
+        let is_dropped = |&(_, position): &(f64, _)| self.get_offset(position) <= count;
+        let slice_count = self.slices.iter().skip(1).take_while(|slice| is_dropped(slice)).count();
+        self.slices.drain(..slice_count);
+        self.log.drain(..count);
+        self.first_position = self.first_position.wrapping_add(count as LogPosition);
+        if let Some((_, position)) = self.slices.front_mut() {
+            *position = self.first_position;
         }
     }
 
@@ -177,18 +234,18 @@ impl<'a> View<'a> {
         if time >= self.required_before.max(self.issued_before) {
             return Ok(());
         }
-        let OwnWrites { share, victims, states, .. } = self.own_writes;
+        let OwnWrites { share, victims, log, .. } = self.own_writes;
         let owner = share.get_owner(write.entry);
         let problem = if time >= victims.from_time && victims.generators.contains(&owner) {
             return Ok(());
         } else if time < self.settled_before {
             Problem::Stale
         } else if owner == share.index && time < self.issued_before {
-            match states.get(&pack_write(write)) {
-                Some(WriteState::Queued(_) | WriteState::Sent) => return Ok(()),
-                Some(WriteState::AcknowledgedAt(time)) if *time > self.sent_at => return Ok(()),
-                _ => Problem::Stale,
+            let offset = self.own_writes.find_write(write, time);
+            if offset.is_some_and(|offset| log[offset].acknowledged_at > self.sent_at) {
+                return Ok(());
             }
+            Problem::Stale
         } else if time < self.required_before {
             Problem::Overdue
         } else {

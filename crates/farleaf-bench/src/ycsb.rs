@@ -11,7 +11,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand_distr::{Exp1, Zipf};
 
 use crate::hash::{HashStream, mix};
-use crate::scenario::{self, EntryId, Extent, Operation, Scan, Scenario, Share, WriteId};
+use crate::scenario::{EntryId, Extent, Operation, PageCheck, Scan, Scenario, Share, WriteId};
 use crate::view::{Problem, View, Violation};
 use crate::workload::{Distribution, YcsbMix};
 
@@ -228,6 +228,10 @@ impl Scenario for YcsbScenario {
         self.next_time.min(self.get_insert_time(self.next_record))
     }
 
+    fn get_write_time(&self, write: WriteId) -> f64 {
+        self.get_slot_time(write.entry.index)
+    }
+
     fn create_key(&self, entry: EntryId, _is_miss: bool) -> Bytes {
         let mut key = Bytes::from_slice(KEY_PREFIX);
         key.extend_from_slice(&self.get_key_number(entry.index).to_be_bytes());
@@ -293,10 +297,6 @@ impl Scenario for YcsbScenario {
         is_last: bool,
         view: &View<'_>,
     ) -> Result<(), Violation> {
-        let check_entry = |key: &[u8], value: &[u8]| {
-            let Some(index) = self.identify_key(key) else { return Ok(None) };
-            self.check_lookup(EntryId { depot: 0, index }, Some(value), view).map(|()| Some(index))
-        };
         let check_absent = |index| self.check_lookup(EntryId { depot: 0, index }, None, view);
         let slot_count = self.permutation.get_slot_count();
         let end_record = self.count_records(view.required_before.max(view.issued_before)) + 2;
@@ -306,6 +306,12 @@ impl Scenario for YcsbScenario {
                 .filter(|&slot| self.permutation.get_record(slot) < end_record)
                 .try_for_each(check_absent)
         };
-        scenario::check_page(scan, page, is_last, check_entry, check_gap)
+        let mut check = PageCheck::start(scan, page.len(), is_last, check_gap)?;
+        for (key, value) in page.iter() {
+            let index = self.identify_key(key).ok_or_else(|| check.report_unknown_key())?;
+            self.check_lookup(EntryId { depot: 0, index }, Some(value), view)?;
+            check.add_entry(index)?;
+        }
+        check.finish()
     }
 }

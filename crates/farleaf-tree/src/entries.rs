@@ -96,6 +96,14 @@ impl Entries {
         self.get_stored(index).bytes
     }
 
+    /// Starts loading the first 64 entries into the processor's cache. A caller with several lists
+    /// to read can overlap their cache misses this way.
+    #[inline]
+    pub fn prefetch(&self) {
+        farleaf_fabric::prefetch(&self.slots[..self.len().min(64)]);
+        farleaf_fabric::prefetch(&self.bytes[..self.bytes.len().min(64 * SHORT_BYTES)]);
+    }
+
     /// Returns the last key.
     pub fn get_last_key(&self) -> Option<&[u8]> {
         Some(self.get_key(self.len().checked_sub(1)?))

@@ -5,36 +5,54 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use farleaf::{Completion, Error, Response};
+use farleaf_fabric::prefetch;
 use rustix::time::{ClockId, clock_gettime};
-use slab::Slab;
 
 use super::Generator;
 use super::request::{check_response, create_request};
+use super::table::Table;
 use crate::driver::SERVED_COUNTER;
 use crate::pace::{Pace, Step, StepClock};
 use crate::record::{Counters, Record, SecondRecord};
-use crate::scenario::{Kind, Operation, Scan};
-use crate::view::{View, Violation};
+use crate::scenario::{Kind, Operation, Scan, WriteId};
+use crate::view::{LogPosition, View, Violation};
 
 /// The loop checks the bound on outstanding operations after about this many.
 const OPERATIONS_PER_SLICE: f64 = 256.0;
 /// After this many slices it polls, even if it is behind.
 const SLICES_PER_TURN: usize = 16;
+const COMPLETIONS_PER_GROUP: usize = 32;
 const MAX_POLL_SECONDS: f64 = 0.02;
 const RETRY_DELAY_SECONDS: f64 = 0.02;
 /// A write that still fails this long after its write timeout ends the run.
 const RETRY_TIMEOUT_SECONDS: f64 = 30.0;
 
 /// An operation that is due and not finished. Times are wall-clock seconds of the step.
+#[derive(Clone)]
 struct Pending {
     operation: Operation,
     due_at: f64,
     sent_at: f64,
     /// The event time up to which operations had been started when this one was sent.
     issued_before: f64,
+    /// Of a write.
+    log_position: LogPosition,
     generation: u8,
     /// Whether a failed attempt may have been applied.
     is_repeated: bool,
+}
+
+impl Pending {
+    /// The content of a slot that has never been used.
+    const UNUSED: Self = Self {
+        operation: Operation::Trim { depot: 0, cutoff: 0.0 },
+        due_at: 0.0,
+        sent_at: 0.0,
+        issued_before: 0.0,
+        log_position: 0,
+        generation: 0,
+        is_repeated: false,
+    };
 }
 
 /// The outstanding reads, in two generations. When the older has none left, every outstanding read
@@ -60,7 +78,8 @@ struct StepRunner<'a> {
     event_end: f64,
     slice_length: f64,
     due: Vec<(f64, Operation)>,
-    pending: Slab<Pending>,
+    completions: Vec<Completion>,
+    pending: Table<Pending>,
     retries: VecDeque<(f64, usize)>,
     reads: ReadGenerations,
     record: Record,
@@ -68,13 +87,13 @@ struct StepRunner<'a> {
 
 /// Runs `step` until all of its operations have finished.
 pub(super) fn run_step(generator: &mut Generator, step: &Step) -> Result<Record> {
-    let clock = StepClock::new(step.wall_start);
-    while clock.get_seconds() < 0.0 {
-        generator.driver.poll(get_poll_timeout(-clock.get_seconds()))?;
-    }
     let (warmup, length) = (step.warmup.as_secs_f64(), step.get_length().as_secs_f64());
     let batch_interval = generator.plan.batch_interval.as_secs_f64();
     let mut runner = StepRunner::new(generator, step);
+    let clock = StepClock::new(step.wall_start);
+    while clock.get_seconds() < 0.0 {
+        runner.generator.driver.poll(get_poll_timeout(-clock.get_seconds()))?;
+    }
     let mut baseline = None;
     loop {
         runner.advance_clock(clock.get_seconds());
@@ -82,9 +101,7 @@ pub(super) fn run_step(generator: &mut Generator, step: &Step) -> Result<Record>
             runner.is_timed = true;
             baseline = Some((runner.generator.driver.get_counters(), get_process_cpu_seconds()));
         }
-        while let Some(completion) = runner.generator.driver.pop_completion() {
-            runner.handle_completion(completion)?;
-        }
+        runner.handle_completions()?;
         runner.forget_acknowledgements();
         runner.start_due_operations();
         if runner.has_started_all() && runner.pending.is_empty() && runner.now >= length {
@@ -137,7 +154,8 @@ impl<'a> StepRunner<'a> {
             event_end: pace.get_event_end(),
             slice_length: OPERATIONS_PER_SLICE.min(plan.max_outstanding as f64) / density,
             due: Vec::new(),
-            pending: Slab::new(),
+            completions: Vec::new(),
+            pending: Table::new(Pending::UNUSED, plan.get_table_capacity()),
             retries: VecDeque::new(),
             reads: ReadGenerations::default(),
             record: Record::default(),
@@ -207,18 +225,30 @@ impl<'a> StepRunner<'a> {
     #[inline]
     fn start_operation(&mut self, operation: Operation, due_at: f64, last_key: Option<&[u8]>) {
         let Generator { scenario, driver, own_writes, .. } = &mut *self.generator;
-        let slot = self.pending.vacant_entry();
-        let is_ready = match operation {
-            Operation::Write { id, .. } => own_writes.add_write(id, slot.key()),
-            _ => true,
-        };
-        if is_ready {
-            driver.submit(slot.key() as u64, create_request(&**scenario, &operation, last_key));
+        let tag = self.pending.get_next_index();
+        let (mut log_position, mut is_queued) = (0, false);
+        if let Operation::Write { id, .. } = operation {
+            if let Some(number) = id.number.checked_sub(1) {
+                let previous = WriteId { number, ..id };
+                is_queued =
+                    own_writes.queue_after(previous, scenario.get_write_time(previous), tag);
+            }
+            log_position = own_writes.add_write(id, self.issued_before);
+        }
+        if !is_queued {
+            driver.submit(tag as u64, create_request(&**scenario, &operation, last_key));
         }
         let generation = self.reads.current;
         self.reads.counts[usize::from(generation)] += usize::from(operation.is_read());
-        let (sent_at, issued_before, is_repeated) = (self.now, self.issued_before, false);
-        slot.insert(Pending { operation, due_at, sent_at, issued_before, generation, is_repeated });
+        self.pending.insert(Pending {
+            operation,
+            due_at,
+            sent_at: self.now,
+            issued_before: self.issued_before,
+            log_position,
+            generation,
+            is_repeated: false,
+        });
     }
 
     fn send_pending(&mut self, tag: usize) {
@@ -226,8 +256,28 @@ impl<'a> StepRunner<'a> {
         self.generator.driver.submit(tag as u64, request);
     }
 
+    /// Handles all completions, in groups whose cache misses overlap.
+    fn handle_completions(&mut self) -> Result<()> {
+        let mut group = std::mem::take(&mut self.completions);
+        loop {
+            self.generator.driver.pop_completions(&mut group, COMPLETIONS_PER_GROUP);
+            if group.is_empty() {
+                self.completions = group;
+                return Ok(());
+            }
+            for completion in &group {
+                prefetch(&self.pending[completion.tag as usize]);
+                if let Ok(Response::Page { entries, .. }) = &completion.result {
+                    entries.prefetch();
+                }
+            }
+            group.iter().try_for_each(|completion| self.handle_completion(completion))?;
+            group.clear();
+        }
+    }
+
     #[inline]
-    fn handle_completion(&mut self, completion: Completion) -> Result<()> {
+    fn handle_completion(&mut self, completion: &Completion) -> Result<()> {
         let tag = completion.tag as usize;
         let response = match &completion.result {
             Ok(response) => response,
@@ -239,12 +289,13 @@ impl<'a> StepRunner<'a> {
         if let Err(violation) = result {
             self.record.findings.add_violation(kind, violation);
         }
-        let Pending { operation, due_at, .. } = pending;
+        let Pending { operation, due_at, log_position, .. } = pending;
         let is_late = !operation.is_read() && self.now - due_at > self.write_timeout;
         self.record.findings.late_writes += u64::from(is_late);
         match (operation, response) {
             (Operation::Write { id, .. }, _) => {
-                if let Some(next) = self.generator.own_writes.acknowledge_write(id, self.now) {
+                let own_writes = &mut self.generator.own_writes;
+                if let Some(next) = own_writes.acknowledge_write(id.entry, log_position, self.now) {
                     self.send_pending(next);
                 }
             }

@@ -116,7 +116,7 @@ impl IdleArguments {
         let progress = Progress::start("Measuring".to_owned());
         let share = Share { index: 0, count: 1 };
         let (scenario, own_writes) =
-            (plan.create_scenario(share), OwnWrites::new(share, Victims::default()));
+            (plan.create_scenario(share), OwnWrites::new(share, Victims::default(), 0));
         let dataset = Dataset {
             scenario: &*scenario,
             extent: scenario.list_extents(0.0..plan.start).remove(0),

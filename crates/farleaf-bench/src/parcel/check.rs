@@ -8,6 +8,14 @@ use crate::hash::HashStream;
 use crate::scenario::{EntryId, WriteId};
 use crate::view::{Problem, View, Violation};
 
+/// The indexes whose absence may be wrong: all in `start..required_end`, and from there up to `end`
+/// those that this generator writes.
+pub(super) struct Suspects {
+    start: u64,
+    required_end: u64,
+    end: u64,
+}
+
 /// The checks of one read.
 pub(super) struct Checker<'a> {
     history: &'a History,
@@ -54,14 +62,23 @@ impl<'a> Checker<'a> {
         value: &[u8],
     ) -> Result<(), Violation> {
         match self.depot.identify_value(hashes, value) {
-            Some(0) if self.settled.contains(&(index as i64)) => Ok(()),
-            Some(version) => self.check_version(self.depot.get_entry(index), version.into()),
+            Some(version) => self.check_version(index, version),
             None => Err(Violation { problem: Problem::UnknownValue, entry: self.get_id(index) }),
         }
     }
 
+    /// Checks that entry `index` may be present with `version`.
+    #[inline(always)]
+    pub(super) fn check_version(&self, index: u64, version: u8) -> Result<(), Violation> {
+        if version == 0 && self.settled.contains(&(index as i64)) {
+            return Ok(());
+        }
+        self.check_write_times(index, version.into())
+    }
+
     #[inline(never)]
-    fn check_version(&self, entry: Entry, version: u16) -> Result<(), Violation> {
+    fn check_write_times(&self, index: u64, version: u16) -> Result<(), Violation> {
+        let entry = self.depot.get_entry(index);
         let times = self.history.get_write_times(entry);
         if version > times.update_count {
             return self.report_problem(entry, Problem::UnknownValue);
@@ -98,17 +115,39 @@ impl<'a> Checker<'a> {
         ((timestamp * self.depot.rate) as u64).saturating_add(2)
     }
 
-    /// Checks that each of `indexes` may be absent, and visits only those that might not.
-    pub(super) fn check_gap(&self, indexes: Range<u64>) -> Result<(), Violation> {
+    pub(super) fn find_suspects(&self) -> Suspects {
         let deleted_before = self.history.get_all_deleted_time(self.view.permitted_before);
         let removed_before = deleted_before.max(self.view.trim.permitted_before);
-        let start = indexes.start.max(self.depot.find_first_at(removed_before));
         let required_end = self.estimate_first_uninserted(self.view.required_before);
-        let issued_end = self.estimate_first_uninserted(self.view.issued_before);
+        let acknowledged_end = self.view.own_writes.get_acknowledged_end(self.depot.id);
+        Suspects {
+            start: self.depot.find_first_at(removed_before),
+            required_end,
+            end: required_end.max(acknowledged_end),
+        }
+    }
+
+    /// Checks that each of `indexes` may be absent, and visits only those that might not.
+    #[inline]
+    pub(super) fn check_gap(
+        &self,
+        indexes: Range<u64>,
+        suspects: &Suspects,
+    ) -> Result<(), Violation> {
+        let (start, end) = (indexes.start.max(suspects.start), indexes.end.min(suspects.end));
+        if start >= end {
+            return Ok(());
+        }
+        let required_end = suspects.required_end.clamp(start, end);
         let share = self.view.own_writes.share;
-        let own_start = share.find_own_index(self.get_id(start.max(required_end.min(indexes.end))));
-        let own = (own_start..issued_end.min(indexes.end)).step_by(share.count as usize);
-        let mut suspects = (start..required_end.min(indexes.end)).chain(own);
-        suspects.try_for_each(|index| self.check_absent(self.depot.get_entry(index)))
+        let mut own_index = share.find_own_index(self.get_id(required_end));
+        for index in start..required_end {
+            self.check_absent(self.depot.get_entry(index))?;
+        }
+        while own_index < end {
+            self.check_absent(self.depot.get_entry(own_index))?;
+            own_index += share.count;
+        }
+        Ok(())
     }
 }

@@ -11,6 +11,8 @@ const FIRST_TIMESTAMP: u64 = 1_800_000_000_000_000;
 const PREFIX_BYTES: usize = 10;
 /// The size of the prefix and the ordered part of the parcel id.
 const MIN_KEY_BYTES: usize = PREFIX_BYTES + 8;
+/// The size of the part of a value that is in an [`EntryHead`].
+const VALUE_HEAD_BYTES: usize = 16;
 
 /// Entry `i` of a depot, with the two results that everything else about it derives from.
 #[derive(Clone, Copy, Debug)]
@@ -18,6 +20,20 @@ pub(super) struct Entry {
     pub(super) index: u64,
     pub(super) hashes: HashStream,
     pub(super) tick: i64,
+}
+
+/// The first 18 bytes of a key and the first 16 of its value, as numbers.
+#[derive(Clone, Copy)]
+pub(super) struct EntryHead {
+    pub(super) tick: i64,
+    pub(super) id: u64,
+    /// Padded with zeros.
+    pub(super) value_words: [u64; 2],
+}
+
+impl EntryHead {
+    /// The head of no entry.
+    pub(super) const INVALID: Self = Self { tick: -1, id: 0, value_words: [0; 2] };
 }
 
 /// The entries that share a tick, and divide the 64-bit ids evenly among them.
@@ -35,13 +51,6 @@ impl TickGroup {
 
     const fn for_single_entry(tick: i64, first_index: u64) -> Self {
         Self { tick, first_index, entry_count: 1, id_span: u64::MAX }
-    }
-
-    /// Returns the first 8 bytes of the parcel id of an entry that has its tick to itself.
-    #[inline]
-    pub(super) fn get_sole_id(hashes: HashStream) -> u64 {
-        let word = hashes.get_word(1);
-        if word == u64::MAX { 0 } else { word }
     }
 
     /// Returns the first 8 bytes of the parcel id of `entry`.
@@ -80,9 +89,10 @@ impl Depot {
         }
     }
 
-    /// Returns whether most entries have a tick to themselves.
+    /// Returns whether a tick overlaps the intervals of at most two indexes.
+    #[inline]
     pub(super) fn has_short_ticks(&self) -> bool {
-        self.entries_per_tick <= 1.0
+        self.entries_per_tick < 1.0
     }
 
     #[inline]
@@ -93,7 +103,7 @@ impl Depot {
     /// Returns the tick of an entry before it is rounded down. Conversions go through `i64`, which
     /// takes one instruction where `u64` takes several.
     #[inline]
-    pub(super) fn get_exact_tick(&self, index: u64, hashes: HashStream) -> f64 {
+    fn get_exact_tick(&self, index: u64, hashes: HashStream) -> f64 {
         let ticks = (index as i64 as f64 + hashes.get_fraction(0)) / self.rate * 1e6;
         if self.resolution_us == 1 { ticks } else { ticks / self.resolution_us as i64 as f64 }
     }
@@ -157,41 +167,34 @@ impl Depot {
     }
 
     #[inline]
-    fn encode_prefix(&self, tick: i64, key: &mut [u8]) {
-        let timestamp =
-            FIRST_TIMESTAMP.wrapping_add((tick as u64).wrapping_mul(self.resolution_us));
-        key[..2].copy_from_slice(&self.key_prefix.to_be_bytes());
-        key[2..PREFIX_BYTES].copy_from_slice(&timestamp.to_be_bytes());
+    fn get_timestamp(&self, tick: i64) -> u64 {
+        FIRST_TIMESTAMP.wrapping_add((tick as u64).wrapping_mul(self.resolution_us))
     }
 
     /// Returns the prefix that the keys of `tick` share.
     pub(super) fn create_tick_prefix(&self, tick: i64) -> Bytes {
-        let mut prefix = [0; PREFIX_BYTES];
-        self.encode_prefix(tick, &mut prefix);
-        Bytes::from_slice(&prefix)
+        join_words::<2>(self.key_prefix.into(), PREFIX_BYTES, |_| self.get_timestamp(tick))
     }
 
     #[inline]
     pub(super) fn create_key(&self, entry: Entry, is_miss: bool) -> Bytes {
-        let mut key =
-            create_zeroed(PREFIX_BYTES + entry.hashes.get_length(2, self.parcel_id_bytes));
-        let (head, tail) = key.split_at_mut(MIN_KEY_BYTES);
-        self.encode_prefix(entry.tick, head);
         // An entry that is more than a tick from both ends of its interval shares its tick with none.
         let is_alone = (entry.hashes.get_fraction(0) - 0.5).abs() + self.entries_per_tick < 0.499;
         let group = match is_alone {
             true => TickGroup::for_single_entry(entry.tick, entry.index),
             false => self.get_group(entry.tick),
         };
-        let id = group.get_id(entry, is_miss);
-        head[PREFIX_BYTES..].copy_from_slice(&id.to_be_bytes());
-        entry.hashes.fill_bytes(16, tail);
-        key
+        let length = PREFIX_BYTES + entry.hashes.get_length(2, self.parcel_id_bytes);
+        join_words::<2>(self.key_prefix.into(), length, |number| match number {
+            0 => self.get_timestamp(entry.tick),
+            1 => group.get_id(entry, is_miss),
+            _ => entry.hashes.get_word(14 + number),
+        })
     }
 
     /// Returns the tick of `key` and the first 8 bytes of its parcel id.
     #[inline]
-    pub(super) fn parse_key(&self, key: &[u8]) -> Option<(i64, u64)> {
+    fn parse_key(&self, key: &[u8]) -> Option<(i64, u64)> {
         let (prefix, rest) = key.split_first_chunk()?;
         let (timestamp, rest) = rest.split_first_chunk()?;
         let id = u64::from_be_bytes(*rest.first_chunk()?);
@@ -206,8 +209,9 @@ impl Depot {
         Some((tick as i64, id))
     }
 
-    /// Returns the entry with `tick` and `id`. `group` caches the group of the previous call.
-    pub(super) fn find_entry(&self, tick: i64, id: u64, group: &mut TickGroup) -> Option<Entry> {
+    /// Returns the entry with `tick` and `id`.
+    #[inline]
+    fn find_entry(&self, tick: i64, id: u64, group: &mut TickGroup) -> Option<Entry> {
         if group.tick != tick {
             *group = self.get_group(tick);
         }
@@ -216,20 +220,100 @@ impl Depot {
         (entry.tick == tick && group.get_id(entry, false) == id).then_some(entry)
     }
 
-    /// Returns whether `key` has the length and the last bytes of the key of `entry`.
+    /// Returns whether an [`EntryHead`] is all of an entry.
     #[inline]
-    pub(super) fn matches_key_tail(&self, entry: Entry, key: &[u8]) -> bool {
-        key.len() == PREFIX_BYTES + entry.hashes.get_length(2, self.parcel_id_bytes)
-            && (key.len() == MIN_KEY_BYTES || entry.hashes.matches_bytes(16, key, MIN_KEY_BYTES))
+    pub(super) fn is_head_complete(&self) -> bool {
+        let [min, max] = self.value_bytes;
+        PREFIX_BYTES + self.parcel_id_bytes[1] == MIN_KEY_BYTES
+            && min == max
+            && max <= VALUE_HEAD_BYTES
+    }
+
+    /// Returns `None` if no entry of the depot has such a prefix or such lengths.
+    #[inline]
+    pub(super) fn parse_head(&self, key: &[u8], value: &[u8]) -> Option<EntryHead> {
+        let (tick, id) = self.parse_key(key)?;
+        let [min_length, max_length] = self.value_bytes;
+        if key.len() > PREFIX_BYTES + self.parcel_id_bytes[1]
+            || !(min_length..=max_length).contains(&value.len())
+        {
+            return None;
+        }
+        let head = &value[..min_length.min(VALUE_HEAD_BYTES)];
+        let [first, last] = [head.first_chunk()?, head.last_chunk()?].map(|word| *word);
+        let second = u64::from_be_bytes(last).unbounded_shl(self.count_padding_bits());
+        Some(EntryHead { tick, id, value_words: [u64::from_be_bytes(first), second] })
+    }
+
+    /// Returns the number of bits of an [`EntryHead`] that are beyond the shortest value.
+    #[inline]
+    fn count_padding_bits(&self) -> u32 {
+        8 * VALUE_HEAD_BYTES.saturating_sub(self.value_bytes[0]) as u32
+    }
+
+    /// Returns the index of the entry whose version 0 has `head`, or -1 if there is none or the
+    /// tick may have more than two entries. It has no branch that depends on `head`.
+    #[inline(always)]
+    pub(super) fn identify_head(&self, head: EntryHead) -> i64 {
+        const HALF_SPAN: u64 = u64::MAX / 2;
+        let tick = head.tick as f64;
+        let start = tick * self.entries_per_tick;
+        let first = (start * (1.0 - 1e-14)).floor();
+        let is_pair = (start + self.entries_per_tick) * (1.0 + 1e-14) < first + 2.0;
+        // An integer below 2 ^ 52 is the mantissa of its sum with 2 ^ 52. A cast would saturate,
+        // and is not vectorized.
+        let first_index = (first + (1u64 << 52) as f64).to_bits() & ((1 << 52) - 1);
+        let (left, right) = (self.get_hashes(first_index), self.get_hashes(first_index + 1));
+        let has_left = self.get_exact_tick(first_index, left).floor() == tick;
+        let has_right = self.get_exact_tick(first_index + 1, right).floor() == tick;
+        let is_shared = has_left & has_right;
+        let is_right = if is_shared { head.id >= HALF_SPAN } else { has_right };
+        let hashes = if is_right { right } else { left };
+
+        let id_span = if is_shared { HALF_SPAN } else { u64::MAX };
+        let reduce = |id: u64| if id < id_span { id } else { id - id_span };
+        let id_start = if is_shared & is_right { HALF_SPAN } else { 0 };
+        let id = id_start + reduce(reduce(hashes.get_word(1)));
+        let position = get_value_position(0);
+        let (first_word, second_word) =
+            (hashes.get_word(position + 1), hashes.get_word(position + 2));
+        let mask = u64::MAX.unbounded_shl(self.count_padding_bits());
+        let is_match = is_pair
+            & (head.tick >= 0)
+            & (has_left | has_right)
+            & (head.id == id)
+            & (head.value_words[0] == first_word >> 8)
+            & (head.value_words[1] == (first_word << 56 | second_word >> 8) & mask);
+        if is_match { (first_index + u64::from(is_right)) as i64 } else { -1 }
+    }
+
+    /// Returns whether `key`, whose head is that of entry `index`, and `value` are its version 0.
+    #[inline]
+    pub(super) fn matches_insert(&self, index: u64, key: &[u8], value: &[u8]) -> bool {
+        let hashes = self.get_hashes(index);
+        self.matches_key_tail(hashes, key) && self.identify_value(hashes, value) == Some(0)
+    }
+
+    /// Returns the entry whose key is `key`. `group` caches the group of the previous call.
+    pub(super) fn identify_key(&self, key: &[u8], group: &mut TickGroup) -> Option<Entry> {
+        let (tick, id) = self.parse_key(key)?;
+        self.find_entry(tick, id, group).filter(|entry| self.matches_key_tail(entry.hashes, key))
+    }
+
+    /// Returns whether `key` has the length and the last bytes of the key with `hashes`.
+    #[inline]
+    fn matches_key_tail(&self, hashes: HashStream, key: &[u8]) -> bool {
+        key.len() == PREFIX_BYTES + hashes.get_length(2, self.parcel_id_bytes)
+            && (key.len() == MIN_KEY_BYTES || hashes.matches_bytes(16, key, MIN_KEY_BYTES))
     }
 
     #[inline]
     pub(super) fn create_value(&self, entry: Entry, version: u8) -> Bytes {
         let position = get_value_position(version);
-        let mut value = create_zeroed(entry.hashes.get_length(position, self.value_bytes));
-        value[0] = version;
-        entry.hashes.fill_bytes(position + 1, &mut value[1..]);
-        value
+        let length = entry.hashes.get_length(position, self.value_bytes);
+        join_words::<1>(version.into(), length, |number| {
+            entry.hashes.get_word(position + 1 + number)
+        })
     }
 
     /// Returns `v` if `value` is `value(v)` of the entry with `hashes`.
@@ -248,12 +332,26 @@ fn get_value_position(version: u8) -> u64 {
     1024 * (u64::from(version) + 1)
 }
 
-#[inline]
-fn create_zeroed(length: usize) -> Bytes {
-    const INLINE: [u8; 24] = [0; 24];
-    if length <= INLINE.len() {
-        Bytes::from_buf_and_len(INLINE, length)
-    } else {
-        Bytes::from_vec(vec![0; length])
+/// Returns the first `length` bytes of the sequence that has the last `LEADING_BYTES` bytes of
+/// `leading`, then `get_word(0)`, `get_word(1)` and so on. It stores only whole, aligned words.
+#[inline(always)]
+fn join_words<const LEADING_BYTES: usize>(
+    leading: u64,
+    length: usize,
+    get_word: impl Fn(u64) -> u64,
+) -> Bytes {
+    let mut previous = leading;
+    let mut create_word = |number: usize| {
+        let is_used = LEADING_BYTES + 8 * number < length;
+        let word = if is_used { get_word(number as u64) } else { 0 };
+        let carry = std::mem::replace(&mut previous, word) << (64 - 8 * LEADING_BYTES);
+        (carry | word >> (8 * LEADING_BYTES)).to_be_bytes()
+    };
+    if length <= 24 {
+        let words = [create_word(0), create_word(1), create_word(2)];
+        return Bytes::from_buf_and_len(words.as_flattened().try_into().expect("3 words"), length);
     }
+    let mut bytes = (0..length.div_ceil(8)).map(create_word).collect::<Vec<_>>().into_flattened();
+    bytes.truncate(length);
+    Bytes::from_vec(bytes)
 }

@@ -159,3 +159,35 @@ fn reads_follow_the_specified_distributions() {
         assert!((counts[name] / expected - 1.0).abs() < 0.04, "{name}: {}", counts[name]);
     }
 }
+
+#[test]
+fn batch_identifies_exactly_the_unchanged_inserts() {
+    for changes in [
+        &["event_rate = 990_000"][..],
+        &["event_rate = 400_000", "value_bytes = [8, 8]"],
+        &["event_rate = 1000", "timestamp_resolution_us = 700", "value_bytes = [13, 13]"],
+        &["event_rate = 900_000", "value_bytes = [9, 40]", "parcel_id_bytes = [8, 20]"],
+    ] {
+        let history = History::new(&create_mix("single-tail", changes), 1.0);
+        let (depot, mut batch) = (history.get_depot(0), Batch::EMPTY);
+        let mut identify_insert =
+            |key: &[u8], value: &[u8]| batch.identify_inserts(depot, [(key, value)].into_iter())[0];
+        for index in (0..300).chain(3_000_000_000..3_000_000_100) {
+            let entry = depot.get_entry(index);
+            let (key, value) = (depot.create_key(entry, false), depot.create_value(entry, 0));
+            assert_eq!(identify_insert(&key, &value), index as i64, "{changes:?}");
+            assert!(identify_insert(&depot.create_key(entry, true), &value) < 0);
+            assert!(identify_insert(&key, &depot.create_value(entry, 1)) < 0);
+            assert!(identify_insert(&key[..key.len() - 1], &value) < 0);
+            assert!(identify_insert(&key, &value[..value.len() - 1]) < 0);
+            assert!(identify_insert(&[&key[..], &[0]].concat(), &value) < 0);
+            assert!(identify_insert(&key, &[&value[..], &[0]].concat()) < 0);
+            for bit in 0..8 * (key.len() + value.len()) {
+                let mut bytes = [&key[..], &value[..]].concat();
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                let (key, value) = bytes.split_at(key.len());
+                assert!(identify_insert(key, value) < 0, "{changes:?}, entry {index}, bit {bit}");
+            }
+        }
+    }
+}
