@@ -1,5 +1,6 @@
 //! `farleaf bench`: a whole benchmark from one machine.
 
+mod affinity;
 mod coordinator;
 pub(crate) mod deployment;
 pub(crate) mod fleet;
@@ -62,6 +63,11 @@ pub(crate) struct LocalArguments {
     /// Verify the tree, both replicas and the allocator afterwards
     #[arg(long)]
     check: bool,
+    /// Give each compute server cores of its own, and spread the memory servers over the others
+    // It lowers p99 where the scheduler stacks busy processes (journal/rounds.md). It is off because it
+    // hurts on a machine with other work or with fewer cores than processes.
+    #[arg(long)]
+    pin: bool,
     /// The server program of --driver valkey, which has --memory-servers shards
     #[arg(long, value_name = "PATH", default_value = "valkey-server")]
     valkey_server: PathBuf,
@@ -122,6 +128,17 @@ impl LocalArguments {
             fleet.close();
             let addresses = deployment.start_resp_servers(&plan, &pool)?;
             fleet = Fleet::start(deployment.get_launcher(), &plan, &Target::Resp(addresses))?;
+        }
+        if self.pin {
+            let clients = [fleet.list_process_ids(), deployment.list_process_ids("resp")].concat();
+            let servers =
+                ["memory", "valkey"].map(|role| deployment.list_process_ids(role)).concat();
+            let threads_per_generator = 1 + usize::from(self.run.driver == DriverName::Client);
+            affinity::pin_processes(
+                &clients,
+                plan.thread_count as usize * threads_per_generator,
+                &servers,
+            )?;
         }
         let mut coordinator =
             Coordinator::new(&plan, &deployment, fleet, &mut report, self.output.timeline);

@@ -179,15 +179,23 @@ impl Deployment {
         self.resp_servers.drain(..).for_each(|mut server| drop(server.wait_for_exit()));
     }
 
-    /// Returns the CPU time so far of the servers that this process started.
-    pub(crate) fn get_cpu_seconds(&self) -> CpuSeconds {
-        let list_ids = |nodes: &[Node]| nodes.iter().map(|node| node.get_id()).collect::<Vec<_>>();
-        let roles = [
+    /// Returns the servers that this process started, by role.
+    fn list_roles(&self) -> [(&'static str, Vec<u32>); 3] {
+        let list_ids = |nodes: &[Node]| nodes.iter().map(|node| node.get_id()).collect();
+        [
             ("memory", list_ids(&self.memory_servers)),
             ("resp", list_ids(&self.resp_servers)),
             ("valkey", self.valkey.iter().flat_map(ValkeyCluster::list_process_ids).collect()),
-        ];
-        let present = roles.into_iter().filter(|(_, ids)| !ids.is_empty());
+        ]
+    }
+
+    pub(super) fn list_process_ids(&self, role: &str) -> Vec<u32> {
+        self.list_roles().into_iter().find(|it| it.0 == role).map(|it| it.1).unwrap_or_default()
+    }
+
+    /// Returns the CPU time so far of the servers that this process started.
+    pub(crate) fn get_cpu_seconds(&self) -> CpuSeconds {
+        let present = self.list_roles().into_iter().filter(|(_, ids)| !ids.is_empty());
         present
             .map(|(role, ids)| (role, ids.into_iter().filter_map(get_cpu_seconds).sum()))
             .collect()

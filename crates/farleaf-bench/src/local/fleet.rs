@@ -89,6 +89,10 @@ impl Fleet {
         }
     }
 
+    pub(super) fn list_process_ids(&self) -> Vec<u32> {
+        self.members.iter().map(|member| member.process.get_id()).collect()
+    }
+
     pub(super) fn has_failed(&mut self) -> bool {
         self.members.iter_mut().any(|member| member.process.get_exit_status().is_some())
     }
