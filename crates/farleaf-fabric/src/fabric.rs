@@ -127,9 +127,22 @@ impl Fabric {
         self.shared.clock.advance(now);
     }
 
-    /// For the driver: returns the deadline of the earliest timer.
+    /// For the driver: returns the deadline of the earliest timer or of the round.
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.shared.clock.get_next_deadline()
+        let round_deadline = self.shared.round.get_deadline();
+        self.shared.clock.get_next_deadline().into_iter().chain(round_deadline).min()
+    }
+
+    /// For the driver: decides whether the next round of frames may leave. Call it before each run
+    /// of the tasks.
+    pub fn update_round(&self) {
+        self.shared.round.update(self.get_time());
+    }
+
+    /// Waits until the next round of frames is about to leave. Work that combines what has arrived
+    /// loses nothing by starting this late.
+    pub async fn wait_for_next_round(&self) {
+        self.shared.round.wait_for_release().await;
     }
 
     /// For the driver: returns the links that were created since the last call.

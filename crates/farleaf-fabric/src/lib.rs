@@ -8,6 +8,7 @@ mod fabric;
 pub mod handshake;
 mod link;
 mod prefetch;
+mod round;
 mod tasks;
 mod time;
 pub mod wire;

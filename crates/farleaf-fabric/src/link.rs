@@ -9,9 +9,11 @@ use std::ops::Deref;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use crate::control::{Answer, Call};
 use crate::fabric::Traffic;
+use crate::round::Round;
 use crate::tasks::Notify;
 use crate::time::{Clock, Timestamp};
 use crate::wire::{Address, ReplyHeader, RequestHeader, Verb};
@@ -39,11 +41,13 @@ pub(crate) struct LinkShared {
     pub(crate) clock: Rc<Clock>,
     pub(crate) traffic: RefCell<Traffic>,
     pub(crate) round_trip_ns: Cell<u64>,
+    pub(crate) round: Round,
 }
 
 impl LinkShared {
     pub(crate) fn new(clock: Rc<Clock>) -> Self {
-        Self { clock, traffic: RefCell::default(), round_trip_ns: Cell::new(200_000) }
+        let (traffic, round) = Default::default();
+        Self { clock, traffic, round_trip_ns: Cell::new(200_000), round }
     }
 }
 
@@ -67,6 +71,7 @@ struct PendingFrame {
     /// `None` for a control call, whose reply has any length.
     reply_length: Option<usize>,
     sent_at: Timestamp,
+    round_number: u64,
 }
 
 /// An ordered connection to one memory server.
@@ -156,7 +161,14 @@ impl Link {
         }
         let mut request = Vec::with_capacity(INITIAL_REQUEST_CAPACITY);
         request.resize(RequestHeader::BYTES, 0);
-        PendingFrame { frame, request, verb_count: 0, reply_length, sent_at: Timestamp(0) }
+        PendingFrame {
+            frame,
+            request,
+            verb_count: 0,
+            reply_length,
+            sent_at: Timestamp(0),
+            round_number: 0,
+        }
     }
 
     #[inline]
@@ -242,6 +254,21 @@ impl Link {
         self.error.get().is_some() || Rc::strong_count(self) == 1
     }
 
+    /// Returns whether a verb that is posted now leaves without waiting for a reply.
+    #[inline]
+    pub fn is_free(&self) -> bool {
+        !self.shared.round.is_holding() && self.in_flight.borrow().is_empty()
+    }
+
+    /// For the driver: returns whether to send the next frame now.
+    ///
+    /// A frame costs far more CPU than a verb, so verbs accumulate until the link is free, and the
+    /// batch size follows the load. A frame with another queued behind it cannot grow any more.
+    pub fn is_frame_due(&self) -> bool {
+        let unsent_count = self.get_unsent_count();
+        unsent_count > 1 || (unsent_count == 1 && self.is_free())
+    }
+
     /// For the driver: takes the next request, header included. Later verbs start a new frame, so
     /// the driver controls batching by when it calls this.
     pub fn take_request(&self) -> Option<Vec<u8>> {
@@ -257,6 +284,9 @@ impl Link {
         traffic.verb_count += pending.verb_count;
         traffic.sent_bytes += request.len() as u64;
         pending.sent_at = self.shared.clock.now.get();
+        let round_trip = Duration::from_nanos(self.shared.round_trip_ns.get());
+        pending.round_number =
+            self.shared.round.add_frame(pending.verb_count, pending.sent_at, round_trip);
         self.in_flight.borrow_mut().push_back(pending);
         Some(request)
     }
@@ -278,6 +308,7 @@ impl Link {
         let Some(pending) = self.in_flight.borrow_mut().pop_front() else {
             return self.fail(LinkError::Disconnected("reply without a request".to_owned()));
         };
+        self.shared.round.remove_frame(pending.round_number, pending.verb_count);
         self.shared.traffic.borrow_mut().received_bytes += reply.len() as u64;
         if pending.reply_length.is_some() {
             let average = self.shared.round_trip_ns.get();
@@ -297,7 +328,11 @@ impl Link {
     /// For the driver: fails the link and every frame that has no reply.
     pub fn fail(&self, error: LinkError) {
         let error = self.error.get_or_init(|| error);
-        for pending in self.in_flight.take().into_iter().chain(self.unsent.take()) {
+        let in_flight = self.in_flight.take();
+        for pending in &in_flight {
+            self.shared.round.remove_frame(pending.round_number, pending.verb_count);
+        }
+        for pending in in_flight.into_iter().chain(self.unsent.take()) {
             pending.frame.complete(Err(error.clone()));
         }
         self.failure.notify_all();

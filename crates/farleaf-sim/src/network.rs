@@ -59,8 +59,8 @@ pub struct NetworkOptions {
     pub interleave_permille: u32,
     /// Reads and writes, per thousand, that copy their words in several steps.
     pub torn_permille: u32,
-    /// A host sends no frame on a link that has this many without a reply.
-    pub max_frames_in_flight: usize,
+    /// Hosts hold frames back as the TCP driver does. Otherwise every frame leaves at once.
+    pub batches_frames: bool,
     /// The options of servers that start from now on.
     pub memory: MemoryOptions,
     /// The bug that is enabled on hosts that start from now on.
@@ -75,7 +75,7 @@ impl Default for NetworkOptions {
             late_permille: 0,
             interleave_permille: 0,
             torn_permille: 0,
-            max_frames_in_flight: usize::MAX,
+            batches_frames: false,
             memory: MemoryOptions {
                 capacity_bytes: 4 << 20,
                 scratch_slot_count: 64,

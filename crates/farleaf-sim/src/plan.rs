@@ -51,7 +51,7 @@ impl Plan {
             late_permille: choose(random, &[0, 0, 5, 30]),
             interleave_permille: choose(random, &[0, 20, 100, 300]),
             torn_permille: choose(random, &[0, 20, 100, 300]),
-            max_frames_in_flight: choose(random, &[1, 2, usize::MAX]),
+            batches_frames: choose(random, &[true, true, false]),
             memory: MemoryOptions {
                 capacity_bytes: choose(random, capacities_mib) << 20,
                 ..defaults.memory

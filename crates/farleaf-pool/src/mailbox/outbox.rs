@@ -92,8 +92,9 @@ impl Mailbox {
             }
             let (link, state) = (self.get_home_link(outbox), &mut *outbox.state.borrow_mut());
             // While a frame is in flight the next one waits, so more bytes can join this chunk.
-            if link.get_in_flight_count() == 0
-                || link.get_reply_count() != state.reply_count_when_queued
+            if link.is_free()
+                || (link.get_in_flight_count() > 0
+                    && link.get_reply_count() != state.reply_count_when_queued)
             {
                 self.write_chunks(outbox, state);
             }
@@ -193,11 +194,11 @@ impl Mailbox {
         self.drain_inboxes().await;
         self.outboxes.borrow_mut().remove(&outbox.peer);
         let state = outbox.state.take();
-        let unread_chunk = state.chunks.iter().find(|chunk| chunk.0 >= read_position);
-        let mut unread_offset = unread_chunk.map_or(state.unsent_offset, |chunk| chunk.1);
+        let unmarked_chunk = state.chunks.iter().find(|chunk| chunk.0 >= read_position);
+        let mut unmarked_offset = unmarked_chunk.map_or(state.unsent_offset, |chunk| chunk.1);
         if session.fabric.has_bug(SeededBug("retry-read-operations")) {
-            unread_offset = 0;
+            unmarked_offset = 0;
         }
-        receiver.handle_peer_end(outbox.peer, unread_offset);
+        receiver.handle_peer_end(outbox.peer, unmarked_offset);
     }
 }

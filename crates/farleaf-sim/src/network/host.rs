@@ -114,19 +114,20 @@ impl Network {
         host.polls = (self.now, if host.polls.0 == self.now { host.polls.1 + 1 } else { 1 });
         assert!(host.polls.1 < MAX_POLLS_PER_INSTANT, "{id:?} is in a busy loop");
         host.fabric.advance_time(host.clock.get_local_time(self.now));
+        host.fabric.update_round();
         host.wake_flag.0.store(false, Relaxed);
         let waker = Waker::from(host.wake_flag.clone());
         if program.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
             return self.stop_host(id);
         }
-        let deadline = host.fabric.get_next_deadline();
-        let next_run = deadline.map(|deadline| host.clock.get_virtual_time(deadline));
+
         if host.wake_flag.0.load(Relaxed) {
             return self.wake_host(id);
         }
         self.send_requests(id);
-        if let Some(time) = next_run {
-            self.schedule_host(id, time);
+        let host = &self.hosts[id.0];
+        if let Some(deadline) = host.fabric.get_next_deadline() {
+            self.schedule_host(id, host.clock.get_virtual_time(deadline));
         }
     }
 
@@ -158,8 +159,8 @@ impl Network {
     /// Sends what the link of a pipe has queued, and returns whether the pipe stays open.
     fn flush_pipe(&mut self, pipe: usize) -> bool {
         while let Some(link) = self.pipes[pipe].link.as_ref().filter(|link| !link.is_finished()) {
-            let has_room = link.get_in_flight_count() < self.options.max_frames_in_flight;
-            let Some(request) = has_room.then(|| link.take_request()).flatten() else {
+            let is_due = !self.options.batches_frames || link.is_frame_due();
+            let Some(request) = is_due.then(|| link.take_request()).flatten() else {
                 return true;
             };
             self.fingerprint =

@@ -45,6 +45,7 @@ impl Tree {
         }
         while !slot.queue.borrow().is_empty() {
             self.wait_for_post_backlog().await;
+            self.fabric.wait_for_next_round().await;
             match self.try_lock_node(self.wait_for_turn(slot.clone()).await).await {
                 LockOutcome::Locked(guard) if guard.node.is_frozen => {
                     Box::pin(self.help_merge(guard)).await;

@@ -13,8 +13,6 @@ use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 
-use super::policy::should_send_frame;
-
 /// The first read for a reply of unknown length, which is the answer to a control call.
 const CONTROL_REPLY_CAPACITY: usize = 512;
 
@@ -32,7 +30,7 @@ impl Framing {
     pub(super) fn send_requests(&mut self, mut stream: &TcpStream, link: &Link) -> io::Result<()> {
         while !self.is_send_blocked {
             if self.request.is_empty() {
-                let Some(request) = should_send_frame(link).then(|| link.take_request()).flatten()
+                let Some(request) = link.is_frame_due().then(|| link.take_request()).flatten()
                 else {
                     break;
                 };

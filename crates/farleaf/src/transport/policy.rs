@@ -1,17 +1,6 @@
-//! The two tuning decisions of the driver: when to send a frame, and when to poll without sleeping.
+//! When the driver polls without sleeping.
 
 use std::time::Duration;
-
-use farleaf_fabric::Link;
-
-/// Returns whether to send the next frame of `link` now.
-///
-/// A frame costs far more CPU than a verb, so verbs accumulate while a frame is in flight, and the
-/// batch size follows the load. A frame with another queued behind it cannot grow any more.
-pub(super) fn should_send_frame(link: &Link) -> bool {
-    let unsent_count = link.get_unsent_count();
-    unsent_count > 1 || (unsent_count == 1 && link.get_in_flight_count() == 0)
-}
 
 /// The longest busy poll. It covers a round trip to a sleeping server on the same machine.
 pub(super) const SPIN_DURATION: Duration = Duration::from_micros(200);
@@ -54,23 +43,7 @@ impl SpinPolicy {
 
 #[cfg(test)]
 mod tests {
-    use farleaf_fabric::Fabric;
-    use farleaf_fabric::control::Call;
-
     use super::*;
-
-    #[test]
-    fn holds_back_only_a_frame_that_can_grow() {
-        let link = Fabric::new(1).connect("unused:1");
-        assert!(!should_send_frame(&link));
-        link.ping();
-        assert!(should_send_frame(&link));
-        link.take_request();
-        link.ping();
-        assert!(!should_send_frame(&link));
-        drop(link.call(&Call::Describe));
-        assert!(should_send_frame(&link));
-    }
 
     #[test]
     fn spins_only_for_a_few_outstanding_verbs() {
