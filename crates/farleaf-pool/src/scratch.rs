@@ -69,7 +69,7 @@ impl ScratchLayout {
         self.locate(slot, self.get_doorbells_offset() + u64::from(sender_slot) * 8)
     }
 
-    /// The first word is set before a read of the ring, and the second after it.
+    /// The first word is set after each read of the ring, and the second after each quarter of it.
     pub(crate) fn locate_read_marks(self, slot: u32, sender_slot: u32) -> Address {
         let marks_offset = self.get_doorbells_offset() + self.slot_count * 8;
         self.locate(slot, marks_offset + u64::from(sender_slot) * 16)

@@ -7,82 +7,136 @@ use std::time::Duration;
 use farleaf_fabric::{LeaseId, Ticket};
 use futures::future::select;
 
-use super::ring::StreamId;
+use super::read_ahead::ReadAhead;
+use super::ring::{Ring, StreamId};
 use super::{Mailbox, Receiver};
 use crate::session::wait_for_reply;
 
 /// The poll interval is the time since the last activity divided by this.
 const IDLE_DIVISOR: u32 = 16;
-const MIN_POLL_INTERVAL: Duration = Duration::from_micros(50);
+
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The shortest interval while no other lease is known.
 const SOLITARY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The bytes that one poll may read ahead, over all rings, however rare their chunks are.
+const READ_AHEAD_ALLOWANCE: u64 = 512;
 
 /// The stream from one peer.
 struct Inbox {
     sender: LeaseId,
     stream: StreamId,
     doorbell: u64,
+    /// Known after the first doorbell.
+    ring: Option<Ring>,
+    /// The end of the chunks that the doorbell has announced.
+    written_position: u64,
+    /// The end of the chunks that have been delivered.
     read_position: u64,
+    read_ahead: ReadAhead,
     /// A chunk was invalid, so the slot of the sender has been released.
     is_broken: bool,
+    /// The one or two pieces of the read in flight.
+    pieces: [Option<Ticket>; 2],
     unconsumed: Vec<u8>,
 }
 
-struct RingRead {
-    slot: usize,
-    start_position: u64,
-    pieces: [Option<Ticket>; 2],
+impl Inbox {
+    fn new(sender: LeaseId, receiver: LeaseId) -> Self {
+        Self {
+            sender,
+            stream: StreamId::new(sender, receiver),
+            doorbell: 0,
+            ring: None,
+            written_position: 0,
+            read_position: 0,
+            read_ahead: ReadAhead::default(),
+            is_broken: false,
+            pieces: [None, None],
+            unconsumed: Vec::new(),
+        }
+    }
+
+    /// Handles the current value of the doorbell. Returns whether it announces new chunks.
+    fn update_doorbell(&mut self, doorbell: u64, page_count: usize) -> bool {
+        let previous_position = self.written_position;
+        if std::mem::replace(&mut self.doorbell, doorbell) != doorbell
+            && let Some((ring, position)) =
+                self.stream.decode_doorbell(doorbell, self.read_position)
+            && ring.first_page + ring.page_count <= page_count
+        {
+            (self.ring, self.written_position) = (Some(ring), position.max(previous_position));
+        }
+        self.read_ahead.record_poll(self.written_position - previous_position);
+        self.written_position > previous_position
+    }
+
+    /// Appends the whole chunks of the finished read to `unconsumed`. The doorbell was read first,
+    /// so only the bytes that it announces are certain to have been written.
+    fn decode_read(&mut self, buffer: &mut Vec<u8>) {
+        let announced_length = (self.written_position - self.read_position) as usize;
+        let pieces = std::mem::take(&mut self.pieces);
+        let bytes = match pieces.each_ref().map(|piece| piece.as_ref().and_then(Ticket::get_data)) {
+            [Some(first), Some(second)] => {
+                buffer.clear();
+                buffer.extend(first.iter().chain(second));
+                &buffer[..]
+            }
+            [first, _] => first.unwrap_or_default(),
+        };
+        let chunks = &bytes[..bytes.len().min(announced_length)];
+        let decoded_length =
+            self.stream.decode_chunks(self.read_position, chunks, &mut self.unconsumed);
+        self.read_position += decoded_length as u64;
+        self.is_broken |= chunks.len() == announced_length && decoded_length < announced_length;
+    }
+
+    fn has_unread_chunks(&self) -> bool {
+        self.read_position < self.written_position && !self.is_broken
+    }
 }
 
 impl Mailbox {
-    /// Polls the doorbells, and reads the rings that they announce in the frame of the next poll.
+    /// Polls the doorbells. Each poll also reads the chunks that the previous one has announced, and
+    /// those that active senders have probably added since.
     pub(super) async fn poll_doorbells(self: Rc<Self>, receiver: Rc<dyn Receiver>) {
         let session = &self.session;
         let home = session.directory.get_home(session.lease.id);
         let (link, own_slot) = (&session.lease.links[home], session.lease.slots[home]);
-        let mut inboxes = Vec::<Option<Inbox>>::new();
+        let page_count = session.scratch.get_ring_pages().end;
+        let (mut inboxes, mut buffer) = (Vec::<Option<Inbox>>::new(), Vec::new());
         let mut listing_count = 0;
-        let (mut reads, mut chunks) = (Vec::<RingRead>::new(), Vec::new());
         loop {
-            if session.directory.get_listing_count(home) != listing_count && reads.is_empty() {
+            if session.directory.get_listing_count(home) != listing_count {
                 listing_count = session.directory.get_listing_count(home);
                 self.update_inboxes(home, &mut inboxes);
             }
-            let is_current = session.directory.get_listing_count(home) == listing_count;
-            let address = session.scratch.locate_doorbell(own_slot, 0);
-            let doorbells = wait_for_reply(link.read(address, inboxes.len() * 8)).await;
-            for read in reads.drain(..) {
-                let inbox = inboxes[read.slot].as_mut().expect("inboxes change between reads only");
-                chunks.clear();
-                for piece in read.pieces.iter().flatten().filter_map(Ticket::get_data) {
-                    chunks.extend_from_slice(piece);
-                }
-                let stream = &mut inbox.unconsumed;
-                inbox.is_broken =
-                    inbox.stream.decode_chunks(read.start_position, &chunks, stream).is_none();
-                let consumed_count = receiver.clone().receive_bytes(inbox.sender, stream);
-                stream.drain(..consumed_count);
+            let doorbells =
+                link.read(session.scratch.locate_doorbell(own_slot, 0), inboxes.len() * 8);
+            let allowance = READ_AHEAD_ALLOWANCE / session.directory.get_lease_count() as u64;
+            for (slot, inbox) in iterate_inboxes(&mut inboxes) {
+                self.read_ring(home, slot, inbox, allowance);
             }
-            if !is_current {
-                continue;
-            }
-            for (slot, inbox) in inboxes.iter_mut().enumerate() {
-                let doorbell = doorbells.get_word(slot);
-                if let Some(inbox) = inbox.as_mut().filter(|inbox| inbox.doorbell != doorbell) {
-                    inbox.doorbell = doorbell;
-                    reads.extend(self.read_ring(home, slot, inbox));
+            // The reads may have filled the frame of the doorbells.
+            wait_for_reply(link.ping()).await;
+            let doorbells = wait_for_reply(doorbells).await;
+            let mut is_active = false;
+            for (slot, inbox) in iterate_inboxes(&mut inboxes) {
+                is_active |= inbox.update_doorbell(doorbells.get_word(slot as usize), page_count);
+                if inbox.pieces[0].is_some() {
+                    self.deliver_chunks(home, slot, inbox, &mut buffer, &receiver);
                 }
+                is_active |= inbox.has_unread_chunks() && !self.is_closed.get();
             }
             drop(doorbells);
             self.poll_count.set(self.poll_count.get() + 1);
             self.polled.notify_all();
-            if reads.is_empty() {
-                self.wait_for_next_poll().await;
-            } else {
+            if is_active {
                 self.has_peers.set(true);
                 self.expect_messages();
+            } else {
+                self.wait_for_next_poll().await;
             }
         }
     }
@@ -93,7 +147,8 @@ impl Mailbox {
         if self.session.directory.get_lease_count() == 1 {
             interval = interval.max(SOLITARY_POLL_INTERVAL);
         }
-        if interval >= MIN_POLL_INTERVAL {
+        // A shorter sleep would save no frame, and might miss a round.
+        if interval >= fabric.get_round_trip() / 2 {
             self.is_sleeping.set(true);
             let sleep = match interval < MAX_POLL_INTERVAL {
                 true => fabric.sleep(interval),
@@ -111,41 +166,45 @@ impl Mailbox {
         for info in self.session.directory.get_table(home).values() {
             let slot = info.slot as usize;
             inboxes.resize_with(inboxes.len().max(slot + 1), || None);
-            inboxes[slot] = Some(previous.remove(&info.id).unwrap_or_else(|| Inbox {
-                sender: info.id,
-                stream: StreamId::new(info.id, self.session.lease.id),
-                doorbell: 0,
-                read_position: 0,
-                is_broken: false,
-                unconsumed: Vec::new(),
-            }));
+            let create_inbox = || Inbox::new(info.id, self.session.lease.id);
+            inboxes[slot] = Some(previous.remove(&info.id).unwrap_or_else(create_inbox));
         }
     }
 
-    fn read_ring(&self, home: usize, slot: usize, inbox: &mut Inbox) -> Option<RingRead> {
-        let (session, start_position) = (&self.session, inbox.read_position);
-        let (ring, end_position) = inbox.stream.decode_doorbell(inbox.doorbell, start_position)?;
-        if inbox.is_broken
-            || self.is_closed.get()
-            || ring.first_page + ring.page_count > session.scratch.get_ring_pages().end
-        {
-            return None;
-        }
+    fn read_ring(&self, home: usize, slot: u32, inbox: &mut Inbox, allowance: u64) {
+        let Some(ring) = inbox.ring.filter(|_| !inbox.is_broken && !self.is_closed.get()) else {
+            return;
+        };
+        let (session, start) = (&self.session, inbox.read_position);
+        let end = (inbox.written_position + inbox.read_ahead.get_length(allowance))
+            .min(start + ring.get_capacity());
         let link = &session.lease.links[home];
-        let marks = session.scratch.locate_read_marks(session.lease.slots[home], slot as u32);
-        let mark = inbox.stream.encode_mark(end_position);
-        link.write_word(marks, mark);
         let mut pieces = ring
-            .split_range(start_position..end_position)
-            .map(|(offset, length)| link.read(session.scratch.locate(slot as u32, offset), length));
-        let pieces = [pieces.next(), pieces.next()];
+            .split_range(start..end)
+            .map(|(offset, length)| link.read(session.scratch.locate(slot, offset), length));
+        inbox.pieces = [pieces.next(), pieces.next()];
+    }
+
+    fn deliver_chunks(
+        &self,
+        home: usize,
+        slot: u32,
+        inbox: &mut Inbox,
+        buffer: &mut Vec<u8>,
+        receiver: &Rc<dyn Receiver>,
+    ) {
+        let (session, start) = (&self.session, inbox.read_position);
+        inbox.decode_read(buffer);
+        let Some(ring) = inbox.ring.filter(|_| inbox.read_position > start) else { return };
+        let marks = session.scratch.locate_read_marks(session.lease.slots[home], slot);
+        let mark = inbox.stream.encode_mark(inbox.read_position).to_le_bytes();
         // The sender needs the second mark only to reuse the ring.
         let quarter = ring.get_capacity() / 4;
-        if start_position / quarter != end_position / quarter {
-            link.write_word(marks.add_offset(8), mark);
-        }
-        inbox.read_position = end_position;
-        Some(RingRead { slot, start_position, pieces })
+        let mark_count = 1 + usize::from(start / quarter != inbox.read_position / quarter);
+        let ticket = session.lease.links[home].write(marks, [mark; 2][..mark_count].as_flattened());
+        self.latest_mark.replace(Some(ticket));
+        let consumed_count = receiver.clone().receive_bytes(inbox.sender, &inbox.unconsumed);
+        inbox.unconsumed.drain(..consumed_count);
     }
 
     /// Waits until everything that was announced before this call has been delivered.
@@ -163,4 +222,9 @@ impl Mailbox {
             self.polled.wait().await;
         }
     }
+}
+
+/// Iterates over the inboxes with the slots of their senders.
+fn iterate_inboxes(inboxes: &mut [Option<Inbox>]) -> impl Iterator<Item = (u32, &mut Inbox)> {
+    (0..).zip(inboxes).filter_map(|(slot, inbox)| Some((slot, inbox.as_mut()?)))
 }

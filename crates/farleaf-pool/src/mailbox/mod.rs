@@ -5,11 +5,13 @@
 //! polls all of its doorbells with one `READ`. Each word has a single writer, so nothing is lost
 //! or overwritten, and no atomic is needed.
 //!
-//! The receiver records how far it is *about to* read, ahead of the read. After it has been
-//! fenced, that mark tells a sender exactly which bytes it cannot have seen.
+//! The receiver *marks* how far it has delivered, and makes no effect of a message visible before
+//! that mark is stored. After the receiver has been fenced, the mark tells a sender exactly which
+//! messages have had no visible effect.
 
 mod inbox;
 mod outbox;
+mod read_ahead;
 mod ring;
 
 use std::cell::{Cell, RefCell};
@@ -17,7 +19,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Notify, Timestamp};
+use farleaf_fabric::{LeaseId, Notify, Ticket, Timestamp};
 
 use self::outbox::Outbox;
 use self::ring::RingSpace;
@@ -31,9 +33,9 @@ pub trait Receiver {
     /// Handles the unconsumed bytes from `sender`, and returns how many it consumed.
     fn receive_bytes(self: Rc<Self>, sender: LeaseId, bytes: &[u8]) -> usize;
 
-    /// Reports that `peer` is fenced, after everything it sent was received. It has seen none of
-    /// the bytes sent to it from stream offset `unread_offset` on.
-    fn handle_peer_end(self: Rc<Self>, peer: LeaseId, unread_offset: u64);
+    /// Reports that `peer` is fenced, after everything it sent was received. It has not marked
+    /// the bytes sent to it from stream offset `unmarked_offset` on.
+    fn handle_peer_end(self: Rc<Self>, peer: LeaseId, unmarked_offset: u64);
 }
 
 /// The streams of one session.
@@ -44,6 +46,7 @@ pub struct Mailbox {
     dirty_outboxes: RefCell<Vec<Rc<Outbox>>>,
     ring_spaces: RefCell<Vec<RingSpace>>,
     chunk_buffer: RefCell<Vec<u8>>,
+    latest_mark: RefCell<Option<Ticket>>,
     /// The poll interval is a fraction of the time since then.
     active_at: Cell<Timestamp>,
     is_sleeping: Cell<bool>,
@@ -64,6 +67,7 @@ impl Mailbox {
             outboxes: RefCell::default(),
             dirty_outboxes: RefCell::default(),
             chunk_buffer: RefCell::default(),
+            latest_mark: RefCell::default(),
             active_at: Cell::default(),
             is_sleeping: Cell::default(),
             activated: Notify::default(),
@@ -78,6 +82,14 @@ impl Mailbox {
     pub fn start(self: &Rc<Self>, receiver: Rc<dyn Receiver>) {
         self.session.spawner.spawn(self.clone().poll_doorbells(receiver.clone()));
         self.session.spawner.spawn(self.clone().watch_peers(receiver));
+    }
+
+    /// Returns the write of the mark that covers everything delivered so far, unless it is stored.
+    #[inline]
+    pub fn get_pending_mark(&self) -> Option<Ticket> {
+        let mut mark = self.latest_mark.borrow_mut();
+        mark.take_if(|ticket| ticket.get_data().is_some());
+        mark.clone()
     }
 
     /// Returns whether this session has sent or received anything.

@@ -99,24 +99,19 @@ impl StreamId {
         chunk.resize(chunk.len().next_multiple_of(8), 0);
     }
 
-    /// Appends the bytes of `chunks`, which start at `position`, to `stream`. Returns `None` if
-    /// one of them does not belong to this stream.
-    pub(super) fn decode_chunks(
-        self,
-        mut position: u64,
-        mut chunks: &[u8],
-        stream: &mut Vec<u8>,
-    ) -> Option<()> {
-        while let Some((header, rest)) = chunks.split_first_chunk::<CHUNK_HEADER_BYTES>() {
-            let header = u64::from_le_bytes(*header);
-            let bytes = rest.get(..header as u16 as usize)?;
-            (header == self.compute_chunk_header(position, bytes)).then_some(())?;
+    /// Appends the bytes of `chunks`, which start at `position`, to `stream`. Stops at a chunk that is
+    /// incomplete or does not belong to this stream, and returns the length before it.
+    pub(super) fn decode_chunks(self, position: u64, chunks: &[u8], stream: &mut Vec<u8>) -> usize {
+        let mut length = 0;
+        while let Some((header, rest)) = chunks[length..].split_first_chunk::<CHUNK_HEADER_BYTES>()
+            && let header = u64::from_le_bytes(*header)
+            && let Some(bytes) = rest.get(..header as u16 as usize)
+            && header == self.compute_chunk_header(position + length as u64, bytes)
+        {
             stream.extend_from_slice(bytes);
-            let padded_length = bytes.len().next_multiple_of(8);
-            chunks = rest.get(padded_length..)?;
-            position += (CHUNK_HEADER_BYTES + padded_length) as u64;
+            length += CHUNK_HEADER_BYTES + bytes.len().next_multiple_of(8);
         }
-        Some(())
+        length
     }
 }
 
@@ -165,13 +160,15 @@ mod tests {
         assert_eq!(own.decode_doorbell(doorbell, position - 800), Some((ring, position)));
         assert_eq!(other.decode_doorbell(doorbell, position - 800), None);
         assert_eq!(own.decode_mark(own.encode_mark(position - 800), position), position - 800);
+
         assert_eq!(other.decode_mark(own.encode_mark(position), position), 0);
 
         let (mut chunk, mut stream) = (Vec::new(), Vec::new());
         own.encode_chunk(position, b"parcel", &mut chunk);
-        assert_eq!(other.decode_chunks(position, &chunk, &mut stream), None);
-        assert_eq!(own.decode_chunks(position + 16_384, &chunk, &mut stream), None);
-        assert_eq!(own.decode_chunks(position, &chunk, &mut stream), Some(()));
+        assert_eq!(other.decode_chunks(position, &chunk, &mut stream), 0);
+        assert_eq!(own.decode_chunks(position + 16_384, &chunk, &mut stream), 0);
+        assert_eq!(own.decode_chunks(position, &chunk[..8], &mut stream), 0);
+        assert_eq!(own.decode_chunks(position, &chunk, &mut stream), 16);
         assert_eq!(stream, b"parcel");
     }
 }

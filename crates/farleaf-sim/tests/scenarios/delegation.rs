@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use farleaf_sim::requests::{ALL_KEYS, create_get};
-use farleaf_sim::{Cluster, Crash, KeyOrder, Load};
-use farleaf_tree::Request;
+use farleaf_fabric::SeededBug;
+use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};
+use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, KeyOrder, Load};
+use farleaf_tree::{Request, Response};
 
 use crate::support::create_options;
 
@@ -31,6 +32,68 @@ fn only_what_a_dead_holder_had_read_has_an_unknown_outcome() {
         }
         cluster.finish();
     }
+}
+
+/// Returns a cluster with one hot leaf, its holder, and another worker that delegates to it.
+fn create_hot_leaf(seed: u64, seeded_bug: Option<SeededBug>) -> (Cluster, HostId, HostId) {
+    let mut options = create_options(None, 4);
+    (options.server_count, options.network.seeded_bug) = (4, seeded_bug);
+    let mut cluster = Cluster::new(seed, options);
+    let workers = cluster.connect_workers(3);
+    Load::from_inserts(KeyOrder::Ascending, 1, 2).run_requests(&mut cluster, 60);
+    let holder = cluster.find_busiest_holder();
+    (cluster, holder, workers.into_iter().find(|&worker| worker != holder).unwrap())
+}
+
+/// Holds back the requests of a holder to a random server once it has received a write, and kills it
+/// two round trips later. Returns how often that write found its own value.
+fn count_repeated_writes(loses_server: bool, seeded_bug: Option<SeededBug>) -> usize {
+    let is_repeated = |seed: &u64| {
+        let mut random = fastrand::Rng::with_seed(*seed);
+        let (mut cluster, holder, sender) = create_hot_leaf(*seed, seeded_bug);
+        let servers = cluster.get_servers();
+        let tag = cluster.submit(sender, create_put(b"\xff", b"once"));
+        let served_count = cluster.get_statistics(holder).delegated_served;
+        cluster.wait_until(|it| {
+            it.get_statistics(holder).delegated_served > served_count || !it.is_pending(tag)
+        });
+        let server = random.choice(servers.iter().copied());
+        cluster.network.add_cut(Cut {
+            host: Some(holder),
+            server,
+            direction: Some(Direction::Requests),
+        });
+        cluster.run_for(Duration::from_millis(1));
+        cluster.kill_host(holder, Crash::Immediate);
+        if loses_server {
+            // If this is the primary, it is lost before anybody has taken over the lock.
+            for worker in cluster.get_workers() {
+                cluster.network.set_host_paused(worker, worker != sender);
+            }
+            let is_retried =
+                |it: &Cluster| it.network.get_event_count("holder_failed_before_reading") > 0;
+            _ = cluster.run_until(Duration::from_millis(200), is_retried);
+            cluster.network.restart_server(servers[random.usize(..servers.len())]);
+            for worker in cluster.get_workers() {
+                cluster.network.set_host_paused(worker, false);
+            }
+        }
+        let result = cluster.wait_for_completion(tag).result;
+        matches!(result, Ok(Response::Written { existed: true, .. }))
+    };
+    (0..200).filter(is_repeated).count()
+}
+
+#[test]
+fn a_write_whose_mark_was_lost_is_applied_once() {
+    assert_eq!(count_repeated_writes(false, None), 0);
+    assert!(count_repeated_writes(false, Some(SeededBug("publish-before-mark"))) > 0);
+}
+
+#[test]
+fn an_unmarked_write_on_a_promoted_backup_does_not_run_again() {
+    assert_eq!(count_repeated_writes(true, None), 0);
+    assert!(count_repeated_writes(true, Some(SeededBug("trust-unmarked"))) > 0);
 }
 
 #[test]

@@ -97,8 +97,14 @@ impl Tree {
             difference.forget_retirements();
         }
         self.session.wait_until_writable(pointer.node).await;
+        let mark = self.mailbox.get_pending_mark();
         wait_for_reply(self.session.replicate(&guard.lock, difference.list_patches(&guard.image)))
             .await;
+        // A sender runs an unmarked operation again if this worker fails.
+        if let Some(mark) = mark.filter(|_| !self.fabric.has_bug(SeededBug("publish-before-mark")))
+        {
+            wait_for_reply(mark).await;
+        }
         wait_for_reply(self.session.publish(&guard.lock, difference.list_patches(&guard.image)))
             .await;
         if guard.node.level > 0 {

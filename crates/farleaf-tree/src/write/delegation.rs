@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Timestamp};
+use farleaf_fabric::{LeaseId, SeededBug, Timestamp};
 use farleaf_pool::Receiver;
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
@@ -297,19 +297,20 @@ impl Receiver for Tree {
         consumed_count
     }
 
-    fn handle_peer_end(self: Rc<Self>, peer: LeaseId, unread_offset: u64) {
+    fn handle_peer_end(self: Rc<Self>, peer: LeaseId, unmarked_offset: u64) {
         self.delegation.hints.borrow_mut().retain(|hint| hint.holder != peer);
         let Peer { sent, deferred, .. } =
             self.delegation.peers.borrow_mut().remove(&peer).unwrap_or_default();
         for SentOperation { operation, stream_offset, .. } in sent.into_iter().flatten() {
             match operation.origin {
-                Origin::Request(id) if stream_offset < unread_offset => {
+                Origin::Request(id) if stream_offset < unmarked_offset => {
                     self.fabric.count_event("holder_failed_after_reading");
                     self.worker.pending.fail(id, Cause::HolderFailed);
                 }
                 _ => {
                     self.fabric.count_event("holder_failed_before_reading");
-                    self.retry_operation(operation);
+                    let is_suspect = !self.fabric.has_bug(SeededBug("trust-unmarked"));
+                    self.retry_operation(Operation { is_suspect, ..operation });
                 }
             }
         }

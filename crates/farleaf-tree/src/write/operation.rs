@@ -34,6 +34,9 @@ pub(super) struct Operation {
     pub(super) detour_count: u8,
     /// The operation is not delegated: its worker takes the lock itself.
     pub(super) is_direct: bool,
+    /// A failed holder may have written it to a backup. Whoever takes the lock next discards that,
+    /// but the loss of the primary would publish it. So it can no longer fail as "not applied".
+    pub(super) is_suspect: bool,
 }
 
 /// The result of an operation at the holder of its leaf.
@@ -68,7 +71,7 @@ impl Operation {
         let is_large = |value: &[u8]| value.len() > MAX_INLINE_BYTES;
         let is_direct = matches!(&action, Action::Write(write) if write.value.as_deref().is_some_and(is_large)
             || matches!(&write.condition, Condition::Equals(expected) if is_large(expected)));
-        Self { action, origin, detour_count: 0, is_direct }
+        Self { action, origin, detour_count: 0, is_direct, is_suspect: false }
     }
 
     #[inline]
@@ -84,7 +87,9 @@ impl Tree {
     #[must_use]
     pub(super) fn set_may_apply(&self, operation: &Operation, may_apply: bool) -> bool {
         match operation.origin {
-            Origin::Request(id) => self.worker.pending.set_may_have_applied(id, may_apply),
+            Origin::Request(id) => {
+                self.worker.pending.set_may_have_applied(id, may_apply || operation.is_suspect)
+            }
             Origin::Reader(_) | Origin::Remote { .. } => true,
         }
     }
