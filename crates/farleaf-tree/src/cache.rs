@@ -5,17 +5,16 @@
 use std::cell::Cell;
 
 use farleaf_pool::layout::Pointer;
-use rustc_hash::FxHashMap;
 
-use crate::format::block::{Block, compare_joined};
+use crate::format::block::Block;
 use crate::format::node::Child;
-use crate::key::{Probe, compare_keys, join_key, load_word};
-use crate::range_map::RangeMap;
+use crate::format::search::ChildEntry;
+use crate::key::Probe;
+use crate::range_map::{PREFETCH_GROUP, RangeMap};
 use crate::request::Bytes;
 
-/// Memory of one cached block besides its bytes: the head, the item, and their spare capacity.
-const BLOCK_OVERHEAD_BYTES: usize = 88;
-const MAX_TAIL_HINTS: usize = 8192;
+/// Memory of one cached block besides its bytes: the item, the head, and the spare heads.
+const BLOCK_OVERHEAD_BYTES: usize = 80;
 
 /// The child that a cached block names for a probe.
 #[derive(Clone)]
@@ -26,21 +25,19 @@ pub(crate) struct Route {
     pub(crate) high: Bytes,
 }
 
+impl From<ChildEntry<'_>> for Route {
+    #[inline]
+    fn from(entry: ChildEntry<'_>) -> Self {
+        Self { child: entry.child, low: entry.low.to_bytes(), high: entry.high.to_bytes() }
+    }
+}
+
 /// Where a cached block was read.
 #[derive(Clone, Copy)]
 pub(crate) struct BlockSource {
     pub(crate) pointer: Pointer,
     pub(crate) unit: u8,
     pub(crate) size_shift: u8,
-}
-
-/// What the last reader saw of the newest leaf of a run, which splits faster than it is cached.
-#[derive(Clone, Default)]
-pub(crate) struct TailHint {
-    /// Its low fence and its left sibling.
-    pub(crate) link: Option<(Bytes, Child)>,
-    /// The low fence of its last block.
-    pub(crate) last_low: Bytes,
 }
 
 struct CachedBlock {
@@ -50,16 +47,24 @@ struct CachedBlock {
 }
 
 impl CachedBlock {
-    #[inline]
+    #[inline(always)]
     fn parse(&self) -> Block<'_> {
         Block::parse(&self.bytes).expect("the block was parsed before it was cached")
+    }
+
+    #[inline]
+    fn find_child(&self, probe: Probe<'_>) -> Option<ChildEntry<'_>> {
+        // A store to every block that is used would write its cache line back to memory.
+        if !self.is_referenced.get() {
+            self.is_referenced.set(true);
+        }
+        self.parse().find_child(probe)
     }
 }
 
 pub(crate) struct Cache {
     /// The blocks of level `index + 1`.
     levels: Vec<RangeMap<CachedBlock>>,
-    tails: FxHashMap<Pointer, TailHint>,
     used_bytes: usize,
     capacity_bytes: usize,
     random_state: u64,
@@ -67,13 +72,7 @@ pub(crate) struct Cache {
 
 impl Cache {
     pub(crate) fn new(capacity_bytes: usize) -> Self {
-        Self {
-            levels: Vec::new(),
-            tails: FxHashMap::default(),
-            used_bytes: 0,
-            capacity_bytes,
-            random_state: 1,
-        }
+        Self { levels: Vec::new(), used_bytes: 0, capacity_bytes, random_state: 1 }
     }
 
     pub(crate) fn get_used_bytes(&self) -> usize {
@@ -91,45 +90,33 @@ impl Cache {
     }
 
     #[inline]
-    fn find_block(&self, child_level: u8, probe: Probe<'_>) -> Option<(&CachedBlock, Block<'_>)> {
-        let cached = self.levels.get(usize::from(child_level))?.find(probe)?;
-        cached.is_referenced.set(true);
-        Some((cached, cached.parse()))
+    fn find_block(&self, child_level: u8, probe: Probe<'_>) -> Option<&CachedBlock> {
+        self.levels.get(usize::from(child_level))?.find(probe)
     }
 
     /// Returns the node at `child_level` that covered `probe` when its parent was read.
     #[inline]
-    pub(crate) fn find_route(&self, child_level: u8, probe: Probe<'_>) -> Option<Route> {
-        route_in_block(&self.find_block(child_level, probe)?.1, probe)
+    pub(crate) fn find_child(&self, child_level: u8, probe: Probe<'_>) -> Option<ChildEntry<'_>> {
+        self.find_block(child_level, probe)?.find_child(probe)
     }
 
-    /// Loads the blocks that route `keys` to their leaves into the processor's cache.
-    pub(crate) fn prefetch_routes<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        if let Some(blocks) = self.levels.first() {
-            blocks.prefetch_values(keys, |cached| farleaf_fabric::prefetch(&*cached.bytes));
-        }
-    }
-
-    /// Returns the leaf of `key` and the position of `key` in it, from 0 to 1, where eight bytes of
-    /// each separator decide both. This is a faster form of [`Cache::find_route`].
+    /// As [`Cache::find_child`], and copies the fences.
     #[inline]
-    pub(crate) fn find_position(&self, key: &[u8]) -> Option<(Child, f32)> {
-        let block = self.find_block(0, Probe::at(key))?.1;
-        let (key_prefix, key_suffix) = key.split_at_checked(block.prefix.len())?;
-        compare_keys(key_prefix, block.prefix).is_eq().then_some(())?;
-        let key_word = load_word(key_suffix);
-        let (mut entries, mut found) = (block.iterate_entries(), None);
-        let high_word = loop {
-            match entries.next_child() {
-                Some((word, _)) if word > key_word => break word,
-                Some(entry) => found = Some(entry),
-                None => break block.get_high_word()?,
-            }
-        };
-        let (low_word, child) = found?;
-        (low_word < key_word && high_word.checked_sub(low_word)? >= 1 << 16).then(|| {
-            (Child::decode(child), (key_word - low_word) as f32 / (high_word - low_word) as f32)
-        })
+    pub(crate) fn find_route(&self, child_level: u8, probe: Probe<'_>) -> Option<Route> {
+        self.find_child(child_level, probe).map(Route::from)
+    }
+
+    /// Yields the leaf of each of up to [`PREFETCH_GROUP`] probes. Their cache misses overlap.
+    #[inline]
+    pub(crate) fn find_leaves<'a>(
+        &'a self,
+        probes: &[Probe<'_>],
+    ) -> impl Iterator<Item = Option<ChildEntry<'a>>> {
+        let blocks = self.levels.first().map_or([None; PREFETCH_GROUP], |blocks| {
+            blocks.seek_group(probes).map(|cursor| Some(blocks.get(cursor?)))
+        });
+        blocks.iter().flatten().for_each(|cached| farleaf_fabric::prefetch(&*cached.bytes));
+        blocks.into_iter().zip(probes).map(|(cached, &probe)| cached?.find_child(probe))
     }
 
     /// As [`Cache::find_route`], but passes over marked children to the one that takes their keys.
@@ -143,8 +130,8 @@ impl Cache {
 
     /// Returns the origin of the block that [`Cache::find_route`] would use.
     pub(crate) fn find_source(&self, child_level: u8, probe: Probe<'_>) -> Option<BlockSource> {
-        let (cached, block) = self.find_block(child_level, probe)?;
-        block.locate_probe(probe).is_eq().then_some(cached.source)
+        let cached = self.find_block(child_level, probe)?;
+        cached.parse().locate_probe(probe).is_eq().then_some(cached.source)
     }
 
     /// Caches an inner block in place of the blocks that it overlaps.
@@ -157,12 +144,15 @@ impl Cache {
         let (blocks, low, high) = (&mut self.levels[level - 1], block.get_low(), block.get_high());
         let source = BlockSource { pointer, unit: unit as u8, size_shift: block.get_size_shift() };
         if let Some(cached) = blocks.find_mut(Probe::at(&low))
-            && *cached.bytes == *block.bytes
+            && cached.bytes.len() == block.bytes.len()
+            && (cached.parse().low, cached.parse().high) == (block.low, block.high)
         {
+            cached.bytes.copy_from_slice(block.bytes);
+            cached.source = source;
             return;
         }
         while let Some(cursor) = blocks.seek(Probe::at(&low))
-            && !Probe::below(&high).is_before(&blocks.get(cursor).parse().get_low())
+            && !blocks.get(cursor).parse().low.is_right_of(Probe::below(&high))
         {
             self.used_bytes -= blocks.remove(cursor).bytes.len() + BLOCK_OVERHEAD_BYTES;
         }
@@ -197,49 +187,4 @@ impl Cache {
         };
         self.levels.first().and_then(choose).unwrap_or_default()
     }
-
-    pub(crate) fn get_tail_hint(&self, tail: Pointer) -> Option<&TailHint> {
-        self.tails.get(&tail)
-    }
-
-    /// Remembers what the first or the last block of `tail` says about it.
-    pub(crate) fn update_tail_hint(&mut self, tail: Pointer, block: &Block<'_>) {
-        if self.tails.len() >= MAX_TAIL_HINTS {
-            self.tails.clear();
-        }
-        let hint = self.tails.entry(tail).or_default();
-        if block.is_first() {
-            hint.link = block.get_left().map(|left| (block.get_low(), left));
-        }
-        if block.is_last() {
-            hint.last_low = block.get_low();
-        }
-    }
-
-    pub(crate) fn remove_tail_hint(&mut self, tail: Pointer) {
-        self.tails.remove(&tail);
-    }
-}
-
-/// Returns the child of an inner block for `probe`, which is not right of the block. Returns `None`
-/// if it is left of the block.
-#[inline]
-pub(crate) fn route_in_block(block: &Block<'_>, probe: Probe<'_>) -> Option<Route> {
-    let (key_prefix, key_suffix) = probe.key.split_at(block.prefix.len().min(probe.key.len()));
-    let is_past_entries =
-        probe.is_infinite() || compare_joined(key_prefix, block.prefix, &[]).is_gt();
-    if !is_past_entries && compare_keys(key_prefix, block.prefix).is_lt() {
-        return None;
-    }
-    let (mut found, mut next_suffix) = (None, None);
-    for (suffix, value) in block.iterate_entries() {
-        if !is_past_entries && probe.is_before_ordering(compare_keys(key_suffix, suffix)) {
-            next_suffix = Some(suffix);
-            break;
-        }
-        found = Some((suffix, value));
-    }
-    let (suffix, value) = found?;
-    let high = next_suffix.map_or_else(|| block.get_high(), |next| join_key(block.prefix, next));
-    Some(Route { child: Child::decode(value.bytes), low: join_key(block.prefix, suffix), high })
 }

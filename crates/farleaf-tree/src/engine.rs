@@ -158,7 +158,7 @@ impl Engine {
             }
             Phase::Running(session) => {
                 let (tree, pending) = (&session.tree, &self.worker.pending);
-                tree.poll_lookups(context);
+                tree.poll_reads(context);
                 // Replies are handled before new requests, which then see the freshest state.
                 session.tasks.poll_tasks(context);
                 pending.flush_results();

@@ -46,6 +46,51 @@ impl<'a> StoredValue<'a> {
     }
 }
 
+/// Consecutive entries of a block whose keys, and whose inline values, have one length.
+#[derive(Clone, Copy)]
+pub(crate) struct UniformEntries<'a> {
+    /// The common prefix of the keys, followed by arbitrary bytes.
+    pub(crate) padded_prefix: &'a [u8],
+    pub(crate) prefix_length: usize,
+    /// The suffix and the value of each entry.
+    pub(crate) source: &'a [u8],
+    pub(crate) suffix_length: usize,
+    pub(crate) value_length: usize,
+    pub(crate) count: usize,
+}
+
+impl UniformEntries<'_> {
+    /// Fills `target` with three moves of `N` bytes per entry. Returns `false` if `N` does not suit
+    /// the lengths.
+    #[inline(always)]
+    fn expand_short<const N: usize>(&self, target: &mut [u8]) -> bool {
+        let (prefix_length, stride) = (self.prefix_length, self.suffix_length + self.value_length);
+        let is_suitable = prefix_length <= N && (N..=2 * N).contains(&stride);
+        let Some(prefix) = self.padded_prefix.first_chunk::<N>().filter(|_| is_suitable) else {
+            return false;
+        };
+        let (mut sources, mut targets) = (self.source, target);
+        while let Some(source) = sources.split_off(..stride)
+            && let Some(target) = targets.split_off_mut(..prefix_length + stride)
+        {
+            target[..N].copy_from_slice(prefix);
+            target[prefix_length..][..N].copy_from_slice(&source[..N]);
+            target[prefix_length + stride - N..].copy_from_slice(&source[stride - N..]);
+        }
+        true
+    }
+
+    fn expand_any(&self, target: &mut [u8]) {
+        let (prefix_length, stride) = (self.prefix_length, self.suffix_length + self.value_length);
+        for index in 0..self.count {
+            let target = &mut target[index * (prefix_length + stride)..];
+            target[..prefix_length].copy_from_slice(&self.padded_prefix[..prefix_length]);
+            target[prefix_length..][..stride]
+                .copy_from_slice(&self.source[index * stride..][..stride]);
+        }
+    }
+}
+
 /// A list of keys and values in one buffer of less than 4 GiB.
 #[derive(Clone, Default)]
 pub struct Entries {
@@ -140,35 +185,29 @@ impl Entries {
         self.bytes.extend_from_slice(value.bytes);
     }
 
-    /// Appends `count` entries of equal size, each `prefix` and the next bytes of `source`. Returns
-    /// `false`, having appended nothing, if `prefix` is long or `source` is too short.
+    /// Appends entries of equal size, in reverse if `is_reverse`.
     #[inline]
-    pub(crate) fn push_short_entries(
-        &mut self,
-        prefix: &[u8],
-        source: &[u8],
-        count: usize,
-        suffix_length: usize,
-        value_length: usize,
-    ) -> bool {
-        let stride = suffix_length + value_length;
-        if prefix.len() > SHORT_BYTES || count.saturating_mul(stride) > source.len() {
-            return false;
-        }
-        let mut padded_prefix = [0; SHORT_BYTES];
-        padded_prefix[..prefix.len()].copy_from_slice(prefix);
-        let (start, key_length) = (self.bytes.len(), prefix.len() + suffix_length);
-        for index in 0..count {
-            append_leading(&mut self.bytes, &padded_prefix, prefix.len());
-            append_leading(&mut self.bytes, &source[index * stride..], stride);
+    pub(crate) fn push_uniform(&mut self, uniform: UniformEntries<'_>, is_reverse: bool) {
+        let UniformEntries { prefix_length, suffix_length, value_length, count, .. } = uniform;
+        let (start, key_length) = (self.bytes.len(), prefix_length + suffix_length);
+        let entry_length = key_length + value_length;
+        let end = start + count * entry_length;
+        assert!(u32::try_from(end).is_ok(), "Entries holds less than 4 GiB");
+        self.bytes.resize(end, 0);
+        let target = &mut self.bytes[start..];
+        let is_expanded = uniform.expand_short::<16>(target)
+            || uniform.expand_short::<8>(target)
+            || uniform.expand_short::<32>(target);
+        if !is_expanded {
+            uniform.expand_any(target);
         }
         self.slots.extend((0..count).map(|index| Slot {
-            offset: (start + index * (key_length + value_length)) as u32,
+            offset: (start + if is_reverse { count - 1 - index } else { index } * entry_length)
+                as u32,
             key_length: key_length as u32,
             value_length: value_length as u32,
             is_reference: false,
         }));
-        true
     }
 
     /// Appends the entry at `index` to `target`, without the first `prefix_length` bytes of its key.

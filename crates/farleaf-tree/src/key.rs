@@ -10,6 +10,11 @@ use crate::request::Bytes;
 /// run: the high fence of such a leaf is far beyond its entries.
 pub(crate) const OPEN_RANGE_POSITION: f32 = 1.0 / 4096.0;
 
+/// The largest [`Bytes`] that needs no allocation.
+pub(crate) const INLINE_BYTES: usize = 24;
+/// The bytes of a key that its head holds.
+pub(crate) const HEAD_BYTES: usize = 15;
+
 /// A position in the key space.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Probe<'a> {
@@ -30,6 +35,12 @@ impl<'a> Probe<'a> {
     #[inline]
     pub(crate) fn is_infinite(self) -> bool {
         self.is_below && self.key.is_empty()
+    }
+
+    /// Returns the head of the key, or the largest number for infinity.
+    #[inline]
+    pub(crate) fn get_head(self) -> u128 {
+        if self.is_infinite() { u128::MAX } else { get_head(self.key) }
     }
 
     /// Returns whether the position is left of a range that starts at `low`.
@@ -73,6 +84,38 @@ pub(crate) fn load_word(bytes: &[u8]) -> u64 {
     }
 }
 
+/// Returns the first 15 bytes and then the length, capped at 16. Heads order as their keys do,
+/// except that keys of 16 bytes or more may tie.
+#[inline]
+pub(crate) fn get_head(key: &[u8]) -> u128 {
+    match key.first_chunk() {
+        Some(chunk) => u128::from_be_bytes(*chunk) & !0xff | 16,
+        None => {
+            u128::from(load_word(key)) << 64 | u128::from(get_coordinate(key, 8) | key.len() as u64)
+        }
+    }
+}
+
+/// Returns whether the key of `head` has more bytes than its head holds.
+#[inline]
+pub(crate) fn is_truncated(head: u128) -> bool {
+    usize::from(head as u8) > HEAD_BYTES
+}
+
+/// Returns the mask of the first `byte_count` bytes of a head, at most [`HEAD_BYTES`].
+#[inline]
+pub(crate) fn get_head_mask(byte_count: usize) -> u128 {
+    const MASKS: [u128; HEAD_BYTES + 1] = {
+        let (mut masks, mut index) = ([0; HEAD_BYTES + 1], 0);
+        while index <= HEAD_BYTES {
+            masks[index] = !(u128::MAX >> (8 * index));
+            index += 1;
+        }
+        masks
+    };
+    MASKS[byte_count.min(HEAD_BYTES)]
+}
+
 /// Returns the length of the longest common prefix.
 #[inline]
 pub(crate) fn count_common_bytes(left: &[u8], right: &[u8]) -> usize {
@@ -106,7 +149,12 @@ pub(crate) fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
 /// Returns the eight bytes after the first `skip_count` as a number.
 #[inline]
 pub(crate) fn get_coordinate(key: &[u8], skip_count: usize) -> u64 {
-    load_word(key.get(skip_count..).unwrap_or_default())
+    let Some(last_start) = key.len().checked_sub(8) else {
+        return load_word(key.get(skip_count..).unwrap_or_default());
+    };
+    // A shifted load takes no branch on the number of bytes that remain.
+    let start = skip_count.min(last_start);
+    load_word(&key[start..start + 8]).unbounded_shl(8 * (skip_count - start) as u32)
 }
 
 /// Returns `(key - low) / (high - low)`, with keys read as fractions in base 256.
@@ -117,6 +165,30 @@ pub(crate) fn interpolate(key: &[u8], low: &[u8], high: &[u8]) -> f32 {
     let end = if high.is_empty() { u64::MAX } else { get_coordinate(high, skip_count) };
     let distance = get_coordinate(key, skip_count).saturating_sub(origin);
     distance as f32 / end.saturating_sub(origin).max(1) as f32
+}
+
+/// As [`interpolate`], for the heads of a key and of the fences around it. Returns `None` if the
+/// heads of the fences are too close to resolve the position.
+#[inline]
+pub(crate) fn interpolate_heads(key: u128, low: u128, high: u128) -> Option<f32> {
+    let width = high.checked_sub(low).filter(|&width| width >= 1 << 24)?;
+    let scale = |distance: u128| (distance << width.leading_zeros() >> 65) as i64 as f32;
+    Some(scale(key.saturating_sub(low).min(width)) / scale(width))
+}
+
+/// Copies a key or a value. `Bytes::clone` copies byte by byte, and `Bytes::from_slice` calls
+/// `memcpy`.
+#[inline]
+pub(crate) fn copy_bytes(bytes: &[u8]) -> Bytes {
+    let length = bytes.len();
+    if !(8..=INLINE_BYTES).contains(&length) {
+        return Bytes::from_slice(bytes);
+    }
+    let mut buffer = [0; INLINE_BYTES];
+    for start in [0, (length - 8).min(8), length - 8] {
+        buffer[start..start + 8].copy_from_slice(&bytes[start..start + 8]);
+    }
+    Bytes::from_buf_and_len(buffer, length)
 }
 
 /// Returns the concatenation of `prefix` and `suffix`.
@@ -139,6 +211,11 @@ mod tests {
         for _ in 0..100_000 {
             let (left, right) = (generate_key(), generate_key());
             assert_eq!(compare_keys(&left, &right), left.cmp(&right), "{left:?} {right:?}");
+            assert_eq!(copy_bytes(&left)[..], left[..]);
+            let heads = (get_head(&left), get_head(&right));
+            if heads.0 != heads.1 || !is_truncated(heads.0) {
+                assert_eq!(heads.0.cmp(&heads.1), left.cmp(&right), "{left:?} {right:?}");
+            }
             let expected = left.iter().zip(&right).take_while(|(a, b)| a == b).count();
             assert_eq!(count_common_bytes(&left, &right), expected, "{left:?} {right:?}");
         }

@@ -201,17 +201,6 @@ impl PendingTable {
         state.results = results;
     }
 
-    /// Calls `visit` with the first keys that the reads among `ids` look for.
-    pub(crate) fn visit_read_keys(
-        &self,
-        ids: &[RequestId],
-        visit: impl FnOnce(&mut dyn Iterator<Item = &[u8]>),
-    ) {
-        let state = self.state.borrow();
-        ids.iter().for_each(|&id| state.prefetch_request(id));
-        visit(&mut ids.iter().filter_map(|&id| state.find(id)?.request.get_first_read_key()));
-    }
-
     /// Fails a request with the error that says whether it may have taken effect.
     pub(crate) fn fail(&self, id: RequestId, cause: Cause) {
         self.flush_results();

@@ -3,23 +3,15 @@
 //! It is a two-level sorted array of 128-bit key heads. A search is two branch-free binary
 //! searches, and compares whole keys only where heads are equal.
 
+use std::hint::select_unpredictable;
+
 use farleaf_fabric::prefetch;
-use smallvec::SmallVec;
 
-use crate::key::{Probe, load_word};
+use crate::key::{HEAD_BYTES, Probe, is_truncated};
 
-const HEAD_BYTES: usize = 15;
 const MAX_CHUNK_LENGTH: usize = 32;
 /// Searches whose cache misses overlap.
 pub(crate) const PREFETCH_GROUP: usize = 16;
-
-/// Returns the first 15 bytes and then the length, capped at 16. Heads order as their keys do,
-/// except that keys of 16 bytes or more may tie.
-#[inline]
-fn get_head(key: &[u8]) -> u128 {
-    let second_word = load_word(key.get(8..).unwrap_or_default()) & !0xff;
-    u128::from(load_word(key)) << 64 | u128::from(second_word | key.len().min(16) as u64)
-}
 
 struct Item<V> {
     /// The bytes of the fence that follow its head.
@@ -27,15 +19,40 @@ struct Item<V> {
     value: V,
 }
 
+#[repr(C, align(64))]
 struct Chunk<V> {
-    heads: Vec<u128>,
-    items: Vec<Item<V>>,
+    /// The head of each item, and then `u128::MAX`. A chunk splits before it needs another.
+    heads: [u128; MAX_CHUNK_LENGTH - 1],
+    items: Box<[Item<V>]>,
+}
+
+impl<V> Chunk<V> {
+    fn new(heads: &[u128], items: Vec<Item<V>>) -> Box<Self> {
+        let heads = std::array::from_fn(|index| heads.get(index).copied().unwrap_or(u128::MAX));
+        Box::new(Self { heads, items: items.into() })
+    }
+
+    fn get_heads(&self) -> &[u128] {
+        &self.heads[..self.items.len()]
+    }
+
+    /// One step of a binary search for the first head that is not below `head`.
+    #[inline(always)]
+    fn advance_search(&self, index: usize, step: usize, head: u128) -> usize {
+        select_unpredictable(self.heads[index + step - 1] < head, index + step, index)
+    }
+}
+
+/// The steps of a binary search in a chunk.
+fn list_steps() -> impl Iterator<Item = usize> {
+    (0..MAX_CHUNK_LENGTH.ilog2()).rev().map(|shift| 1 << shift)
 }
 
 pub(crate) struct RangeMap<V> {
     /// The last head of each chunk. No chunk is empty.
     last_heads: Vec<u128>,
-    chunks: Vec<Chunk<V>>,
+    #[expect(clippy::vec_box, reason = "a split moves the later elements")]
+    chunks: Vec<Box<Chunk<V>>>,
 }
 
 impl<V> Default for RangeMap<V> {
@@ -45,51 +62,70 @@ impl<V> Default for RangeMap<V> {
 }
 
 /// The index of a chunk and an index in it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Cursor(usize, usize);
 
 impl<V> RangeMap<V> {
     /// Returns the first item whose high fence is right of `probe`.
     #[inline]
     pub(crate) fn seek(&self, probe: Probe<'_>) -> Option<Cursor> {
-        let head = if probe.is_infinite() { u128::MAX } else { get_head(probe.key) };
-        let tail = probe.key.get(HEAD_BYTES..).unwrap_or_default();
-        let is_passed = |item: &Item<V>| !probe.is_before_ordering(tail.cmp(&item.tail));
-        let mut chunk_index = self.last_heads.partition_point(|&last| last < head);
-        if self.last_heads.get(chunk_index) == Some(&head) {
-            chunk_index += self.chunks[chunk_index..].partition_point(|chunk| {
-                chunk.heads.last() == Some(&head) && chunk.items.last().is_some_and(is_passed)
-            });
-        }
+        let head = probe.get_head();
+        let chunk_index = self.last_heads.partition_point(|&last| last < head);
         let chunk = self.chunks.get(chunk_index)?;
-        let mut index = chunk.heads.partition_point(|&other| other < head);
-        if chunk.heads[index] == head {
-            let tie_count = chunk.heads[index..].partition_point(|&other| other == head);
-            index += chunk.items[index..][..tie_count].partition_point(is_passed);
-        }
-        Some(Cursor(chunk_index, index))
+        let index = list_steps().fold(0, |index, step| chunk.advance_search(index, step, head));
+        self.skip_ties(Cursor(chunk_index, index), probe, head)
     }
 
-    /// Loads what searches for `keys` will touch, one step of all searches at a time, and calls
-    /// `visit` with the value that each will probably find.
-    pub(crate) fn prefetch_values<'a>(
-        &self,
-        keys: impl Iterator<Item = &'a [u8]>,
-        visit: impl Fn(&V),
-    ) {
-        let find_chunk = |key| {
-            let head = get_head(key);
-            let chunk = self.chunks.get(self.last_heads.partition_point(|&last| last < head))?;
-            prefetch(chunk);
-            Some((head, chunk))
-        };
-        let chunks: SmallVec<[_; PREFETCH_GROUP]> = keys.filter_map(find_chunk).collect();
-        chunks.iter().for_each(|(_, chunk)| prefetch(&chunk.heads[..]));
-        let items = chunks
-            .iter()
-            .map(|(head, chunk)| &chunk.items[chunk.heads.partition_point(|other| other < head)]);
-        let items: SmallVec<[_; PREFETCH_GROUP]> = items.inspect(|item| prefetch(*item)).collect();
-        items.iter().for_each(|item| visit(&item.value));
+    /// As [`RangeMap::seek`] for up to [`PREFETCH_GROUP`] probes, and prefetches the items. It takes
+    /// one step of all searches at a time, so that their cache misses overlap.
+    pub(crate) fn seek_group(&self, probes: &[Probe<'_>]) -> [Option<Cursor>; PREFETCH_GROUP] {
+        let mut results = [None; PREFETCH_GROUP];
+        let Some(&last_head) = self.last_heads.last() else { return results };
+        let mut searches = [(0, Cursor::default()); PREFETCH_GROUP];
+        let searches = &mut searches[..probes.len()];
+        searches.iter_mut().zip(probes).for_each(|(search, probe)| search.0 = probe.get_head());
+        let mut length = self.last_heads.len();
+        while length > 1 {
+            let step = length / 2;
+            for (head, Cursor(index, _)) in &mut *searches {
+                let is_passed = self.last_heads[*index + step - 1] < *head;
+                *index = select_unpredictable(is_passed, *index + step, *index);
+            }
+            length -= step;
+        }
+        searches.iter().for_each(|(_, cursor)| prefetch(&self.chunks[cursor.0].items));
+        for step in list_steps() {
+            for (head, Cursor(chunk_index, index)) in &mut *searches {
+                *index = self.chunks[*chunk_index].advance_search(*index, step, *head);
+            }
+        }
+        for ((result, &probe), &mut (head, cursor)) in results.iter_mut().zip(probes).zip(searches)
+        {
+            *result = (head <= last_head).then(|| self.skip_ties(cursor, probe, head)).flatten();
+            result.inspect(|&cursor| prefetch(self.get(cursor)));
+        }
+        results
+    }
+
+    /// Finishes a search at `cursor`, the first item whose head is not below `head`, that of `probe`.
+    #[inline]
+    fn skip_ties(&self, cursor: Cursor, probe: Probe<'_>, head: u128) -> Option<Cursor> {
+        if self.chunks[cursor.0].heads[cursor.1] != head || (probe.is_below && !is_truncated(head))
+        {
+            return Some(cursor);
+        }
+        let tail = probe.key.get(HEAD_BYTES..).unwrap_or_default();
+        let is_passed = |item: &Item<V>| !probe.is_before_ordering(tail.cmp(&item.tail));
+        let passed_count = self.chunks[cursor.0..].partition_point(|chunk| {
+            chunk.get_heads().last() == Some(&head) && chunk.items.last().is_some_and(is_passed)
+        });
+        let chunk = self.chunks.get(cursor.0 + passed_count)?;
+        let start = if passed_count == 0 { cursor.1 } else { 0 };
+        let end = chunk.get_heads().partition_point(|&other| other <= head);
+        Some(Cursor(
+            cursor.0 + passed_count,
+            start + chunk.items[start..end].partition_point(is_passed),
+        ))
     }
 
     #[inline]
@@ -111,42 +147,51 @@ impl<V> RangeMap<V> {
     /// Returns an arbitrary item that depends on `random`.
     pub(crate) fn choose_item(&self, random: u64) -> Option<Cursor> {
         let chunk_index = (random >> 32).checked_rem(self.chunks.len() as u64)? as usize;
-        Some(Cursor(chunk_index, random as u32 as usize % self.chunks[chunk_index].heads.len()))
+        Some(Cursor(chunk_index, random as u32 as usize % self.chunks[chunk_index].items.len()))
     }
 
     /// Inserts or replaces the value of `high`.
     pub(crate) fn insert(&mut self, high: &[u8], value: V) {
-        let head = if high.is_empty() { u128::MAX } else { get_head(high) };
+        let head = Probe::below(high).get_head();
         let item = Item { tail: high.get(HEAD_BYTES..).unwrap_or_default().into(), value };
-        if self.chunks.is_empty() {
+        let Some(last) = self.chunks.last() else {
             self.last_heads.push(head);
-            return self.chunks.push(Chunk { heads: vec![head], items: vec![item] });
-        }
-        let last = self.chunks.len() - 1;
-        let Cursor(chunk_index, index) =
-            self.seek(Probe::below(high)).unwrap_or(Cursor(last, self.chunks[last].heads.len()));
+            return self.chunks.push(Chunk::new(&[head], vec![item]));
+        };
+        let end = Cursor(self.chunks.len() - 1, last.items.len());
+        let Cursor(chunk_index, index) = self.seek(Probe::below(high)).unwrap_or(end);
         let chunk = &mut self.chunks[chunk_index];
-        if chunk.heads.get(index) == Some(&head) && chunk.items[index].tail == item.tail {
+        if chunk.get_heads().get(index) == Some(&head) && chunk.items[index].tail == item.tail {
             chunk.items[index] = item;
             return;
         }
-        chunk.heads.insert(index, head);
-        chunk.items.insert(index, item);
-        let length = chunk.heads.len();
+        let mut items = std::mem::take(&mut chunk.items).into_vec();
+        items.reserve_exact(1);
+        items.insert(index, item);
+        let length = items.len();
+        chunk.heads.copy_within(index..length - 1, index + 1);
+        chunk.heads[index] = head;
         self.last_heads[chunk_index] = chunk.heads[length - 1];
-        if length == MAX_CHUNK_LENGTH {
-            let heads = chunk.heads.drain(..length / 2).collect();
-            let lower = Chunk { heads, items: chunk.items.drain(..length / 2).collect() };
-            self.last_heads.insert(chunk_index, lower.heads[length / 2 - 1]);
-            self.chunks.insert(chunk_index, lower);
+        if length < chunk.heads.len() {
+            chunk.items = items.into();
+            return;
         }
+        // Ascending inserts leave nearly full chunks behind.
+        let cut = index.clamp(length / 2, length - 2);
+        let upper = Chunk::new(&chunk.heads[cut..], items.split_off(cut));
+        self.last_heads.insert(chunk_index, chunk.heads[cut - 1]);
+        *chunk = Chunk::new(&chunk.heads[..cut], items);
+        self.chunks.insert(chunk_index + 1, upper);
     }
 
     pub(crate) fn remove(&mut self, Cursor(chunk_index, index): Cursor) -> V {
         let chunk = &mut self.chunks[chunk_index];
-        chunk.heads.remove(index);
-        let item = chunk.items.remove(index);
-        if let Some(&head) = chunk.heads.last() {
+        let mut items = std::mem::take(&mut chunk.items).into_vec();
+        // The element after the last head is `u128::MAX`.
+        chunk.heads.copy_within(index + 1..=items.len(), index);
+        let item = items.remove(index);
+        chunk.items = items.into();
+        if let Some(&head) = chunk.get_heads().last() {
             self.last_heads[chunk_index] = head;
         } else {
             self.last_heads.remove(chunk_index);
@@ -157,7 +202,7 @@ impl<V> RangeMap<V> {
 
     pub(crate) fn retain(&mut self, mut is_kept: impl FnMut(&V) -> bool) {
         for chunk_index in (0..self.chunks.len()).rev() {
-            for index in (0..self.chunks[chunk_index].heads.len()).rev() {
+            for index in (0..self.chunks[chunk_index].items.len()).rev() {
                 if !is_kept(self.get(Cursor(chunk_index, index))) {
                     self.remove(Cursor(chunk_index, index));
                 }
@@ -182,6 +227,7 @@ mod tests {
             let probe = Probe { key: &key, is_below: random.bool() };
             let next = expected.range(key.clone()..).find(|high| probe.is_before(high)).cloned();
             assert_eq!(map.find(probe), Some(&next.clone().unwrap_or_default()));
+            assert_eq!(map.seek_group(&[probe])[0].map(|cursor| map.get(cursor)), map.find(probe));
             if let Some(high) = next.filter(|_| random.u8(..3) == 0) {
                 assert_eq!(map.remove(map.seek(probe).unwrap()), high);
                 expected.remove(&high);

@@ -100,21 +100,6 @@ pub enum Request {
 }
 
 impl Request {
-    /// Returns the key at which a read starts.
-    #[inline]
-    pub(crate) fn get_first_read_key(&self) -> Option<&[u8]> {
-        match self {
-            Self::Get(key) => Some(key),
-            Self::Scan { range, reverse, .. } => {
-                match if *reverse { &range.end } else { &range.start } {
-                    Bound::Included(key) | Bound::Excluded(key) => Some(key),
-                    Bound::Unbounded => None,
-                }
-            }
-            _ => None,
-        }
-    }
-
     #[inline]
     pub(crate) fn validate(&self) -> Result<(), Error> {
         let check_key = |key: &[u8]| match key.len() {

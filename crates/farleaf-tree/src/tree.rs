@@ -83,8 +83,8 @@ impl Tree {
     /// Starts a group of requests, whose cache misses overlap.
     pub(crate) fn start_requests(self: &Rc<Self>, ids: &[RequestId]) {
         let pending = &self.worker.pending;
-        pending.visit_read_keys(ids, |keys| self.worker.cache.borrow().prefetch_routes(keys));
         ids.iter().filter(|&&id| pending.mark_running(id)).for_each(|&id| self.start_request(id));
+        self.route_reads();
     }
 
     #[inline]
@@ -98,7 +98,9 @@ impl Tree {
                 self.start_write(id, write);
             }
             Request::Scan { range, reverse, limit } => {
-                self.spawner.spawn(self.clone().scan_page(id, range.to_span(), *reverse, *limit))
+                let (span, is_reverse, limit) = (range.to_span(), *reverse, *limit);
+                drop(request);
+                self.start_scan(id, span, is_reverse, limit);
             }
             Request::DeleteRange(range) => {
                 self.spawner.spawn(self.clone().delete_range(id, range.to_span()))

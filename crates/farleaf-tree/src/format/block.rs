@@ -26,9 +26,10 @@ use std::ops::Range;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 
 use super::node::{Child, Node};
+use super::stored_key::StoredKey;
 use super::varint::{push_string, push_varint, take_string, take_varint};
-use crate::entries::{Entries, StoredValue};
-use crate::key::{Probe, compare_keys, count_common_bytes, join_key, load_word};
+use crate::entries::StoredValue;
+use crate::key::{Probe, count_common_bytes};
 use crate::request::Bytes;
 
 pub(crate) const UNIT_BYTES: usize = 256;
@@ -65,26 +66,26 @@ pub(super) fn get_value_tag(value: StoredValue<'_>) -> usize {
 #[derive(Clone, Copy)]
 pub(crate) struct Block<'a> {
     pub(crate) bytes: &'a [u8],
-    pub(crate) prefix: &'a [u8],
-    low: (&'a [u8], &'a [u8]),
-    high: (&'a [u8], &'a [u8]),
-    entries: EntryIterator<'a>,
+    /// The common prefix of the keys of the entries.
+    pub(super) prefix: StoredKey<'a>,
+    pub(crate) low: StoredKey<'a>,
+    pub(crate) high: StoredKey<'a>,
+    pub(super) entries: EntryIterator<'a>,
 }
 
 impl<'a> Block<'a> {
     /// Returns the block at the start of `bytes`, which were read from `unit` of `pointer`, if it
     /// is whole, of that generation and not retired.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn validate(pointer: Pointer, unit: usize, bytes: &'a [u8]) -> Option<Self> {
         let (bytes, difference) = Self::compare_checksum(pointer, unit, bytes)?;
         if difference == 0 { Self::parse(bytes) } else { None }
     }
 
-    /// As [`Block::validate`], for a block that was parsed from the rest of a read.
+    /// Returns whether [`Block::validate`] accepts a block that was parsed from the rest of a read.
     #[inline]
-    pub(crate) fn check_validity(self, pointer: Pointer, unit: usize) -> Option<Self> {
-        let (bytes, difference) = Self::compare_checksum(pointer, unit, self.bytes)?;
-        (difference == 0).then_some(Self { bytes, ..self })
+    pub(crate) fn is_valid(&self, pointer: Pointer, unit: usize) -> bool {
+        Self::compare_checksum(pointer, unit, self.bytes).is_some_and(|checked| checked.1 == 0)
     }
 
     /// As [`Block::validate`], and accepts a retired block.
@@ -111,9 +112,13 @@ impl<'a> Block<'a> {
         if flags & FIRST != 0 {
             rest = rest.get(LINK_BYTES..)?;
         }
-        let prefix = take_string(&mut rest)?;
-        let mut take_fence =
-            || Some((prefix.get(..take_varint(&mut rest)?)?, take_string(&mut rest)?));
+        let prefix_length = take_string(&mut rest)?.len();
+        let prefix = StoredKey::from_prefix(bytes, bytes.len() - rest.len(), prefix_length);
+        let mut take_fence = || {
+            let shared_length = take_varint(&mut rest).filter(|&length| length <= prefix_length)?;
+            let suffix_length = take_string(&mut rest)?.len();
+            Some(prefix.attach_suffix(shared_length, bytes.len() - rest.len(), suffix_length))
+        };
         let (low, high) = (take_fence()?, take_fence()?);
         let mut take_shared = |flag: u8| {
             if flags & flag != 0 { take_varint(&mut rest).map(Some) } else { Some(None) }
@@ -166,131 +171,34 @@ impl<'a> Block<'a> {
 
     #[inline]
     pub(crate) fn get_low(&self) -> Bytes {
-        join_key(self.low.0, self.low.1)
+        self.low.to_bytes()
     }
 
     #[inline]
     pub(crate) fn get_high(&self) -> Bytes {
-        join_key(self.high.0, self.high.1)
-    }
-
-    /// Returns the eight bytes of the high fence that follow the prefix, if it has the prefix.
-    #[inline]
-    pub(crate) fn get_high_word(&self) -> Option<u64> {
-        (self.high.0.len() == self.prefix.len() && !self.high.1.is_empty())
-            .then(|| load_word(self.high.1))
-    }
-
-    /// Returns whether the low fence, or else the high fence, equals `key`.
-    #[inline]
-    pub(crate) fn has_fence(&self, key: &[u8], is_low: bool) -> bool {
-        let (shared, rest) = if is_low { self.low } else { self.high };
-        compare_joined(key, shared, rest).is_eq()
-    }
-
-    /// Returns the number of entries whose keys are below `key`.
-    #[inline]
-    pub(crate) fn count_entries_below(&self, key: &[u8]) -> usize {
-        let (key_prefix, key_suffix) = key.split_at(self.prefix.len().min(key.len()));
-        match compare_keys(key_prefix, self.prefix) {
-            Ordering::Less => 0,
-            Ordering::Equal => self
-                .entries
-                .take_while(|(suffix, _)| compare_keys(suffix, key_suffix).is_lt())
-                .count(),
-            Ordering::Greater => self.get_entry_count(),
-        }
-    }
-
-    /// Appends the entries at `indexes` to `entries`. Returns whether one may be a reference.
-    #[inline]
-    pub(crate) fn copy_entries(&self, indexes: Range<usize>, entries: &mut Entries) -> bool {
-        if let EntryIterator {
-            rest, suffix_length: Some(suffix_length), value_tag: Some(tag), ..
-        } = self.entries
-            && tag & 1 == 0
-            && let Some(source) =
-                rest.get((suffix_length + tag / 2).saturating_mul(indexes.start)..)
-            && entries.push_short_entries(
-                self.prefix,
-                source,
-                indexes.len(),
-                suffix_length,
-                tag / 2,
-            )
-        {
-            return false;
-        }
-        let mut has_reference = false;
-        for (suffix, value) in self.entries.take(indexes.end).skip(indexes.start) {
-            has_reference |= value.is_reference;
-            entries.push_stored(self.prefix, suffix, value);
-        }
-        has_reference
+        self.high.to_bytes()
     }
 
     /// Returns whether `probe` is left of, within or right of the range of the block.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn locate_probe(&self, probe: Probe<'_>) -> Ordering {
-        let is_before = |(shared, rest): (&[u8], &[u8])| {
-            !probe.is_infinite()
-                && probe.is_before_ordering(compare_joined(probe.key, shared, rest))
-        };
-        if is_before(self.low) {
+        if self.low.is_right_of(probe) {
             Ordering::Less
-        } else if self.high.0.len() + self.high.1.len() == 0 || is_before(self.high) {
+        } else if self.high.is_empty() || self.high.is_right_of(probe) {
             Ordering::Equal
         } else {
             Ordering::Greater
         }
     }
-
-    /// Iterates over the key suffixes and the values.
-    #[inline]
-    pub(crate) fn iterate_entries(&self) -> EntryIterator<'a> {
-        self.entries
-    }
-
-    #[inline]
-    pub(crate) fn find_value(&self, key: &[u8]) -> Option<StoredValue<'a>> {
-        let (key_prefix, key_suffix) = key.split_at_checked(self.prefix.len())?;
-        compare_keys(key_prefix, self.prefix).is_eq().then_some(())?;
-        let (mut entries, key_word) = (self.entries, load_word(key_suffix));
-        let is_match = |suffix: &[u8]| {
-            load_word(suffix) == key_word && compare_keys(suffix, key_suffix).is_eq()
-        };
-        entries.find(|(suffix, _)| is_match(suffix)).map(|entry| entry.1)
-    }
 }
 
-/// Compares `key` with the concatenation of `prefix` and `suffix`.
-#[inline]
-pub(crate) fn compare_joined(key: &[u8], prefix: &[u8], suffix: &[u8]) -> Ordering {
-    let (key_prefix, key_suffix) = key.split_at(prefix.len().min(key.len()));
-    compare_keys(key_prefix, prefix).then_with(|| compare_keys(key_suffix, suffix))
-}
-
+/// Iterates over the key suffixes and the values of a block.
 #[derive(Clone, Copy)]
-pub(crate) struct EntryIterator<'a> {
-    rest: &'a [u8],
-    remaining_count: usize,
-    suffix_length: Option<usize>,
-    value_tag: Option<usize>,
-}
-
-impl<'a> EntryIterator<'a> {
-    /// Returns the next entry of an inner block: the first eight bytes of its suffix as a number,
-    /// and its value.
-    #[inline(always)]
-    pub(crate) fn next_child(&mut self) -> Option<(u64, &'a [u8])> {
-        self.remaining_count = self.remaining_count.checked_sub(1)?;
-        let suffix_length = self.suffix_length.or_else(|| take_varint(&mut self.rest))?;
-        // The value follows the suffix, so there are always eight bytes to load.
-        let word = u64::from_be_bytes(*self.rest.first_chunk()?);
-        let mask = !u64::MAX.checked_shr(8 * suffix_length as u32).unwrap_or(0);
-        let entry = self.rest.split_off(..suffix_length + LINK_BYTES)?;
-        Some((word & mask, &entry[suffix_length..]))
-    }
+pub(super) struct EntryIterator<'a> {
+    pub(super) rest: &'a [u8],
+    pub(super) remaining_count: usize,
+    pub(super) suffix_length: Option<usize>,
+    pub(super) value_tag: Option<usize>,
 }
 
 impl<'a> Iterator for EntryIterator<'a> {

@@ -187,7 +187,7 @@ fn decode_blocks<'a>(
         (block.get_level() == node.level && block.get_low() == node.high).then_some(())?;
         node.high = block.get_high();
         node.is_frozen &= block.is_frozen();
-        block.copy_entries(0..block.get_entry_count(), &mut node.entries);
+        block.copy_entries(0..block.get_entry_count(), false, &mut node.entries);
         units.push(unit as u8);
         if block.is_last() {
             return Some((node, units));

@@ -14,7 +14,7 @@ use crate::request::{Bytes, MAX_KEY_BYTES};
 
 /// Fill of a shed leaf. With 8 entries per block it leaves a free position in most blocks, so that
 /// entries stay in the block where readers look first, and a late insert does not split the leaf.
-const RUN_FILL: f32 = 0.89;
+pub(crate) const RUN_FILL: f32 = 0.89;
 /// A gap this many times wider than the entries next to it ends a run.
 const GAP_FACTOR: f32 = 64.0;
 const GAP_SAMPLE_COUNT: usize = 16;

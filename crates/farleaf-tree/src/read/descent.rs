@@ -9,8 +9,8 @@ use futures::future::{LocalBoxFuture, Shared, WeakShared};
 use rustc_hash::FxHashMap;
 
 use super::guess::align_extent;
-use super::window::{ALL_UNITS, Extent, Search, Window, WindowData};
-use crate::cache::{Route, route_in_block};
+use super::window::{ALL_UNITS, Extent, Search, Window};
+use crate::cache::Route;
 use crate::format::node::{Child, ROOT};
 use crate::key::Probe;
 use crate::request::Bytes;
@@ -41,7 +41,7 @@ impl Tree {
             for (unit, block) in extent.iterate_blocks(&data) {
                 cache.insert_block(extent.pointer, unit, &block);
             }
-            Rc::new(Window { extent, data: WindowData::Read(data) })
+            Rc::new(Window { extent, data })
         };
         let shared = receive.boxed_local().shared();
         in_flight.extend(shared.downgrade().map(|weak| (key, weak)));
@@ -164,7 +164,7 @@ impl Tree {
 fn route_in_window(window: &Window, probe: Probe<'_>, is_via_link: bool) -> Option<(u8, Route)> {
     let find_route = |probe: Probe<'_>| match window.extent.search(&window.data, probe) {
         Search::Found(_, block) if block.get_level() > 0 && (is_via_link || !block.is_frozen()) => {
-            Some((block.get_level(), route_in_block(&block, probe)?))
+            Some((block.get_level(), Route::from(block.find_child(probe)?)))
         }
         _ => None,
     };

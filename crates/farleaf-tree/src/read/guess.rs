@@ -2,18 +2,23 @@
 
 use std::ops::Range;
 
+use farleaf_pool::layout::NodeId;
+
 use super::window::{ALL_UNITS, Extent};
 use crate::cache::{Cache, Route};
 use crate::format::block::UNIT_COUNT;
 use crate::format::node::Child;
+use crate::format::search::ChildEntry;
+use crate::format::split::RUN_FILL;
 use crate::key::{OPEN_RANGE_POSITION, Probe, interpolate};
 use crate::tree::Tree;
 
-/// The last leaf of a run is packed densely, so the span of a shed leaf takes this share of it.
-const DENSE_SHARE: f32 = 0.89;
-const ESTIMATE_MARGIN: f32 = 0.4 / UNIT_COUNT as f32;
-/// How far the entries of that leaf may have moved left since a reader saw it.
-const TAIL_DRIFT: f32 = 1.5 / UNIT_COUNT as f32;
+/// The share of a leaf that one unit is.
+pub(super) const UNIT_SHARE: f32 = 1.0 / UNIT_COUNT as f32;
+/// The margin of a position that follows from an estimated fence.
+pub(super) const ESTIMATE_MARGIN: f32 = 0.4 * UNIT_SHARE;
+/// A [`Guess::bottom`] with which every read includes the first block.
+pub(super) const UNKNOWN_BOTTOM: [f32; 2] = [0.0, f32::INFINITY];
 /// The margin settles where one guess in `MARGIN_GROWTH / MARGIN_DECAY + 1` misses.
 const MARGIN_GROWTH: f32 = 1.0 / 2048.0;
 const MARGIN_DECAY: f32 = MARGIN_GROWTH / 11.0;
@@ -24,82 +29,127 @@ pub(super) enum Demand {
     One,
     Ascending(usize),
     Descending(usize),
-    Whole,
 }
 
 /// Where a probe is expected.
 #[derive(Clone, Copy)]
 pub(super) struct Guess {
     pub(super) child: Child,
+    pub(super) kind: GuessKind,
     /// The position in the leaf, from 0 to 1.
     pub(super) position: f32,
-    pub(super) kind: GuessKind,
+    /// How far `position` may be off.
+    pub(super) margin: f32,
+    /// The last leaf of a run, if `child` is that leaf or has just been shed by it.
+    pub(super) tail: Option<NodeId>,
+    /// The lowest and the highest position at which the blocks after the first may start. A tail has
+    /// a gap below them. A read that reaches below the highest includes the first block.
+    pub(super) bottom: [f32; 2],
+    /// The cached parent is probably stale, so it is read at the same time.
+    pub(super) needs_parent: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub(super) enum GuessKind {
-    /// By the fences in the parent.
+    /// Between known fences.
     Interpolated,
+    /// With an estimate for one of the fences.
+    Estimated,
     /// In the last leaf of a run, by the distance from its newest entries.
     Tail,
-    /// In the left sibling of the last leaf of a run, which the cached parent does not name yet.
-    BesideTail,
-    /// Beyond the newest key, or in a leaf that has been shed since the parent was cached.
-    Stale,
     /// Further left, so only the link of this leaf is needed.
     Passing,
 }
 
 impl Guess {
-    /// Returns `None` if `position` is that of a probe in the last leaf of a run.
     #[inline]
-    pub(super) fn interpolate(child: Child, position: f32) -> Option<Self> {
-        (position >= OPEN_RANGE_POSITION).then_some(Self {
-            child,
-            position,
-            kind: GuessKind::Interpolated,
-        })
+    pub(super) fn new(child: Child, kind: GuessKind, position: f32, margin: f32) -> Self {
+        Self { child, kind, position, margin, tail: None, bottom: [0.0; 2], needs_parent: false }
+    }
+
+    #[inline]
+    pub(super) fn for_position(child: Child, position: f32) -> Self {
+        Self::new(child, GuessKind::Interpolated, position, 0.0)
+    }
+
+    pub(super) fn for_whole_leaf(child: Child) -> Self {
+        Self::new(child, GuessKind::Estimated, 0.5, 1.0)
+    }
+
+    pub(super) fn for_link(child: Child, needs_parent: bool) -> Self {
+        Self { needs_parent, ..Self::new(child, GuessKind::Passing, 0.0, 0.0) }
     }
 }
 
 impl Tree {
-    #[inline]
-    pub(super) fn guess_position(&self, cache: &Cache, route: &Route, probe: Probe<'_>) -> Guess {
-        let position =
-            if probe.is_infinite() { 1.0 } else { interpolate(probe.key, &route.low, &route.high) };
-        if route.low.is_empty() || (position == 0.0 && probe.key == &route.low[..]) {
-            return Guess { child: route.child, position, kind: GuessKind::Interpolated };
-        }
-        Guess::interpolate(route.child, position)
-            .unwrap_or_else(|| guess_in_tail(cache, route, probe))
+    /// Returns `None` if the parent of the leaf is not cached.
+    pub(super) fn guess_from_cache(&self, probe: Probe<'_>) -> Option<Guess> {
+        let cache = self.worker.cache.borrow();
+        Some(self.guess_from_entry(&cache, &cache.find_child(0, probe)?, probe))
     }
 
-    /// Returns the units that probably hold the probe of `guess` and the entries of `demand`.
+    #[inline(always)]
+    pub(super) fn guess_from_entry(
+        &self,
+        cache: &Cache,
+        entry: &ChildEntry<'_>,
+        probe: Probe<'_>,
+    ) -> Guess {
+        match entry.interpolate(probe) {
+            position @ OPEN_RANGE_POSITION.. => Guess::for_position(entry.child, position),
+            // An ascending scan enters each leaf at its low fence.
+            0.0 if entry.low.is_right_of(Probe::below(probe.key)) => {
+                Guess::for_position(entry.child, 0.0)
+            }
+            position => self.guess_near_low_fence(cache, &Route::from(*entry), probe, position),
+        }
+    }
+
+    pub(super) fn guess_from_route(&self, route: &Route, probe: Probe<'_>) -> Guess {
+        let position =
+            if probe.is_infinite() { 1.0 } else { interpolate(probe.key, &route.low, &route.high) };
+        match position {
+            OPEN_RANGE_POSITION.. => Guess::for_position(route.child, position),
+            _ => self.guess_near_low_fence(&self.worker.cache.borrow(), route, probe, position),
+        }
+    }
+
+    #[inline(never)]
+    fn guess_near_low_fence(
+        &self,
+        cache: &Cache,
+        route: &Route,
+        probe: Probe<'_>,
+        position: f32,
+    ) -> Guess {
+        let guess = self.reads.tails.borrow_mut().guess(cache, route, probe, &self.fabric);
+        guess.unwrap_or(Guess::for_position(route.child, position))
+    }
+
+    /// Returns the number of entries that a leaf probably holds.
     #[inline]
-    pub(super) fn choose_extent(&self, guess: Guess, demand: Demand) -> Extent {
-        let margin = self.reads.margin.get()
-            + if guess.kind == GuessKind::Interpolated { 0.0 } else { ESTIMATE_MARGIN };
-        let get_share =
-            |count: usize| count as f32 / (self.reads.entries_per_unit.get() * UNIT_COUNT as f32);
-        let (start, end) = match (demand, guess.kind) {
-            (Demand::Whole, _) => (0.0, 1.0),
-            (_, GuessKind::Passing) => (0.0, 0.0),
-            (_, GuessKind::Stale) => (guess.position, guess.position),
-            (Demand::One, GuessKind::Tail) => {
-                (guess.position - TAIL_DRIFT, guess.position + margin)
-            }
-            (Demand::Ascending(_), GuessKind::Tail) => (guess.position - TAIL_DRIFT, 1.0),
-            (Demand::One, _) => (guess.position - margin, guess.position + margin),
-            (Demand::Ascending(count), _) => {
-                (guess.position - margin, guess.position + get_share(count) + margin)
-            }
-            (Demand::Descending(count), _) => {
-                (guess.position - get_share(count) - margin, guess.position + margin)
-            }
+    pub(super) fn estimate_leaf_entries(&self) -> f32 {
+        self.reads.entries_per_unit.get() * UNIT_COUNT as f32
+    }
+
+    /// Returns the units that probably hold the probe of `guess` and the entries of `demand`, and
+    /// whether the first block is needed besides.
+    #[inline]
+    pub(super) fn choose_units(&self, guess: &Guess, demand: Demand) -> (Range<usize>, bool) {
+        let (position, margin) = (guess.position, self.reads.margin.get() + guess.margin);
+        let get_share = |count: usize| match count as f32 / self.estimate_leaf_entries() {
+            // A tail is dense, and has moved by the time of a second read.
+            share if guess.kind == GuessKind::Tail => share * RUN_FILL + margin,
+            share => (share + margin / 2.0).max(margin),
         };
-        let get_unit =
-            |position: f32| ((position * UNIT_COUNT as f32) as usize).min(UNIT_COUNT - 1);
-        align_extent(guess.child, get_unit(start)..get_unit(end) + 1)
+        let (start, end) = match demand {
+            _ if guess.kind == GuessKind::Passing => (0.0, 0.0),
+            Demand::One => (position - margin, position + margin),
+            Demand::Ascending(count) => (position - margin, position + get_share(count)),
+            Demand::Descending(count) => (position - get_share(count), position + margin),
+        };
+        let [lowest, highest] = guess.bottom;
+        (get_unit(start.max(lowest))..get_unit(end.max(lowest)) + 1, start.max(0.0) < highest)
     }
 
     /// Adapts the margin to the outcome of an interpolated guess.
@@ -110,36 +160,10 @@ impl Tree {
     }
 }
 
-/// Measures distances in spans of the last leaf that the cached parent names before the tail.
-fn guess_in_tail(cache: &Cache, route: &Route, probe: Probe<'_>) -> Guess {
-    let tail = |position: f32, kind| Guess { child: route.child, position, kind };
-    let hint = cache.get_tail_hint(route.child.pointer);
-    let link = hint.and_then(|hint| hint.link.as_ref()).filter(|(low, _)| *low > route.low);
-    let last_low = hint.map(|hint| &hint.last_low).filter(|last_low| probe.is_before(last_low));
-    let shed = link.filter(|(low, _)| probe.is_before(low));
-    // A descending scan usually starts beyond the newest key, where a stale parent is right.
-    if probe.is_below && last_low.is_none() && shed.is_none() {
-        return tail(1.0, GuessKind::Tail);
-    }
-    let Some(previous) = cache.find_route(0, Probe::below(&route.low)) else {
-        return tail(1.0, GuessKind::Stale);
-    };
-    let count_leaves = |key: &[u8]| interpolate(key, &previous.low, &route.low) - 1.0;
-    let probe_count = count_leaves(probe.key);
-    if let Some((low, left)) = shed {
-        return match 1.0 + probe_count - count_leaves(low) {
-            position @ 0.0.. => Guess { child: *left, position, kind: GuessKind::BesideTail },
-            _ => tail(0.0, GuessKind::Stale),
-        };
-    }
-    match last_low.map(|last_low| (count_leaves(last_low) - probe_count) * DENSE_SHARE) {
-        Some(distance @ ..1.0) => tail(1.0 - 1.0 / UNIT_COUNT as f32 - distance, GuessKind::Tail),
-        Some(_) => tail(0.0, GuessKind::Stale),
-        None if probe_count - link.map_or(0.0, |(low, _)| count_leaves(low)) < 1.0 => {
-            tail(1.0, GuessKind::Tail)
-        }
-        None => tail(1.0, GuessKind::Stale),
-    }
+/// Returns the unit at `position`, or the nearest one.
+#[inline]
+pub(super) fn get_unit(position: f32) -> usize {
+    usize::from((position * UNIT_COUNT as f32) as u8).min(UNIT_COUNT - 1)
 }
 
 /// Widens `units` to whole blocks of `child`.

@@ -1,25 +1,43 @@
 //! Lookups and scans. Readers take no lock, and accept only blocks that cover what they look for.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `reader` | The queues in which readers wait for their reads, without tasks |
+//! | `guess`, `tail` | Which units of which leaf to read |
+//! | `attempt` | A posted read of a leaf, and what it says about a probe |
+//! | `lookup`, `scan`, `page` | Answering from a block that covers the probe |
+//! | `correction` | The next read when no block did |
 
+mod attempt;
+mod correction;
 mod descent;
 mod guess;
 mod lookup;
 mod overflow;
+mod page;
 mod preload;
+mod reader;
 mod scan;
+mod tail;
 pub(crate) mod window;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
+use self::attempt::Attempt;
 use self::descent::InnerReads;
-use self::lookup::PostedLookup;
+use self::reader::Reader;
+use self::tail::TailHints;
 
 /// The state of the read path in one session.
 pub(crate) struct ReadState {
-    /// The first reads of lookups, by the member that they went to.
-    lookups: Vec<RefCell<VecDeque<PostedLookup>>>,
+    /// The readers that have yet to post their first read.
+    unrouted: RefCell<Vec<Reader>>,
+    /// The readers that wait for a read, by the member that it went to.
+    posted: Vec<RefCell<VecDeque<(Reader, Attempt)>>>,
     inner_reads: InnerReads,
-    /// How far a read extends on each side of the guessed position, as a share of the leaf.
+    tails: RefCell<TailHints>,
+    /// How far a read extends on each side of an interpolated position, as a share of the leaf.
     margin: Cell<f32>,
     /// A moving average over the leaves that scans have read.
     entries_per_unit: Cell<f32>,
@@ -28,8 +46,10 @@ pub(crate) struct ReadState {
 impl ReadState {
     pub(crate) fn new(member_count: usize) -> Self {
         Self {
-            lookups: (0..member_count).map(|_| RefCell::default()).collect(),
+            unrouted: RefCell::default(),
+            posted: (0..member_count).map(|_| RefCell::default()).collect(),
             inner_reads: InnerReads::default(),
+            tails: RefCell::default(),
             margin: Cell::new(0.0),
             entries_per_unit: Cell::new(6.0),
         }

@@ -1,12 +1,11 @@
 //! Reads of values in overflow nodes.
 
-use std::rc::Rc;
-
 use farleaf_pool::layout::Pointer;
+use futures::future::join_all;
 
-use super::guess::Demand;
+use super::page::MAX_PAGE_BYTES;
+use crate::entries::Entries;
 use crate::format::overflow::{decode_node, decode_reference, get_chunk_capacity, get_node_length};
-use crate::key::Probe;
 use crate::tree::Tree;
 
 impl Tree {
@@ -29,12 +28,26 @@ impl Tree {
         Some(value)
     }
 
-    /// Returns the stored form of the value of `key`, if it is a reference to overflow nodes.
-    pub(crate) async fn read_reference(self: &Rc<Self>, key: &[u8]) -> Option<Vec<u8>> {
-        let hit = self.find_block(Probe::at(key), Demand::One, None, &mut 0).await;
-        hit.get_block()
-            .find_value(key)
-            .filter(|value| value.is_reference)
-            .map(|value| value.bytes.to_vec())
+    /// Returns the leading entries whose overflow values can still be read, with those values. It
+    /// returns `None` if the first one was replaced meanwhile.
+    pub(super) async fn resolve_references(&self, entries: &Entries) -> Option<Entries> {
+        let mut page_bytes = 0;
+        let fits = |&index: &usize| {
+            let (value, was_full) = (entries.get_stored(index), page_bytes >= MAX_PAGE_BYTES);
+            page_bytes += if value.is_reference { decode_reference(value.bytes).0 } else { 0 };
+            !was_full
+        };
+        let read_value = async |index: usize| match entries.get_stored(index) {
+            value if value.is_reference => {
+                self.read_overflow(entries.get_key(index), value.bytes).await
+            }
+            value => Some(value.bytes.to_vec()),
+        };
+        let values = join_all((0..entries.len()).take_while(fits).map(read_value)).await;
+        let mut resolved = Entries::default();
+        for (index, value) in values.iter().map_while(Option::as_ref).enumerate() {
+            resolved.push(entries.get_key(index), value);
+        }
+        (!resolved.is_empty() || entries.is_empty()).then_some(resolved)
     }
 }

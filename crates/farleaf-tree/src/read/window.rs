@@ -1,7 +1,7 @@
 //! A part of a node as one read returned it.
 
 use std::cmp::Ordering;
-use std::ops::{Deref, Range};
+use std::ops::Range;
 
 use farleaf_fabric::ReplyData;
 use farleaf_pool::layout::Pointer;
@@ -10,7 +10,6 @@ use farleaf_pool::{PendingRead, Session};
 use crate::format::block::{Block, UNIT_BYTES, UNIT_COUNT};
 use crate::format::node::Child;
 use crate::key::Probe;
-use crate::request::Bytes;
 
 /// The units of a whole node.
 pub(crate) const ALL_UNITS: Range<usize> = 0..UNIT_COUNT;
@@ -26,8 +25,8 @@ pub(crate) struct Extent {
 pub(crate) enum Search<'a> {
     /// This block, at this unit, covers the probe.
     Found(usize, Block<'a>),
-    /// The probe is left of the node, which has this low fence and this left sibling.
-    Left(Bytes, Child),
+    /// The probe is left of the node, which has this first block and this left sibling.
+    Left(Block<'a>, Child),
     /// The probe is in a unit that was not read, below or above the extent.
     Outside(Ordering),
     /// The node is torn, retired, reused, or not where the probe is.
@@ -45,7 +44,7 @@ impl Extent {
     }
 
     /// Returns the valid block at `unit` of `bytes`, which were read from this extent.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get_block<'a>(&self, bytes: &'a [u8], unit: usize) -> Option<Block<'a>> {
         Block::validate(
             self.pointer,
@@ -72,8 +71,19 @@ impl Extent {
         })
     }
 
+    /// Returns the block at `unit` of `bytes` if it is valid and covers `probe`.
+    #[inline(always)]
+    pub(crate) fn get_covering_block<'a>(
+        &self,
+        bytes: &'a [u8],
+        unit: usize,
+        probe: Probe<'_>,
+    ) -> Option<Block<'a>> {
+        let block = Block::parse(bytes.get(unit.checked_sub(self.units.start)? * UNIT_BYTES..)?)?;
+        (block.locate_probe(probe).is_eq() && block.is_valid(self.pointer, unit)).then_some(block)
+    }
+
     /// Looks for the block that covers `probe`.
-    #[inline]
     pub(crate) fn search<'a>(&self, bytes: &'a [u8], probe: Probe<'_>) -> Search<'a> {
         let mut result = Search::Unknown;
         for (unit, offset) in self.units.clone().zip((0..bytes.len()).step_by(UNIT_BYTES)) {
@@ -82,18 +92,13 @@ impl Extent {
             let ordering = block.locate_probe(probe);
             if ordering.is_gt() {
                 result = if block.is_last() { result } else { Search::Outside(ordering) };
-                continue;
-            }
-            let Some(block) = block.check_validity(self.pointer, unit) else { continue };
-            match ordering {
-                Ordering::Equal => return Search::Found(unit, block),
-                _ => {
-                    return match (block.get_left(), result) {
-                        (Some(left), _) => Search::Left(block.get_low(), left),
-                        (None, Search::Unknown) => Search::Outside(Ordering::Less),
-                        (None, _) => Search::Unknown,
-                    };
-                }
+            } else if block.is_valid(self.pointer, unit) {
+                return match (block.get_left(), result) {
+                    _ if ordering.is_eq() => Search::Found(unit, block),
+                    (Some(left), _) => Search::Left(block, left),
+                    (None, Search::Unknown) => Search::Outside(Ordering::Less),
+                    (None, _) => Search::Unknown,
+                };
             }
         }
         result
@@ -103,38 +108,5 @@ impl Extent {
 /// The bytes of an extent.
 pub(crate) struct Window {
     pub(crate) extent: Extent,
-    pub(crate) data: WindowData,
-}
-
-pub(crate) enum WindowData {
-    Read(ReplyData),
-    /// A block that the holder of the lock has sent.
-    Received(Vec<u8>),
-}
-
-impl Deref for WindowData {
-    type Target = [u8];
-
-    #[inline]
-    fn deref(&self) -> &[u8] {
-        match self {
-            Self::Read(data) => data,
-            Self::Received(data) => data,
-        }
-    }
-}
-
-/// A window with a valid leaf block that covers a probe.
-pub(crate) struct Hit {
-    pub(crate) window: Window,
-    pub(crate) unit: usize,
-    /// The leaf was reached by a left link that this request has read.
-    pub(crate) is_via_link: bool,
-}
-
-impl Hit {
-    pub(crate) fn get_block(&self) -> Block<'_> {
-        let offset = (self.unit - self.window.extent.units.start) * UNIT_BYTES;
-        Block::parse(&self.window.data[offset..]).expect("the block was validated")
-    }
+    pub(crate) data: ReplyData,
 }

@@ -1,0 +1,189 @@
+//! The next read of a reader whose last one returned no current block that covers its probe.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::rc::Rc;
+
+use super::attempt::{Attempt, Reply};
+use super::guess::{Demand, ESTIMATE_MARGIN, Guess, GuessKind, UNKNOWN_BOTTOM};
+use super::reader::{Job, Reader, Step};
+use super::window::{ALL_UNITS, Search};
+use crate::cache::Route;
+use crate::format::block::Block;
+use crate::format::node::Child;
+use crate::key::{Probe, interpolate};
+use crate::tree::Tree;
+
+/// A reader asks the holder of the lock after this many reads. That ends the chase of a leaf that
+/// moves faster than it can be followed, and repairs a node that a crash left unreadable.
+const MAX_MISS_COUNT: u16 = 12;
+/// After this many partial reads of one leaf, a reader reads all of it.
+const MAX_LEAF_MISS_COUNT: u16 = 2;
+/// Blocks added to a read that was just beside the probe.
+const CORRECTION_BLOCKS: usize = 2;
+
+impl Tree {
+    /// `route` is what the parent named, if it was read along with the leaf.
+    #[inline(never)]
+    pub(super) fn correct_read(
+        &self,
+        reader: &mut Reader,
+        reply: &Reply<'_>,
+        route: Option<&Route>,
+    ) -> Step {
+        let (probe, demand) = (reader.job.get_probe(), reader.job.get_demand());
+        let (progress, attempt) = (&mut reader.progress, reply.attempt);
+        let leaf_miss_count = std::mem::take(&mut progress.leaf_miss_count) + 1;
+        progress.miss_count += 1;
+        if progress.miss_count >= MAX_MISS_COUNT {
+            return Step::AskHolder;
+        }
+        match reply.search(probe).0 {
+            Search::Left(first, left) => {
+                self.fabric.count_event("read_stepped_left");
+                let is_link_current = self.is_current(&first, attempt.is_via_link);
+                let mut guess = self.guess_left(probe, &first.get_low(), left, route);
+                // An uncached parent costs a descent, so it is not read again between two links.
+                guess.needs_parent &= !(attempt.is_via_link && is_link_current)
+                    || self.worker.cache.borrow().find_source(0, probe).is_some();
+                let is_via_link = is_link_current && guess.child.pointer == left.pointer;
+                Step::Wait(self.post_attempt(guess, demand, is_via_link))
+            }
+            search @ (Search::Outside(_) | Search::Unknown)
+                if reply.main.extent.units != ALL_UNITS =>
+            {
+                self.fabric.count_event("read_widened");
+                let side = if let Search::Outside(side) = search { side } else { Ordering::Equal };
+                let next = self.post_wider_read(attempt, (probe, demand), side, leaf_miss_count);
+                if next.guess.child.pointer == attempt.guess.child.pointer {
+                    progress.leaf_miss_count = leaf_miss_count;
+                }
+                Step::Wait(next)
+            }
+            _ => {
+                self.fabric.count_event("read_rerouted");
+                attempt.guess.tail.inspect(|&tail| self.reads.tails.borrow_mut().remove_hint(tail));
+                // Each further attempt on this leaf reads all of it.
+                progress.leaf_miss_count = MAX_LEAF_MISS_COUNT;
+                progress.miss_count += 1;
+                Step::ReadParent
+            }
+        }
+    }
+
+    /// Guesses for a probe that is left of the leaf with the fence `low` and the sibling `left`.
+    /// The parent may lead further than the link.
+    pub(super) fn guess_left(
+        &self,
+        probe: Probe<'_>,
+        low: &[u8],
+        left: Child,
+        route: Option<&Route>,
+    ) -> Guess {
+        let cached = route
+            .is_none()
+            .then(|| self.worker.cache.borrow().find_unmarked_route(0, probe))
+            .flatten();
+        let Some(route) = route.or(cached.as_ref()).filter(|route| !probe.is_before(&route.low))
+        else {
+            return Guess { needs_parent: true, ..Guess::for_whole_leaf(left) };
+        };
+        let guess = self.guess_from_route(route, probe);
+        let is_left_of_link = Probe::at(low).is_after(&route.high);
+        if is_left_of_link && &route.high[..] == low {
+            Guess { child: left, needs_parent: false, ..guess }
+        } else if is_left_of_link || (guess.tail.is_some() && guess.child != route.child) {
+            guess
+        } else {
+            // One split is likelier than several.
+            let position = interpolate(probe.key, &route.low, low);
+            let guess = Guess::new(left, GuessKind::Estimated, position, ESTIMATE_MARGIN);
+            Guess { bottom: UNKNOWN_BOTTOM, needs_parent: true, ..guess }
+        }
+    }
+
+    /// Posts a read for a probe that is on `side` of the units of `attempt`, or on an unknown side.
+    fn post_wider_read(
+        &self,
+        attempt: &Attempt,
+        (probe, demand): (Probe<'_>, Demand),
+        side: Ordering,
+        leaf_miss_count: u16,
+    ) -> Attempt {
+        let (old, old_units) = (attempt.guess, attempt.get_extent().units);
+        // The read, or that of the parent, has usually improved on an estimate.
+        if old.kind != GuessKind::Interpolated
+            && leaf_miss_count <= MAX_LEAF_MISS_COUNT
+            && let Some(guess) = self.guess_from_cache(probe)
+        {
+            let is_same_leaf = guess.child.pointer == old.child.pointer;
+            let (units, _) = self.choose_units(&guess, Demand::One);
+            let is_new = match is_same_leaf {
+                true => units.start < old_units.start || units.end > old_units.end,
+                // A link is newer than the cache.
+                false => !attempt.is_via_link || guess.tail.is_some(),
+            };
+            if is_new {
+                let needs_parent = guess.needs_parent && !old.needs_parent;
+                let guess = Guess { needs_parent, ..guess };
+                return self.post_attempt(guess, demand, is_same_leaf && attempt.is_via_link);
+            }
+        }
+        let units = match leaf_miss_count {
+            ..MAX_LEAF_MISS_COUNT if old.kind != GuessKind::Passing => {
+                self.choose_neighbors(&old, old_units, demand, side)
+            }
+            _ => ALL_UNITS,
+        };
+        let needs_link = old.kind == GuessKind::Tail;
+        self.post_units(
+            Guess { needs_parent: false, ..old },
+            (units, needs_link),
+            attempt.is_via_link,
+        )
+    }
+
+    /// Returns the units on `side` of `units`, and those that `demand` needs beyond them.
+    fn choose_neighbors(
+        &self,
+        guess: &Guess,
+        units: Range<usize>,
+        demand: Demand,
+        side: Ordering,
+    ) -> Range<usize> {
+        let step = (CORRECTION_BLOCKS << guess.child.size_shift)
+            .max(self.choose_units(guess, Demand::One).0.len());
+        let (start, end) = match (side, demand) {
+            (Ordering::Equal, _) => return ALL_UNITS,
+            (Ordering::Greater, Demand::One) => (units.end, units.end + step),
+            (Ordering::Greater, Demand::Ascending(_)) => {
+                (units.end, units.end + step + units.len())
+            }
+            (Ordering::Greater, Demand::Descending(_)) => (units.start, units.end + step),
+            (Ordering::Less, Demand::One) => (units.start.saturating_sub(step), units.start),
+            (Ordering::Less, Demand::Ascending(_)) => (units.start.saturating_sub(step), units.end),
+            (Ordering::Less, Demand::Descending(_)) => {
+                (units.start.saturating_sub(step + units.len()), units.start)
+            }
+        };
+        Some(start..end.min(ALL_UNITS.end)).filter(|units| !units.is_empty()).unwrap_or(ALL_UNITS)
+    }
+
+    pub(super) async fn ask_holder(self: Rc<Self>, mut reader: Reader) {
+        self.fabric.count_event("read_sent_to_holder");
+        let started_at = self.fabric.get_time();
+        let bytes = self.read_from_holder(reader.job.get_probe()).await;
+        let block = Block::parse(&bytes).expect("the holder sends a valid block");
+        let elapsed = self.fabric.get_time() - started_at;
+        reader.progress.round_trips +=
+            elapsed.div_duration_f32(self.fabric.get_round_trip()) as u32;
+        let step = match &mut reader.job {
+            Job::Lookup(lookup) => {
+                let value = block.find_value(&lookup.key);
+                self.answer_lookup(lookup, reader.progress, value)
+            }
+            Job::Scan(scan) => self.advance_scan_by_block(scan, &mut reader.progress, &block),
+        };
+        self.take_step(reader, step);
+    }
+}

@@ -1,0 +1,134 @@
+//! The entries of one page of a scan, and its cursor.
+//!
+//! A page takes a block only if the block covers the cursor, and then moves the cursor to the
+//! block's far fence. So it can neither miss nor repeat a key, whatever splits and merges meanwhile.
+
+use super::guess::Demand;
+use crate::entries::Entries;
+use crate::format::block::Block;
+use crate::format::overflow::decode_reference;
+use crate::key::{Probe, copy_bytes, join_key};
+use crate::request::Span;
+
+pub(super) const MAX_PAGE_BYTES: usize = 1 << 20;
+/// Bound on the entries for which a page allocates in advance.
+const MAX_RESERVED_ENTRIES: usize = 1 << 15;
+
+pub(super) struct Page {
+    /// The keys that have not been read yet.
+    pub(super) span: Span,
+    pub(super) is_reverse: bool,
+    pub(super) is_exhausted: bool,
+    limit: usize,
+    pub(super) entries: Entries,
+    /// Size of the overflow values that `entries` refers to.
+    pub(super) overflow_bytes: usize,
+}
+
+impl Page {
+    pub(super) fn new(span: Span, is_reverse: bool, limit: usize) -> Self {
+        Self {
+            span,
+            is_reverse,
+            is_exhausted: false,
+            limit,
+            entries: Entries::default(),
+            overflow_bytes: 0,
+        }
+    }
+
+    /// Returns the cursor.
+    #[inline]
+    pub(super) fn get_probe(&self) -> Probe<'_> {
+        if self.is_reverse { Probe::below(&self.span.high) } else { Probe::at(&self.span.low) }
+    }
+
+    /// Returns the last position of the range, in the order of the scan.
+    #[inline]
+    pub(super) fn get_far_end(&self) -> Probe<'_> {
+        if self.is_reverse { Probe::at(&self.span.low) } else { Probe::below(&self.span.high) }
+    }
+
+    #[inline]
+    pub(super) fn count_missing(&self) -> usize {
+        self.limit - self.entries.len()
+    }
+
+    #[inline]
+    pub(super) fn get_demand(&self) -> Demand {
+        self.create_demand(self.count_missing())
+    }
+
+    #[inline]
+    pub(super) fn create_demand(&self, count: usize) -> Demand {
+        if self.is_reverse { Demand::Descending(count) } else { Demand::Ascending(count) }
+    }
+
+    #[inline]
+    pub(super) fn is_finished(&self) -> bool {
+        self.is_exhausted
+            || self.count_missing() == 0
+            || self.entries.get_byte_count() + self.overflow_bytes >= MAX_PAGE_BYTES
+    }
+
+    /// Appends the entries of `block`. It covers the cursor, or else `is_adjacent` and it continues
+    /// the previous block. The caller then passes the last block to [`Page::move_cursor`].
+    #[inline(always)]
+    pub(super) fn emit_block(&mut self, block: &Block<'_>, is_adjacent: bool) {
+        let (far_end, Span { low, high }) = (self.get_far_end(), &self.span);
+        let (is_at_end, has_low, has_high);
+        if self.is_reverse {
+            is_at_end = !block.low.is_right_of(far_end);
+            (has_low, has_high) = (is_at_end, !is_adjacent);
+        } else {
+            is_at_end = block.high.is_empty() || block.high.is_right_of(far_end);
+            (has_low, has_high) = (!is_adjacent, is_at_end);
+        }
+        let start = if has_low { block.count_entries_below(low) } else { 0 };
+        let end = match has_high && !high.is_empty() {
+            true => block.count_entries_below(high).max(start),
+            false => block.get_entry_count(),
+        };
+        let count = (end - start).min(self.count_missing());
+        self.is_exhausted = is_at_end && count == end - start;
+        let first_index = self.entries.len();
+        if first_index == 0 && count > 0 {
+            // The page is allocated this late so that its memory is still cached when it is filled.
+            let capacity = if is_at_end { count } else { self.limit.min(MAX_RESERVED_ENTRIES) };
+            let byte_count =
+                (capacity * block.estimate_entry_bytes()).min(MAX_PAGE_BYTES * 17 / 16);
+            self.entries = Entries::with_capacity(capacity, byte_count);
+        }
+        let indexes = if self.is_reverse { end - count..end } else { start..start + count };
+        if block.copy_entries(indexes, self.is_reverse, &mut self.entries) {
+            self.count_overflow_bytes(first_index);
+        }
+    }
+
+    #[cold]
+    fn count_overflow_bytes(&mut self, first_index: usize) {
+        let values = (first_index..self.entries.len()).map(|index| self.entries.get_stored(index));
+        let references = values.filter(|value| value.is_reference);
+        self.overflow_bytes +=
+            references.map(|value| decode_reference(value.bytes).0).sum::<usize>();
+    }
+
+    /// Moves the cursor past `block`.
+    #[inline]
+    pub(super) fn move_cursor(&mut self, block: &Block<'_>) {
+        match self.is_reverse {
+            true => self.span.high = block.get_low(),
+            false => self.span.low = block.get_high(),
+        }
+    }
+
+    /// Drops the entries, of which there is at least one, and moves the cursor back to the first.
+    pub(super) fn rewind(&mut self) {
+        let (entries, mut span) = (std::mem::take(&mut self.entries), self.span.clone());
+        match self.is_reverse {
+            true => span.high = join_key(entries.get_key(0), &[0]),
+            false => span.low = copy_bytes(entries.get_key(0)),
+        }
+        *self = Self::new(span, self.is_reverse, self.limit);
+    }
+}

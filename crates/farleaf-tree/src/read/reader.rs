@@ -1,0 +1,233 @@
+//! The life of a reader: it is routed in a group, and then waits in the queue of the memory server
+//! that it reads from. Only a read of a parent, of an overflow value or from a holder takes a task.
+
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use farleaf_fabric::{SeededBug, prefetch};
+
+use super::attempt::{Attempt, Reply};
+use super::guess::{Demand, Guess};
+use super::lookup::Lookup;
+use super::scan::Scan;
+use crate::cache::Route;
+use crate::key::Probe;
+use crate::pending::RequestId;
+use crate::range_map::PREFETCH_GROUP;
+use crate::tree::Tree;
+
+const PREFETCH_DISTANCE: usize = 4;
+
+/// A lookup or one page of a scan.
+pub(super) struct Reader {
+    pub(super) job: Job,
+    pub(super) progress: Progress,
+}
+
+pub(super) enum Job {
+    Lookup(Lookup),
+    Scan(Box<Scan>),
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    pub(super) round_trips: u32,
+    /// The reads since a block last covered the probe.
+    pub(super) miss_count: u16,
+    /// Those of them that went to the current leaf.
+    pub(super) leaf_miss_count: u16,
+}
+
+/// What a reader does next.
+pub(super) enum Step {
+    /// It waits for a read that it has just posted.
+    Wait(Attempt),
+    /// It waits for a read that it posted along with an earlier one.
+    Resume(Attempt),
+    /// It reads the parent, and then the leaf that the parent names.
+    ReadParent,
+    /// It asks the holder of the lock for the block.
+    AskHolder,
+    /// It reads the value behind this reference, and completes this request.
+    ReadValue(RequestId, Vec<u8>),
+    /// It reads the values behind the references in its page, and completes.
+    ReadPageValues,
+    Finish,
+}
+
+impl Job {
+    #[inline]
+    pub(super) fn get_probe(&self) -> Probe<'_> {
+        match self {
+            Self::Lookup(lookup) => Probe::at(&lookup.key),
+            Self::Scan(scan) => scan.page.get_probe(),
+        }
+    }
+
+    #[inline]
+    pub(super) fn get_demand(&self) -> Demand {
+        match self {
+            Self::Lookup(_) => Demand::One,
+            Self::Scan(scan) => scan.page.get_demand(),
+        }
+    }
+}
+
+impl Tree {
+    /// Adds a reader to the group that [`Tree::route_reads`] starts.
+    #[inline]
+    pub(super) fn stage_reader(self: &Rc<Self>, job: Job) {
+        let mut unrouted = self.reads.unrouted.borrow_mut();
+        unrouted.push(Reader { job, progress: Progress::default() });
+        if unrouted.len() == PREFETCH_GROUP {
+            drop(unrouted);
+            self.route_reads();
+        }
+    }
+
+    /// Posts the first read of the lookups and scans that were started since the last call.
+    pub(crate) fn route_reads(self: &Rc<Self>) {
+        let mut unrouted = self.reads.unrouted.borrow_mut();
+        if unrouted.is_empty() {
+            return;
+        }
+        let (mut probes, mut guesses) = ([Probe::at(&[]); PREFETCH_GROUP], [None; PREFETCH_GROUP]);
+        let probes = &mut probes[..unrouted.len()];
+        probes
+            .iter_mut()
+            .zip(&*unrouted)
+            .for_each(|(probe, reader)| *probe = reader.job.get_probe());
+        let cache = self.worker.cache.borrow();
+        for ((guess, entry), &probe) in
+            guesses.iter_mut().zip(cache.find_leaves(probes)).zip(&*probes)
+        {
+            *guess = entry.map(|entry| self.guess_from_entry(&cache, &entry, probe));
+        }
+        let hit_count = guesses.iter().flatten().count() as u64;
+        self.update_statistics(|statistics| {
+            statistics.cache_hits += hit_count;
+            statistics.cache_misses += unrouted.len() as u64 - hit_count;
+        });
+        unrouted
+            .drain(..)
+            .zip(guesses)
+            .for_each(|(reader, guess)| self.start_reader(reader, guess));
+    }
+
+    pub(super) fn restart_reader(self: &Rc<Self>, reader: Reader) {
+        let guess = self.guess_from_cache(reader.job.get_probe());
+        self.start_reader(reader, guess);
+    }
+
+    /// Posts the read of `guess`, and for a scan those of the following leaves. Without a guess, it
+    /// reads the parent.
+    #[inline(always)]
+    fn start_reader(self: &Rc<Self>, mut reader: Reader, guess: Option<Guess>) {
+        let attempt = match (guess, &mut reader.job) {
+            (Some(guess), Job::Lookup(_)) => self.post_attempt(guess, Demand::One, false),
+            (Some(guess), Job::Scan(scan)) => self.post_scan_reads(scan, guess, false),
+            (None, _) => return self.take_step(reader, Step::ReadParent),
+        };
+        self.wait_for_attempt(reader, attempt);
+    }
+
+    #[inline(always)]
+    fn wait_for_attempt(self: &Rc<Self>, mut reader: Reader, mut attempt: Attempt) {
+        reader.progress.round_trips += 1;
+        if attempt.guess.needs_parent {
+            return self.spawner.spawn(self.clone().wait_with_parent(reader, attempt));
+        }
+        let member = self.session.get_primary_index(attempt.guess.child.pointer.node);
+        let mut queue = self.reads.posted[member].borrow_mut();
+        if self.fabric.has_bug(SeededBug("share-earlier-read"))
+            && let Some((_, earlier)) =
+                queue.iter().find(|(_, it)| it.get_extent() == attempt.get_extent())
+        {
+            attempt.read = earlier.read.clone();
+        }
+        queue.push_back((reader, attempt));
+    }
+
+    /// Advances the readers whose reads have returned.
+    pub(crate) fn poll_reads(self: &Rc<Self>, context: &mut Context<'_>) {
+        for queue in &self.reads.posted {
+            loop {
+                let mut queue = queue.borrow_mut();
+                if let Some((reader, attempt)) = queue.get(PREFETCH_DISTANCE) {
+                    attempt.prefetch_reply();
+                    if let Job::Scan(scan) = &reader.job {
+                        prefetch(&**scan);
+                    }
+                    queue.get(2 * PREFETCH_DISTANCE).inspect(|later| prefetch(*later));
+                }
+                let Some((reader, attempt)) = queue.front_mut() else { break };
+                let Some(reply) = attempt.poll_reply(context) else { break };
+                let step = self.handle_reply(reader, &reply, None);
+                if let Some((reader, _)) =
+                    queue.pop_front().filter(|_| !matches!(step, Step::Finish))
+                {
+                    drop(queue);
+                    self.take_step(reader, step);
+                }
+            }
+        }
+    }
+
+    /// `route` is what the parent named, if it was read along with the leaf.
+    #[inline(always)]
+    fn handle_reply(&self, reader: &mut Reader, reply: &Reply<'_>, route: Option<&Route>) -> Step {
+        if let Some(tail) = reply.attempt.guess.tail {
+            self.record_tail_read(tail, reply);
+        }
+        let step = match &mut reader.job {
+            Job::Lookup(lookup) => self.advance_lookup(lookup, reader.progress, reply),
+            Job::Scan(scan) => self.advance_scan(scan, &mut reader.progress, reply),
+        };
+        step.unwrap_or_else(|| self.correct_read(reader, reply, route))
+    }
+
+    pub(super) fn take_step(self: &Rc<Self>, mut reader: Reader, mut step: Step) {
+        while let Step::Resume(attempt) = step {
+            let Some(reply) = attempt.poll_reply(&mut Context::from_waker(Waker::noop())) else {
+                // The read is older than those at the back of the queue.
+                let member = self.session.get_primary_index(attempt.guess.child.pointer.node);
+                return self.reads.posted[member].borrow_mut().push_front((reader, attempt));
+            };
+            step = self.handle_reply(&mut reader, &reply, None);
+        }
+        match step {
+            Step::Wait(attempt) => self.wait_for_attempt(reader, attempt),
+            Step::ReadParent => self.spawner.spawn(self.clone().route_by_fresh_parent(reader)),
+            Step::AskHolder => self.spawner.spawn(self.clone().ask_holder(reader)),
+            Step::ReadValue(id, reference) => {
+                self.spawner.spawn(self.clone().finish_large_lookup(reader, id, reference))
+            }
+            Step::ReadPageValues => self.spawner.spawn(self.clone().finish_large_page(reader)),
+            Step::Resume(_) | Step::Finish => {}
+        }
+    }
+
+    async fn route_by_fresh_parent(self: Rc<Self>, mut reader: Reader) {
+        let probe = reader.job.get_probe();
+        let route = self.refresh_route(probe, &mut reader.progress.round_trips).await;
+        let guess = match probe.is_before(&route.low) {
+            // The parent has passed over a marked child, whose keys this leaf takes.
+            true => Guess::for_whole_leaf(route.child),
+            false => Guess { needs_parent: false, ..self.guess_from_route(&route, probe) },
+        };
+        self.start_reader(reader, Some(guess));
+    }
+
+    async fn wait_with_parent(self: Rc<Self>, mut reader: Reader, attempt: Attempt) {
+        let mut round_trips = 0;
+        let route = self.refresh_route(reader.job.get_probe(), &mut round_trips).await;
+        reader.progress.round_trips += round_trips - 1;
+        let poll_step = |context: &mut Context<'_>| match attempt.poll_reply(context) {
+            Some(reply) => Poll::Ready(self.handle_reply(&mut reader, &reply, Some(&route))),
+            None => Poll::Pending,
+        };
+        let step = poll_fn(poll_step).await;
+        self.take_step(reader, step);
+    }
+}
