@@ -1,9 +1,9 @@
 //! The loop of one server thread: its worker, and the connections whose commands that worker runs.
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{io, iter};
 
 use farleaf::{Completion, EngineState, Worker};
 use farleaf_socket::{Inbox, Socket};
@@ -17,11 +17,12 @@ use crate::scheduler::Sequence;
 use crate::server::Shared;
 
 /// The commands that one connection may have pending.
-const WINDOW: usize = 1024;
+const WINDOW: usize = 4096;
 /// The same while the thread has [`BUSY_OPERATION_COUNT`] operations running. Overload then queues
 /// in the sockets, and every connection still makes progress.
 const BUSY_WINDOW: usize = 16;
 const BUSY_OPERATION_COUNT: usize = 16_384;
+const COMPLETIONS_PER_GROUP: usize = 32;
 /// The interval at which timeouts are checked and metrics are published.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -46,6 +47,7 @@ pub(crate) struct EventLoop {
     running_count: usize,
     buffered_length: usize,
     buffer: Vec<u8>,
+    completions: Vec<Completion>,
     counters: Counters,
     next_maintenance_at: Instant,
     shutdown_deadline: Option<Instant>,
@@ -53,6 +55,10 @@ pub(crate) struct EventLoop {
 
 fn encode_tag(index: usize, sequence: Sequence) -> u64 {
     (index as u64) << Sequence::BITS | u64::from(sequence)
+}
+
+fn decode_tag(tag: u64) -> (usize, Sequence) {
+    ((tag >> Sequence::BITS) as usize, tag as Sequence)
 }
 
 impl EventLoop {
@@ -72,6 +78,7 @@ impl EventLoop {
             running_count: 0,
             buffered_length: 0,
             buffer: Vec::new(),
+            completions: Vec::new(),
             counters: Counters::default(),
             next_maintenance_at: Instant::now(),
             shutdown_deadline: None,
@@ -98,9 +105,7 @@ impl EventLoop {
                     entry.enqueue(event.token().0, &mut self.run_queue);
                 }
             }
-            while let Some(completion) = self.worker.pop_completion() {
-                self.handle_completion(completion, now);
-            }
+            self.handle_completions(now);
             while let Some(socket) = self.inbox.pop_socket() {
                 self.add_connection(socket, now);
             }
@@ -128,10 +133,28 @@ impl EventLoop {
         vacant.insert(Entry { connection, running_count: 0, buffered_length: 0, is_queued: false });
     }
 
+    /// Handles all completions, in groups whose cache misses overlap.
+    fn handle_completions(&mut self, now: Instant) {
+        let mut group = std::mem::take(&mut self.completions);
+        loop {
+            group
+                .extend(iter::from_fn(|| self.worker.pop_completion()).take(COMPLETIONS_PER_GROUP));
+            if group.is_empty() {
+                self.completions = group;
+                return;
+            }
+            for (index, sequence) in group.iter().map(|completion| decode_tag(completion.tag)) {
+                if let Some(connection) = &self.entries[index].connection {
+                    connection.pipeline.scheduler.prefetch_operation(sequence);
+                }
+            }
+            group.drain(..).for_each(|completion| self.handle_completion(completion, now));
+        }
+    }
+
     #[inline]
     fn handle_completion(&mut self, completion: Completion, now: Instant) {
-        let (index, sequence) =
-            ((completion.tag >> Sequence::BITS) as usize, completion.tag as Sequence);
+        let (index, sequence) = decode_tag(completion.tag);
         let entry = &mut self.entries[index];
         entry.running_count -= 1;
         self.running_count -= 1;

@@ -16,7 +16,9 @@ use crate::server::Shared;
 use crate::session::Session;
 
 /// A range operation counts as this many point operations, since its result can be far larger.
-const RANGE_WEIGHT: usize = 8;
+const RANGE_WEIGHT: usize = 32;
+/// No command starts while the pending writes hold values of this size.
+const MAX_PENDING_VALUE_BYTES: usize = 64 << 20;
 
 /// The bounds on the buffers of a connection.
 pub(crate) struct Limits {
@@ -110,7 +112,8 @@ impl Pipeline {
             && self.replies.get_literal_length() < self.get_limits().request_bytes;
         (has_reply_room || self.remaining_keys.is_some())
             && self.scheduler.get_operation_count() < window
-            && self.scheduler.get_range_count() * RANGE_WEIGHT < window
+            && self.scheduler.get_range_count() < (window / RANGE_WEIGHT).max(2)
+            && self.scheduler.get_value_length() < MAX_PENDING_VALUE_BYTES
     }
 
     /// Starts commands from `input`, and removes them from it.

@@ -5,8 +5,12 @@
 //!
 //! - Operations on one key form a chain, found by the hash of the key. A read waits for the latest
 //!   write, and a write for everything since the latest write, in amortized constant time.
+//! - A write that had to wait takes the waiting operations of its chain along, as one write. A hot
+//!   key is therefore not limited to one write per round trip.
 //! - Range operations are few, by the caller's bound, and each is compared with the other pending
 //!   operations. So the cost per operation is at most that bound, whatever the pipeline's length.
+
+mod combining;
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -14,8 +18,14 @@ use std::ops::{Bound, RangeBounds};
 use std::time::Instant;
 
 use farleaf::{Bytes, Cause, Error, KeyRange, Request, Response};
+use farleaf_fabric::prefetch;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
+
+use self::combining::{Replay, Run};
+
+/// The table of chains is purged when it has this many entries and two per pending operation.
+const MIN_PURGED_CHAINS: usize = 256;
 
 /// The position of an operation on its connection. It wraps around.
 pub(crate) type Sequence = u32;
@@ -37,23 +47,30 @@ enum State {
         is_cancelled: bool,
     },
     Running,
+    /// Part of a combined write, which runs under the sequence of its first operation.
+    Combined(Box<Request>),
     Finished(OperationResult),
 }
 
 /// The link of a `Get` or a `Write` in the chain of its key.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct ChainLink {
     key_hash: u64,
     previous: Option<Sequence>,
+    next: Option<Sequence>,
     /// The latest write in the chain up to and including this operation.
     latest_write: Option<Sequence>,
 }
 
 struct Operation {
     kind: OperationKind,
+    /// It conflicts with an earlier range operation, and so cannot join a combined write.
+    follows_range: bool,
+    /// The size of the value that it writes.
+    value_length: u32,
     state: State,
     received_at: Instant,
-    link: Option<ChainLink>,
+    link: ChainLink,
     dependents: SmallVec<[Sequence; 4]>,
 }
 
@@ -67,8 +84,11 @@ struct OrderedKey {
 impl OrderedKey {
     #[inline]
     fn new(key: &Bytes) -> Self {
-        let mut prefix = [0; 16];
-        prefix.iter_mut().zip(key).for_each(|(target, byte)| *target = *byte);
+        let prefix = key.first_chunk().copied().unwrap_or_else(|| {
+            let mut padded = [0; 16];
+            padded[..key.len()].copy_from_slice(key);
+            padded
+        });
         Self { prefix: u128::from_be_bytes(prefix), bytes: Bytes::from_slice(key) }
     }
 }
@@ -97,10 +117,16 @@ pub(crate) struct Scheduler {
     /// The operations whose results were not popped, from `first_sequence` on.
     operations: VecDeque<Operation>,
     first_sequence: Sequence,
-    /// The latest operation for each key hash. A collision only adds a dependency.
+    /// The latest operation for each key hash, which may have been popped. A collision only adds a
+    /// dependency.
     chain_ends: FxHashMap<u64, Sequence>,
+    /// This many of the latest operations are not in `chain_ends`. Lookups are linked only once a
+    /// write is pending.
+    unlinked_count: usize,
     written_keys: VecDeque<(Sequence, OrderedKey)>,
+    written_value_length: usize,
     ranges: VecDeque<PendingRange>,
+    range_delete_count: usize,
     /// Reused for the blockers of a new operation, and for cancelled operations.
     scratch: Vec<Sequence>,
 }
@@ -116,6 +142,11 @@ impl Scheduler {
         self.ranges.len()
     }
 
+    /// Returns the size of the values that those write.
+    pub(crate) fn get_value_length(&self) -> usize {
+        self.written_value_length
+    }
+
     /// Adds an operation, and passes it to `submit` now or after the ones that it conflicts with.
     #[inline]
     pub(crate) fn push_request(
@@ -124,22 +155,42 @@ impl Scheduler {
         now: Instant,
         submit: &mut impl FnMut(Sequence, Request),
     ) {
-        let sequence = self.first_sequence.wrapping_add(self.operations.len() as Sequence);
-        let (kind, link) = match &request {
-            Request::Get(key) => (OperationKind::Get, Some(self.add_key(sequence, key, false))),
+        let sequence = self.get_sequence(self.operations.len());
+        let (mut key_hash, mut value_length) = (0, 0);
+        let kind = match &request {
+            Request::Get(key) => {
+                key_hash = self.add_key(sequence, key, false);
+                OperationKind::Get
+            }
             Request::Write(write) => {
-                (OperationKind::Write, Some(self.add_key(sequence, &write.key, true)))
+                key_hash = self.add_key(sequence, &write.key, true);
+                value_length = write.value.as_ref().map_or(0, Bytes::len);
+                OperationKind::Write
             }
             Request::Scan { range, .. } => {
                 self.add_range(sequence, range, false);
-                (OperationKind::Scan, None)
+                OperationKind::Scan
             }
             Request::DeleteRange(range) => {
                 self.add_range(sequence, range, true);
-                (OperationKind::DeleteRange, None)
+                OperationKind::DeleteRange
             }
             Request::Load(_) => unreachable!("no command loads entries"),
         };
+        self.written_value_length += value_length;
+        self.operations.push_back(Operation {
+            kind,
+            follows_range: self.scratch.iter().any(|&blocker| self.is_unfinished(blocker)),
+            value_length: value_length as u32,
+            state: State::Running,
+            received_at: now,
+            link: ChainLink { key_hash, ..ChainLink::default() },
+            dependents: SmallVec::new(),
+        });
+        self.unlinked_count += 1;
+        if !self.written_keys.is_empty() {
+            self.link_operations();
+        }
         let mut blocker_count = 0;
         while let Some(blocker) = self.scratch.pop() {
             if self.is_unfinished(blocker) {
@@ -147,14 +198,18 @@ impl Scheduler {
                 blocker_count += 1;
             }
         }
-        let state = if blocker_count == 0 {
+        if blocker_count == 0 {
             submit(sequence, request);
-            State::Running
         } else {
-            State::Waiting { request: Box::new(request), blocker_count, is_cancelled: false }
-        };
-        let dependents = SmallVec::new();
-        self.operations.push_back(Operation { kind, state, received_at: now, link, dependents });
+            self.get_operation_mut(sequence).state =
+                State::Waiting { request: Box::new(request), blocker_count, is_cancelled: false };
+        }
+    }
+
+    /// Starts loading the state of a running operation into the processor's cache.
+    #[inline]
+    pub(crate) fn prefetch_operation(&self, sequence: Sequence) {
+        self.find_operation(sequence).map(prefetch);
     }
 
     /// Returns the kind of a running operation, and when it was pushed.
@@ -171,24 +226,61 @@ impl Scheduler {
     #[inline]
     pub(crate) fn finish_operation(
         &mut self,
-        mut sequence: Sequence,
-        mut result: OperationResult,
+        sequence: Sequence,
+        result: OperationResult,
         submit: &mut impl FnMut(Sequence, Request),
     ) {
-        loop {
-            let has_timed_out = matches!(
-                result,
-                Err(Error::NotApplied(Cause::Timeout)
-                    | Error::OutcomeUnknown(Cause::Timeout)
-                    | Error::Incomplete(Cause::Timeout))
-            );
-            let operation = self.get_operation_mut(sequence);
-            operation.state = State::Finished(result);
+        if matches!(self.get_operation_mut(sequence).state, State::Combined(_)) {
+            self.finish_run(sequence, result, submit);
+        } else {
+            self.store_result(sequence, result, submit);
+        }
+        while let Some(cancelled) = self.scratch.pop() {
+            self.store_result(cancelled, Err(Error::NotApplied(Cause::Timeout)), submit);
+        }
+    }
+
+    #[inline]
+    fn store_result(
+        &mut self,
+        sequence: Sequence,
+        result: OperationResult,
+        submit: &mut impl FnMut(Sequence, Request),
+    ) {
+        let has_timed_out = matches!(
+            result,
+            Err(Error::NotApplied(Cause::Timeout)
+                | Error::OutcomeUnknown(Cause::Timeout)
+                | Error::Incomplete(Cause::Timeout))
+        );
+        let operation = self.get_operation_mut(sequence);
+        operation.state = State::Finished(result);
+        if !operation.dependents.is_empty() {
             for dependent in std::mem::take(&mut operation.dependents) {
                 self.remove_blocker(dependent, has_timed_out, submit);
             }
-            let Some(cancelled) = self.scratch.pop() else { return };
-            (sequence, result) = (cancelled, Err(Error::NotApplied(Cause::Timeout)));
+        }
+    }
+
+    /// Finishes each operation of the combined write that starts at `first`.
+    fn finish_run(
+        &mut self,
+        first: Sequence,
+        result: OperationResult,
+        submit: &mut impl FnMut(Sequence, Request),
+    ) {
+        // Storing the last result can start the next run of the chain, so the end is found first.
+        let is_combined =
+            |(_, operation): &(_, &Operation)| matches!(operation.state, State::Combined(_));
+        let run: Vec<_> =
+            self.iterate_chain(first).take_while(is_combined).map(|(member, _)| member).collect();
+        let mut replay = Replay::start(result);
+        for member in run {
+            let state = &mut self.get_operation_mut(member).state;
+            let State::Combined(request) = std::mem::replace(state, State::Running) else {
+                unreachable!("the run has only combined operations")
+            };
+            self.store_result(member, replay.apply_request(*request), submit);
         }
     }
 
@@ -197,15 +289,10 @@ impl Scheduler {
     pub(crate) fn pop_result(&mut self) -> Option<OperationResult> {
         let is_finished = |operation: &mut Operation| matches!(operation.state, State::Finished(_));
         let operation = self.operations.pop_front_if(is_finished)?;
-        let sequence = self.first_sequence;
-        self.first_sequence = sequence.wrapping_add(1);
-        if let Some(link) = operation.link
-            && let std::collections::hash_map::Entry::Occupied(end) =
-                self.chain_ends.entry(link.key_hash)
-            && *end.get() == sequence
-        {
-            end.remove();
-        }
+        self.first_sequence = self.first_sequence.wrapping_add(1);
+        self.unlinked_count = self.unlinked_count.min(self.operations.len());
+        self.written_value_length -= operation.value_length as usize;
+        self.range_delete_count -= usize::from(operation.kind == OperationKind::DeleteRange);
         match operation.kind {
             OperationKind::Get => {}
             OperationKind::Write => drop(self.written_keys.pop_front()),
@@ -215,39 +302,64 @@ impl Scheduler {
         Some(result)
     }
 
-    /// Indexes an operation on `key`, and collects its blockers in `scratch`.
+    /// Collects in `scratch` the range operations that conflict with an operation on `key`, and
+    /// returns the hash of `key`.
     #[inline]
-    fn add_key(&mut self, sequence: Sequence, key: &Bytes, is_write: bool) -> ChainLink {
-        let key_hash = FxBuildHasher.hash_one(key.as_slice());
-        let previous = self.chain_ends.insert(key_hash, sequence);
-        let latest_write = previous
-            .and_then(|previous| self.find_operation(previous)?.link?.latest_write)
-            .filter(|&write| self.is_unfinished(write));
-        self.scratch.extend(latest_write);
-
-        let mut cursor = previous.filter(|_| is_write);
-        while let Some(read) = cursor
-            && let Some(Operation { kind: OperationKind::Get, link, .. }) =
-                self.find_operation(read)
-        {
-            cursor = link.and_then(|link| link.previous);
-            self.scratch.push(read);
-        }
-
-        let mut ranges = self.ranges.iter().filter(|range| is_write || range.is_write).peekable();
-        if is_write || ranges.peek().is_some() {
+    fn add_key(&mut self, sequence: Sequence, key: &Bytes, is_write: bool) -> u64 {
+        if is_write || self.range_delete_count > 0 {
             let key = OrderedKey::new(key);
+            let ranges = self.ranges.iter().filter(|range| is_write || range.is_write);
             let overlapping = ranges.filter(|range| range.bounds.contains(&key));
             self.scratch.extend(overlapping.map(|range| range.sequence));
             if is_write {
                 self.written_keys.push_back((sequence, key));
             }
         }
-        ChainLink {
-            key_hash,
-            previous,
-            latest_write: is_write.then_some(sequence).or(latest_write),
+        FxBuildHasher.hash_one(key.as_slice())
+    }
+
+    /// Appends the unlinked operations to their chains. Only the latest can have blockers there,
+    /// which it collects in `scratch`.
+    #[inline]
+    fn link_operations(&mut self) {
+        let (first_sequence, count) = (self.first_sequence, self.operations.len());
+        if self.chain_ends.len() > MIN_PURGED_CHAINS + 2 * count {
+            self.chain_ends.retain(|_, end| (end.wrapping_sub(first_sequence) as usize) < count);
         }
+        for index in count - std::mem::take(&mut self.unlinked_count)..count {
+            match self.operations[index].kind {
+                OperationKind::Get => self.link_operation(index, false),
+                OperationKind::Write => self.link_operation(index, true),
+                OperationKind::Scan | OperationKind::DeleteRange => {}
+            }
+        }
+    }
+
+    #[inline]
+    fn link_operation(&mut self, index: usize, is_write: bool) {
+        let (sequence, key_hash) = (self.get_sequence(index), self.operations[index].link.key_hash);
+        // After a wrap-around, the sequence of a popped operation can name a pending one.
+        let previous = self.chain_ends.insert(key_hash, sequence).filter(|previous| {
+            let previous_index = previous.wrapping_sub(self.first_sequence) as usize;
+            previous_index < index && self.operations[previous_index].link.key_hash == key_hash
+        });
+        let mut latest_write = None;
+        if let Some(previous) = previous {
+            let link = &mut self.get_operation_mut(previous).link;
+            link.next = Some(sequence);
+            latest_write = link.latest_write.filter(|&write| self.is_unfinished(write));
+            self.scratch.extend(latest_write);
+        }
+        let mut cursor = previous.filter(|_| is_write);
+        while let Some(read) = cursor
+            && let Some(Operation { kind: OperationKind::Get, link, .. }) =
+                self.find_operation(read)
+        {
+            cursor = link.previous;
+            self.scratch.push(read);
+        }
+        let latest_write = is_write.then_some(sequence).or(latest_write);
+        self.operations[index].link = ChainLink { key_hash, previous, next: None, latest_write };
     }
 
     /// Indexes an operation on `range`, and collects its blockers in `scratch`.
@@ -257,12 +369,15 @@ impl Scheduler {
         let new = PendingRange { sequence, is_write, bounds };
         let writes = self.written_keys.iter().filter(|(_, key)| new.bounds.contains(key));
         self.scratch.extend(writes.map(|(write, _)| write));
-        let ranges = self.ranges.iter().filter(|old| {
-            (is_write || old.is_write)
-                && old.starts_before_end_of(&new)
-                && new.starts_before_end_of(old)
-        });
-        self.scratch.extend(ranges.map(|old| old.sequence));
+        if is_write || self.range_delete_count > 0 {
+            let ranges = self.ranges.iter().filter(|old| {
+                (is_write || old.is_write)
+                    && old.starts_before_end_of(&new)
+                    && new.starts_before_end_of(old)
+            });
+            self.scratch.extend(ranges.map(|old| old.sequence));
+        }
+        self.range_delete_count += usize::from(is_write);
         if is_write {
             // A lookup is short, so waiting for all of them is cheaper than copying every key.
             let sequences = (0..).map(|index| self.first_sequence.wrapping_add(index));
@@ -282,19 +397,65 @@ impl Scheduler {
         submit: &mut impl FnMut(Sequence, Request),
     ) {
         let state = &mut self.get_operation_mut(sequence).state;
-        let State::Waiting { request, blocker_count, is_cancelled } =
-            std::mem::replace(state, State::Running)
-        else {
-            unreachable!("an operation waits until its last blocker finishes")
+        let State::Waiting { blocker_count, is_cancelled, .. } = state else {
+            // Its blockers are in the same combined write.
+            return;
         };
-        let (blocker_count, is_cancelled) = (blocker_count - 1, is_cancelled || has_timed_out);
-        if blocker_count > 0 {
-            *state = State::Waiting { request, blocker_count, is_cancelled };
-        } else if is_cancelled {
-            self.scratch.push(sequence);
-        } else {
-            submit(sequence, *request);
+        *blocker_count -= 1;
+        *is_cancelled |= has_timed_out;
+        match (*blocker_count, *is_cancelled) {
+            (0, true) => self.scratch.push(sequence),
+            (0, false) => submit(sequence, self.start_waiting(sequence)),
+            _ => {}
         }
+    }
+
+    /// Returns the request to submit for an operation whose blockers have finished. That of a write
+    /// includes the operations that wait only for it and for each other.
+    fn start_waiting(&mut self, first: Sequence) -> Request {
+        let mut waiting = self.iterate_chain(first).map_while(|(member, operation)| {
+            let State::Waiting { request, is_cancelled: false, .. } = &operation.state else {
+                return None;
+            };
+            (member == first || !operation.follows_range).then_some((member, &**request))
+        });
+        let Some((_, Request::Write(write))) = waiting.next() else {
+            drop(waiting);
+            return *self.take_request(first);
+        };
+        let (mut run, mut members) = (Run::start(write), SmallVec::<[_; 16]>::from_iter([first]));
+        for (member, request) in waiting {
+            let Some(longer) = run.append_request(request) else { break };
+            run = longer;
+            members.push(member);
+        }
+        if members.len() == 1 {
+            return *self.take_request(first);
+        }
+        let combined = run.create_request();
+        for member in members {
+            self.get_operation_mut(member).state = State::Combined(self.take_request(member));
+        }
+        combined
+    }
+
+    /// Returns the request of a waiting operation, which is running from then on.
+    fn take_request(&mut self, sequence: Sequence) -> Box<Request> {
+        match std::mem::replace(&mut self.get_operation_mut(sequence).state, State::Running) {
+            State::Waiting { request, .. } => request,
+            _ => unreachable!("operation {sequence} is not waiting"),
+        }
+    }
+
+    /// Iterates over `first` and the later operations of its chain.
+    fn iterate_chain(&self, first: Sequence) -> impl Iterator<Item = (Sequence, &Operation)> {
+        let find = |sequence| Some((sequence, self.find_operation(sequence)?));
+        std::iter::successors(find(first), move |(_, operation)| find(operation.link.next?))
+    }
+
+    #[inline]
+    fn get_sequence(&self, index: usize) -> Sequence {
+        self.first_sequence.wrapping_add(index as Sequence)
     }
 
     #[inline]

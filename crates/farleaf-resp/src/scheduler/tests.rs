@@ -1,4 +1,6 @@
-use farleaf::{Condition, Write};
+use std::collections::BTreeMap;
+
+use farleaf::{Condition, Entries, Write};
 use fastrand::Rng;
 
 use super::*;
@@ -20,19 +22,59 @@ fn create_write(key: &[u8]) -> Request {
     Request::Write(Write { key, value: None, condition: Condition::Always, return_previous: false })
 }
 
-fn generate_request(random: &mut Rng) -> Request {
+fn generate_request(random: &mut Rng, key_count: usize) -> Request {
     let mut generate_bound = || {
         let key = Bytes::from_slice(KEYS[random.usize(..KEYS.len())]);
         [Bound::Included(key.clone()), Bound::Excluded(key), Bound::Unbounded][random.usize(..3)]
             .clone()
     };
     let range = KeyRange { start: generate_bound(), end: generate_bound() };
-    let key = KEYS[random.usize(..KEYS.len())];
-    match random.u8(..12) {
+    let key = Bytes::from_slice(KEYS[random.usize(..key_count)]);
+    let conditions = [Condition::Always, Condition::Absent, Condition::Present];
+    let condition = conditions.get(random.usize(..4)).cloned();
+    match random.u8(..24) {
         0 => Request::DeleteRange(range),
-        1..3 => Request::Scan { range, reverse: false, limit: 1 },
-        3..6 => create_write(key),
-        _ => Request::Get(Bytes::from_slice(key)),
+        1..3 => Request::Scan { range, reverse: false, limit: KEYS.len() },
+        3..14 => Request::Write(Write {
+            key,
+            value: (random.u8(..4) > 0).then(|| Bytes::from_slice(&[random.u8(..3)])),
+            condition: condition.unwrap_or(Condition::Equals([random.u8(..3)].into())),
+            return_previous: random.bool(),
+        }),
+        _ => Request::Get(key),
+    }
+}
+
+fn execute_request(map: &mut BTreeMap<Bytes, Bytes>, request: &Request) -> Response {
+    let contains_key =
+        |range: &KeyRange, key: &Bytes| (range.start.as_ref(), range.end.as_ref()).contains(key);
+    match request {
+        Request::Get(key) => Response::Value(map.get(key).cloned()),
+        Request::Write(Write { key, value, condition, return_previous }) => {
+            let previous = map.get(key).cloned();
+            let applied = match (condition, &previous) {
+                (Condition::Equals(expected), Some(previous)) => **expected == **previous,
+                (Condition::Always, _) | (Condition::Absent, None) => true,
+                _ => *condition == Condition::Present && previous.is_some(),
+            };
+            match value {
+                Some(value) if applied => drop(map.insert(key.clone(), value.clone())),
+                None if applied => drop(map.remove(key)),
+                _ => {}
+            }
+            let existed = previous.is_some();
+            Response::Written { applied, existed, previous: previous.filter(|_| *return_previous) }
+        }
+        Request::Scan { range, .. } => {
+            let mut entries = Entries::default();
+            let found = map.iter().filter(|(key, _)| contains_key(range, key));
+            found.for_each(|(key, value)| entries.push(key, value));
+            Response::Page { entries, is_last: true }
+        }
+        Request::DeleteRange(range) => {
+            Response::Deleted(map.extract_if(.., |key, _| contains_key(range, key)).count() as u64)
+        }
+        Request::Load(_) => unreachable!(),
     }
 }
 
@@ -52,40 +94,38 @@ fn has_conflict(first: &Request, second: &Request) -> bool {
         && KEYS.iter().any(|key| touches_key(first, key) && touches_key(second, key))
 }
 
-/// Compares the scheduler with a check of every pair, while operations finish in random order.
+/// Compares the scheduler with a check of every pair, and its results with a sequential execution,
+/// while operations finish in random order.
 #[test]
 fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
     const FIRST_SEQUENCE: Sequence = Sequence::MAX - 50;
-    for seed in 0..1000 {
+    let get_sequence = |index: usize| FIRST_SEQUENCE.wrapping_add(index as Sequence);
+    let mut combined_count = 0;
+    for seed in 0..3000 {
         let mut random = Rng::with_seed(seed);
         let mut scheduler = Scheduler { first_sequence: FIRST_SEQUENCE, ..Scheduler::default() };
-        let requests: Vec<_> = (0..100).map(|_| generate_request(&mut random)).collect();
-        let (mut running, mut unfinished) = (Vec::<usize>::new(), Vec::<usize>::new());
+        let key_count = random.usize(1..=KEYS.len());
+        let requests: Vec<_> = (0..100).map(|_| generate_request(&mut random, key_count)).collect();
+        let (mut running, mut unfinished) = (Vec::<(Sequence, Request)>::new(), Vec::new());
+        let (mut map, mut expected_map) = (BTreeMap::new(), BTreeMap::new());
         let (mut pushed_count, mut popped_count, window) = (0, 0, random.usize(2..30));
         while popped_count < requests.len() {
             let can_push = pushed_count < requests.len() && unfinished.len() < window;
             let finished = (!can_push || !running.is_empty() && random.u8(..3) == 0)
                 .then(|| running.swap_remove(random.usize(..running.len())));
-            let mut submit = |sequence: Sequence, request| {
-                let index = sequence.wrapping_sub(FIRST_SEQUENCE) as usize;
-                assert_eq!(request, requests[index]);
-                running.push(index);
-            };
-            if let Some(index) = finished {
-                let sequence = FIRST_SEQUENCE.wrapping_add(index as Sequence);
-                scheduler.finish_operation(
-                    sequence,
-                    Ok(Response::Deleted(index as u64)),
-                    &mut submit,
-                );
-                unfinished.retain(|&other| other != index);
+            let mut submit = |sequence, request| running.push((sequence, request));
+            if let Some((sequence, request)) = finished {
+                let response = execute_request(&mut map, &request);
+                scheduler.finish_operation(sequence, Ok(response), &mut submit);
+                unfinished.retain(|&index| scheduler.is_unfinished(get_sequence(index)));
             } else {
                 scheduler.push_request(requests[pushed_count].clone(), Instant::now(), &mut submit);
                 unfinished.push(pushed_count);
                 pushed_count += 1;
             }
             while let Some(result) = scheduler.pop_result() {
-                assert_eq!(result, Ok(Response::Deleted(popped_count as u64)));
+                let expected = execute_request(&mut expected_map, &requests[popped_count]);
+                assert_eq!(result, Ok(expected), "seed {seed}");
                 popped_count += 1;
             }
             for (position, &index) in unfinished.iter().enumerate() {
@@ -100,17 +140,43 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
                         }
                         _ => false,
                     };
-                assert!(
-                    if running.contains(&index) { !must_wait } else { may_wait },
-                    "seed {seed}"
-                );
+                let submitted = running.iter().find(|entry| entry.0 == get_sequence(index));
+                assert!(if submitted.is_some() { !must_wait } else { may_wait }, "seed {seed}");
+                combined_count += submitted.iter().filter(|own| own.1 != requests[index]).count();
             }
         }
-        assert!(
-            scheduler.chain_ends.is_empty()
-                && scheduler.written_keys.is_empty()
-                && scheduler.ranges.is_empty()
-        );
+        assert_eq!(map, expected_map, "seed {seed}");
+        assert!(scheduler.written_keys.is_empty() && scheduler.ranges.is_empty());
+        assert_eq!((scheduler.get_value_length(), scheduler.range_delete_count), (0, 0));
+    }
+    assert!(combined_count > 10_000, "combined_count is {combined_count}");
+}
+
+#[test]
+fn a_pipeline_on_one_key_takes_two_writes_and_shares_their_failure() {
+    let (mut scheduler, mut submitted) = (Scheduler::default(), Vec::new());
+    let mut submit = |sequence, _| submitted.push(sequence);
+    for _ in 0..500 {
+        scheduler.push_request(create_write(b"a"), Instant::now(), &mut submit);
+    }
+    scheduler.push_request(Request::Get(Bytes::from_slice(b"a")), Instant::now(), &mut submit);
+    let unknown = Err(Error::OutcomeUnknown(Cause::HolderFailed));
+    scheduler.finish_operation(0, unknown.clone(), &mut submit);
+    scheduler.finish_operation(1, unknown.clone(), &mut submit);
+    let mut results: Vec<_> = std::iter::from_fn(|| scheduler.pop_result()).collect();
+    assert_eq!(results.pop(), Some(Err(Error::NotApplied(Cause::HolderFailed))));
+    assert_eq!((results, submitted), (vec![unknown; 500], vec![0, 1]));
+}
+
+#[test]
+fn chains_of_popped_operations_are_purged() {
+    let mut scheduler = Scheduler::default();
+    for sequence in 0..10_000_u32 {
+        let request = create_write(&sequence.to_be_bytes());
+        scheduler.push_request(request, Instant::now(), &mut |_, _| {});
+        scheduler.finish_operation(sequence, Err(Error::PoolFull), &mut |_, _| {});
+        assert!(scheduler.pop_result().is_some());
+        assert!(scheduler.chain_ends.len() < 2 * MIN_PURGED_CHAINS);
     }
 }
 

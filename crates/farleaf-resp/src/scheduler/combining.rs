@@ -1,0 +1,98 @@
+//! Combines consecutive operations on one key into a single write.
+//!
+//! The operations of a *run* have all arrived before that write is sent, and are answered after it
+//! has finished. So they take effect one after the other at the instant of the write, and each
+//! result follows from the value that the write replaced.
+
+use farleaf::{Bytes, Cause, Condition, Error, Request, Response, Write};
+
+use super::OperationResult;
+
+fn is_satisfied(condition: &Condition, value: Option<&[u8]>) -> bool {
+    match condition {
+        Condition::Always => true,
+        Condition::Absent => value.is_none(),
+        Condition::Present => value.is_some(),
+        Condition::Equals(expected) => value == Some(expected),
+    }
+}
+
+/// The effect of a run so far: it stores `value` if `condition` holds.
+#[derive(Clone, Copy)]
+pub(super) struct Run<'a> {
+    key: &'a Bytes,
+    condition: &'a Condition,
+    value: Option<&'a [u8]>,
+}
+
+impl<'a> Run<'a> {
+    pub(super) fn start(write: &'a Write) -> Self {
+        Self { key: &write.key, condition: &write.condition, value: write.value.as_deref() }
+    }
+
+    /// Returns the run with `request` at its end, unless no single write has that effect.
+    pub(super) fn append_request(self, request: &'a Request) -> Option<Self> {
+        let write = match request {
+            Request::Get(key) if key == self.key => return Some(self),
+            Request::Write(write) if write.key == *self.key => write,
+            _ => return None,
+        };
+        let is_applied = is_satisfied(&write.condition, self.value);
+        let value = if is_applied { write.value.as_deref() } else { self.value };
+        // The new condition must also account for the states that the run so far leaves unchanged.
+        let condition = match (self.condition, &write.condition) {
+            (Condition::Always, _) | (_, Condition::Always) => &Condition::Always,
+            (Condition::Present, Condition::Present | Condition::Equals(_))
+            | (Condition::Absent, Condition::Absent) => self.condition,
+            (Condition::Absent, Condition::Present) | (Condition::Present, Condition::Absent)
+                if is_applied =>
+            {
+                &Condition::Always
+            }
+            _ => return None,
+        };
+        Some(Self { condition, value, ..self })
+    }
+
+    pub(super) fn create_request(self) -> Request {
+        Request::Write(Write {
+            key: Bytes::from_slice(self.key),
+            value: self.value.map(Bytes::from_slice),
+            condition: self.condition.clone(),
+            return_previous: true,
+        })
+    }
+}
+
+/// The state of the key of a finished run, between two of its operations.
+pub(super) struct Replay(Result<Option<Bytes>, Error>);
+
+impl Replay {
+    /// Starts before the first operation, given the `result` of [`Run::create_request`].
+    pub(super) fn start(result: OperationResult) -> Self {
+        Self(result.map(|response| match response {
+            Response::Written { previous, .. } => previous,
+            _ => unreachable!("the response to Request::Write is Response::Written"),
+        }))
+    }
+
+    /// Returns the result of the next operation of the run.
+    pub(super) fn apply_request(&mut self, request: Request) -> OperationResult {
+        match (&mut self.0, request) {
+            (Ok(value), Request::Write(write)) => {
+                let (applied, existed) =
+                    (is_satisfied(&write.condition, value.as_deref()), value.is_some());
+                let previous = value.as_deref().filter(|_| write.return_previous);
+                let previous = previous.map(Bytes::from_slice);
+                if applied {
+                    *value = write.value;
+                }
+                Ok(Response::Written { applied, existed, previous })
+            }
+            (Ok(value), _) => Ok(Response::Value(value.as_deref().map(Bytes::from_slice))),
+            (Err(Error::OutcomeUnknown(cause)), Request::Get(_)) => Err(Error::NotApplied(*cause)),
+            (Err(Error::PoolFull), Request::Get(_)) => Err(Error::NotApplied(Cause::PoolFull)),
+            (Err(error), _) => Err(error.clone()),
+        }
+    }
+}
