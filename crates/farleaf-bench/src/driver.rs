@@ -18,6 +18,7 @@ use crate::plan::Plan;
 use crate::record::Counters;
 
 pub(crate) use library::connect_worker;
+pub(crate) use valkey::read_valkey_info;
 
 /// The counter of the operations that a worker has committed for others.
 pub(crate) const SERVED_COUNTER: &str = "delegated_served";

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
+use std::mem;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -48,11 +49,7 @@ impl<'a> Reader<'a> {
         let parse_number = || text.iter().try_fold(0, add_digit).ok_or(DecodeError::Unexpected);
         Ok(match marker {
             b'$' | b'*' if text == b"-1" => Element::Null,
-            b'$' => {
-                let length = parse_number()? as usize;
-                self.0 = rest.get(length.saturating_add(2)..).ok_or(DecodeError::Incomplete)?;
-                Element::Bulk(&rest[..length])
-            }
+            b'$' => Element::Bulk(self.take_bulk(rest, parse_number()? as usize)?),
             b'*' => Element::Array(parse_number()? as usize),
             b':' => Element::Integer(parse_number()?),
             b'+' => Element::Status,
@@ -61,12 +58,29 @@ impl<'a> Reader<'a> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn read_bulk(&mut self) -> Result<&'a [u8], DecodeError> {
-        match self.read_element()? {
-            Element::Bulk(bytes) => Ok(bytes),
-            _ => Err(DecodeError::Unexpected),
-        }
+        // A page has two short lengths per entry.
+        let (length, rest) = match self.0 {
+            [b'$', tens @ b'0'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', rest @ ..] => {
+                (10 * (tens - b'0') + (ones - b'0'), rest)
+            }
+            [b'$', ones @ b'0'..=b'9', b'\r', b'\n', rest @ ..] => (ones - b'0', rest),
+            _ => {
+                let Element::Bulk(bytes) = self.read_element()? else {
+                    return Err(DecodeError::Unexpected);
+                };
+                return Ok(bytes);
+            }
+        };
+        self.take_bulk(rest, length.into())
+    }
+
+    /// Consumes the input up to the end of the `length` bytes and the CRLF that start `rest`.
+    #[inline(always)]
+    fn take_bulk(&mut self, rest: &'a [u8], length: usize) -> Result<&'a [u8], DecodeError> {
+        self.0 = rest.get(length.saturating_add(2)..).ok_or(DecodeError::Incomplete)?;
+        Ok(&rest[..length])
     }
 }
 
@@ -77,8 +91,13 @@ pub(super) struct Queue<E> {
 }
 
 impl<E> Queue<E> {
+    /// Returns the number of commands that have no reply yet.
+    pub(super) fn get_pending_count(&self) -> usize {
+        self.expected.len()
+    }
+
     /// Appends a command, each of whose arguments is the concatenation of its parts.
-    #[inline]
+    #[inline(always)]
     pub(super) fn push_command(&mut self, arguments: &[&[&[u8]]], expected: E) {
         self.push_header(b'*', arguments.len());
         for parts in arguments {
@@ -89,8 +108,17 @@ impl<E> Queue<E> {
         self.expected.push_back(expected);
     }
 
-    #[inline]
+    #[inline(always)]
     fn push_header(&mut self, marker: u8, length: usize) {
+        let (tens, ones) = (b'0' + (length / 10 % 10) as u8, b'0' + (length % 10) as u8);
+        match length {
+            ..10 => self.bytes.extend_from_slice(&[marker, ones, b'\r', b'\n']),
+            10..100 => self.bytes.extend_from_slice(&[marker, tens, ones, b'\r', b'\n']),
+            _ => self.push_long_header(marker, length),
+        }
+    }
+
+    fn push_long_header(&mut self, marker: u8, length: usize) {
         self.bytes.push(marker);
         self.bytes.extend_from_slice(itoa::Buffer::new().format(length).as_bytes());
         self.bytes.extend_from_slice(b"\r\n");
@@ -177,7 +205,14 @@ impl<D: Dialect> PipelineDriver<D> {
             self.dialect.finish_batch(index, queue);
             let reply_count = queue.expected.len() - connection.batches.iter().sum::<usize>();
             connection.batches.push_back(reply_count);
-            connection.output.extend(&queue.bytes);
+            if connection.output.is_empty() {
+                // Exchanging the buffers saves a copy.
+                let unused =
+                    mem::replace(&mut connection.output, mem::take(&mut queue.bytes).into());
+                queue.bytes = unused.into();
+            } else {
+                connection.output.extend(&queue.bytes);
+            }
             queue.bytes.clear();
         }
         while !connection.output.is_empty() {

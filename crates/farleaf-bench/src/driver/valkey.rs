@@ -1,13 +1,16 @@
 //! Sharded Valkey: one sorted set per depot, ordered by member.
 //!
 //! A member is the key without its depot prefix, then the value, then the length of the first part.
-//! Each shard has one connection for reads and one for writes. A batch of writes ends with `WAIT 1`,
-//! and none of them completes before that returns.
+//! A batch of writes ends with `WAIT 1`, and none of them completes before that returns. So the
+//! replica of a shard has every acknowledged write, and it shares the reads with the primary.
 
 use std::collections::VecDeque;
+use std::io::{BufRead, BufReader, Write as _};
+use std::net::{TcpStream, ToSocketAddrs};
 use std::ops::Bound;
+use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use farleaf::{Bytes, Completion, Condition, Entries, KeyRange, Request, Response, Write};
 use rustc_hash::FxHashMap;
 
@@ -17,8 +20,37 @@ use crate::workload::{Mix, Workload};
 /// A key followed by this sorts after the member of that key, and before that of the next.
 const AFTER_VALUE: &[u8] = &[0xff; 8];
 const MEMBERS_PER_COMMAND: usize = 500;
+/// The replica of a shard is read once the primary has this many more reads pending.
+const MIN_READ_BATCH: usize = 8;
+const INFO_TIMEOUT: Duration = Duration::from_secs(30);
+/// The connections of a shard: for writes, for reads at the primary, and for reads at the replica.
+const CONNECTIONS_PER_SHARD: usize = 3;
 
 type Prefix = [u8; 2];
+
+/// Returns one field of `INFO`.
+pub(crate) fn read_valkey_info(address: impl ToSocketAddrs, field: &str) -> Result<String> {
+    let mut stream = TcpStream::connect(address)?;
+    stream.set_read_timeout(Some(INFO_TIMEOUT))?;
+    stream.write_all(b"INFO\r\nQUIT\r\n")?;
+    let address = stream.peer_addr()?;
+    let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
+    let value =
+        lines.find_map(|line| Some(line.strip_prefix(field)?.strip_prefix(':')?.to_owned()));
+    value.with_context(|| format!("INFO of {address} has no {field}"))
+}
+
+/// Returns the address of the replica of `primary`.
+fn find_replica(primary: &str) -> Result<String> {
+    let replica = read_valkey_info(primary, "slave0")?;
+    let get_field = |prefix| replica.split(',').find_map(|field| field.strip_prefix(prefix));
+    let address = get_field("ip=").zip(get_field("port=")).map(|(ip, port)| format!("{ip}:{port}"));
+    address.with_context(|| format!("the replica of {primary} has no address: {replica}"))
+}
+
+fn is_write_connection(index: usize) -> bool {
+    index.is_multiple_of(CONNECTIONS_PER_SHARD)
+}
 
 pub(super) fn connect(
     addresses: &[String],
@@ -36,9 +68,13 @@ pub(super) fn connect(
         loads[shard] += weight;
         shards[usize::from(mix.get_key_prefix(depot as u16))] = shard as u16;
     }
-    let unreplicated = (0..2 * addresses.len()).map(|_| Vec::new()).collect();
+    let mut connections = Vec::new();
+    for primary in addresses {
+        connections.extend([primary.clone(), primary.clone(), find_replica(primary)?]);
+    }
+    let unreplicated = connections.iter().map(|_| Vec::new()).collect();
     let dialect = ValkeyDialect { shards, unreplicated, load_parts: FxHashMap::default() };
-    PipelineDriver::connect(dialect, addresses.iter().flat_map(|address| [address.as_str(); 2]))
+    PipelineDriver::connect(dialect, connections.iter().map(String::as_str))
 }
 
 pub(super) struct ValkeyDialect {
@@ -105,14 +141,27 @@ fn decode_page(
 }
 
 impl ValkeyDialect {
-    /// Returns the index of the read connection. The write connection follows it.
+    /// Returns the index of the write connection of a depot.
     fn locate_depot(&self, prefix: &Prefix) -> usize {
-        2 * usize::from(self.shards[usize::from(u16::from_be_bytes(*prefix))])
+        CONNECTIONS_PER_SHARD * usize::from(self.shards[usize::from(u16::from_be_bytes(*prefix))])
+    }
+
+    /// Returns the read connection of a depot that has fewer pending commands. A lightly loaded
+    /// shard is read at its primary alone, in larger batches.
+    fn choose_reader<'a>(
+        &self,
+        prefix: &Prefix,
+        queues: &'a mut [Queue<Reply>],
+    ) -> &'a mut Queue<Reply> {
+        let primary = self.locate_depot(prefix) + 1;
+        let is_busy = queues[primary].get_pending_count()
+            > queues[primary + 1].get_pending_count() + MIN_READ_BATCH;
+        &mut queues[primary + usize::from(is_busy)]
     }
 
     fn encode_write(&self, tag: u64, write: &Write, queues: &mut [Queue<Reply>]) {
         let (prefix, suffix) = split_key(&write.key);
-        let queue = &mut queues[self.locate_depot(prefix) + 1];
+        let queue = &mut queues[self.locate_depot(prefix)];
         let remove: &[&[&[u8]]] =
             &[&[b"ZREMRANGEBYLEX"], &[prefix], &[b"[", suffix], &[b"[", suffix, AFTER_VALUE]];
         let Some(value) = &write.value else {
@@ -141,7 +190,7 @@ impl ValkeyDialect {
             let members = chunk.iter().flat_map(|(_, member)| [&b"0"[..], member]);
             let arguments: Vec<_> = [&b"ZADD"[..], prefix].into_iter().chain(members).collect();
             let arguments: Vec<_> = arguments.chunks(1).collect();
-            queues[self.locate_depot(prefix) + 1].push_command(&arguments, Reply::Load(tag));
+            queues[self.locate_depot(prefix)].push_command(&arguments, Reply::Load(tag));
             *self.load_parts.entry(tag).or_default() += 1;
         }
     }
@@ -169,7 +218,7 @@ impl Dialect for ValkeyDialect {
         match &request {
             Request::Get(key) => {
                 let (prefix, suffix) = split_key(key);
-                queues[self.locate_depot(prefix)].push_command(
+                self.choose_reader(prefix, queues).push_command(
                     &[
                         &[b"ZRANGEBYLEX"],
                         &[prefix],
@@ -191,14 +240,14 @@ impl Dialect for ValkeyDialect {
                 };
                 let mut digits = itoa::Buffer::new();
                 let count = digits.format(*limit).as_bytes();
-                queues[self.locate_depot(prefix)].push_command(
+                self.choose_reader(prefix, queues).push_command(
                     &[&[name], &[prefix], &first, &last, &[b"LIMIT"], &[b"0"], &[count]],
                     Reply::Page { tag, prefix: *prefix, limit: *limit },
                 );
             }
             Request::DeleteRange(range) => {
                 let (prefix, min, max) = encode_range(range);
-                queues[self.locate_depot(prefix) + 1].push_command(
+                queues[self.locate_depot(prefix)].push_command(
                     &[&[b"ZREMRANGEBYLEX"], &[prefix], &min, &max],
                     Reply::Count(tag),
                 );
@@ -209,7 +258,7 @@ impl Dialect for ValkeyDialect {
     }
 
     fn finish_batch(&mut self, index: usize, queue: &mut Queue<Reply>) {
-        if index % 2 == 1 {
+        if is_write_connection(index) {
             queue.push_command(&[&[b"WAIT"], &[b"1"], &[b"0"]], Reply::Replicated);
         }
     }
@@ -252,7 +301,7 @@ impl Dialect for ValkeyDialect {
             (Reply::Load(tag), Element::Integer(_)) => (tag, Response::Loaded),
             _ => return Err(DecodeError::Unexpected),
         };
-        if index % 2 == 1 {
+        if is_write_connection(index) {
             self.unreplicated[index].push((tag, response));
         } else {
             completions.push_back(Completion { tag, result: Ok(response), round_trips: 0 });

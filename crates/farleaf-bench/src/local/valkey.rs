@@ -1,14 +1,14 @@
 //! Local Valkey shards, each a primary and a replica without persistence.
 
-use std::io::{BufRead, BufReader, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tempfile::TempDir;
 
+use crate::driver::read_valkey_info;
 use crate::launcher::Process;
 
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -48,7 +48,7 @@ impl ValkeyCluster {
         }
         let deadline = Instant::now() + START_TIMEOUT;
         for (address, process) in servers.iter_mut().step_by(2) {
-            while !read_info(*address, "slave0")
+            while !read_valkey_info(*address, "slave0")
                 .is_ok_and(|replica| replica.contains("state=online"))
             {
                 let is_starting = process.get_exit_status().is_none() && Instant::now() < deadline;
@@ -68,18 +68,7 @@ impl ValkeyCluster {
     }
 
     pub(super) fn get_used_bytes(&self) -> Result<u64> {
-        let read_bytes = |address| Ok(read_info(address, "used_memory")?.parse::<u64>()?);
+        let read_bytes = |address| Ok(read_valkey_info(address, "used_memory")?.parse::<u64>()?);
         self.servers.iter().map(|(address, _)| read_bytes(*address)).sum()
     }
-}
-
-/// Returns one field of `INFO`.
-fn read_info(address: SocketAddr, field: &str) -> Result<String> {
-    let mut stream = TcpStream::connect(address)?;
-    stream.set_read_timeout(Some(START_TIMEOUT))?;
-    stream.write_all(b"INFO\r\nQUIT\r\n")?;
-    let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
-    let value =
-        lines.find_map(|line| Some(line.strip_prefix(field)?.strip_prefix(':')?.to_owned()));
-    value.with_context(|| format!("INFO of {address} has no {field}"))
 }
