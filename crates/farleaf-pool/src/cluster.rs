@@ -24,6 +24,7 @@ mod metadata;
 mod placement;
 mod status;
 mod supervisor;
+mod suspicion;
 mod transfers;
 mod upkeep;
 

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::control::Call;
-use farleaf_fabric::{LeaseId, Ticket, Timestamp};
+use farleaf_fabric::{LeaseId, ReplyData, Ticket, Timestamp};
 use futures::future::{LocalBoxFuture, join_all};
 use futures::{StreamExt, stream};
 
@@ -29,6 +29,7 @@ const TURN_ROUND_TRIPS: u32 = 12;
 const MAX_ROLLBACK_TURN: Duration = Duration::from_millis(160);
 const SETTLEMENT_TURN: Duration = Duration::from_millis(500);
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
+const FIRST_LIST_READ_WORDS: usize = 128;
 const ROLLBACK_CONCURRENCY: usize = 256;
 const REPAIR_CONCURRENCY: usize = 64;
 
@@ -171,14 +172,26 @@ impl Session {
             self.directory.refresh_all_tables().await;
         }
         let slots = self.list_slots(id);
-        let length = self.scratch.get_lock_list_capacity() * 8;
-        let reads = slots.iter().map(|&(member, slot)| {
-            let address = self.scratch.locate_lock_list(slot, 0);
-            wait_for_reply(self.lease.links[member].read(address, length))
-        });
+        let reads = slots.iter().map(|&(member, slot)| self.read_lock_list(member, slot));
         let lists = join_all(reads).await;
         let words = lists.iter().flat_map(|list| list.as_chunks().0);
         (slots, words.filter_map(|word| Record::decode(u64::from_le_bytes(*word))).collect())
+    }
+
+    /// Reads the used words of a lock list. They are a prefix, because a lease takes the lowest
+    /// unused position and clears none.
+    async fn read_lock_list(&self, member: usize, slot: u32) -> ReplyData {
+        let (address, capacity) =
+            (self.scratch.locate_lock_list(slot, 0), self.scratch.get_lock_list_capacity());
+        let mut word_count = FIRST_LIST_READ_WORDS.min(capacity);
+        loop {
+            let words =
+                wait_for_reply(self.lease.links[member].read(address, word_count * 8)).await;
+            if word_count == capacity || words.get_word(word_count - 1) == 0 {
+                return words;
+            }
+            word_count = (word_count * 8).min(capacity);
+        }
     }
 
     /// Returns once `id` does not hold `node` and no rollback of the node is in progress. Only

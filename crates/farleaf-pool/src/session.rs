@@ -189,7 +189,7 @@ impl Session {
     }
 
     /// Waits until the shard of `node` has two complete replicas and is not being moved, and for
-    /// a reply from a replica whose server is overdue.
+    /// a reply from a replica whose server is overdue or disconnected.
     pub async fn wait_until_writable(&self, node: NodeId) {
         if !self.is_writable(node) && !self.fabric.has_bug(SeededBug("write-with-one-copy")) {
             let shard = self.lease.configuration.geometry.get_shard(node);
@@ -197,7 +197,9 @@ impl Session {
         }
         let shard = self.get_shard(node);
         for link in [self.get_link(shard.backup), self.get_link(shard.primary)] {
-            if link.get_oldest_send_time().is_some_and(|sent_at| self.is_overdue(sent_at)) {
+            if link.get_oldest_send_time().is_some_and(|sent_at| self.is_overdue(sent_at))
+                || link.get_error().is_some()
+            {
                 wait_for_reply(link.ping()).await;
             }
         }

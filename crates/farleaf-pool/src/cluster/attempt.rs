@@ -13,7 +13,6 @@ use futures::StreamExt;
 use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
 
-use super::change::Change;
 use super::configuration::Member;
 use super::contact::{
     Contact, count_live_leases, describe_server, limit_request, list_leases, raise_epoch,
@@ -33,7 +32,6 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(400);
 const PARALLEL_CONNECT_DELAY: Duration = Duration::from_millis(400);
 /// The other workers get this long to open their leases before the first count of a vote.
 const VOTE_DELAY: Duration = Duration::from_millis(40);
-const MAX_VOTE_INTERVAL: Duration = Duration::from_secs(2);
 /// With several members missing, the servers are surveyed again after this time.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(3);
 /// The installer of a configuration raises a member that is in an older epoch, such as a new one.
@@ -176,7 +174,8 @@ impl<'a> Attempt<'a> {
         }
         self.lease.borrow_mut().members[member] = Some(open.clone());
         self.changed.notify_all();
-        let end = monitor_link(self.fabric, id, &open.link).await;
+        let end =
+            monitor_link(self.fabric, id, &open.link, || get_silence_timeout(self.fabric)).await;
         // After an eviction the next survey need not wait for the previous suspect.
         if end.get_suspect().is_some() {
             self.joiner.record_session_end(&end);
@@ -288,13 +287,12 @@ impl<'a> Attempt<'a> {
         }
         let lease = self.get_lease();
         if let [suspect] = lease.list_missing()[..] {
-            let all_open = self.changed.wait_until(|| count_missing() == 0);
-            if let Either::Right((Err(error), _)) =
-                select(pin!(all_open), pin!(self.evict_member(&lease, suspect))).await
-            {
-                return Err(error);
+            let wait_until_open = || self.changed.wait_until(|| count_missing() == 0);
+            select(pin!(wait_until_open()), pin!(self.wait_until_suspected(suspect))).await;
+            if count_missing() > 0 {
+                let get_error = || self.get_error(suspect);
+                lease.run_vote(self.joiner, suspect, get_error, wait_until_open()).await?;
             }
-            lease.report_suspect(suspect, false);
         }
         self.start_session().await
     }
@@ -313,7 +311,7 @@ impl<'a> Attempt<'a> {
         if is_changing && !self.fabric.has_bug(SeededBug("open-in-later-epoch")) {
             if self.joiner.has_awaited_change(epoch) {
                 self.fabric.count_event("interrupted_change_resumed");
-                self.install_next(&lease, None).await?;
+                lease.install_next(self.joiner, None).await?;
             } else {
                 self.joiner.record_pending_change(&lease.configuration, None);
             }
@@ -329,82 +327,6 @@ impl<'a> Attempt<'a> {
             return Err(JoinError::NoFreeSlot { address: link.get_address().to_owned() });
         }
         Ok(lease)
-    }
-
-    /// Returns an error once the next configuration is installed, and `Ok` after a lost ballot.
-    async fn install_next(
-        &self,
-        lease: &PartialLease,
-        change: Option<&Change>,
-    ) -> Result<(), JoinError> {
-        let Some(next) = lease.decide_next(change).await? else { return Ok(()) };
-        self.joiner.record_installation(next.clone());
-        lease.raise_epochs(&next).await?;
-        Err(JoinError::Reconfiguring)
-    }
-
-    /// Reports the only missing member, and evicts it when most live leases agree.
-    async fn evict_member(
-        &self,
-        lease: &PartialLease,
-        suspect: usize,
-    ) -> Result<Infallible, JoinError> {
-        self.wait_until_suspected(suspect).await;
-        self.fabric.count_event("suspect_reported");
-        self.joiner.set_last_error(self.get_error(suspect));
-        lease.report_suspect(suspect, true);
-        let mut is_due = false;
-        let fast_until = self.fabric.get_time() + get_silence_timeout(self.fabric);
-        loop {
-            let tally = lease.count_reports(suspect).await?;
-            let mut error = self.get_error(suspect);
-            // Another incarnation at the address is proof of the loss.
-            let is_lost = tally.has_majority || matches!(error, JoinError::Restarted { .. });
-            if is_lost && (is_due || tally.rank == 0) {
-                match lease.prepare_eviction(suspect).await {
-                    Ok(change) => self.install_next(lease, Some(&change)).await?,
-                    Err(refusal @ JoinError::CannotEvict(_)) => {
-                        error = refusal;
-                        if lease.has_accepted_change().await? {
-                            self.install_next(lease, None).await?;
-                        }
-                    }
-                    Err(error) => return Err(error),
-                }
-            }
-            self.joiner.set_last_error(error);
-            is_due = is_lost;
-            // Most workers report within a few ticks of each other. After that, the fault is
-            // probably one link, or the eviction is refused, and polling slows down.
-            let is_recent = self.fabric.get_time() < fast_until;
-            let is_awaiting_majority = is_recent && !is_lost && tally.rank == 0;
-            // The interval grows with the rank, so the total work is logarithmic in the number of
-            // workers, and one of them is normally done before the next one starts.
-            let step = 2 * POLL_INTERVAL + 12 * self.fabric.get_round_trip();
-            let delay = async {
-                self.fabric.sleep((step * 2 * tally.rank).min(MAX_VOTE_INTERVAL)).await;
-                sleep_randomly(
-                    self.fabric,
-                    if is_awaiting_majority { POLL_INTERVAL } else { step },
-                )
-                .await;
-            };
-            if is_recent {
-                select(pin!(delay), pin!(self.probe_epoch(lease))).await;
-            } else {
-                delay.await;
-            }
-        }
-    }
-
-    /// Sends frames more often than the heartbeats do, so that a link fails as soon as another
-    /// worker has raised the epoch.
-    async fn probe_epoch(&self, lease: &PartialLease) -> Infallible {
-        let links: Vec<_> = lease.list_links().collect();
-        loop {
-            self.fabric.sleep(POLL_INTERVAL).await;
-            _ = links[self.fabric.choose_index(links.len())].1.ping().await;
-        }
     }
 
     /// Waits until there is evidence against `member`, gathered while all others were reachable.

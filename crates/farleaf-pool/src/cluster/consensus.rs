@@ -6,13 +6,14 @@
 use std::rc::Rc;
 
 use farleaf_fabric::Link;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 
 use super::acceptor::{AcceptorState, MAX_BALLOT, find_latest_accepted};
 use super::change::Change;
 use super::configuration::Configuration;
 use super::contact::raise_epoch;
 use super::error::JoinError;
+use super::joiner::Joiner;
 use super::lease::PartialLease;
 use super::metadata::{
     ACCEPTOR_WORD, PROPOSAL_SLOT_COUNT, Record, RecordSlot, read_word, wait_for_verb,
@@ -32,6 +33,19 @@ impl PartialLease {
         Ok(self.read_acceptor_words().await?.into_iter().map(decode).any(|s| s.has_accepted()))
     }
 
+    /// As [`PartialLease::decide_next`], and raises the epochs. It returns an error once the next
+    /// configuration is installed, and `Ok` after a lost ballot.
+    pub(super) async fn install_next(
+        &self,
+        joiner: &Joiner,
+        change: Option<&Change>,
+    ) -> Result<(), JoinError> {
+        let Some(next) = self.decide_next(change).await? else { return Ok(()) };
+        joiner.record_installation(next.clone());
+        self.raise_epochs(&next).await?;
+        Err(JoinError::Reconfiguring)
+    }
+
     /// Runs one ballot for `change`, or only for an accepted change if it is `None`. Returns the
     /// next configuration once it is chosen and stored on the open members, and `None` if another
     /// proposer interfered. The result may follow from another proposer's change.
@@ -39,10 +53,11 @@ impl PartialLease {
         &self,
         change: Option<&Change>,
     ) -> Result<Option<Rc<Configuration>>, JoinError> {
-        let next = match self.read_stored_next().await? {
+        let (stored, words) = try_join(self.read_stored_next(), self.read_acceptor_words()).await?;
+        let next = match stored {
             Some(next) => next,
             None => {
-                let Some(chosen) = self.run_ballot(change).await? else {
+                let Some(chosen) = self.run_ballot(change, words).await? else {
                     self.fabric.count_event("ballot_preempted");
                     return Ok(None);
                 };
@@ -65,10 +80,14 @@ impl PartialLease {
         Ok(next.await?.inspect(|_| self.fabric.count_event("stored_configuration_adopted")))
     }
 
-    /// Returns the change that a majority has accepted in a new ballot.
-    async fn run_ballot(&self, change: Option<&Change>) -> Result<Option<Change>, JoinError> {
+    /// Returns the change that a majority has accepted in a new ballot. `words` are the acceptor words.
+    async fn run_ballot(
+        &self,
+        change: Option<&Change>,
+        words: Vec<u64>,
+    ) -> Result<Option<Change>, JoinError> {
         let (epoch, quorum_size) = (self.configuration.epoch, self.configuration.get_quorum_size());
-        let Some((ballot, promises)) = self.collect_promises().await? else { return Ok(None) };
+        let Some((ballot, promises)) = self.collect_promises(words).await? else { return Ok(None) };
         if promises.len() < quorum_size {
             return Ok(None);
         }
@@ -90,9 +109,11 @@ impl PartialLease {
     }
 
     /// Returns a new ballot and the members that have promised it to this proposer.
-    async fn collect_promises<'a>(&'a self) -> Result<Option<(u32, Vec<Promise<'a>>)>, JoinError> {
+    async fn collect_promises<'a>(
+        &'a self,
+        words: Vec<u64>,
+    ) -> Result<Option<(u32, Vec<Promise<'a>>)>, JoinError> {
         let epoch = self.configuration.epoch;
-        let words = self.read_acceptor_words().await?;
         let states: Vec<_> = words.iter().map(|&word| AcceptorState::decode(word, epoch)).collect();
         let first_ballot = states.iter().map(|state| state.promised + 1).max().unwrap_or(1);
         // The proposal slot of the new ballot must not hold an accepted value.

@@ -103,8 +103,12 @@ pub(super) struct Contact {
 
 impl Contact {
     pub(super) async fn connect(fabric: &Fabric, address: &str) -> Result<Self, JoinError> {
-        let link = fabric.connect(address);
-        let info = limit_request(fabric, address, describe_server(&link)).await?;
+        Self::describe_link(fabric, fabric.connect(address)).await
+    }
+
+    /// Asks the server of `link`, which has had no lease, to describe itself.
+    pub(super) async fn describe_link(fabric: &Fabric, link: Rc<Link>) -> Result<Self, JoinError> {
+        let info = limit_request(fabric, link.get_address(), describe_server(&link)).await?;
         Ok(Self { link, info })
     }
 

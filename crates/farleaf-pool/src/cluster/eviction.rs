@@ -3,16 +3,30 @@
 //! Each lease has one report word on each member, indexed by its scratch slot. The reports about a
 //! suspect are collected on the first other member, the *witness*.
 
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
 use farleaf_fabric::control::LeaseInfo;
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Incarnation, LeaseId, SeededBug};
+use futures::future::{Either, select};
 
 use super::change::Change;
 use super::configuration::Purpose;
-use super::contact::list_leases;
+use super::contact::{list_leases, sleep_randomly};
 use super::error::{ChangeError, JoinError};
+use super::heartbeat::get_silence_timeout;
+use super::joiner::Joiner;
 use super::lease::{OpenLink, PartialLease};
 use super::metadata::{locate_report, wait_for_verb};
+
+/// While a vote is recent, the first voter counts and the others probe the epoch this often.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The interval between the counts of a voter grows by twice this for each reporter before it.
+const RANK_DELAY: Duration = Duration::from_millis(20);
+const RANK_ROUND_TRIPS: u32 = 12;
+const MAX_COUNT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns a report word. It includes the lease id, so the next user of the slot does not inherit
 /// it. A report without a suspect is an abstention.
@@ -26,26 +40,107 @@ pub(super) fn abstain_from_votes(lease: LeaseId, open: &OpenLink) {
 }
 
 /// The state of the vote on one suspect.
-pub(super) struct Tally {
+struct Tally {
     /// Whether most of the live leases report the suspect.
-    pub(super) has_majority: bool,
+    has_majority: bool,
     /// The number of reporters in lower slots than this lease.
-    pub(super) rank: u32,
+    rank: u32,
 }
 
 impl PartialLease {
+    /// Reports `suspect`, the only missing member, and evicts it when most live leases agree. It then
+    /// fails, since the lease has ended.
+    ///
+    /// If `cancellation` completes first, it withdraws the report. A ballot is never cancelled, because
+    /// the other workers would wait for the proposer of an accepted change.
+    pub(super) async fn run_vote<T>(
+        &self,
+        joiner: &Joiner,
+        suspect: usize,
+        get_error: impl Fn() -> JoinError,
+        cancellation: impl Future<Output = T>,
+    ) -> Result<T, JoinError> {
+        self.fabric.count_event("suspect_reported");
+        joiner.set_last_error(get_error());
+        self.report_suspect(suspect, true);
+        let recent_until = self.fabric.get_time() + get_silence_timeout(&self.fabric);
+        let (mut cancellation, mut previous) = (pin!(cancellation), None::<Tally>);
+        loop {
+            let count = async {
+                if let Some(tally) = &previous {
+                    self.wait_for_next_count(tally, self.fabric.get_time() < recent_until).await;
+                }
+                self.count_reports(suspect).await
+            };
+            let mut tally = match select(cancellation.as_mut(), pin!(count)).await {
+                Either::Left((output, _)) => {
+                    self.report_suspect(suspect, false);
+                    return Ok(output);
+                }
+                Either::Right((tally, _)) => tally?,
+            };
+            let mut error = get_error();
+            // Another incarnation at the address is proof of the loss.
+            tally.has_majority |= matches!(error, JoinError::Restarted { .. });
+            let is_turn = tally.rank == 0 || previous.is_some_and(|it| it.has_majority);
+            if tally.has_majority && is_turn {
+                match self.prepare_eviction(suspect).await {
+                    Ok(change) => self.install_next(joiner, Some(&change)).await?,
+                    Err(refusal @ JoinError::CannotEvict(_)) => {
+                        error = refusal;
+                        if self.has_accepted_change().await? {
+                            self.install_next(joiner, None).await?;
+                        }
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            joiner.set_last_error(error);
+            previous = Some(tally);
+        }
+    }
+
+    /// Most workers report within a few ticks of each other. Once the vote `is_recent` no more, the
+    /// fault is probably one link, or the eviction is refused, and polling slows down.
+    async fn wait_for_next_count(&self, tally: &Tally, is_recent: bool) {
+        let fabric = &self.fabric;
+        // The interval grows with the rank, so the total work is logarithmic in the number of
+        // workers, and one of them is normally done before the next one starts.
+        let step = RANK_DELAY + RANK_ROUND_TRIPS * fabric.get_round_trip();
+        let is_awaiting_majority = is_recent && !tally.has_majority && tally.rank == 0;
+        let delay = async {
+            fabric.sleep((step * 2 * tally.rank).min(MAX_COUNT_INTERVAL)).await;
+            sleep_randomly(fabric, if is_awaiting_majority { POLL_INTERVAL } else { step }).await;
+        };
+        if is_recent {
+            select(pin!(delay), pin!(self.probe_epoch())).await;
+        } else {
+            delay.await;
+        }
+    }
+
+    /// Sends frames more often than the heartbeats do, so that a link fails as soon as another
+    /// worker has raised the epoch.
+    async fn probe_epoch(&self) -> Infallible {
+        let links: Vec<_> = self.list_links().collect();
+        loop {
+            self.fabric.sleep(POLL_INTERVAL).await;
+            _ = links[self.fabric.choose_index(links.len())].1.ping().await;
+        }
+    }
+
     fn get_witness(&self, suspect: usize) -> &OpenLink {
         self.members[usize::from(suspect == 0)].as_ref().expect("only the suspect is missing")
     }
 
     /// Posts the report that `suspect` is unreachable, or withdraws it.
-    pub(super) fn report_suspect(&self, suspect: usize, is_unreachable: bool) {
+    fn report_suspect(&self, suspect: usize, is_unreachable: bool) {
         let witness = self.get_witness(suspect);
         let report = encode_report(self.id, Some(self.configuration.members[suspect].incarnation));
         witness.link.write_word(locate_report(witness.slot), report * u64::from(is_unreachable));
     }
 
-    pub(super) async fn count_reports(&self, suspect: usize) -> Result<Tally, JoinError> {
+    async fn count_reports(&self, suspect: usize) -> Result<Tally, JoinError> {
         let OpenLink { link, slot } = self.get_witness(suspect);
         let mut leases = list_leases(link).await?.leases;
         leases.retain(|lease| lease.ended_for_ms.is_none());
@@ -67,7 +162,7 @@ impl PartialLease {
 
     /// Returns the change that evicts `suspect`, unless that would discard the only complete copy
     /// of a shard. Markers are never cleared, so the result stays valid throughout the epoch.
-    pub(super) async fn prepare_eviction(&self, suspect: usize) -> Result<Change, JoinError> {
+    async fn prepare_eviction(&self, suspect: usize) -> Result<Change, JoinError> {
         let configuration = &self.configuration;
         let member = &configuration.members[suspect];
         let change = Change::Evict { address: member.address.clone() };

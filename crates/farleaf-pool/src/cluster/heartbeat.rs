@@ -11,7 +11,7 @@ use super::error::SessionEnd;
 pub(super) const TICK: Duration = Duration::from_millis(50);
 /// The links without traffic get their heartbeats together, on one of this many ticks.
 const TICKS_PER_HEARTBEAT: u32 = 3;
-const MIN_SILENCE: Duration = Duration::from_millis(600);
+const MIN_SILENCE: Duration = Duration::from_millis(500);
 const MIN_SILENT_ROUND_TRIPS: u32 = 20;
 
 /// Returns how long a member must be silent to be suspected.
@@ -36,11 +36,23 @@ fn get_shifted_time(fabric: &Fabric, lease: LeaseId) -> u64 {
     fabric.get_time().0 + lease.0 % (TICKS_PER_HEARTBEAT * TICK).as_nanos() as u64
 }
 
-/// Sends heartbeats on `link` until it fails or is silent.
-pub(super) async fn monitor_link(fabric: &Fabric, lease: LeaseId, link: &Link) -> SessionEnd {
+/// Sleeps for `duration` of this worker's running time: a pause counts as one tick.
+pub(super) async fn sleep_in_ticks(fabric: &Fabric, duration: Duration) {
+    for _ in 0..duration.div_duration_f64(TICK).ceil() as u32 {
+        fabric.sleep(TICK).await;
+    }
+}
+
+/// Sends heartbeats on `link` until it fails or is silent for the result of `get_timeout`.
+pub(super) async fn monitor_link(
+    fabric: &Fabric,
+    lease: LeaseId,
+    link: &Link,
+    get_timeout: impl Fn() -> Duration,
+) -> SessionEnd {
     let address = link.get_address().to_owned();
-    let (failure, silence) = (link.wait_for_failure(), wait_for_silence(fabric, lease, link));
-    match select(pin!(failure), pin!(silence)).await {
+    let silence = wait_for_silence(fabric, lease, link, get_timeout);
+    match select(pin!(link.wait_for_failure()), pin!(silence)).await {
         Either::Left(_) => {
             let error = link.get_error().expect("the link has failed").clone();
             SessionEnd::LinkFailed { address, error }
@@ -52,17 +64,29 @@ pub(super) async fn monitor_link(fabric: &Fabric, lease: LeaseId, link: &Link) -
     }
 }
 
-/// Counts ticks instead of time, so that a pause of this worker is not blamed on the member.
-async fn wait_for_silence(fabric: &Fabric, lease: LeaseId, link: &Link) -> Duration {
-    let mut silence = Duration::ZERO;
-    while silence < get_silence_timeout(fabric) {
+/// Returns for how long frames have had no reply. It counts ticks instead of time, so that a pause
+/// of this worker is not blamed on the member.
+async fn wait_for_silence(
+    fabric: &Fabric,
+    lease: LeaseId,
+    link: &Link,
+    get_timeout: impl Fn() -> Duration,
+) -> Duration {
+    let (mut silence, mut quiet_tick_count) = (Duration::ZERO, 0);
+    while silence < get_timeout() {
         let earlier_count = link.get_reply_count();
+        let is_awaited = link.get_in_flight_count() + link.get_unsent_count() > 0;
         wait_for_tick(fabric, lease).await;
-        let has_replied = link.get_reply_count() > earlier_count;
-        silence = if has_replied { Duration::ZERO } else { silence + TICK };
+        if link.get_reply_count() > earlier_count {
+            (silence, quiet_tick_count) = (Duration::ZERO, 0);
+            continue;
+        }
+        quiet_tick_count += 1;
+        silence += TICK * u32::from(is_awaited);
         let tick_number = get_shifted_time(fabric, lease) / TICK.as_nanos() as u64;
-        let is_heartbeat_tick = tick_number.is_multiple_of(TICKS_PER_HEARTBEAT.into());
-        if is_heartbeat_tick && !has_replied || silence >= TICKS_PER_HEARTBEAT * TICK {
+        if tick_number.is_multiple_of(TICKS_PER_HEARTBEAT.into())
+            || quiet_tick_count >= TICKS_PER_HEARTBEAT
+        {
             link.ping();
         }
     }

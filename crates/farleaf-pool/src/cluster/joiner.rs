@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{Epoch, Fabric, LeaseId, Timestamp};
+use farleaf_fabric::{Epoch, Fabric, LeaseId, Link, Timestamp};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -17,7 +17,7 @@ use super::contact::{
     limit_request, list_leases, raise_epoch, release_lease, sleep_randomly,
 };
 use super::error::{JoinError, SessionEnd};
-use super::lease::{Lease, OpenLink};
+use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::RecordSlot;
 use super::upkeep::Upkeep;
 
@@ -63,6 +63,8 @@ pub struct Joiner {
     pending_change: RefCell<Option<PendingChange>>,
     /// Own leases that took no node lock, to release through the next connections.
     abandoned_leases: RefCell<Vec<LeaseId>>,
+    /// Connections for the next lease, opened while the present one ends.
+    spare_links: RefCell<Vec<Rc<Link>>>,
     /// Whether a formatted server has ever answered.
     has_seen_pool: Cell<bool>,
     /// Whether some member's copy of the configuration failed its checksum.
@@ -82,6 +84,7 @@ impl Joiner {
             suspect: RefCell::default(),
             pending_change: RefCell::default(),
             abandoned_leases: RefCell::default(),
+            spare_links: RefCell::default(),
             has_seen_pool: Cell::new(false),
             has_seen_damage: Cell::new(false),
             last_error: RefCell::default(),
@@ -162,6 +165,16 @@ impl Joiner {
 
     pub(super) fn clear_suspect(&self) {
         self.suspect.take();
+    }
+
+    /// Connects to the members of `lease`, so that the next survey waits for no handshake.
+    pub(super) fn open_spare_links(&self, lease: &PartialLease) {
+        let links = lease.list_links().map(|(_, link)| self.fabric.connect(link.get_address()));
+        self.spare_links.replace(links.collect());
+    }
+
+    pub(super) fn close_spare_links(&self) {
+        self.spare_links.take();
     }
 
     pub(super) fn abandon_lease(&self, lease: LeaseId) {
@@ -273,8 +286,13 @@ impl Joiner {
             (member_count == 0 || index < member_count) && !self.is_suspect(addresses[index])
         };
         let mut is_pending: Vec<_> = (0..addresses.len()).map(is_awaited).collect();
+        let spare_links = self.spare_links.take();
         let connect = async |(index, address): (usize, &&str)| {
-            (index, Contact::connect(&self.fabric, address).await)
+            let is_usable =
+                |link: &&Rc<Link>| link.get_address() == *address && link.get_error().is_none();
+            let spare = spare_links.iter().find(is_usable).cloned();
+            let link = spare.unwrap_or_else(|| self.fabric.connect(address));
+            (index, Contact::describe_link(&self.fabric, link).await)
         };
         let mut replies: FuturesUnordered<_> = addresses.iter().enumerate().map(connect).collect();
         let (mut contacts, mut error) = (Vec::<Contact>::new(), JoinError::NoAddress);
@@ -315,12 +333,14 @@ impl Joiner {
         let is_member =
             |contact: &&Contact| current.find_member(contact.info.incarnation).is_some();
         let members: Vec<_> = contacts.iter().filter(is_member).cloned().collect();
-        if members.is_empty() {
+        let is_raised = members.iter().any(|member| member.info.epoch > pending.epoch);
+        if members.is_empty() || is_raised && pending.stored.is_none() {
             return;
         }
-        let link = &members[self.fabric.choose_index(members.len())].link;
         let poll_member = async {
             loop {
+                // The epoch of a member that the change removes never rises.
+                let link = &members[self.fabric.choose_index(members.len())].link;
                 let is_ready = match pending.stored {
                     Some(_) => list_leases(link).await.map(|table| count_live_leases(&table) == 0),
                     None => describe_server(link).await.map(|info| info.epoch > pending.epoch),

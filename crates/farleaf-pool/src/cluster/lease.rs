@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Fabric, LeaseId, Link};
@@ -138,13 +139,20 @@ impl PartialLease {
         })
     }
 
+    /// Sends heartbeats until a link fails or is silent for the result of `get_timeout`.
+    pub(super) async fn monitor_links(&self, get_timeout: impl Fn() -> Duration) -> SessionEnd {
+        let monitors = self
+            .list_links()
+            .map(|(_, link)| monitor_link(&self.fabric, self.id, link, &get_timeout));
+        monitors.collect::<FuturesUnordered<_>>().select_next_some().await
+    }
+
     pub(super) async fn run_with_heartbeats<F: Future>(
         &self,
         work: F,
     ) -> Result<F::Output, SessionEnd> {
-        let mut monitors: FuturesUnordered<_> =
-            self.list_links().map(|(_, link)| monitor_link(&self.fabric, self.id, link)).collect();
-        match select(monitors.select_next_some(), pin!(work)).await {
+        let monitors = self.monitor_links(|| get_silence_timeout(&self.fabric));
+        match select(pin!(monitors), pin!(work)).await {
             Either::Left((end, _)) => Err(end),
             Either::Right((output, _)) => Ok(output),
         }

@@ -19,6 +19,7 @@ use super::heartbeat::{TICK, wait_for_tick};
 use super::joiner::Joiner;
 use super::lease::Lease;
 use super::metadata::{ACCEPTOR_WORD, read_word};
+use super::suspicion::monitor_members;
 use super::transfers::Transfers;
 
 /// The mean time between two looks at the transfers, by any workers.
@@ -67,15 +68,15 @@ impl Upkeep {
                 Either::Left((result, _)) => result.is_err(),
                 Either::Right((Err(_), _)) => true,
             };
-            // Every error here is the failure of a link, which its monitor reports.
-            if has_failed {
-                self.lease.fabric.sleep(TICK).await;
+            // The failure of a link is left to the monitor.
+            if has_failed && self.lease.links.iter().any(|link| link.get_error().is_some()) {
+                std::future::pending::<()>().await;
             }
         };
-        let end = self.lease.run_with_heartbeats(work).await.err();
-        let end = end.unwrap_or(SessionEnd::Reconfiguration);
-        joiner.record_session_end(&end);
-        end
+        match select(pin!(monitor_members(&self.lease, joiner)), pin!(work)).await {
+            Either::Left((end, _)) => end,
+            Either::Right(_) => SessionEnd::Reconfiguration,
+        }
     }
 
     /// Works until a change is accepted or a member fails, and then gives up the lease, which must
@@ -125,6 +126,7 @@ impl Upkeep {
             }
         };
         let deadline = joiner.record_pending_change(&self.lease.configuration, stored);
+        joiner.open_spare_links(&self.lease.to_partial());
         self.is_change_pending.set(true);
         self.change_noticed.notify_all();
         fabric.sleep(deadline - fabric.get_time()).await;
