@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 use crate::admission::{AdmissionLimit, MAX_CONGESTED_BYTES};
 use crate::cache::Cache;
 use crate::options::EngineOptions;
-use crate::pending::{PendingTable, RequestId};
+use crate::pending::{Lane, PendingTable, RequestId};
 use crate::range_map::PREFETCH_GROUP;
 use crate::request::{Cause, Completion, Error, Request};
 use crate::statistics::Statistics;
@@ -61,7 +61,7 @@ struct RunningSession {
 
 #[derive(Default)]
 struct SessionControl {
-    /// The session starts no more requests, and ends once the running ones have finished.
+    /// The session starts no more writes, and ends once the running ones have finished.
     is_draining: Cell<bool>,
     changed: Notify,
 }
@@ -85,7 +85,10 @@ pub struct Engine {
     joiner: Rc<Joiner>,
     worker: Rc<WorkerState>,
     phase: Phase,
-    waiting: VecDeque<RequestId>,
+    /// Indexed by [`Lane`].
+    waiting: [VecDeque<RequestId>; 2],
+    /// The lane that starts the next group of requests, if both can.
+    next_lane: Lane,
     admission: AdmissionLimit,
     timeout_check: Option<Sleep>,
     previous_lease: Option<LeaseId>,
@@ -109,7 +112,8 @@ impl Engine {
             joiner,
             worker,
             phase,
-            waiting: VecDeque::new(),
+            waiting: Default::default(),
+            next_lane: Lane::Read,
             admission: AdmissionLimit::default(),
             timeout_check: None,
             previous_lease: None,
@@ -129,7 +133,8 @@ impl Engine {
         } else if pending.get_request_count() >= self.worker.options.max_pending {
             pending.refuse(tag, Error::NotApplied(Cause::Overloaded));
         } else {
-            self.waiting.push_back(pending.add_request(tag, request));
+            let waiting = &mut self.waiting[Lane::for_request(&request) as usize];
+            waiting.push_back(pending.add_request(tag, request));
         }
     }
 
@@ -163,27 +168,27 @@ impl Engine {
                 session.tasks.poll_tasks(context);
                 pending.flush_results();
                 let (now, round_trip) = (self.fabric.get_time(), self.fabric.get_round_trip());
-                let limit = self.admission.update_limit(
-                    now,
-                    round_trip,
-                    pending.get_running_count() + self.waiting.len(),
-                );
+                let limit =
+                    self.admission.update_limit(now, round_trip, pending.get_request_count());
                 let is_congested = self.admission.is_congested(round_trip);
                 let count_awaited_bytes = || {
                     session.lease.links.iter().map(|link| link.count_awaited_bytes()).sum::<usize>()
                 };
-                while !session.control.is_draining.get()
-                    && pending.get_running_count() < limit
+                // An interrupted read runs again, so reads start until the writes have drained.
+                let is_ending = session.control.is_draining.get() || self.joiner.has_suspect();
+                let is_open = [!tree.is_closing.get(), !is_ending];
+                while let Some(lane) =
+                    [self.next_lane, self.next_lane.get_other()].into_iter().find(|&lane| {
+                        is_open[lane as usize]
+                            && !self.waiting[lane as usize].is_empty()
+                            && pending.get_running_count(lane) < limit
+                    })
                     && (!is_congested || count_awaited_bytes() < MAX_CONGESTED_BYTES)
-                    && !self.waiting.is_empty()
                 {
-                    let group_size = self.waiting.len().min(PREFETCH_GROUP);
-                    tree.start_requests(
-                        &self
-                            .waiting
-                            .drain(..group_size)
-                            .collect::<SmallVec<[_; PREFETCH_GROUP]>>(),
-                    );
+                    let waiting = &mut self.waiting[lane as usize];
+                    let group = waiting.drain(..waiting.len().min(PREFETCH_GROUP));
+                    tree.start_requests(&group.collect::<SmallVec<[_; PREFETCH_GROUP]>>());
+                    self.next_lane = lane.get_other();
                 }
                 if self.is_closing
                     && pending.get_request_count() == 0
@@ -197,7 +202,7 @@ impl Engine {
                 pending.flush_results();
                 ready!(end);
                 self.phase = start_joining(&self.joiner);
-                self.waiting = self.worker.pending.reset_running().into();
+                self.waiting = self.worker.pending.reset_running().map(VecDeque::from);
                 self.worker.statistics.borrow_mut().sessions_lost += u64::from(!self.is_closing);
             }
         }
@@ -228,7 +233,7 @@ impl Engine {
             return;
         }
         if self.timeout_check.take().is_some() && pending.fail_timed_out(timeout) {
-            self.waiting.retain(|&id| pending.is_pending(id));
+            self.waiting.iter_mut().for_each(|ids| ids.retain(|&id| pending.is_pending(id)));
             if let Phase::Running(session) = &self.phase {
                 session.tree.drop_timed_out_writes();
             }

@@ -18,13 +18,36 @@ pub(crate) struct RequestId {
     serial: u32,
 }
 
+/// Reads and writes are admitted separately, so that stalled writes block no read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Read,
+    Write,
+}
+
+impl Lane {
+    #[inline]
+    pub(crate) fn for_request(request: &Request) -> Self {
+        match request {
+            Request::Get(_) | Request::Scan { .. } => Self::Read,
+            Request::Write(_) | Request::DeleteRange(_) | Request::Load(_) => Self::Write,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_other(self) -> Self {
+        if self == Self::Read { Self::Write } else { Self::Read }
+    }
+}
+
 struct PendingRequest {
     tag: u64,
     request: Request,
     serial: u32,
     /// When the request was submitted, or last made progress.
     started_at: Timestamp,
-    is_running: bool,
+    /// Set while the request runs in the current session.
+    running_lane: Option<Lane>,
     may_have_applied: bool,
 }
 
@@ -37,7 +60,8 @@ struct State {
     results: Vec<(RequestId, Result<Response, Error>, Option<u32>)>,
     completions: VecDeque<Completion>,
     next_serial: u32,
-    running_count: usize,
+    /// Indexed by [`Lane`].
+    running_counts: [usize; 2],
 }
 
 impl State {
@@ -93,8 +117,8 @@ impl PendingTable {
         state.requests.len() - state.free_indexes.len()
     }
 
-    pub(crate) fn get_running_count(&self) -> usize {
-        self.state.borrow().running_count
+    pub(crate) fn get_running_count(&self, lane: Lane) -> usize {
+        self.state.borrow().running_counts[lane as usize]
     }
 
     #[inline]
@@ -107,7 +131,7 @@ impl PendingTable {
             request,
             serial,
             started_at,
-            is_running: false,
+            running_lane: None,
             may_have_applied: false,
         };
         let index = state.free_indexes.pop().unwrap_or_else(|| {
@@ -125,9 +149,10 @@ impl PendingTable {
     #[inline]
     pub(crate) fn mark_running(&self, id: RequestId) -> bool {
         let mut state = self.state.borrow_mut();
-        let is_pending = state.find_mut(id).map(|pending| pending.is_running = true).is_some();
-        state.running_count += usize::from(is_pending);
-        is_pending
+        let Some(pending) = state.find_mut(id) else { return false };
+        let lane = *pending.running_lane.insert(Lane::for_request(&pending.request));
+        state.running_counts[lane as usize] += 1;
+        true
     }
 
     /// Returns the request, unless it has timed out.
@@ -187,12 +212,15 @@ impl PendingTable {
             if let Some(later) = remaining.as_slice().get(PREFETCH_DISTANCE) {
                 state.prefetch_request(later.0);
             }
-            let Some(&mut PendingRequest { tag, started_at, is_running, .. }) = state.find_mut(id)
+            let Some(&mut PendingRequest { tag, started_at, running_lane, .. }) =
+                state.find_mut(id)
             else {
                 continue;
             };
             state.remove_request(id);
-            state.running_count -= usize::from(is_running);
+            if let Some(lane) = running_lane {
+                state.running_counts[lane as usize] -= 1;
+            }
             let round_trips =
                 round_trips.unwrap_or(((now.0 - started_at.0) as f32 / round_trip_ns + 0.5) as u32);
             state.completions.push_back(Completion { tag, result, round_trips });
@@ -235,16 +263,17 @@ impl PendingTable {
     }
 
     /// After the end of a session: fails the requests that may have taken effect, since a write
-    /// never runs twice, and returns the others.
-    pub(crate) fn reset_running(&self) -> Vec<RequestId> {
+    /// never runs twice, and returns the others by [`Lane`].
+    pub(crate) fn reset_running(&self) -> [Vec<RequestId>; 2] {
         self.flush_results();
         let uncertain = self.state.borrow().list_ids(|pending| pending.may_have_applied);
         if !self.fabric.has_bug(SeededBug("rerun-uncertain-writes")) {
             uncertain.into_iter().for_each(|id| self.fail(id, Cause::LeaseLost));
         }
         let mut state = self.state.borrow_mut();
-        state.running_count = 0;
-        state.requests.iter_mut().flatten().for_each(|pending| pending.is_running = false);
-        state.list_ids(|_| true)
+        state.running_counts = [0; 2];
+        state.requests.iter_mut().flatten().for_each(|pending| pending.running_lane = None);
+        [Lane::Read, Lane::Write]
+            .map(|lane| state.list_ids(|pending| Lane::for_request(&pending.request) == lane))
     }
 }

@@ -127,6 +127,13 @@ impl Joiner {
         self.last_error.borrow().clone()
     }
 
+    /// Returns whether a member is suspected. The session may then end at any moment, so a write
+    /// that starts now would probably have an unknown outcome.
+    #[inline]
+    pub fn has_suspect(&self) -> bool {
+        self.suspect.borrow().is_some()
+    }
+
     pub(super) fn get_last_join_duration(&self) -> Duration {
         self.last_join_duration.get()
     }

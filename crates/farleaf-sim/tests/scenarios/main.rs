@@ -4,6 +4,7 @@ mod costs;
 mod crash_points;
 mod degraded;
 mod delegation;
+mod failover;
 mod fencing;
 mod limits;
 mod rare_branches;
