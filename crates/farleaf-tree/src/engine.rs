@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use farleaf_fabric::{Epoch, Fabric, LeaseId, Notify, Sleep, TaskSet};
 use farleaf_pool::Session;
-use farleaf_pool::cluster::{JoinError, Joiner, Lease, Supervisor};
+use farleaf_pool::cluster::{JoinError, Joiner, Lease, SessionEnd, Supervisor};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, LocalBoxFuture, select};
@@ -52,6 +52,7 @@ pub enum EngineState {
 
 struct RunningSession {
     lease: Rc<Lease>,
+    supervisor: Rc<Supervisor>,
     tree: Rc<Tree>,
     tasks: TaskSet,
     /// Completes when the session must end.
@@ -61,8 +62,8 @@ struct RunningSession {
 
 #[derive(Default)]
 struct SessionControl {
-    /// The session starts no more writes, and ends once the running ones have finished.
-    is_draining: Cell<bool>,
+    /// The engine is closing and has no request left.
+    is_finished: Cell<bool>,
     changed: Notify,
 }
 
@@ -174,9 +175,7 @@ impl Engine {
                 let count_awaited_bytes = || {
                     session.lease.links.iter().map(|link| link.count_awaited_bytes()).sum::<usize>()
                 };
-                // An interrupted read runs again, so reads start until the writes have drained.
-                let is_ending = session.control.is_draining.get() || self.joiner.has_suspect();
-                let is_open = [!tree.is_closing.get(), !is_ending];
+                let is_open = [true, session.supervisor.accepts_writes()];
                 while let Some(lane) =
                     [self.next_lane, self.next_lane.get_other()].into_iter().find(|&lane| {
                         is_open[lane as usize]
@@ -192,7 +191,7 @@ impl Engine {
                 }
                 if self.is_closing
                     && pending.get_request_count() == 0
-                    && !session.control.is_draining.replace(true)
+                    && !session.control.is_finished.replace(true)
                 {
                     session.control.changed.notify_all();
                 }
@@ -216,11 +215,19 @@ impl Engine {
         let session = Session::start(lease.clone(), supervisor.clone(), tasks.get_spawner());
         let tree = Tree::start(self.worker.clone(), session, previous_lease);
         let control = Rc::<SessionControl>::default();
+        tasks.get_spawner().spawn(drain_writes(tree.clone(), supervisor.clone()));
         // A task of its own is polled only when it is woken.
         let (sender, receiver) = oneshot::channel();
-        let supervision = supervise_session(tree.clone(), supervisor, control.clone());
+        let supervision = supervise_session(tree.clone(), supervisor.clone(), control.clone());
         tasks.get_spawner().spawn(supervision.map(|()| _ = sender.send(())));
-        RunningSession { lease, tree, tasks, end: receiver.map(|_| ()).boxed_local(), control }
+        RunningSession {
+            lease,
+            supervisor,
+            tree,
+            tasks,
+            end: receiver.map(|_| ()).boxed_local(),
+            control,
+        }
     }
 
     fn check_timeouts(&mut self, context: &mut Context<'_>) {
@@ -278,22 +285,30 @@ fn start_joining(joiner: &Rc<Joiner>) -> Phase {
     Phase::Joining(Box::pin(async move { joiner.join().await }))
 }
 
-/// Returns when the session has failed, or has ended gracefully for a close or a planned change.
+/// Reports to the proposer of a planned change when the writes of this worker have finished.
+async fn drain_writes(tree: Rc<Tree>, supervisor: Rc<Supervisor>) {
+    supervisor.wait_for_planned_change().await;
+    while tree.worker.pending.get_running_count(Lane::Write) > 0 {
+        tree.session.back_off(0).await;
+    }
+    supervisor.report_drained();
+}
+
+/// Returns when the lease has ended, or the session has closed gracefully.
 async fn supervise_session(
     tree: Rc<Tree>,
     supervisor: Rc<Supervisor>,
     control: Rc<SessionControl>,
 ) {
-    let drain = async {
-        let close = control.changed.wait_until(|| control.is_draining.get());
-        select(pin!(close), pin!(supervisor.wait_for_planned_change())).await;
-        control.is_draining.set(true);
+    let close = async {
+        control.changed.wait_until(|| control.is_finished.get()).await;
         if tree.fabric.run_with_timeout(CLOSE_TIMEOUT, tree.close()).await.is_none() {
             tree.fabric.count_event("close_timed_out");
         }
     };
-    if let Either::Right((end, _)) = select(pin!(drain), pin!(supervisor.clone().run())).await
+    if let Either::Right((end, _)) = select(pin!(close), pin!(supervisor.run())).await
         && !tree.is_closing.get()
+        && end != SessionEnd::Reconfiguration
     {
         tree.fabric.count_event("session_failed");
         tracing::warn!(lease = tree.session.get_lease_id().0, "the session has ended: {end}");

@@ -11,7 +11,7 @@ use farleaf_pool::{Allocator, Mailbox, Session};
 
 use crate::cache::Cache;
 use crate::options::EngineOptions;
-use crate::pending::{Lane, PendingTable, RequestId};
+use crate::pending::{PendingTable, RequestId};
 use crate::read::ReadState;
 use crate::request::Request;
 use crate::statistics::Statistics;
@@ -114,11 +114,8 @@ impl Tree {
         update(&mut self.worker.statistics.borrow_mut());
     }
 
-    /// Finishes the running writes, then gives up every lock, claim and mailbox stream.
+    /// Gives up every lock, claim and mailbox stream. No request may be running.
     pub(crate) async fn close(self: &Rc<Self>) {
-        while self.worker.pending.get_running_count(Lane::Write) > 0 {
-            self.session.back_off(0).await;
-        }
         self.fabric.run_with_timeout(COMPACTION_TIMEOUT, self.wait_for_compactions()).await;
         self.is_closing.set(true);
         self.mailbox.stop_receiving().await;

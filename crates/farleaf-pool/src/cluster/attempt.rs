@@ -19,11 +19,11 @@ use super::contact::{
     sleep_randomly,
 };
 use super::error::JoinError;
-use super::eviction::abstain_from_votes;
 use super::heartbeat::{get_silence_timeout, monitor_link};
 use super::joiner::{Discovery, Joiner};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::Record;
+use super::report::Report;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
@@ -167,7 +167,7 @@ impl<'a> Attempt<'a> {
             }
         };
         if self.mode == Mode::Observer {
-            abstain_from_votes(id, &open);
+            Report::Abstention.post(id, &open);
         }
         if self.joiner.is_suspect(&self.get_member(member).address) {
             self.joiner.clear_suspect();
@@ -297,10 +297,9 @@ impl<'a> Attempt<'a> {
         self.start_session().await
     }
 
-    /// Returns the complete lease, unless the configuration is about to change.
+    /// Returns the complete lease.
     async fn start_session(&self) -> Result<Lease, JoinError> {
         let lease = self.get_lease();
-        let epoch = lease.configuration.epoch;
         let record = Record::from_configuration(&lease.configuration);
         if self.joiner.has_seen_damage.take() {
             lease.list_links().for_each(|(_, link)| drop(record.write(link)));
@@ -308,16 +307,7 @@ impl<'a> Attempt<'a> {
         let repairs =
             try_join_all(lease.list_links().map(|(_, link)| record.write_if_absent(link)));
         let (_, is_changing) = futures::try_join!(repairs, lease.has_accepted_change())?;
-        if is_changing && !self.fabric.has_bug(SeededBug("open-in-later-epoch")) {
-            if self.joiner.has_awaited_change(epoch) {
-                self.fabric.count_event("interrupted_change_resumed");
-                lease.install_next(self.joiner, None).await?;
-            } else {
-                self.joiner.record_pending_change(&lease.configuration, None);
-            }
-            return Err(JoinError::Reconfiguring);
-        }
-        let lease = lease.to_complete().expect("no member is missing");
+        let lease = Lease { is_changing, ..lease.to_complete().expect("no member is missing") };
         // Only a live lease can recover an ended one. If live leases took every slot, an epoch
         // change would end them all and leave no slot for that.
         let (link, max_live_count) = (&lease.links[0], lease.scratch_slot_count * 3 / 4);

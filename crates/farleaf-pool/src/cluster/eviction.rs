@@ -1,25 +1,22 @@
 //! The vote that precedes an eviction.
 //!
-//! Each lease has one report word on each member, indexed by its scratch slot. The reports about a
-//! suspect are collected on the first other member, the *witness*.
+//! The reports about a suspect are collected on the first other member, the *witness*.
 
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use farleaf_fabric::control::LeaseInfo;
-use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Incarnation, LeaseId, SeededBug};
+use farleaf_fabric::SeededBug;
 use futures::future::{Either, select};
 
 use super::change::Change;
 use super::configuration::Purpose;
-use super::contact::{list_leases, sleep_randomly};
+use super::contact::sleep_randomly;
 use super::error::{ChangeError, JoinError};
 use super::heartbeat::get_silence_timeout;
 use super::joiner::Joiner;
 use super::lease::{OpenLink, PartialLease};
-use super::metadata::{locate_report, wait_for_verb};
+use super::report::{Report, read_reports};
 
 /// While a vote is recent, the first voter counts and the others probe the epoch this often.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -27,17 +24,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RANK_DELAY: Duration = Duration::from_millis(20);
 const RANK_ROUND_TRIPS: u32 = 12;
 const MAX_COUNT_INTERVAL: Duration = Duration::from_secs(2);
-
-/// Returns a report word. It includes the lease id, so the next user of the slot does not inherit
-/// it. A report without a suspect is an abstention.
-fn encode_report(lease: LeaseId, suspect: Option<Incarnation>) -> u64 {
-    lease.0 ^ suspect.map_or(0, |incarnation| incarnation.0 | 1 << 63)
-}
-
-/// Posts the report of a lease that only observes, so that it never blocks an eviction.
-pub(super) fn abstain_from_votes(lease: LeaseId, open: &OpenLink) {
-    open.link.write_word(locate_report(open.slot), encode_report(lease, None));
-}
 
 /// The state of the vote on one suspect.
 struct Tally {
@@ -61,8 +47,9 @@ impl PartialLease {
         cancellation: impl Future<Output = T>,
     ) -> Result<T, JoinError> {
         self.fabric.count_event("suspect_reported");
+        tracing::debug!(evidence = %get_error(), "reporting a member");
         joiner.set_last_error(get_error());
-        self.report_suspect(suspect, true);
+        self.create_report(suspect).post(self.id, self.get_witness(suspect));
         let recent_until = self.fabric.get_time() + get_silence_timeout(&self.fabric);
         let (mut cancellation, mut previous) = (pin!(cancellation), None::<Tally>);
         loop {
@@ -74,7 +61,7 @@ impl PartialLease {
             };
             let mut tally = match select(cancellation.as_mut(), pin!(count)).await {
                 Either::Left((output, _)) => {
-                    self.report_suspect(suspect, false);
+                    Report::None.post(self.id, self.get_witness(suspect));
                     return Ok(output);
                 }
                 Either::Right((tally, _)) => tally?,
@@ -121,7 +108,7 @@ impl PartialLease {
 
     /// Sends frames more often than the heartbeats do, so that a link fails as soon as another
     /// worker has raised the epoch.
-    async fn probe_epoch(&self) -> Infallible {
+    pub(super) async fn probe_epoch(&self) -> Infallible {
         let links: Vec<_> = self.list_links().collect();
         loop {
             self.fabric.sleep(POLL_INTERVAL).await;
@@ -133,31 +120,20 @@ impl PartialLease {
         self.members[usize::from(suspect == 0)].as_ref().expect("only the suspect is missing")
     }
 
-    /// Posts the report that `suspect` is unreachable, or withdraws it.
-    fn report_suspect(&self, suspect: usize, is_unreachable: bool) {
-        let witness = self.get_witness(suspect);
-        let report = encode_report(self.id, Some(self.configuration.members[suspect].incarnation));
-        witness.link.write_word(locate_report(witness.slot), report * u64::from(is_unreachable));
-    }
-
     async fn count_reports(&self, suspect: usize) -> Result<Tally, JoinError> {
         let OpenLink { link, slot } = self.get_witness(suspect);
-        let mut leases = list_leases(link).await?.leases;
-        leases.retain(|lease| lease.ended_for_ms.is_none());
-        let slot_count = leases.last().map_or(0, |lease| lease.slot as usize + 1);
-        let words =
-            wait_for_verb(link, link.read(locate_report(0), slot_count * WORD_BYTES)).await?;
-        let has_reported = |lease: &LeaseInfo, suspect| {
-            words.get_word(lease.slot as usize) == encode_report(lease.id, suspect)
-        };
-        leases.retain(|lease| !has_reported(lease, None));
-        let voter_count = leases.len();
-        let incarnation = self.configuration.members[suspect].incarnation;
-        leases.retain(|lease| has_reported(lease, Some(incarnation)));
+        let mut voters = read_reports(link).await?;
+        voters.retain(|voter| !voter.has_posted(Report::Abstention));
+        let voter_count = voters.len();
+        voters.retain(|voter| voter.has_posted(self.create_report(suspect)));
         Ok(Tally {
-            has_majority: 2 * leases.len() > voter_count,
-            rank: leases.iter().filter(|lease| lease.slot < *slot).count() as u32,
+            has_majority: 2 * voters.len() > voter_count,
+            rank: voters.iter().filter(|voter| voter.lease.slot < *slot).count() as u32,
         })
+    }
+
+    fn create_report(&self, suspect: usize) -> Report {
+        Report::Suspect(self.configuration.members[suspect].incarnation)
     }
 
     /// Returns the change that evicts `suspect`, unless that would discard the only complete copy

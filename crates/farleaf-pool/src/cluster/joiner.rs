@@ -7,42 +7,23 @@ use std::time::Duration;
 
 use farleaf_fabric::{Epoch, Fabric, LeaseId, Link, Timestamp};
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
 use super::attempt::{Attempt, Mode};
 use super::configuration::Configuration;
 use super::contact::{
-    Contact, count_live_leases, describe_server, generate_lease_id, get_request_timeout,
-    limit_request, list_leases, raise_epoch, release_lease, sleep_randomly,
+    Contact, generate_lease_id, get_request_timeout, limit_request, release_lease, sleep_randomly,
 };
 use super::error::{JoinError, SessionEnd};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::RecordSlot;
-use super::upkeep::Upkeep;
 
 /// After one formatted server has answered, the others get this long.
 const SURVEY_GRACE: Duration = Duration::from_millis(20);
-/// The proposer of a planned change waits at most this long for the sessions to close. A busy
-/// session needs several hundred milliseconds, and a forced close causes unknown outcomes.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The other workers take over from the proposer at a random time between one and two of these
-/// after [`CLOSE_TIMEOUT`].
-const TAKEOVER_DELAY: Duration = Duration::from_millis(100);
-const CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(4);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Beyond this many, unreleased leases are left to the recovery of other workers.
 const MAX_ABANDONED_LEASES: usize = 16;
-
-/// A change that is accepted, while the members are still in `epoch`.
-#[derive(Clone)]
-struct PendingChange {
-    epoch: Epoch,
-    deadline: Timestamp,
-    /// The next configuration, if this worker has stored it on every member.
-    stored: Option<Rc<Configuration>>,
-}
 
 /// The starting point of an [`Attempt`].
 pub(super) struct Discovery {
@@ -60,7 +41,6 @@ pub struct Joiner {
     installed_epoch: Cell<Epoch>,
     /// The address of the member whose failure ended the last lease.
     suspect: RefCell<Option<String>>,
-    pending_change: RefCell<Option<PendingChange>>,
     /// Own leases that took no node lock, to release through the next connections.
     abandoned_leases: RefCell<Vec<LeaseId>>,
     /// Connections for the next lease, opened while the present one ends.
@@ -70,7 +50,9 @@ pub struct Joiner {
     /// Whether some member's copy of the configuration failed its checksum.
     pub(super) has_seen_damage: Cell<bool>,
     last_error: RefCell<Option<JoinError>>,
-    last_join_duration: Cell<Duration>,
+    /// While the configuration has moves: when the last session that took writes ended.
+    stalled_since: Cell<Option<Timestamp>>,
+    last_write_stall: Cell<Duration>,
 }
 
 impl Joiner {
@@ -82,35 +64,33 @@ impl Joiner {
             configuration: RefCell::default(),
             installed_epoch: Cell::default(),
             suspect: RefCell::default(),
-            pending_change: RefCell::default(),
             abandoned_leases: RefCell::default(),
             spare_links: RefCell::default(),
             has_seen_pool: Cell::new(false),
             has_seen_damage: Cell::new(false),
             last_error: RefCell::default(),
-            last_join_duration: Cell::default(),
+            stalled_since: Cell::default(),
+            last_write_stall: Cell::default(),
         }
     }
 
     /// Returns a new lease on every member of the current configuration. It retries without
-    /// limit, finishes interrupted reconfigurations, evicts a lost member, and runs a batch of moves.
+    /// limit, and evicts a lost member.
     ///
     /// A joiner stays with the first pool that it finds, even if its servers are formatted again.
     pub async fn join(&self) -> Rc<Lease> {
-        let (started_at, mut retry_delay) = (self.fabric.get_time(), Duration::ZERO);
+        let started_at = self.stalled_since.take().unwrap_or(self.fabric.get_time());
+        let mut retry_delay = Duration::ZERO;
         loop {
             let error = match self.run_attempt(Mode::Participant).await {
-                // A session could not close gracefully while its writes wait for a moving shard.
-                Ok(lease) if lease.configuration.has_moves() => {
-                    self.set_last_error(JoinError::Reconfiguring);
-                    Upkeep::new(lease).run_and_close(self).await;
-                    retry_delay = Duration::ZERO;
-                    continue;
-                }
                 Ok(lease) => {
+                    tracing::debug!(epoch = lease.configuration.epoch.0, "joined the pool");
                     self.last_error.take();
                     self.suspect.take();
-                    self.last_join_duration.set(self.fabric.get_time() - started_at);
+                    match lease.configuration.has_moves() {
+                        true => self.stalled_since.set(Some(started_at)),
+                        false => self.last_write_stall.set(self.fabric.get_time() - started_at),
+                    }
                     return lease;
                 }
                 Err(error) => error,
@@ -127,15 +107,14 @@ impl Joiner {
         self.last_error.borrow().clone()
     }
 
-    /// Returns whether a member is suspected. The session may then end at any moment, so a write
-    /// that starts now would probably have an unknown outcome.
     #[inline]
-    pub fn has_suspect(&self) -> bool {
+    pub(super) fn has_suspect(&self) -> bool {
         self.suspect.borrow().is_some()
     }
 
-    pub(super) fn get_last_join_duration(&self) -> Duration {
-        self.last_join_duration.get()
+    /// Returns the time between the last two sessions that took writes.
+    pub(super) fn get_last_write_stall(&self) -> Duration {
+        self.last_write_stall.get()
     }
 
     pub(super) fn set_last_error(&self, error: JoinError) {
@@ -191,37 +170,12 @@ impl Joiner {
         }
     }
 
-    /// Records that a change is accepted in `current`, and returns the time at which this worker
-    /// raises the epochs itself.
-    pub(super) fn record_pending_change(
-        &self,
-        current: &Configuration,
-        stored: Option<Rc<Configuration>>,
-    ) -> Timestamp {
-        let (epoch, mut deadline) = (current.epoch, self.fabric.get_time());
-        if !current.has_moves() {
-            deadline = deadline + CLOSE_TIMEOUT;
-        }
-        if stored.is_none() {
-            let delay = TAKEOVER_DELAY + 16 * self.fabric.get_round_trip();
-            deadline = deadline + delay + delay * self.fabric.choose_index(256) as u32 / 256;
-        }
-        self.pending_change.replace(Some(PendingChange { epoch, deadline, stored }));
-        deadline
-    }
-
-    /// Returns whether this worker has already waited for the proposer of a change in `epoch`.
-    pub(super) fn has_awaited_change(&self, epoch: Epoch) -> bool {
-        self.pending_change.borrow().as_ref().is_some_and(|pending| pending.epoch == epoch)
-    }
-
     /// Connects to the known servers, and reads the configuration if it has changed.
     pub(super) async fn discover_pool(&self) -> Result<Discovery, JoinError> {
         let mut contacts = self.survey_servers().await?;
         for lease in self.abandoned_leases.take() {
             contacts.iter().for_each(|contact| drop(release_lease(&contact.link, lease)));
         }
-        self.await_pending_change(&mut contacts).await;
         let known = self.configuration.borrow().clone();
         let known_epoch = known.as_ref().map_or(Epoch(0), |configuration| configuration.epoch);
         // The random order spreads the reads of all workers over the members.
@@ -329,53 +283,6 @@ impl Joiner {
             return Err(error);
         }
         Ok(contacts)
-    }
-
-    /// Waits, without a lease, for the epochs to rise after a planned change. Its proposer raises
-    /// them when the sessions have closed, so that no write in flight gets an unknown outcome.
-    async fn await_pending_change(&self, contacts: &mut Vec<Contact>) {
-        let Some(pending) = self.pending_change.borrow().clone() else { return };
-        let known = self.configuration.borrow().clone();
-        let Some(current) = known.filter(|known| known.epoch == pending.epoch) else { return };
-        let is_member =
-            |contact: &&Contact| current.find_member(contact.info.incarnation).is_some();
-        let members: Vec<_> = contacts.iter().filter(is_member).cloned().collect();
-        let is_raised = members.iter().any(|member| member.info.epoch > pending.epoch);
-        if members.is_empty() || is_raised && pending.stored.is_none() {
-            return;
-        }
-        let poll_member = async {
-            loop {
-                // The epoch of a member that the change removes never rises.
-                let link = &members[self.fabric.choose_index(members.len())].link;
-                let is_ready = match pending.stored {
-                    Some(_) => list_leases(link).await.map(|table| count_live_leases(&table) == 0),
-                    None => describe_server(link).await.map(|info| info.epoch > pending.epoch),
-                };
-                if is_ready != Ok(false) {
-                    return;
-                }
-                self.fabric.sleep(CHANGE_POLL_INTERVAL + self.fabric.get_round_trip()).await;
-            }
-        };
-        self.fabric.run_with_timeout(pending.deadline - self.fabric.get_time(), poll_member).await;
-        let refresh = async |contact: &Contact| {
-            let incarnation = contact.info.incarnation;
-            if let Some(next) = &pending.stored
-                && current.find_member(incarnation).and(next.find_member(incarnation)).is_some()
-            {
-                raise_epoch(&contact.link, incarnation, next.epoch).await.ok()?;
-            }
-            describe_server(&contact.link).await.ok()
-        };
-        let grace = SURVEY_GRACE + 8 * self.fabric.get_round_trip();
-        let refreshes = contacts.iter().map(|c| self.fabric.run_with_timeout(grace, refresh(c)));
-        for (info, contact) in join_all(refreshes).await.into_iter().zip(contacts) {
-            contact.info = info.flatten().unwrap_or(contact.info);
-        }
-        if let Some(next) = pending.stored {
-            self.record_installation(next);
-        }
     }
 }
 

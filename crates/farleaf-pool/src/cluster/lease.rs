@@ -34,6 +34,8 @@ pub struct Lease {
     pub scratch_slot_count: u32,
     /// Size of a scratch slot.
     pub scratch_slot_bytes: u32,
+    /// Whether the next configuration was already accepted when the lease opened.
+    pub(super) is_changing: bool,
 }
 
 impl Lease {
@@ -136,6 +138,7 @@ impl PartialLease {
             slots,
             scratch_slot_count: self.configuration.scratch_slot_count,
             scratch_slot_bytes: self.configuration.scratch_slot_bytes,
+            is_changing: false,
         })
     }
 

@@ -37,8 +37,20 @@ impl Supervisor {
         self.upkeep.transfers.wait_until_writable(shard).await;
     }
 
-    /// Waits until a next configuration is accepted. The caller then has about 1 s to finish
-    /// its writes and close the links, before the new epoch ends the lease.
+    /// Returns whether a write may start. Otherwise the session is about to end, and the outcome of
+    /// the write would probably be unknown.
+    #[inline]
+    pub fn accepts_writes(&self) -> bool {
+        self.upkeep.is_steady() && !self.joiner.has_suspect()
+    }
+
+    /// Lets a planned change end the lease. The caller has no write in flight, and starts none.
+    pub fn report_drained(&self) {
+        self.upkeep.report_drained();
+    }
+
+    /// Waits until a next configuration is accepted. The caller then has about 1 s to finish its
+    /// writes and call [`Supervisor::report_drained`].
     pub async fn wait_for_planned_change(&self) {
         self.upkeep.wait_for_accepted_change().await;
     }

@@ -37,6 +37,7 @@ pub(super) async fn monitor_members(lease: &Lease, joiner: &Joiner) -> SessionEn
         joiner.record_session_end(&alarm);
         let suspect = alarm.get_suspect().and_then(|it| lease.configuration.find_address(it));
         let Some(suspect) = suspect else { return alarm };
+        tracing::debug!(%alarm, "a member is suspected");
         others.members[suspect] = None;
         let suspicion = Suspicion { joiner, others: &others, suspect, link: &lease.links[suspect] };
         match others.run_with_heartbeats(suspicion.reach_verdict()).await {

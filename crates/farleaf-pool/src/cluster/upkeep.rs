@@ -35,6 +35,7 @@ pub(super) struct Upkeep {
     lease: Rc<Lease>,
     /// Whether the lease also serves requests.
     is_session: bool,
+    has_moves: bool,
     pub(super) transfers: Transfers,
     /// The planned change that this worker wants to propose.
     proposal: RefCell<Option<Change>>,
@@ -47,11 +48,12 @@ impl Upkeep {
     pub(super) fn new(lease: Rc<Lease>) -> Self {
         Self {
             transfers: Transfers::new(lease.clone()),
+            is_change_pending: Cell::new(lease.is_changing),
+            has_moves: lease.configuration.has_moves(),
             lease,
             is_session: false,
             proposal: RefCell::default(),
             proposal_added: Notify::default(),
-            is_change_pending: Cell::new(false),
             change_noticed: Notify::default(),
         }
     }
@@ -74,17 +76,27 @@ impl Upkeep {
             }
         };
         match select(pin!(monitor_members(&self.lease, joiner)), pin!(work)).await {
-            Either::Left((end, _)) => end,
-            Either::Right(_) => SessionEnd::Reconfiguration,
+            Either::Left((end, _)) if end.get_suspect().is_some() || self.is_steady() => end,
+            _ => SessionEnd::Reconfiguration,
         }
     }
 
-    /// Works until a change is accepted or a member fails, and then gives up the lease, which must
-    /// have taken no node lock.
+    /// Works until the lease ends, and then gives it up. It must have taken no node lock.
     pub(super) async fn run_and_close(&self, joiner: &Joiner) {
-        select(pin!(self.run(joiner)), pin!(self.wait_for_accepted_change())).await;
+        self.report_drained();
+        self.run(joiner).await;
         self.lease.links.iter().for_each(|link| link.close());
         joiner.abandon_lease(self.lease.id);
+    }
+
+    /// Returns whether the epoch has no batch of moves, and no accepted change.
+    #[inline]
+    pub(super) fn is_steady(&self) -> bool {
+        !self.is_change_pending.get() && !self.has_moves
+    }
+
+    pub(super) fn report_drained(&self) {
+        self.lease.to_partial().report_drained();
     }
 
     pub(super) async fn wait_for_accepted_change(&self) {
@@ -101,12 +113,15 @@ impl Upkeep {
         self.proposal_added.notify_all();
     }
 
-    /// Reads the acceptor words in turn and runs this worker's ballots. Once a change is accepted,
-    /// it returns at the time when this worker should install it.
+    /// Reads the acceptor words in turn and runs this worker's ballots. It returns once it has
+    /// installed an accepted change.
     async fn watch_changes(&self, joiner: &Joiner) -> Result<(), JoinError> {
         let (fabric, epoch) = (&self.lease.fabric, self.lease.configuration.epoch);
         let (mut highest_promise, mut quiet_from) = (0, fabric.get_time());
         let stored = loop {
+            if self.lease.is_changing {
+                break None;
+            }
             select(wait_for_tick(fabric, self.lease.id), self.proposal_added.wait()).await;
             let link = &self.lease.links[fabric.choose_index(self.lease.links.len())];
             let state = AcceptorState::decode(read_word(link, ACCEPTOR_WORD).await?, epoch);
@@ -125,15 +140,9 @@ impl Upkeep {
                 break Some(next);
             }
         };
-        let deadline = joiner.record_pending_change(&self.lease.configuration, stored);
-        joiner.open_spare_links(&self.lease.to_partial());
         self.is_change_pending.set(true);
         self.change_noticed.notify_all();
-        fabric.sleep(deadline - fabric.get_time()).await;
-        if !self.lease.configuration.has_moves() {
-            fabric.count_event("planned_change_forced");
-        }
-        Ok(())
+        self.lease.to_partial().install_accepted_change(joiner, stored).await
     }
 
     async fn run_ballot(&self) -> Result<Option<Rc<Configuration>>, JoinError> {
@@ -183,7 +192,7 @@ impl Upkeep {
     /// Leaves the sessions most of the time, if the next change stops them.
     async fn wait_between_batches(&self, joiner: &Joiner) -> Result<(), JoinError> {
         let fabric = &self.lease.fabric;
-        let stall = joiner.get_last_join_duration().min(MAX_COUNTED_STALL);
+        let stall = joiner.get_last_write_stall().min(MAX_COUNTED_STALL);
         if self.lease.configuration.apply(&Change::Advance).is_ok_and(|next| next.has_moves()) {
             fabric.sleep(stall).await;
             if self.is_session || self.count_live_leases().await? > 1 {

@@ -55,17 +55,18 @@ impl Worker {
             self.lease.replace(Some(lease.clone()));
             self.session_count.update(|count| count + 1);
             let supervisor = Supervisor::new(self.joiner.clone(), lease.clone());
-            let is_closed = Cell::new(false);
+            let is_drained = Cell::new(false);
             let work = async {
-                select(
-                    pin!(self.write(&lease, &supervisor)),
-                    pin!(supervisor.wait_for_planned_change()),
-                )
-                .await;
-                is_closed.set(true);
+                if supervisor.accepts_writes() {
+                    let change = supervisor.wait_for_planned_change();
+                    select(pin!(self.write(&lease, &supervisor)), pin!(change)).await;
+                }
+                is_drained.set(true);
+                supervisor.report_drained();
+                std::future::pending::<()>().await;
             };
             select(pin!(supervisor.clone().run()), pin!(work)).await;
-            self.interrupted_count.update(|count| count + u32::from(!is_closed.get()));
+            self.interrupted_count.update(|count| count + u32::from(!is_drained.get()));
             self.lease.take();
             lease.links.iter().for_each(|link| link.close());
         }
