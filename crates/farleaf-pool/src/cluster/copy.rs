@@ -46,8 +46,8 @@ struct ShardCopy<'a> {
     nodes: Range<u32>,
 }
 
-/// Makes the target of `transfer` equal to the shard's primary, or zero for a staged shard, with
-/// zero lock words. The caller holds the copy lock.
+/// Makes the target of `transfer` equal to the shard's primary in its tables and used nodes, or
+/// empty for a staged shard, with zero lock words. The caller holds the copy lock.
 pub(super) async fn fill_target(lease: &Lease, transfer: &Transfer) -> Result<(), JoinError> {
     let geometry = lease.configuration.geometry;
     let first = geometry.get_first_node(transfer.shard).0;
@@ -57,8 +57,14 @@ pub(super) async fn fill_target(lease: &Lease, transfer: &Transfer) -> Result<()
         Purpose::Replicate | Purpose::Move(_) => copy.find_used_nodes().await?,
     };
     let is_dirty = transfer.is_dirty && !lease.fabric.has_bug(SeededBug("skip-zeroing"));
-    let runs = list_runs(NodeId(first), &is_used).filter(|run| run.is_used || is_dirty);
-    copy.write_runs(transfer.target, runs).await?;
+    // No pointer leads to an unused node, and a checksum is bound to its pointer. So of the old
+    // content of an extent, only the tables and the lock words could be taken for the shard's.
+    let used_runs = list_runs(NodeId(first), &is_used).filter(|run| run.is_used);
+    let tables = copy.nodes.clone().step_by(GROUP_NODES as usize);
+    let stale_tables = tables.filter(|node| is_dirty && !is_used[(node - first) as usize]);
+    let zero_runs =
+        stale_tables.map(|node| Run { first: NodeId(node), node_count: 1, is_used: false });
+    copy.write_runs(transfer.target, used_runs.chain(zero_runs)).await?;
     if is_dirty {
         lease.fabric.count_event("dirty_extent_zeroed");
         for (address, length) in copy.list_lock_chunks(transfer.target) {

@@ -15,15 +15,15 @@ use super::contact::sleep_randomly;
 use super::error::JoinError;
 use super::joiner::Joiner;
 use super::lease::{OpenLink, PartialLease};
-use super::report::{Report, read_reports};
+use super::report::{Report, Reporter, read_reports};
 
 /// The proposer waits at most this long for the other workers to drain.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// Replaces [`DRAIN_TIMEOUT`] while a shard has no backup, since its writes cannot finish.
 const DEGRADED_DRAIN_TIMEOUT: Duration = Duration::from_millis(50);
-/// The other workers take over from the proposer at a random time between one and two of these
-/// after its timeout.
-const TAKEOVER_DELAY: Duration = Duration::from_millis(100);
+/// After that timeout, the other workers take over from the proposer one by one, at intervals of this
+/// time and [`TAKEOVER_ROUND_TRIPS`].
+const TAKEOVER_INTERVAL: Duration = Duration::from_millis(50);
 const TAKEOVER_ROUND_TRIPS: u32 = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -47,11 +47,7 @@ impl PartialLease {
     ) -> Result<(), JoinError> {
         joiner.open_spare_links(self);
         let Some(next) = stored else { return self.take_over_change(joiner).await };
-        let drain =
-            self.fabric.run_with_timeout(self.get_drain_timeout(), self.wait_until_drained());
-        if drain.await.transpose()?.is_none() && !self.configuration.has_moves() {
-            self.fabric.count_event("planned_change_forced");
-        }
+        self.wait_for_drain().await?;
         joiner.record_installation(next.clone());
         self.raise_epochs(&next).await
     }
@@ -67,28 +63,41 @@ impl PartialLease {
         }
     }
 
-    async fn wait_until_drained(&self) -> Result<(), JoinError> {
-        loop {
-            let reports = read_reports(&self.get_drain_witness().link).await?;
-            if reports
-                .iter()
-                .all(|it| it.has_posted(Report::Drained) || it.has_posted(Report::Abstention))
-            {
-                return Ok(());
+    async fn wait_for_drain(&self) -> Result<(), JoinError> {
+        let is_drained =
+            |it: &Reporter| it.has_posted(Report::Drained) || it.has_posted(Report::Abstention);
+        let poll_reports = async {
+            while !read_reports(&self.get_drain_witness().link).await?.iter().all(is_drained) {
+                self.fabric.sleep(POLL_INTERVAL).await;
             }
-            self.fabric.sleep(POLL_INTERVAL).await;
-        }
+            Ok(())
+        };
+        let timeout = self.get_drain_timeout();
+        self.fabric.run_with_timeout(timeout, poll_reports).await.unwrap_or_else(|| {
+            if !timeout.is_zero() {
+                self.fabric.count_event("planned_change_forced");
+            }
+            Ok(())
+        })
     }
 
-    /// Finishes the change if its proposer does not.
+    /// Finishes the change if its proposer does not. A proposer that has lost its ballot does not
+    /// know that it was the last, so the worker in the lowest slot waits for the drain only.
     async fn take_over_change(&self, joiner: &Joiner) -> Result<(), JoinError> {
-        let delay = TAKEOVER_DELAY + TAKEOVER_ROUND_TRIPS * self.fabric.get_round_trip();
+        let (fabric, OpenLink { link, slot }) = (&self.fabric, self.get_drain_witness());
+        let interval = TAKEOVER_INTERVAL + TAKEOVER_ROUND_TRIPS * fabric.get_round_trip();
         let takeover = async {
-            self.fabric.sleep(self.get_drain_timeout() + delay).await;
+            let is_before =
+                |it: &&Reporter| it.lease.slot < *slot && !it.has_posted(Report::Abstention);
+            let rank = read_reports(link).await?.iter().filter(is_before).count() as u32;
+            match rank {
+                0 => self.wait_for_drain().await?,
+                _ => fabric.sleep(self.get_drain_timeout() + interval * rank).await,
+            }
             loop {
-                sleep_randomly(&self.fabric, delay).await;
                 self.fabric.count_event("interrupted_change_resumed");
                 self.install_next(joiner, None).await?;
+                sleep_randomly(fabric, interval * (rank + 1)).await;
             }
         };
         match select(pin!(takeover), pin!(self.probe_epoch())).await {

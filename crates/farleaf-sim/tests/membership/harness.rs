@@ -10,14 +10,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call};
-use farleaf_fabric::{Address, Fabric, Link, LinkError, ReplyData, Timestamp};
+use farleaf_fabric::{Address, Fabric, Link, LinkError, Timestamp};
 use farleaf_pool::cluster::{
     self, Configuration, JoinError, Joiner, Lease, Replica, Status, Supervisor,
 };
-use farleaf_pool::layout::NodeId;
+use farleaf_pool::layout::{NODE_BYTES, NodeId};
 use farleaf_pool::table::{NodeState, Table, TableEntry};
 use farleaf_sim::{HostId, Network, NetworkOptions, ServerId};
-use futures::future::{join_all, select};
+use futures::future::{join_all, select, try_join};
 
 /// Workers beyond this many only hold leases.
 const MAX_WRITERS: u32 = 8;
@@ -104,20 +104,26 @@ impl Worker {
         let node = NodeId(table_node.0 + 1 + self.index);
         let acknowledged = self.acknowledged.borrow().get(&shard).copied().unwrap_or(0);
         let has_complete_backup = supervisor.is_writable(shard);
-        let read_node = |replica| get_link(replica).read(locate(replica, node), 16);
-        let (primary, backup) = (read_node(replicas.primary), read_node(replicas.backup));
-        let (primary, backup) = (primary.await?, backup.await?);
-        let is_lost = |copy: &ReplyData| {
-            copy.get_word(0) < acknowledged || ![0, u64::from(node.0)].contains(&copy.get_word(1))
+        let own_table = create_table(shard);
+        let read_replica = async |replica| {
+            let link = get_link(replica);
+            let table = link.read(locate(replica, table_node), NODE_BYTES);
+            let words = link.read(locate(replica, node), 16).await?;
+            // A node that was never written can hold the counter of another shard, and a table cannot.
+            let value = if words.get_word(1) == u64::from(node.0) { words.get_word(0) } else { 0 };
+            let table = Table::decode(&table.await?);
+            let is_foreign = table != own_table && table != Table::default();
+            Ok((value, value < acknowledged || is_foreign))
         };
-        if is_lost(&primary) || has_complete_backup && is_lost(&backup) {
+        let ((value, is_primary_lost), (_, is_backup_lost)) =
+            try_join(read_replica(replicas.primary), read_replica(replicas.backup)).await?;
+        if is_primary_lost || has_complete_backup && is_backup_lost {
             self.lost_write_count.update(|count| count + 1);
         }
-        let value = primary.get_word(0);
         supervisor.clone().wait_until_writable(shard).await;
         for replica in [replicas.backup, replicas.primary] {
             if value == 0 {
-                get_link(replica).write(locate(replica, table_node), create_table().as_bytes());
+                get_link(replica).write(locate(replica, table_node), own_table.as_bytes());
             }
             let words = [value + 1, node.0.into()].map(u64::to_le_bytes);
             get_link(replica).write(locate(replica, node), words.as_flattened()).await?;
@@ -127,11 +133,11 @@ impl Worker {
     }
 }
 
-/// Returns a table in which the counters of all writers are in use.
-fn create_table() -> Table {
-    let mut table = Table::default();
+/// Returns a table in which the counters of all writers are in use. It differs for each shard.
+fn create_table(shard: usize) -> Table {
+    let (mut table, generation) = (Table::default(), shard as u32 + 1);
     for index in 1..=MAX_WRITERS {
-        table.set_entry(NodeId(index), TableEntry { generation: 1, state: NodeState::InUse });
+        table.set_entry(NodeId(index), TableEntry { generation, state: NodeState::InUse });
     }
     table
 }
