@@ -111,8 +111,8 @@ impl Worker {
             let words = link.read(locate(replica, node), 16).await?;
             // A node that was never written can hold the counter of another shard, and a table cannot.
             let value = if words.get_word(1) == u64::from(node.0) { words.get_word(0) } else { 0 };
-            let table = Table::decode(&table.await?);
-            let is_foreign = table != own_table && table != Table::default();
+            let generation = Table::decode(&table.await?).get_entry(node).generation;
+            let is_foreign = ![0, own_table.get_entry(node).generation].contains(&generation);
             Ok((value, value < acknowledged || is_foreign))
         };
         let ((value, is_primary_lost), (_, is_backup_lost)) =
@@ -122,7 +122,7 @@ impl Worker {
         }
         supervisor.clone().wait_until_writable(shard).await;
         for replica in [replicas.backup, replicas.primary] {
-            if value == 0 {
+            if acknowledged == 0 {
                 get_link(replica).write(locate(replica, table_node), own_table.as_bytes());
             }
             let words = [value + 1, node.0.into()].map(u64::to_le_bytes);

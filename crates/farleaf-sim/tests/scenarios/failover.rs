@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, ServerId};
+use farleaf_sim::{Cluster, Network, ServerId};
 
 use crate::support::{create_key, create_options, create_value, load_entries};
 
-const ENTRY_COUNT: u64 = 50_000;
+const ENTRY_COUNT: u64 = 10_000;
+const LOST: ServerId = ServerId(3);
 const STEP: Duration = Duration::from_millis(1);
 
 /// The longest latencies of an open-loop load.
@@ -24,12 +25,11 @@ struct Scenario {
 }
 
 impl Scenario {
-    fn start(server_count: usize, worker_count: usize, round_trip: Duration) -> Self {
+    fn start(worker_count: usize, round_trip: Duration) -> Self {
         let mut options = create_options(Some(32), 16);
-        options.server_count = server_count;
+        options.server_count = 5;
         options.network.round_trip = round_trip;
         options.network.jitter_percent = 20;
-        options.network.max_frames_in_flight = 1;
         options.network.memory.scratch_slot_count = 4096;
         options.network.memory.scratch_slot_bytes = 2 << 20;
         let mut cluster = Cluster::new(1, options);
@@ -69,39 +69,62 @@ impl Scenario {
 
     fn finish(mut self) {
         assert_eq!(self.cluster.get_counts().not_applied, 0);
+        if self.cluster.network.get_event_count("admission_chosen")
+            < self.cluster.network.get_event_count("eviction_chosen")
+        {
+            self.cluster.network.restart_server(LOST);
+        }
         self.cluster.finish();
     }
 }
 
+/// Returns the longest latencies after `inject_fault`, for few workers on a fast network and for many
+/// on a slow one.
+fn measure_fault(inject_fault: fn(&mut Network), duration: Duration) -> [Latencies; 2] {
+    [(4, Duration::from_micros(500)), (60, Duration::from_millis(5))].map(
+        |(worker_count, round_trip)| {
+            let mut scenario = Scenario::start(worker_count, round_trip);
+            inject_fault(&mut scenario.cluster.network);
+            let latencies = scenario.run_load(duration);
+            scenario.finish();
+            latencies
+        },
+    )
+}
+
 #[test]
-fn experiment() {
-    let n: usize = std::env::var("N").map_or(200, |it| it.parse().unwrap());
-    for rt in [500, 3000, 11000] {
-        for fault in 0..3 {
-            let mut scenario = Scenario::start(12, n, Duration::from_micros(rt));
-            let server = ServerId(3);
-            let network = &mut scenario.cluster.network;
-            match fault {
-                0 => network.kill_server(server),
-                1 => network.set_server_paused(server, true),
-                _ => network.restart_server(server),
-            };
-            let bytes = |c: &Cluster| {
-                c.get_workers()
-                    .iter()
-                    .map(|&w| c.network.get_fabric(w).get_traffic())
-                    .fold((0, 0), |a, t| (a.0 + t.received_bytes / 1000, a.1 + t.frame_count))
-            };
-            let before = bytes(&scenario.cluster);
-            let latencies = scenario.run_load(Duration::from_secs(if fault == 2 { 3 } else { 1 }));
-            let after = bytes(&scenario.cluster);
-            println!(
-                "{rt} {fault} {latencies:?} {:?} {} kB {} frames preempted {}",
-                scenario.cluster.get_counts(),
-                after.0 - before.0,
-                after.1 - before.1,
-                scenario.cluster.network.get_event_count("ballot_preempted")
-            );
-        }
+fn reads_resume_within_200_ms_of_a_kill() {
+    for latencies in measure_fault(|network| network.kill_server(LOST), Duration::from_secs(1)) {
+        assert!(latencies.read < Duration::from_millis(200), "{latencies:?}");
+        assert!(latencies.insert < Duration::from_millis(500), "{latencies:?}");
     }
+}
+
+#[test]
+fn reads_and_inserts_resume_within_1_s_of_a_pause() {
+    let pause_server = |network: &mut Network| network.set_server_paused(LOST, true);
+    for latencies in measure_fault(pause_server, Duration::from_secs(1)) {
+        assert!(latencies.read.max(latencies.insert) < Duration::from_secs(1), "{latencies:?}");
+    }
+}
+
+#[test]
+fn reads_continue_through_a_readmission_and_its_moves() {
+    for latencies in measure_fault(|network| network.restart_server(LOST), Duration::from_secs(3)) {
+        assert!(latencies.read < Duration::from_millis(200), "{latencies:?}");
+        assert!(latencies.insert < Duration::from_secs(1), "{latencies:?}");
+    }
+}
+
+#[test]
+fn a_short_pause_of_a_server_costs_no_session() {
+    let mut scenario = Scenario::start(4, Duration::from_micros(500));
+    scenario.cluster.network.set_server_paused(LOST, true);
+    scenario.cluster.run_for(Duration::from_millis(450));
+    scenario.cluster.network.set_server_paused(LOST, false);
+    scenario.run_load(Duration::from_secs(1));
+    let network = &scenario.cluster.network;
+    assert!(network.get_event_count("suspect_cleared") > 0);
+    assert_eq!(network.get_event_count("session_failed"), 0);
+    scenario.finish();
 }
