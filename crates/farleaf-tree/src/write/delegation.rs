@@ -4,35 +4,21 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, SeededBug, Timestamp};
 use farleaf_pool::Receiver;
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
+use super::hints::Hints;
 use super::message::{Message, decode_message, encode_answer, encode_release, encode_request};
-use super::operation::{Action, Answer, Operation, Origin};
-use crate::key::{Probe, join_key};
-use crate::range_map::RangeMap;
+use super::operation::{Answer, Operation, Origin};
+use crate::key::Probe;
 use crate::request::{Bytes, Cause, Span};
 use crate::tree::Tree;
 
 /// An unused hint expires after this many linger times of a holder.
 const HINT_LINGERS: u32 = 8;
-const BALANCE_INTERVAL: Duration = Duration::from_millis(100);
-/// A worker hands off a leaf only if it commits this many operations per second beyond its own.
-/// Each handoff makes every sender read the leaf again and wait several round trips.
-const MIN_HANDOFF_SURPLUS: f32 = 30_000.0;
-const CONGESTED_RUN_COUNT: usize = 8;
-const MAX_HANDOFF_ROUND_TRIP: Duration = Duration::from_millis(15);
-
-/// The worker that probably holds the leaves from `low` to the high fence that the hint is under.
-struct Hint {
-    low: Bytes,
-    holder: LeaseId,
-    used_at: Timestamp,
-}
 
 struct SentOperation {
     operation: Operation,
@@ -48,6 +34,10 @@ struct Peer {
     /// Writes that wait while the peer is stalled. If it fails, their outcome is still known.
     deferred: Vec<Operation>,
     first_sequence: u32,
+    /// The first of `sent` is not late before this time, given the latency of its predecessor.
+    expected_at: Timestamp,
+    /// The peer has delegated something since the load was last balanced.
+    is_sending: bool,
     last_received_answer: u32,
     received_count: u32,
     last_sent_answer: u32,
@@ -55,13 +45,12 @@ struct Peer {
 
 #[derive(Default)]
 pub(crate) struct Delegation {
-    hints: RefCell<RangeMap<Hint>>,
+    pub(super) hints: RefCell<Hints>,
     peers: RefCell<FxHashMap<LeaseId, Peer>>,
     /// Operations of other workers that have no answer yet.
     unanswered_count: Cell<usize>,
     /// Writes of this worker since the load was last balanced.
     own_count: Cell<u32>,
-    declined_at: Cell<Option<Timestamp>>,
 }
 
 impl Delegation {
@@ -69,20 +58,15 @@ impl Delegation {
     pub(super) fn count_own_operation(&self) {
         self.own_count.set(self.own_count.get().saturating_add(1));
     }
+
+    pub(super) fn take_own_count(&self) -> u32 {
+        self.own_count.take()
+    }
 }
 
 impl Tree {
     pub(super) fn can_delegate_to(&self, holder: LeaseId) -> bool {
         holder != self.session.get_lease_id() && self.mailbox.is_peer_usable(holder)
-    }
-
-    /// Waits a random time before a lock attempt that follows a decline. A holder hands off several
-    /// leaves at once, and the first sender to hear of it would otherwise take them all.
-    pub(super) async fn stagger_takeover(&self) {
-        let is_recent = |time| self.fabric.get_time() - time < self.fabric.get_round_trip() * 2;
-        if self.delegation.declined_at.get().is_some_and(is_recent) {
-            self.session.back_off(2).await;
-        }
     }
 
     pub(crate) fn has_remote_operations(&self) -> bool {
@@ -94,25 +78,37 @@ impl Tree {
         if let Some(span) = span {
             let low =
                 Bytes::from_slice(if probe.is_before(&span.low) { probe.key } else { &span.low });
-            self.delegation
-                .hints
-                .borrow_mut()
-                .insert(&span.high, Hint { low, holder, used_at: self.fabric.get_time() });
+            let span = Span { low, high: span.high.clone() };
+            self.delegation.hints.borrow_mut().add_hint(
+                &span,
+                holder,
+                self.fabric.get_time(),
+                Default::default(),
+            );
         }
     }
 
-    /// Delegates a local operation if a hint covers it. Otherwise returns it.
+    /// Sends an operation on a leaf that this worker does not hold to where a hint says, or else
+    /// returns it.
     #[inline]
     pub(super) fn delegate_by_hint(self: &Rc<Self>, operation: Operation) -> Option<Operation> {
-        if operation.is_direct || operation.is_remote() {
-            return Some(operation);
-        }
-        let (mut hints, probe) = (self.delegation.hints.borrow_mut(), operation.action.get_probe());
-        let Some(hint) = hints.find_mut(probe).filter(|hint| !probe.is_before(&hint.low)) else {
-            return Some(operation);
+        let (now, probe) = (self.fabric.get_time(), operation.action.get_probe());
+        let mut hints = self.delegation.hints.borrow_mut();
+        let holder = match operation.origin {
+            _ if operation.is_direct => None,
+            Origin::Remote { sender, .. } => {
+                hints.find_successor(probe, now).filter(|&it| it != sender)
+            }
+            _ => hints.find_holder(probe, now),
         };
-        hint.used_at = self.fabric.get_time();
-        self.delegate_operation(hint.holder, operation);
+        drop(hints);
+        match holder {
+            Some(successor) if operation.is_remote() => {
+                return self.redirect_operation(successor, operation);
+            }
+            Some(holder) => self.delegate_operation(holder, operation),
+            None => return Some(operation),
+        }
         None
     }
 
@@ -120,7 +116,7 @@ impl Tree {
     pub(super) fn delegate_operation(&self, holder: LeaseId, operation: Operation) {
         let mut peers = self.delegation.peers.borrow_mut();
         let peer = peers.entry(holder).or_default();
-        if self.is_stalled(peer) && matches!(operation.action, Action::Write(_)) {
+        if self.is_stalled(peer) && operation.is_write() {
             peer.deferred.push(operation);
         } else {
             self.send_operation(holder, peer, operation);
@@ -138,10 +134,13 @@ impl Tree {
         }
     }
 
-    /// Returns whether the answer to the oldest operation at `peer` is overdue.
+    /// Returns whether the answer to the oldest operation at `peer` is overdue. A holder that is only
+    /// slow does not count: its senders would resume one after another, each with a burst of keys that
+    /// are spread over the same leaves, and so with one commit per key.
     #[inline]
     fn is_stalled(&self, peer: &Peer) -> bool {
-        matches!(peer.sent.front(), Some(Some(oldest)) if self.session.is_overdue(oldest.sent_at))
+        self.session.is_overdue(peer.expected_at)
+            && matches!(peer.sent.front(), Some(Some(oldest)) if self.session.is_overdue(oldest.sent_at))
     }
 
     fn send_deferred(&self, holder: LeaseId, peer: &mut Peer) {
@@ -181,13 +180,18 @@ impl Tree {
             Message::Request(action) => {
                 let peer = peers.entry(sender).or_default();
                 let sequence = peer.received_count;
-                peer.received_count = sequence.wrapping_add(1);
+                (peer.received_count, peer.is_sending) = (sequence.wrapping_add(1), true);
                 drop(peers);
                 self.delegation.unanswered_count.set(self.delegation.unanswered_count.get() + 1);
                 self.update_statistics(|statistics| statistics.delegated_served += 1);
                 self.dispatch_operation(Operation::new(
                     action,
-                    Origin::Remote { sender, sequence, was_held: false },
+                    Origin::Remote {
+                        sender,
+                        sequence,
+                        was_held: false,
+                        received_at: self.fabric.get_time(),
+                    },
                 ));
             }
             // It has no answer, so no stream would end and remove an entry in `peers`.
@@ -200,87 +204,61 @@ impl Tree {
                 peer.last_received_answer =
                     peer.last_received_answer.wrapping_add_signed(sequence_step);
                 let index = peer.last_received_answer.wrapping_sub(peer.first_sequence) as usize;
-                let Some(SentOperation { operation, .. }) =
+                let Some(SentOperation { operation, sent_at, .. }) =
                     peer.sent.get_mut(index).and_then(Option::take)
                 else {
                     return;
                 };
+                if index == 0 {
+                    let now = self.fabric.get_time();
+                    peer.expected_at = now + (now - sent_at);
+                }
                 while peer.sent.pop_front_if(|sent| sent.is_none()).is_some() {
                     peer.first_sequence = peer.first_sequence.wrapping_add(1);
                 }
                 drop(peers);
-                if answer == Answer::Declined {
-                    self.delegation.declined_at.set(Some(self.fabric.get_time()));
-                }
-                if !was_held || answer == Answer::Declined {
-                    self.correct_hint(
-                        sender,
-                        operation.action.get_probe(),
-                        answer == Answer::Declined,
-                    );
+                let (hints, probe) = (&self.delegation.hints, operation.action.get_probe());
+                if let Answer::Declined { successor } = answer {
+                    let successor = successor.filter(|&it| self.can_delegate_to(it));
+                    hints.borrow_mut().replace_holder(probe, sender, successor);
+                } else if !was_held {
+                    hints.borrow_mut().cut_hint(probe, sender);
                 }
                 self.deliver_answer(operation, answer);
             }
         }
     }
 
-    /// Drops the hint of a holder that has declined, or cuts off the keys that it did not hold.
-    fn correct_hint(&self, holder: LeaseId, probe: Probe<'_>, is_declined: bool) {
-        let mut hints = self.delegation.hints.borrow_mut();
-        let Some(cursor) = hints.seek(probe) else { return };
-        if hints.get(cursor).holder != holder || probe.is_before(&hints.get(cursor).low) {
-            return;
-        }
-        if is_declined {
-            hints.remove(cursor);
-        } else if let Some(hint) = hints.find_mut(probe) {
-            hint.low = join_key(probe.key, &[0]);
-        }
-    }
-
-    /// Expires hints, and hands a leaf to the other workers while this one commits much more than
-    /// it submits. Otherwise the holder of the first leaf would inherit every run.
-    pub(crate) async fn balance_delegation(self: Rc<Self>) {
-        loop {
-            let interval = BALANCE_INTERVAL.max(self.get_linger());
-            self.session.sleep_coarsely(interval).await;
-            let (now, hint_lifetime) = (self.fabric.get_time(), self.get_linger() * HINT_LINGERS);
-            self.delegation.hints.borrow_mut().retain(|hint| now - hint.used_at < hint_lifetime);
-            for (&holder, peer) in self.delegation.peers.borrow_mut().iter_mut() {
-                // Drops the operations that have timed out.
-                peer.deferred.retain(|operation| self.set_may_apply(operation, false));
-                self.send_deferred(holder, peer);
-            }
-
-            let runs = self.take_run_loads();
-            let own_count = self.delegation.own_count.take();
-            let mut surplus =
-                runs.iter().map(|run| run.1).sum::<u32>().saturating_sub(own_count + own_count / 4);
-            let first_index = self.fabric.choose_index(runs.len().max(1));
-            let mut kept_count = runs.len();
-            // In a congested network every holder works off bursts, and a handoff only adds traffic.
-            // But a holder of many runs may itself be why its round trip is long.
-            let is_congested = self.fabric.get_round_trip() > MAX_HANDOFF_ROUND_TRIP;
-            let min_kept_count = if is_congested { CONGESTED_RUN_COUNT } else { 1 };
-            for &(pointer, count) in runs[first_index..].iter().chain(&runs[..first_index]) {
-                // Handing off a run that is larger than the surplus would only move the imbalance.
-                let is_overloaded = surplus as f32 >= MIN_HANDOFF_SURPLUS * interval.as_secs_f32();
-                if is_overloaded && kept_count > min_kept_count && count <= surplus {
-                    self.fabric.count_event("leaf_handed_off");
-                    self.request_release(pointer);
-                    (surplus, kept_count) = (surplus - count, kept_count - 1);
-                }
+    /// Expires hints and operations. Returns the workers that have delegated since the last call.
+    pub(super) fn tidy_delegation(self: &Rc<Self>) -> Vec<LeaseId> {
+        let hint_lifetime = self.get_linger() * HINT_LINGERS;
+        self.delegation.hints.borrow_mut().remove_unused(self.fabric.get_time(), hint_lifetime);
+        self.decline_stale_operations();
+        let mut senders = Vec::new();
+        for (&lease, peer) in self.delegation.peers.borrow_mut().iter_mut() {
+            // Drops the operations that have timed out.
+            peer.deferred.retain(|operation| self.set_may_apply(operation, false));
+            self.send_deferred(lease, peer);
+            if std::mem::take(&mut peer.is_sending) && self.can_delegate_to(lease) {
+                senders.push(lease);
             }
         }
+        senders
     }
 
-    /// Returns the last leaf of each contended run, with the operations of the whole run.
-    fn take_run_loads(&self) -> Vec<(Pointer, u32)> {
-        let slots = self.held.slots.borrow();
-        let runs = slots
-            .values()
-            .filter_map(|slot| slot.run.borrow().clone().filter(|run| run.tail == slot.pointer));
-        runs.map(|run| (run.tail, run.operation_count.take())).filter(|run| run.1 > 0).collect()
+    /// Returns the operations that have been queued for half of the timeout to their senders, which
+    /// send them again or fail them as not applied. Otherwise one could take effect after its sender has
+    /// given up on it, and overwrite a later write.
+    fn decline_stale_operations(self: &Rc<Self>) {
+        let (now, max_age) = (self.fabric.get_time(), self.worker.options.timeout / 2);
+        let is_stale = |operation: &mut Operation| matches!(operation.origin, Origin::Remote { received_at, .. } if now - received_at > max_age);
+        for slot in self.held.slots.borrow().values() {
+            for operation in slot.queue.borrow_mut().extract_if(.., is_stale) {
+                self.fabric.count_event("stale_operation_declined");
+                let successor = slot.span.borrow().is_some().then(|| self.session.get_lease_id());
+                self.deliver_answer(operation, Answer::Declined { successor });
+            }
+        }
     }
 }
 
@@ -298,7 +276,7 @@ impl Receiver for Tree {
     }
 
     fn handle_peer_end(self: Rc<Self>, peer: LeaseId, unmarked_offset: u64) {
-        self.delegation.hints.borrow_mut().retain(|hint| hint.holder != peer);
+        self.delegation.hints.borrow_mut().remove_holder(peer);
         let Peer { sent, deferred, .. } =
             self.delegation.peers.borrow_mut().remove(&peer).unwrap_or_default();
         for SentOperation { operation, stream_offset, .. } in sent.into_iter().flatten() {

@@ -60,9 +60,20 @@ impl Tree {
     }
 
     #[inline]
-    fn enqueue_operation(self: &Rc<Self>, slot: &Rc<Slot>, operation: Operation) {
-        if operation.is_remote() && self.fabric.get_time() < slot.yield_until.get() {
-            return self.deliver_answer(operation, Answer::Declined);
+    fn enqueue_operation(self: &Rc<Self>, slot: &Rc<Slot>, mut operation: Operation) {
+        // The sender of a write waits for an unwritable shard itself, and so knows the outcome.
+        if operation.is_remote()
+            && (self.fabric.get_time() < slot.yield_until.get()
+                || (operation.is_write() && !self.session.is_writable(slot.pointer.node)))
+        {
+            return self.deliver_answer(operation, Answer::Declined { successor: None });
+        }
+        if let Some(successor) = slot.get_successor() {
+            let Some(kept) = self.redirect_operation(successor, operation) else { return };
+            operation = kept;
+        }
+        if let Some(run) = &*slot.run.borrow() {
+            run.operation_count.set(run.operation_count.get().saturating_add(1));
         }
         slot.queue.borrow_mut().push(operation);
         if !slot.has_runner.replace(true) {
@@ -102,7 +113,7 @@ impl Tree {
         for mut operation in operations {
             operation.detour_count = operation.detour_count.saturating_add(1);
             if operation.is_remote() && operation.detour_count >= MAX_DETOUR_COUNT {
-                self.deliver_answer(operation, Answer::Declined);
+                self.deliver_answer(operation, Answer::Declined { successor: None });
             } else if self.set_may_apply(&operation, false) {
                 unrouted.extend(self.dispatch_to_known_holder(operation));
             }

@@ -9,13 +9,13 @@ use std::ops::{Deref, DerefMut};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use farleaf_fabric::{Notify, Timestamp};
+use farleaf_fabric::{LeaseId, Notify, Timestamp};
 use farleaf_pool::Lock;
 use farleaf_pool::layout::Pointer;
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 
-use super::operation::{Action, Operation};
+use super::operation::Operation;
 use super::run::Run;
 use crate::format::image::Image;
 use crate::format::node::Node;
@@ -65,9 +65,19 @@ impl Slot {
         self.pin_count.get() > 0
     }
 
+    /// Returns whether this is the leaf that sheds the others of its run.
+    pub(super) fn is_tail(&self) -> bool {
+        self.run.borrow().as_ref().is_some_and(|run| run.tail == self.pointer)
+    }
+
+    #[inline]
+    pub(super) fn get_successor(&self) -> Option<LeaseId> {
+        self.run.borrow().as_ref()?.successor.get()
+    }
+
     #[inline]
     pub(super) fn has_queued_write(&self) -> bool {
-        self.queue.borrow().iter().any(|operation| matches!(operation.action, Action::Write(_)))
+        self.queue.borrow().iter().any(Operation::is_write)
     }
 }
 
@@ -269,10 +279,14 @@ impl Tree {
         if is_in_use || slot.has_runner.get() {
             return;
         }
+        // A backlog over many shed leaves must not cost a run its last one.
+        let is_shedding = slot.is_tail()
+            && slot.run.borrow().as_ref().is_some_and(|run| Rc::strong_count(run) > 1);
         let may_linger = !self.is_closing.get()
-            && self.held.slots.borrow().len() < self.session.get_lock_budget() / 2;
+            && (is_shedding || self.held.slots.borrow().len() < self.session.get_lock_budget() / 2);
         let is_kept = slot.parked.borrow().is_some()
             && !slot.is_frozen.get()
+            && slot.get_successor().is_none()
             && now < slot.linger_until.get();
         if may_linger && (is_kept || now < slot.yield_until.get()) {
             if !self.held.has_lingering.replace(true) {

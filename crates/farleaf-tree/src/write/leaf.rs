@@ -40,12 +40,13 @@ impl Tree {
             _ = receiver.await;
         }
         held.runner_count.set(held.runner_count.get() + 1);
-        if slot.span.borrow().is_none() {
-            self.stagger_takeover().await;
-        }
+
         while !slot.queue.borrow().is_empty() {
             self.wait_for_post_backlog().await;
             self.fabric.wait_for_next_round().await;
+            if slot.queue.borrow().is_empty() {
+                break;
+            }
             match self.try_lock_node(self.wait_for_turn(slot.clone()).await).await {
                 LockOutcome::Locked(guard) if guard.node.is_frozen => {
                     Box::pin(self.help_merge(guard)).await;
@@ -116,14 +117,13 @@ impl Tree {
                 link.as_ref().is_some_and(|(low, _)| operation.action.get_probe().is_before(low));
             // The holder of a leaf usually holds the leaves that it has just shed, too. A read
             // is here because it could not catch up with those, so it is always delegated.
-            let has_detoured =
-                operation.detour_count > 0 && matches!(operation.action, Action::Write(_));
+            let has_detoured = operation.detour_count > 0 && operation.is_write();
             if is_left
                 && (has_detoured || operation.is_remote() || operation.is_direct || !may_delegate)
             {
                 misrouted.push(operation);
             } else if operation.is_remote() {
-                self.deliver_answer(operation, Answer::Declined);
+                self.deliver_answer(operation, Answer::Declined { successor: None });
             } else if may_delegate && !operation.is_direct {
                 self.add_hint(holder, span.as_ref(), operation.action.get_probe());
                 self.delegate_operation(holder, operation);
@@ -179,8 +179,7 @@ impl Tree {
             || self.fabric.get_time() < slot.linger_until.get()
         {
             self.extend_linger(&slot);
-            let run = slot.run.borrow_mut().get_or_insert_with(|| Run::new(slot.pointer)).clone();
-            run.operation_count.set(run.operation_count.get().saturating_add(batch.len() as u32));
+            slot.run.borrow_mut().get_or_insert_with(|| Run::new(slot.pointer));
         }
         if !batch.is_empty() && !self.commit_batch(guard, &mut batch).await {
             // The pool is full. The operations that need no new node can still succeed.
@@ -200,9 +199,7 @@ impl Tree {
     /// Applies, commits and answers `batch`. Returns `false`, having changed nothing, if the pool
     /// is full.
     async fn commit_batch(self: &Rc<Self>, guard: &mut Guard, batch: &mut Vec<Operation>) -> bool {
-        batch.retain(|operation| {
-            self.set_may_apply(operation, matches!(operation.action, Action::Write(_)))
-        });
+        batch.retain(|operation| self.set_may_apply(operation, operation.is_write()));
         let (mut changes, mut answers) = (Changes::default(), Vec::with_capacity(batch.len()));
         let initial_count = guard.node.entries.len();
         for operation in batch.iter() {

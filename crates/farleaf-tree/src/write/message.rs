@@ -4,6 +4,7 @@
 //! answer names its request by the difference from the previous answer's number, so the usual
 //! answer takes two bytes.
 
+use farleaf_fabric::LeaseId;
 use farleaf_pool::layout::Pointer;
 
 use super::operation::{Action, Answer};
@@ -70,13 +71,17 @@ pub(super) fn encode_answer(
     was_held: bool,
     answer: &Answer,
 ) {
+    let successor_bytes;
     let (code, payload) = match answer {
         Answer::Written { applied, existed, previous } => {
             (u8::from(*applied) | u8::from(*existed) << 1, previous.as_deref())
         }
         Answer::Block(block) => (4, Some(&block[..])),
         Answer::PoolFull => (5, None),
-        Answer::Declined => (6, None),
+        Answer::Declined { successor } => {
+            successor_bytes = successor.map(|lease| lease.0.to_le_bytes());
+            (6, successor_bytes.as_ref().map(|bytes| &bytes[..]))
+        }
         Answer::NeedsLock => (7, None),
     };
     stream.push(ANSWER | code << 2 | u8::from(was_held) << 5 | u8::from(payload.is_some()) << 6);
@@ -128,7 +133,12 @@ pub(super) fn decode_message(stream: &mut &[u8]) -> Option<Message> {
                 },
                 4 => Answer::Block(payload.unwrap_or_default().to_vec()),
                 5 => Answer::PoolFull,
-                6 => Answer::Declined,
+                6 => {
+                    let word = payload.and_then(|bytes| bytes.first_chunk());
+                    Answer::Declined {
+                        successor: word.map(|word| LeaseId(u64::from_le_bytes(*word))),
+                    }
+                }
                 _ => Answer::NeedsLock,
             };
             Message::Answer {

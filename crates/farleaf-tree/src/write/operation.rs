@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use farleaf_fabric::LeaseId;
+use farleaf_fabric::{LeaseId, Timestamp};
 use futures::channel::oneshot;
 
 use crate::format::overflow::MAX_INLINE_BYTES;
@@ -24,7 +24,7 @@ pub(super) enum Action {
 pub(super) enum Origin {
     Request(RequestId),
     Reader(oneshot::Sender<Vec<u8>>),
-    Remote { sender: LeaseId, sequence: u32, was_held: bool },
+    Remote { sender: LeaseId, sequence: u32, was_held: bool, received_at: Timestamp },
 }
 
 pub(super) struct Operation {
@@ -49,8 +49,10 @@ pub(super) enum Answer {
     },
     Block(Vec<u8>),
     PoolFull,
-    /// Not applied, because the receiver does not hold the leaf.
-    Declined,
+    /// Not applied. The sender tries `successor` next, or else the lock.
+    Declined {
+        successor: Option<LeaseId>,
+    },
     /// Not applied, because it involves an overflow value.
     NeedsLock,
 }
@@ -72,6 +74,11 @@ impl Operation {
         let is_direct = matches!(&action, Action::Write(write) if write.value.as_deref().is_some_and(is_large)
             || matches!(&write.condition, Condition::Equals(expected) if is_large(expected)));
         Self { action, origin, detour_count: 0, is_direct, is_suspect: false }
+    }
+
+    #[inline]
+    pub(super) fn is_write(&self) -> bool {
+        matches!(self.action, Action::Write(_))
     }
 
     #[inline]
@@ -98,7 +105,7 @@ impl Tree {
     #[inline]
     pub(super) fn deliver_answer(self: &Rc<Self>, operation: Operation, answer: Answer) {
         match (operation.origin, answer) {
-            (Origin::Remote { sender, sequence, was_held }, answer) => {
+            (Origin::Remote { sender, sequence, was_held, .. }, answer) => {
                 self.send_answer(sender, sequence, was_held, &answer)
             }
             (Origin::Request(id), Answer::Written { applied, existed, previous }) => {

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::Timestamp;
+use farleaf_fabric::{LeaseId, Timestamp};
 use farleaf_pool::layout::Pointer;
 
 use super::apply::Changes;
@@ -23,6 +23,8 @@ pub(super) struct Run {
     pub(super) tail: Pointer,
     /// Operations since the load was last balanced.
     pub(super) operation_count: Cell<u32>,
+    /// The worker that the run has been handed off to.
+    pub(super) successor: Cell<Option<LeaseId>>,
     insert_count: Cell<usize>,
     /// Inserts that came after their key had been shed, or were below an earlier commit's keys.
     late_count: Cell<usize>,
@@ -32,8 +34,8 @@ pub(super) struct Run {
 
 impl Run {
     pub(super) fn new(tail: Pointer) -> Rc<Self> {
-        let (operation_count, insert_count, late_count, samples) = Default::default();
-        Rc::new(Self { tail, operation_count, insert_count, late_count, samples })
+        let (operation_count, successor, insert_count, late_count, samples) = Default::default();
+        Rc::new(Self { tail, operation_count, successor, insert_count, late_count, samples })
     }
 
     /// Returns the density of the keys, if enough of them are late for it to matter.
