@@ -47,6 +47,28 @@ fn a_holder_with_a_cut_link_gets_no_more_writes() {
 }
 
 #[test]
+fn a_holder_with_a_backlog_still_gets_writes() {
+    let mut cluster = Cluster::new(1, create_options(Some(4), 64));
+    let mut workers = cluster.connect_workers(4);
+    Load::from_inserts(KeyOrder::Ascending, 1, 8).run_requests(&mut cluster, 200);
+    let holder = cluster.find_busiest_holder();
+    workers.retain(|&worker| worker != holder);
+    let (start, mut index) = (cluster.network.get_time(), 0_u64);
+    for count in [3000].into_iter().chain([1; 60]) {
+        for &worker in workers.iter().cycle().take(count * workers.len()) {
+            index += 1;
+            cluster.submit(worker, create_put(&[[0xff; 8], index.to_be_bytes()].concat(), b""));
+        }
+        cluster.run_for(Duration::from_millis(1));
+    }
+    let elapsed = cluster.network.get_time() - start;
+    assert!(cluster.get_pending_count(None) > 200, "the backlog was committed within {elapsed:?}");
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    assert_eq!(cluster.network.get_event_count("delegation_resumed"), 0);
+    cluster.finish();
+}
+
+#[test]
 fn a_paused_backup_gets_no_more_writes() {
     let mut cluster = Cluster::new(1, create_options(Some(32), 16));
     let workers = cluster.connect_workers(2);
