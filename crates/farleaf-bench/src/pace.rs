@@ -20,6 +20,8 @@ pub(crate) struct Step {
     pub(crate) duration: Duration,
     /// A generator that is this far behind drops its reads, so that its writes complete sooner.
     pub(crate) max_lag: Option<Duration>,
+    /// The event time at which the last step ends, if later steps start without waiting for this one.
+    pub(crate) schedule_end: Option<f64>,
 }
 
 impl Step {
@@ -131,6 +133,7 @@ mod tests {
             warmup: Duration::ZERO,
             duration: Duration::from_secs(30),
             max_lag: None,
+            schedule_end: None,
         };
         let pace = Pace::new(&workload, &step);
         for (wall_time, event_time) in [(0.0, 7.0), (1.0, 12.5), (2.0, 13.0), (20.5, 29.75)] {

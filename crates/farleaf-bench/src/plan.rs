@@ -80,6 +80,7 @@ impl Plan {
             warmup,
             duration,
             max_lag: None,
+            schedule_end: None,
         };
         let mut steps = Vec::new();
         for &rate in rates {
@@ -94,6 +95,7 @@ impl Plan {
             self.workload.name,
             self.entry_count
         );
+        steps.iter_mut().for_each(|earlier| earlier.schedule_end = Some(step.event_start));
         Ok(steps)
     }
 }

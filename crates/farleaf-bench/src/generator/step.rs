@@ -24,7 +24,7 @@ const SLICES_PER_TURN: usize = 16;
 const COMPLETIONS_PER_GROUP: usize = 32;
 const MAX_POLL_SECONDS: f64 = 0.02;
 const RETRY_DELAY_SECONDS: f64 = 0.02;
-/// A write that still fails this long after its write timeout ends the run.
+/// A failure ends the run if no write was acknowledged for this long beyond the write timeout.
 const RETRY_TIMEOUT_SECONDS: f64 = 30.0;
 
 /// An operation that is due and not finished. Times are wall-clock seconds of the step.
@@ -69,6 +69,9 @@ struct StepRunner<'a> {
     pace: Pace,
     max_lag: f64,
     is_dropping_reads: bool,
+    /// The earliest start of the next step at another generator, and the end of the last step.
+    later_steps: Option<(f64, f64)>,
+    acknowledged_at: f64,
     write_timeout: f64,
     clock_error: f64,
     /// The clock is read once per turn.
@@ -146,6 +149,10 @@ impl<'a> StepRunner<'a> {
             pace,
             max_lag: step.max_lag.map_or(f64::INFINITY, |lag| lag.as_secs_f64()),
             is_dropping_reads: false,
+            later_steps: step
+                .schedule_end
+                .map(|end| ((step.get_length() + plan.write_timeout).as_secs_f64(), end)),
+            acknowledged_at: 0.0,
             write_timeout: plan.write_timeout.as_secs_f64(),
             clock_error: plan.clock_error.as_secs_f64(),
             now: 0.0,
@@ -292,6 +299,9 @@ impl<'a> StepRunner<'a> {
         let Pending { operation, due_at, log_position, .. } = pending;
         let is_late = !operation.is_read() && self.now - due_at > self.write_timeout;
         self.record.findings.late_writes += u64::from(is_late);
+        if !operation.is_read() {
+            self.acknowledged_at = self.now;
+        }
         match (operation, response) {
             (Operation::Write { id, .. }, _) => {
                 let own_writes = &mut self.generator.own_writes;
@@ -336,7 +346,10 @@ impl<'a> StepRunner<'a> {
     ) -> Result<(), Violation> {
         let required_before =
             self.pace.get_event_time(pending.sent_at - self.write_timeout - self.clock_error);
-        let permitted_before = self.pace.get_event_time(self.now + self.clock_error);
+        let permitted_before = match self.later_steps {
+            Some((start, event_end)) if self.now >= start => event_end,
+            _ => self.pace.get_event_time(self.now + self.clock_error),
+        };
         let view = View {
             settled_before: self.pace.event_start,
             required_before,
@@ -382,8 +395,15 @@ impl<'a> StepRunner<'a> {
             self.remove_pending(tag);
         } else if *error == Error::PoolFull && !self.generator.plan.tolerates_faults {
             bail!("the pool is full: raise --capacity, or lower --entries, --rate or --duration");
-        } else if self.now - pending.sent_at > self.write_timeout + RETRY_TIMEOUT_SECONDS {
-            bail!("one {kind} kept failing for {:.0} s: {error}", self.now - pending.sent_at);
+        } else if self.now - pending.sent_at.max(self.acknowledged_at)
+            > self.write_timeout + RETRY_TIMEOUT_SECONDS
+        {
+            let writes = self.pending.list_values().filter(|pending| !pending.operation.is_read());
+            let due_at = writes.map(|write| write.due_at).fold(self.now, f64::min);
+            let event_time = self.pace.get_event_time(due_at).min(self.issued_before);
+            bail!(
+                "one {kind} kept failing: {error}. The writes before event time {event_time} are complete"
+            );
         } else {
             pending.is_repeated |= error.may_have_applied();
             self.retries.push_back((self.now + RETRY_DELAY_SECONDS, tag));

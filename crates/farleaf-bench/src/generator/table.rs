@@ -46,6 +46,13 @@ impl<T: Clone> Table<T> {
         }
     }
 
+    /// Returns the values that are in use.
+    pub(super) fn list_values(&self) -> impl Iterator<Item = &T> {
+        let mut is_used = vec![true; self.slots.len()];
+        self.free_indexes.iter().for_each(|&index| is_used[index as usize] = false);
+        self.slots.iter().zip(is_used).filter_map(|(value, is_used)| is_used.then_some(value))
+    }
+
     /// Frees `index`, which must be in use, and returns its value.
     #[inline]
     pub(super) fn remove(&mut self, index: usize) -> T {

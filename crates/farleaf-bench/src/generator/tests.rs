@@ -45,7 +45,15 @@ fn start_group(
 
 fn create_step(event_start: f64) -> Step {
     let (wall_start, warmup) = (SystemTime::now(), Duration::ZERO);
-    Step { wall_start, event_start, rate: RATE, warmup, duration: STEP_DURATION, max_lag: None }
+    Step {
+        wall_start,
+        event_start,
+        rate: RATE,
+        warmup,
+        duration: STEP_DURATION,
+        max_lag: None,
+        schedule_end: None,
+    }
 }
 
 struct Outcome {
@@ -226,6 +234,27 @@ fn overloaded_probe_drops_reads_and_completes_its_writes() {
     assert!(group.execute(Command::Run(step)).unwrap().findings.dropped_reads > 0);
     assert!(group.execute(Command::Trim(plan.start / 2.0)).unwrap().entry_count > 0);
     assert_no_wrong_answer(&group.execute(Command::Verify).unwrap(), "full scan");
+}
+
+#[test]
+fn a_late_generator_may_see_the_writes_of_later_steps() {
+    let plan = Plan { write_timeout: Duration::from_secs(1), ..create_plan("parcel-mix", &[]) };
+    let count_wrong_answers = |has_later_steps: bool| {
+        let (map, wall_start) = (SharedMap::default(), SystemTime::now() - Duration::from_secs(2));
+        let step = Step { wall_start, ..create_step(plan.start) };
+        let next = create_step(Pace::new(&plan.workload, &step).get_event_end());
+        let end = Pace::new(&plan.workload, &next).get_event_end();
+        let group = start_group(&plan, 0, &map, None);
+        group.execute(Command::Load).unwrap();
+        let early_group =
+            start_group(&Plan { start: next.event_start, ..plan.clone() }, 0, &map, None);
+        early_group.execute(Command::Run(next)).unwrap();
+        let step = Step { schedule_end: has_later_steps.then_some(end), ..step };
+        let record = group.execute(Command::Run(step)).unwrap();
+        record.findings.count_wrong_answers()
+    };
+    assert!(count_wrong_answers(false) > 0);
+    assert_eq!(count_wrong_answers(true), 0);
 }
 
 #[test]

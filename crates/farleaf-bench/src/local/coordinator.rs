@@ -129,7 +129,15 @@ impl<'a> Coordinator<'a> {
         let Timing { warmup, duration } = timing;
         let delay = START_DELAY + START_DELAY_PER_PROCESS * self.plan.process_count as u32;
         let wall_start = SystemTime::now() + delay;
-        let step = Step { wall_start, event_start: self.time, rate, warmup, duration, max_lag };
+        let step = Step {
+            wall_start,
+            event_start: self.time,
+            rate,
+            warmup,
+            duration,
+            max_lag,
+            schedule_end: None,
+        };
         let progress = Progress::start_timed(
             format!("Running at {} ops/s", format_count(rate)),
             step.get_length(),
