@@ -27,6 +27,9 @@ const URGENT_COPY_COUNT: usize = 4;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(4);
 /// The pool runs one background copy per this many members, which bounds their share of bandwidth.
 const MEMBERS_PER_BACKGROUND_COPY: usize = 3;
+/// A copy moves a fixed number of bytes per round trip. From this round trip on, one copy per member
+/// takes no more bandwidth than the usual number does on a fast network.
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(5);
 
 /// The marker and the copy lock of a transfer.
 #[derive(Clone, Copy, Default)]
@@ -177,9 +180,7 @@ impl Transfers {
         let index = unlocked[fabric.choose_index(unlocked.len())];
         // A batch of moves stops all sessions until all of it is complete, so it is not throttled.
         let is_throttled = !matches!(self.get_transfer(index).purpose, Purpose::Move(_));
-        if is_throttled
-            && locked_count >= self.lease.links.len().div_ceil(MEMBERS_PER_BACKGROUND_COPY)
-        {
+        if is_throttled && locked_count >= self.get_background_copy_limit() {
             return Ok(false);
         }
         let started_at = fabric.get_time();
@@ -189,6 +190,14 @@ impl Transfers {
             fabric.sleep((fabric.get_time() - started_at).min(4 * TICK)).await;
         }
         Ok(is_complete)
+    }
+
+    fn get_background_copy_limit(&self) -> usize {
+        let member_count = self.lease.links.len();
+        match self.lease.fabric.get_round_trip() < LONG_ROUND_TRIP {
+            true => member_count.div_ceil(MEMBERS_PER_BACKGROUND_COPY),
+            false => member_count,
+        }
     }
 
     /// Completes a transfer, unless another task or a live lease is working on it.
