@@ -30,6 +30,7 @@ mod suspicion;
 mod transfers;
 mod upkeep;
 
+pub(crate) use self::contact::sleep_randomly;
 pub use admin::{add_server, drain_server, replace_server};
 pub use configuration::{Configuration, Member, Replica, Shard};
 pub use error::{AdminError, ChangeError, FormatError, JoinError, SessionEnd};

@@ -1,7 +1,9 @@
 //! A worker's view of the other leases.
 //!
 //! Every reply carries the version of its server's lease table, so a table is listed again only
-//! after it has changed.
+//! after it has changed. One join changes the table of every member, and every worker sees that. A
+//! worker therefore follows only its home member closely. It lists the others after a delay that
+//! grows with the size of the pool, or at once when it needs a lease that it does not know.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,17 +14,23 @@ use farleaf_fabric::control::{Answer, Call, LeaseInfo};
 use farleaf_fabric::{LeaseId, Notify};
 use futures::future::join_all;
 
-use crate::cluster::Lease;
+use crate::cluster::{Lease, sleep_randomly};
 
 /// The shortest time between two listings of one table.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
-/// Every worker lists every table after a change, so the interval grows with their number.
+/// Every worker lists its home table after a change, so the interval grows with their number.
 const WATCH_INTERVAL_PER_LEASE: Duration = Duration::from_micros(200);
+/// The longest delay before another table is listed, for each row of all tables. It keeps the bytes
+/// per second of a worker's listings independent of the size of the pool.
+const DELAY_PER_ROW: Duration = Duration::from_micros(100);
+const MAX_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct MemberTable {
     version: Cell<Option<u32>>,
     leases: RefCell<BTreeMap<LeaseId, LeaseInfo>>,
+    /// The leases that have ended, with the time since then.
+    ended: RefCell<Vec<(LeaseId, Duration)>>,
     started_count: Cell<u64>,
     finished_count: Cell<u64>,
 }
@@ -89,13 +97,10 @@ impl Directory {
     /// Returns the leases that have ended on some member, with the shortest time since then.
     pub(crate) fn list_ended(&self) -> BTreeMap<LeaseId, Duration> {
         let mut ended = BTreeMap::new();
-        for member in 0..self.tables.len() {
-            for info in self.get_table(member).values() {
-                if let Some(age_ms) = info.ended_for_ms {
-                    let age = Duration::from_millis(age_ms.into());
-                    let shortest = ended.entry(info.id).or_insert(age);
-                    *shortest = age.min(*shortest);
-                }
+        for table in &self.tables {
+            for &(id, age) in table.ended.borrow().iter() {
+                let shortest = ended.entry(id).or_insert(age);
+                *shortest = age.min(*shortest);
             }
         }
         self.revoked.borrow_mut().retain(|id| ended.contains_key(id));
@@ -104,10 +109,17 @@ impl Directory {
 
     /// Fences `id`: when this returns, none of its verbs runs on any member, now or later.
     pub(crate) async fn revoke_everywhere(&self, id: LeaseId) {
-        if !self.revoked.borrow().contains(&id) {
+        if !self.revoked.borrow().contains(&id) && !self.is_of_earlier_epoch(id) {
             self.call_everywhere(&Call::Revoke { lease: id }).await;
             self.revoked.borrow_mut().insert(id);
         }
+    }
+
+    /// Returns whether `id` opened in an earlier epoch. Every member has left that epoch, which has
+    /// fenced the lease, since this lease is open on all of them.
+    fn is_of_earlier_epoch(&self, id: LeaseId) -> bool {
+        let table = self.get_table(self.get_home(self.lease.id));
+        table.get(&id).is_some_and(|info| info.epoch < self.lease.configuration.epoch)
     }
 
     pub(crate) async fn call_everywhere(&self, call: &Call) {
@@ -136,6 +148,10 @@ impl Directory {
                 return std::future::pending().await;
             };
             table.version.set(Some(listing.version));
+            let get_age = |info: &LeaseInfo| {
+                Some((info.id, Duration::from_millis(info.ended_for_ms?.into())))
+            };
+            table.ended.replace(listing.leases.iter().filter_map(get_age).collect());
             table.leases.replace(listing.leases.into_iter().map(|info| (info.id, info)).collect());
             table.finished_count.set(target_count);
             self.updated.notify_all();
@@ -147,18 +163,29 @@ impl Directory {
     }
 
     pub(crate) async fn watch_tables(&self) {
-        let watch_table = async |member: usize| loop {
-            if let Some(version) = self.tables[member].version.get() {
+        let home = self.get_home(self.lease.id);
+        // The other delays depend on the length of this table.
+        self.refresh_table(home).await;
+        join_all((0..self.tables.len()).map(|member| self.watch_table(member, member == home)))
+            .await;
+    }
+
+    async fn watch_table(&self, member: usize, is_home: bool) {
+        let (fabric, table) = (&self.lease.fabric, &self.tables[member]);
+        loop {
+            let version = table.version.get();
+            if let Some(version) = version {
                 self.lease.links[member].wait_for_lease_table_change(version).await;
-                if self.tables[member].version.get() != Some(version) {
-                    continue;
-                }
             }
-            self.refresh_table(member).await;
-            let interval =
-                WATCH_INTERVAL + WATCH_INTERVAL_PER_LEASE * self.get_lease_count() as u32;
-            self.lease.fabric.sleep(interval).await;
-        };
-        join_all((0..self.tables.len()).map(watch_table)).await;
+            if !is_home {
+                let row_count = self.get_lease_count() * self.tables.len();
+                sleep_randomly(fabric, (DELAY_PER_ROW * row_count as u32).min(MAX_DELAY)).await;
+            }
+            if table.version.get() == version {
+                self.refresh_table(member).await;
+                let lease_count = self.get_lease_count() as u32;
+                fabric.sleep(WATCH_INTERVAL + WATCH_INTERVAL_PER_LEASE * lease_count).await;
+            }
+        }
     }
 }

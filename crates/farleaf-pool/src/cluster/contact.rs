@@ -74,7 +74,7 @@ pub(super) fn generate_lease_id(fabric: &Fabric) -> LeaseId {
 }
 
 /// Sleeps for a random time below `limit`.
-pub(super) async fn sleep_randomly(fabric: &Fabric, limit: Duration) {
+pub(crate) async fn sleep_randomly(fabric: &Fabric, limit: Duration) {
     let delay_us = fabric.choose_index(limit.as_micros() as usize + 1);
     fabric.sleep(Duration::from_micros(delay_us as u64)).await;
 }
