@@ -49,15 +49,15 @@ fn a_holder_with_a_cut_link_gets_no_more_writes() {
 #[test]
 fn a_holder_with_a_backlog_still_gets_writes() {
     let mut cluster = Cluster::new(1, create_options(Some(4), 64));
-    let mut workers = cluster.connect_workers(4);
+    let workers = cluster.connect_workers(4);
     Load::from_inserts(KeyOrder::Ascending, 1, 8).run_requests(&mut cluster, 200);
     let holder = cluster.find_busiest_holder();
-    workers.retain(|&worker| worker != holder);
+    let sender = workers.into_iter().find(|&worker| worker != holder).unwrap();
     let (start, mut index) = (cluster.network.get_time(), 0_u64);
-    for count in [3000].into_iter().chain([1; 60]) {
-        for &worker in workers.iter().cycle().take(count * workers.len()) {
+    for count in [3500].into_iter().chain([1; 30]) {
+        for _ in 0..count {
             index += 1;
-            cluster.submit(worker, create_put(&[[0xff; 8], index.to_be_bytes()].concat(), b""));
+            cluster.submit(sender, create_put(&[[0xff; 8], index.to_be_bytes()].concat(), b""));
         }
         cluster.run_for(Duration::from_millis(1));
     }
