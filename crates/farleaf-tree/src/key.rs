@@ -167,36 +167,42 @@ pub(crate) fn interpolate(key: &[u8], low: &[u8], high: &[u8]) -> f32 {
     distance as f32 / end.saturating_sub(origin).max(1) as f32
 }
 
-/// As [`interpolate`], for the heads of a key and of the fences around it. Returns `None` if the
-/// heads of the fences are too close to resolve the position.
-#[inline]
-pub(crate) fn interpolate_heads(key: u128, low: u128, high: u128) -> Option<f32> {
-    let width = high.checked_sub(low).filter(|&width| width >= 1 << 24)?;
-    let scale = |distance: u128| (distance << width.leading_zeros() >> 65) as i64 as f32;
-    Some(scale(key.saturating_sub(low).min(width)) / scale(width))
-}
-
 /// Copies a key or a value. `Bytes::clone` copies byte by byte, and `Bytes::from_slice` calls
 /// `memcpy`.
 #[inline]
 pub(crate) fn copy_bytes(bytes: &[u8]) -> Bytes {
-    let length = bytes.len();
-    if !(8..=INLINE_BYTES).contains(&length) {
-        return Bytes::from_slice(bytes);
-    }
-    let mut buffer = [0; INLINE_BYTES];
-    for start in [0, (length - 8).min(8), length - 8] {
-        buffer[start..start + 8].copy_from_slice(&bytes[start..start + 8]);
-    }
-    Bytes::from_buf_and_len(buffer, length)
+    join_key(bytes, &[])
 }
 
 /// Returns the concatenation of `prefix` and `suffix`.
-#[inline]
+#[inline(always)]
 pub(crate) fn join_key(prefix: &[u8], suffix: &[u8]) -> Bytes {
-    let mut key = Bytes::from_slice(prefix);
-    key.extend_from_slice(suffix);
-    key
+    let length = prefix.len() + suffix.len();
+    if length > INLINE_BYTES {
+        return Bytes::from_vec([prefix, suffix].concat());
+    }
+    let mut buffer = [0; INLINE_BYTES];
+    copy_short(&mut buffer[..prefix.len()], prefix);
+    copy_short(&mut buffer[prefix.len()..length], suffix);
+    Bytes::from_buf_and_len(buffer, length)
+}
+
+/// Copies at most [`INLINE_BYTES`] with three overlapping moves.
+#[inline(always)]
+fn copy_short(target: &mut [u8], source: &[u8]) {
+    #[inline(always)]
+    fn copy_in_thirds<const N: usize>(target: &mut [u8], source: &[u8]) {
+        let last_start = source.len() - N;
+        for start in [0, last_start.min(N), last_start] {
+            target[start..start + N].copy_from_slice(&source[start..start + N]);
+        }
+    }
+    match source.len() {
+        8.. => copy_in_thirds::<8>(target, source),
+        4.. => copy_in_thirds::<4>(target, source),
+        1.. => copy_in_thirds::<1>(target, source),
+        0 => {}
+    }
 }
 
 #[cfg(test)]

@@ -133,6 +133,11 @@ impl<V> RangeMap<V> {
         &self.chunks[cursor.0].items[cursor.1].value
     }
 
+    #[inline]
+    pub(crate) fn get_mut(&mut self, cursor: Cursor) -> &mut V {
+        &mut self.chunks[cursor.0].items[cursor.1].value
+    }
+
     /// Returns the value of the first high fence that is right of `probe`.
     #[inline]
     pub(crate) fn find(&self, probe: Probe<'_>) -> Option<&V> {
@@ -141,7 +146,7 @@ impl<V> RangeMap<V> {
 
     #[inline]
     pub(crate) fn find_mut(&mut self, probe: Probe<'_>) -> Option<&mut V> {
-        self.seek(probe).map(|cursor| &mut self.chunks[cursor.0].items[cursor.1].value)
+        self.seek(probe).map(|cursor| self.get_mut(cursor))
     }
 
     /// Returns an arbitrary item that depends on `random`.

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use smallvec::SmallVec;
 
 use crate::entries::Entries;
-use crate::key::{compare_keys, join_key};
+use crate::key::{compare_keys, copy_bytes, join_key};
 
 /// Largest key.
 pub const MAX_KEY_BYTES: usize = 256;
@@ -62,15 +62,15 @@ impl KeyRange {
     pub(crate) fn to_span(&self) -> Option<Span> {
         let low = match &self.start {
             Bound::Unbounded => Bytes::new(),
-            Bound::Included(key) => Bytes::from_slice(key),
+            Bound::Included(key) => copy_bytes(key),
             Bound::Excluded(key) => join_key(key, &[0]),
         };
         let high = match &self.end {
             Bound::Unbounded => return Some(Span { low, high: Bytes::new() }),
             Bound::Included(key) => join_key(key, &[0]),
-            Bound::Excluded(key) => Bytes::from_slice(key),
+            Bound::Excluded(key) => copy_bytes(key),
         };
-        (low < high).then_some(Span { low, high })
+        compare_keys(&low, &high).is_lt().then_some(Span { low, high })
     }
 }
 

@@ -44,6 +44,15 @@ impl Child {
     }
 }
 
+/// The child that an inner block names, and its range.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub(crate) child: Child,
+    /// The low fence of the child when the block was written. It may have changed since.
+    pub(crate) low: Bytes,
+    pub(crate) high: Bytes,
+}
+
 /// A node that covers `[low, high)`.
 ///
 /// The key of an inner entry is the high fence of the previous child, or `low` for the first.

@@ -3,41 +3,12 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use super::block::{Block, EntryIterator, LINK_BYTES, UNIT_BYTES};
-use super::node::Child;
-use super::stored_key::StoredKey;
-use super::varint::take_varint;
+use super::block::{Block, EntryIterator, UNIT_BYTES};
+use super::node::{Child, Route};
 use crate::entries::{Entries, StoredValue, UniformEntries};
 use crate::key::{
-    HEAD_BYTES, Probe, compare_keys, get_coordinate, get_head, get_head_mask, interpolate,
-    interpolate_heads,
+    HEAD_BYTES, compare_keys, copy_bytes, get_coordinate, get_head, get_head_mask, join_key,
 };
-
-/// A child of an inner block, and its fences when the block was written.
-#[derive(Clone, Copy)]
-pub(crate) struct ChildEntry<'a> {
-    pub(crate) child: Child,
-    pub(crate) low: StoredKey<'a>,
-    pub(crate) high: StoredKey<'a>,
-}
-
-impl ChildEntry<'_> {
-    /// Returns the position of `probe` between the fences, from 0 to 1.
-    #[inline(always)]
-    pub(crate) fn interpolate(&self, probe: Probe<'_>) -> f32 {
-        let high = if self.high.is_empty() { u128::MAX } else { self.high.get_head() };
-        interpolate_heads(probe.get_head(), self.low.get_head(), high)
-            .unwrap_or_else(|| self.interpolate_bytes(probe))
-    }
-
-    #[inline(never)]
-    fn interpolate_bytes(self, probe: Probe<'_>) -> f32 {
-        match probe.is_infinite() {
-            true => 1.0,
-            false => interpolate(probe.key, &self.low.to_bytes(), &self.high.to_bytes()),
-        }
-    }
-}
 
 /// Returns the mask of the first `byte_count` bytes of a big-endian word.
 #[inline(always)]
@@ -105,40 +76,17 @@ impl<'a> Block<'a> {
         compare_keys(suffix, &key[self.prefix.len()..]).is_eq().then_some(value)
     }
 
-    /// Returns the child of an inner block for `probe`, which is not right of the block. Returns
-    /// `None` if it is left of the block.
-    #[inline(always)]
-    pub(crate) fn find_child(&self, probe: Probe<'_>) -> Option<ChildEntry<'a>> {
-        let ordering =
-            if probe.is_infinite() { Ordering::Greater } else { self.compare_prefix(probe.key) };
-        let key_word = match ordering {
-            Ordering::Less => return None,
-            Ordering::Equal => get_coordinate(probe.key, self.prefix.len()),
-            Ordering::Greater => u64::MAX,
-        };
-        let EntryIterator { mut rest, remaining_count, suffix_length, .. } = self.entries;
-        // The entries extend to the end of the parsed bytes, so `rest` gives an offset.
-        let get_key = |(entry, length): (&[u8], usize)| {
-            let end = self.bytes.len() - entry.len() + length;
-            self.prefix.attach_suffix(self.prefix.len(), end, length)
-        };
-        let (mut found, mut high) = (None, self.high);
-        for _ in 0..remaining_count {
-            let length = suffix_length.or_else(|| take_varint(&mut rest))?;
-            let (entry, after) = ((rest, length), rest.get(length.checked_add(LINK_BYTES)?..)?);
-            // The child follows the suffix, so there are always eight bytes to load.
-            let word = u64::from_be_bytes(*rest.first_chunk()?) & get_word_mask(length);
-            if word > key_word || (word == key_word && get_key(entry).is_right_of(probe)) {
-                high = get_key(entry);
-                break;
-            }
-            (found, rest) = (Some(entry), after);
-        }
-        let (entry, length) = found?;
-        Some(ChildEntry {
-            child: Child::decode(&entry[length..]),
-            low: get_key((entry, length)),
-            high,
+    /// Iterates over the children of an inner block.
+    pub(crate) fn iterate_children(&self) -> impl Iterator<Item = Route> {
+        let prefix = &self.prefix.get_padded_prefix()[..self.prefix.len()];
+        let mut entries = self
+            .entries
+            .map(|(suffix, value)| (join_key(prefix, suffix), Child::decode(value.bytes)));
+        let mut next = entries.next();
+        std::iter::from_fn(move || {
+            let (low, child) = std::mem::replace(&mut next, entries.next())?;
+            let high = next.as_ref().map_or_else(|| self.get_high(), |(low, _)| copy_bytes(low));
+            Some(Route { child, low, high })
         })
     }
 

@@ -45,7 +45,7 @@ impl Tree {
                 let mut guess = self.guess_left(probe, &first.get_low(), left, route);
                 // An uncached parent costs a descent, so it is not read again between two links.
                 guess.needs_parent &= !(attempt.is_via_link && is_link_current)
-                    || self.worker.cache.borrow().find_source(0, probe).is_some();
+                    || self.worker.cache.borrow().find_child(0, probe).is_some();
                 let is_via_link = is_link_current && guess.child.pointer == left.pointer;
                 Step::Wait(self.post_attempt(guess, demand, is_via_link))
             }

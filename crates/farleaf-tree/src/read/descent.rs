@@ -37,10 +37,10 @@ impl Tree {
         let receive = async move {
             let data = read.wait().await;
             tree.reads.inner_reads.0.borrow_mut().remove(&key);
-            let mut cache = tree.worker.cache.borrow_mut();
-            for (unit, block) in extent.iterate_blocks(&data) {
-                cache.insert_block(extent.pointer, unit, &block);
-            }
+            tree.worker
+                .cache
+                .borrow_mut()
+                .insert_blocks(extent.pointer, extent.iterate_blocks(&data));
             Rc::new(Window { extent, data })
         };
         let shared = receive.boxed_local().shared();
@@ -55,13 +55,12 @@ impl Tree {
         probe: Probe<'_>,
         round_trips: &mut u32,
     ) -> Route {
-        let source = self.worker.cache.borrow().find_source(0, probe);
-        if let Some(source) = source {
-            let (start, child) =
-                (usize::from(source.unit), Child::new(source.pointer, source.size_shift));
+        let source = self.worker.cache.borrow().find_child(0, probe).map(|leaf| leaf.get_source());
+        if let Some((parent, start)) = source {
             *round_trips += 1;
-            let window =
-                self.read_inner(align_extent(child, start..start + (2 << source.size_shift))).await;
+            let window = self
+                .read_inner(align_extent(parent, start..start + (2 << parent.size_shift)))
+                .await;
             if let Some((1, route)) = route_in_window(&window, probe, false) {
                 return route;
             }
@@ -164,7 +163,10 @@ impl Tree {
 fn route_in_window(window: &Window, probe: Probe<'_>, is_via_link: bool) -> Option<(u8, Route)> {
     let find_route = |probe: Probe<'_>| match window.extent.search(&window.data, probe) {
         Search::Found(_, block) if block.get_level() > 0 && (is_via_link || !block.is_frozen()) => {
-            Some((block.get_level(), Route::from(block.find_child(probe)?)))
+            Some((
+                block.get_level(),
+                block.iterate_children().find(|route| !probe.is_after(&route.high))?,
+            ))
         }
         _ => None,
     };

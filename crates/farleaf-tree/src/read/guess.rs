@@ -5,10 +5,9 @@ use std::ops::Range;
 use farleaf_pool::layout::NodeId;
 
 use super::window::{ALL_UNITS, Extent};
-use crate::cache::{Cache, Route};
+use crate::cache::{CachedChild, Route};
 use crate::format::block::UNIT_COUNT;
 use crate::format::node::Child;
-use crate::format::search::ChildEntry;
 use crate::format::split::RUN_FILL;
 use crate::key::{OPEN_RANGE_POSITION, Probe, interpolate};
 use crate::tree::Tree;
@@ -85,45 +84,38 @@ impl Tree {
     /// Returns `None` if the parent of the leaf is not cached.
     pub(super) fn guess_from_cache(&self, probe: Probe<'_>) -> Option<Guess> {
         let cache = self.worker.cache.borrow();
-        Some(self.guess_from_entry(&cache, &cache.find_child(0, probe)?, probe))
+        Some(self.guess_from_child(cache.find_child(0, probe)?, probe))
     }
 
     #[inline(always)]
-    pub(super) fn guess_from_entry(
-        &self,
-        cache: &Cache,
-        entry: &ChildEntry<'_>,
-        probe: Probe<'_>,
-    ) -> Guess {
-        match entry.interpolate(probe) {
-            position @ OPEN_RANGE_POSITION.. => Guess::for_position(entry.child, position),
+    pub(super) fn guess_from_child(&self, leaf: CachedChild<'_>, probe: Probe<'_>) -> Guess {
+        match leaf.get_position() {
             // An ascending scan enters each leaf at its low fence.
-            0.0 if entry.low.is_right_of(Probe::below(probe.key)) => {
-                Guess::for_position(entry.child, 0.0)
+            Some(position @ (0.0 | OPEN_RANGE_POSITION..)) => {
+                Guess::for_position(leaf.get_child(), position)
             }
-            position => self.guess_near_low_fence(cache, &Route::from(*entry), probe, position),
+            _ => self.guess_from_route(&leaf.to_route(), probe),
         }
     }
 
     pub(super) fn guess_from_route(&self, route: &Route, probe: Probe<'_>) -> Guess {
         let position =
             if probe.is_infinite() { 1.0 } else { interpolate(probe.key, &route.low, &route.high) };
-        match position {
-            OPEN_RANGE_POSITION.. => Guess::for_position(route.child, position),
-            _ => self.guess_near_low_fence(&self.worker.cache.borrow(), route, probe, position),
-        }
-    }
-
-    #[inline(never)]
-    fn guess_near_low_fence(
-        &self,
-        cache: &Cache,
-        route: &Route,
-        probe: Probe<'_>,
-        position: f32,
-    ) -> Guess {
-        let guess = self.reads.tails.borrow_mut().guess(cache, route, probe, &self.fabric);
-        guess.unwrap_or(Guess::for_position(route.child, position))
+        // A descending scan may start anywhere between the newest key of a run and the next run.
+        let may_be_in_tail =
+            probe.is_below || (position < OPEN_RANGE_POSITION && probe.key != &route.low[..]);
+        let guess_in_tail = || {
+            self.reads.tails.borrow_mut().guess(
+                &self.worker.cache.borrow(),
+                route,
+                probe,
+                &self.fabric,
+            )
+        };
+        may_be_in_tail
+            .then(guess_in_tail)
+            .flatten()
+            .unwrap_or(Guess::for_position(route.child, position))
     }
 
     /// Returns the number of entries that a leaf probably holds.

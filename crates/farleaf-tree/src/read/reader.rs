@@ -98,12 +98,9 @@ impl Tree {
             .iter_mut()
             .zip(&*unrouted)
             .for_each(|(probe, reader)| *probe = reader.job.get_probe());
-        let cache = self.worker.cache.borrow();
-        for ((guess, entry), &probe) in
-            guesses.iter_mut().zip(cache.find_leaves(probes)).zip(&*probes)
-        {
-            *guess = entry.map(|entry| self.guess_from_entry(&cache, &entry, probe));
-        }
+        self.worker.cache.borrow().visit_leaves(probes, |index, leaf| {
+            guesses[index] = Some(self.guess_from_child(leaf, probes[index]));
+        });
         let hit_count = guesses.iter().flatten().count() as u64;
         self.update_statistics(|statistics| {
             statistics.cache_hits += hit_count;
@@ -156,6 +153,10 @@ impl Tree {
                 let mut queue = queue.borrow_mut();
                 if let Some((reader, attempt)) = queue.get(PREFETCH_DISTANCE) {
                     attempt.prefetch_reply();
+                    attempt
+                        .guess
+                        .tail
+                        .inspect(|&tail| self.reads.tails.borrow().prefetch_hint(tail));
                     if let Job::Scan(scan) = &reader.job {
                         prefetch(&**scan);
                     }

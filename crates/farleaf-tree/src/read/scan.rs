@@ -55,7 +55,8 @@ impl Continuation {
 }
 
 impl Tree {
-    /// Starts to read the first page of `span`, which is `None` for an empty range. The caller follows it with [`Tree::route_reads`].
+    /// Starts to read the first page of `span`, which is `None` for an empty range. The caller
+    /// follows it with [`Tree::route_reads`].
     pub(crate) fn start_scan(
         self: &Rc<Self>,
         id: RequestId,
@@ -98,21 +99,16 @@ impl Tree {
         }
         let (cache, far_end) = (self.worker.cache.borrow(), page.get_far_end());
         let mut next = cache.find_child(0, page.get_probe());
-        while let Some(entry) =
+        while let Some(leaf) =
             next.filter(|_| missing_count > 0.0 && planned.len() < MAX_PARALLEL_LEAVES)
         {
-            let fence = match page.is_reverse {
-                true if entry.low.is_right_of(far_end) => entry.low.to_bytes(),
-                false if !entry.high.is_empty() && !entry.high.is_right_of(far_end) => {
-                    entry.high.to_bytes()
-                }
-                _ => break,
-            };
+            let fence = if page.is_reverse { leaf.get_low() } else { leaf.get_high() };
+            let continues =
+                if page.is_reverse { far_end.is_before(&fence) } else { far_end.is_after(&fence) };
             let probe = Probe { key: &fence, is_below: page.is_reverse };
-            next = cache.find_child(0, probe);
-            let Some(entry) = &next else { break };
-            let guess =
-                Guess { needs_parent: false, ..self.guess_from_entry(&cache, entry, probe) };
+            next = continues.then(|| cache.find_child(0, probe)).flatten();
+            let Some(leaf) = next else { break };
+            let guess = Guess { needs_parent: false, ..self.guess_from_child(leaf, probe) };
             let demand = page.create_demand((missing_count + 1.0) as usize);
             missing_count -= count_entries(&guess);
             planned.push_back((fence, self.post_attempt(guess, demand, false)));

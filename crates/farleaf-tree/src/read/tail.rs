@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use farleaf_fabric::{Fabric, Timestamp};
+use farleaf_fabric::{Fabric, Timestamp, prefetch};
 use farleaf_pool::layout::NodeId;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -16,7 +16,7 @@ use crate::cache::{Cache, Route};
 use crate::format::block::{Block, UNIT_COUNT};
 use crate::format::node::Child;
 use crate::format::split::RUN_FILL;
-use crate::key::{Probe, compare_keys, count_common_bytes, get_coordinate};
+use crate::key::{OPEN_RANGE_POSITION, Probe, compare_keys, count_common_bytes, get_coordinate};
 use crate::request::Bytes;
 
 const MAX_HINT_COUNT: usize = 1 << 15;
@@ -223,7 +223,7 @@ impl TailHint {
         let position = get_position(depth).min(1.0 + margin / 2.0);
         Guess {
             bottom,
-            needs_parent: !is_trusted && key_height > 2.0,
+            needs_parent: !is_trusted && (2.0..1.0 / OPEN_RANGE_POSITION).contains(&key_height),
             ..Guess::new(tail, GuessKind::Tail, position, margin)
         }
     }
@@ -231,12 +231,12 @@ impl TailHint {
 
 fn find_previous_low(cache: &Cache, route: &Route) -> Option<Bytes> {
     let entry = cache.find_child(0, Probe::below(&route.low)).filter(|_| !route.low.is_empty())?;
-    Some(entry.low.to_bytes())
+    Some(entry.get_low())
 }
 
 /// The hints of one session, by the node of the tail.
 #[derive(Default)]
-pub(super) struct TailHints(FxHashMap<NodeId, TailHint>);
+pub(super) struct TailHints(FxHashMap<NodeId, Box<TailHint>>);
 
 impl TailHints {
     /// Returns where `probe` will be, or `None` if the leaf of `route` is no tail.
@@ -259,7 +259,7 @@ impl TailHints {
         if self.0.len() >= MAX_HINT_COUNT {
             self.0.clear();
         }
-        Some(guess_with(self.0.entry(node).insert_entry(hint).get()))
+        Some(guess_with(self.0.entry(node).insert_entry(Box::new(hint)).get()))
     }
 
     /// Learns from a read of `leaf`, which is `tail` or was shed by it: from its first block, and
@@ -299,6 +299,10 @@ impl TailHints {
             hint.error += (hint.count_spans(predicted_top, top).abs().min(1.0) - hint.error) / 8.0;
         }
         hint.add_sample(Sample { top, time });
+    }
+
+    pub(super) fn prefetch_hint(&self, tail: NodeId) {
+        self.0.get(&tail).inspect(|hint| prefetch(&***hint));
     }
 
     pub(super) fn remove_hint(&mut self, tail: NodeId) {

@@ -108,11 +108,7 @@ impl Tree {
         wait_for_reply(self.session.publish(&guard.lock, difference.list_patches(&guard.image)))
             .await;
         if guard.node.level > 0 {
-            let mut cache = self.worker.cache.borrow_mut();
-            guard
-                .image
-                .iterate_blocks()
-                .for_each(|(unit, block)| cache.insert_block(pointer, unit, &block));
+            self.worker.cache.borrow_mut().insert_blocks(pointer, guard.image.iterate_blocks());
         }
         if guard.node.entries.get_byte_count() > MAX_BUFFER_BYTES {
             guard.node.entries.compact();
