@@ -1,9 +1,9 @@
 //! The parcel workloads of docs/workloads.md: timestamped entries in depots.
 
+mod batch;
 mod check;
 mod depot;
 mod history;
-mod identifier;
 mod reads;
 #[cfg(test)]
 mod tests;
@@ -17,10 +17,10 @@ use farleaf::{Bytes, Entries, KeyRange};
 use crate::scenario::{EntryId, Extent, Operation, PageCheck, Scan, Scenario, Share, WriteId};
 use crate::view::{View, Violation};
 use crate::workload::ParcelMix;
+use batch::{BATCH_LENGTH, Batch};
 use check::Checker;
 use depot::TickGroup;
 use history::History;
-use identifier::{BATCH_LENGTH, Batch};
 use reads::ReadSchedule;
 use writes::WriteSchedule;
 
@@ -30,7 +30,7 @@ pub(crate) struct ParcelScenario {
     history: History,
     writes: WriteSchedule,
     reads: ReadSchedule,
-    /// Reused for every page.
+    /// Reused for every page and chunk.
     batch: RefCell<Batch>,
 }
 
@@ -90,6 +90,11 @@ impl Scenario for ParcelScenario {
 
     fn append_entries(&self, extent: &Extent, time: f64, entries: &mut Entries) {
         let depot = self.history.get_depot(extent.depot);
+        if self.history.is_settled(depot.get_entry(extent.indexes.end), time)
+            && self.batch.borrow_mut().append_inserts(depot, extent.indexes.clone(), entries)
+        {
+            return;
+        }
         for entry in extent.indexes.clone().map(|index| depot.get_entry(index)) {
             if let Some(version) = self.history.get_version(entry, time) {
                 entries.push(&depot.create_key(entry, false), &depot.create_value(entry, version));

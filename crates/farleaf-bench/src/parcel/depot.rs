@@ -1,6 +1,6 @@
 //! The keys and values of one depot, and the inverse: from a key or a time to an entry.
 
-use farleaf::Bytes;
+use farleaf::{Bytes, Entries};
 
 use crate::hash::{HashStream, mix};
 use crate::workload::ParcelMix;
@@ -13,6 +13,8 @@ const PREFIX_BYTES: usize = 10;
 const MIN_KEY_BYTES: usize = PREFIX_BYTES + 8;
 /// The size of the part of a value that is in an [`EntryHead`].
 const VALUE_HEAD_BYTES: usize = 16;
+/// `q` in a tick with two entries.
+const HALF_SPAN: u64 = u64::MAX / 2;
 
 /// Entry `i` of a depot, with the two results that everything else about it derives from.
 #[derive(Clone, Copy, Debug)]
@@ -89,10 +91,10 @@ impl Depot {
         }
     }
 
-    /// Returns whether a tick overlaps the intervals of at most two indexes.
+    /// Returns whether a tick overlaps the intervals of at most two indexes, rounding included.
     #[inline]
     pub(super) fn has_short_ticks(&self) -> bool {
-        self.entries_per_tick < 1.0
+        self.entries_per_tick < 0.995
     }
 
     #[inline]
@@ -255,14 +257,11 @@ impl Depot {
     /// tick may have more than two entries. It has no branch that depends on `head`.
     #[inline(always)]
     pub(super) fn identify_head(&self, head: EntryHead) -> i64 {
-        const HALF_SPAN: u64 = u64::MAX / 2;
         let tick = head.tick as f64;
         let start = tick * self.entries_per_tick;
         let first = (start * (1.0 - 1e-14)).floor();
         let is_pair = (start + self.entries_per_tick) * (1.0 + 1e-14) < first + 2.0;
-        // An integer below 2 ^ 52 is the mantissa of its sum with 2 ^ 52. A cast would saturate,
-        // and is not vectorized.
-        let first_index = (first + (1u64 << 52) as f64).to_bits() & ((1 << 52) - 1);
+        let first_index = convert_integer(first);
         let (left, right) = (self.get_hashes(first_index), self.get_hashes(first_index + 1));
         let has_left = self.get_exact_tick(first_index, left).floor() == tick;
         let has_right = self.get_exact_tick(first_index + 1, right).floor() == tick;
@@ -270,21 +269,56 @@ impl Depot {
         let is_right = if is_shared { head.id >= HALF_SPAN } else { has_right };
         let hashes = if is_right { right } else { left };
 
-        let id_span = if is_shared { HALF_SPAN } else { u64::MAX };
-        let reduce = |id: u64| if id < id_span { id } else { id - id_span };
-        let id_start = if is_shared & is_right { HALF_SPAN } else { 0 };
-        let id = id_start + reduce(reduce(hashes.get_word(1)));
-        let position = get_value_position(0);
-        let (first_word, second_word) =
-            (hashes.get_word(position + 1), hashes.get_word(position + 2));
-        let mask = u64::MAX.unbounded_shl(self.count_padding_bits());
+        let expected = self.assemble_head(head.tick, hashes, is_shared, is_right);
         let is_match = is_pair
             & (head.tick >= 0)
             & (has_left | has_right)
-            & (head.id == id)
-            & (head.value_words[0] == first_word >> 8)
-            & (head.value_words[1] == (first_word << 56 | second_word >> 8) & mask);
+            & (head.id == expected.id)
+            & (head.value_words[0] == expected.value_words[0])
+            & (head.value_words[1] == expected.value_words[1]);
         if is_match { (first_index + u64::from(is_right)) as i64 } else { -1 }
+    }
+
+    /// Returns the head of version 0 of entry `index`, in a depot with short ticks. It has no branch
+    /// that depends on `index`.
+    #[inline(always)]
+    pub(super) fn create_head(&self, index: u64) -> EntryHead {
+        let get_tick = |index| self.get_exact_tick(index, self.get_hashes(index)).floor();
+        let (tick, hashes) = (get_tick(index), self.get_hashes(index));
+        let is_second = (get_tick(index.wrapping_sub(1)) == tick) & (index > 0);
+        let is_shared = is_second | (get_tick(index + 1) == tick);
+        self.assemble_head(convert_integer(tick) as i64, hashes, is_shared, is_second)
+    }
+
+    /// Returns the head of version 0 of an entry that has its tick to itself, or else `is_shared`
+    /// with one other.
+    #[inline(always)]
+    fn assemble_head(
+        &self,
+        tick: i64,
+        hashes: HashStream,
+        is_shared: bool,
+        is_second: bool,
+    ) -> EntryHead {
+        let id_span = if is_shared { HALF_SPAN } else { u64::MAX };
+        let reduce = |id: u64| if id < id_span { id } else { id - id_span };
+        let id_start = if is_shared & is_second { HALF_SPAN } else { 0 };
+        let id = id_start + reduce(reduce(hashes.get_word(1)));
+        let position = get_value_position(0);
+        let (first, second) = (hashes.get_word(position + 1), hashes.get_word(position + 2));
+        let mask = u64::MAX.unbounded_shl(self.count_padding_bits());
+        EntryHead { tick, id, value_words: [first >> 8, (first << 56 | second >> 8) & mask] }
+    }
+
+    /// Appends the entry that `head` is all of.
+    #[inline]
+    pub(super) fn append_head(&self, head: EntryHead, entries: &mut Entries) {
+        let mut key = [0; MIN_KEY_BYTES];
+        key[..2].copy_from_slice(&self.key_prefix.to_be_bytes());
+        key[2..PREFIX_BYTES].copy_from_slice(&self.get_timestamp(head.tick).to_be_bytes());
+        key[PREFIX_BYTES..].copy_from_slice(&head.id.to_be_bytes());
+        let value = head.value_words.map(u64::to_be_bytes);
+        entries.push(&key, &value.as_flattened()[..self.value_bytes[0]]);
     }
 
     /// Returns whether `key`, whose head is that of entry `index`, and `value` are its version 0.
@@ -325,6 +359,13 @@ impl Depot {
             && hashes.matches_bytes(position + 1, value, 1);
         is_match.then_some(version)
     }
+}
+
+/// Converts an integer below `2 ^ 52`, which is the mantissa of its sum with `2 ^ 52`. A cast would
+/// saturate, and is not vectorized.
+#[inline(always)]
+fn convert_integer(integer: f64) -> u64 {
+    (integer + (1u64 << 52) as f64).to_bits() & ((1 << 52) - 1)
 }
 
 #[inline]

@@ -101,10 +101,11 @@ impl History {
         time - self.get_lifetime() - self.insert_delay.end
     }
 
-    /// Returns whether the insert of `entry` is sure to precede `time`. It computes no hash.
+    /// Returns whether `entry` and all before it are sure to have version 0 at `time`. It computes
+    /// no hash.
     #[inline]
-    fn is_long_inserted(&self, entry: Entry, time: f64) -> bool {
-        entry.tick as f64 * self.tick_seconds + self.insert_delay.end < time
+    pub(super) fn is_settled(&self, entry: Entry, time: f64) -> bool {
+        self.is_insert_only && entry.tick as f64 * self.tick_seconds + self.insert_delay.end < time
     }
 
     #[inline]
@@ -144,7 +145,7 @@ impl History {
     /// Returns the version of `entry` after all writes before `time`, or `None` if it is absent.
     #[inline]
     pub(super) fn get_version(&self, entry: Entry, time: f64) -> Option<u8> {
-        if self.is_insert_only && self.is_long_inserted(entry, time) {
+        if self.is_settled(entry, time) {
             return Some(0);
         }
         let times = self.get_write_times(entry);

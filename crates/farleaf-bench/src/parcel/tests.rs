@@ -161,7 +161,7 @@ fn reads_follow_the_specified_distributions() {
 }
 
 #[test]
-fn batch_identifies_exactly_the_unchanged_inserts() {
+fn batch_creates_and_identifies_exactly_the_unchanged_inserts() {
     for changes in [
         &["event_rate = 990_000"][..],
         &["event_rate = 400_000", "value_bytes = [8, 8]"],
@@ -170,6 +170,13 @@ fn batch_identifies_exactly_the_unchanged_inserts() {
     ] {
         let history = History::new(&create_mix("single-tail", changes), 1.0);
         let (depot, mut batch) = (history.get_depot(0), Batch::EMPTY);
+        let (mut created, mut expected) = (Entries::default(), Entries::default());
+        if batch.append_inserts(depot, 0..10_000, &mut created) {
+            for entry in (0..10_000).map(|index| depot.get_entry(index)) {
+                expected.push(&depot.create_key(entry, false), &depot.create_value(entry, 0));
+            }
+        }
+        assert!(created == expected && created.is_empty() != depot.is_head_complete());
         let mut identify_insert =
             |key: &[u8], value: &[u8]| batch.identify_inserts(depot, [(key, value)].into_iter())[0];
         for index in (0..300).chain(3_000_000_000..3_000_000_100) {

@@ -1,8 +1,11 @@
-//! Identifies the entries of a page, a batch at a time.
+//! Identifies the entries of a page, and creates those of a load, a batch at a time.
 //!
 //! Finding the entry of one key is a long chain of dependent hashes and divisions. The chains of
 //! different keys are independent, so a batch is split into columns and the compiler vectorizes them.
 
+use std::ops::Range;
+
+use farleaf::Entries;
 use multiversion::multiversion;
 
 use super::depot::{Depot, EntryHead};
@@ -26,11 +29,14 @@ pub(super) struct Batch {
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl"))]
 fn identify_heads(batch: &mut Batch, depot: &Depot, length: usize) {
     for position in 0..length.next_multiple_of(LANE_COUNT).min(BATCH_LENGTH) {
-        batch.indexes[position] = depot.identify_head(EntryHead {
-            tick: batch.ticks[position],
-            id: batch.ids[position],
-            value_words: [batch.first_value_words[position], batch.second_value_words[position]],
-        });
+        batch.indexes[position] = depot.identify_head(batch.get_head(position));
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl"))]
+fn create_heads(batch: &mut Batch, depot: &Depot, first_index: u64) {
+    for position in 0..BATCH_LENGTH {
+        batch.set_head(position, depot.create_head(first_index + position as u64));
     }
 }
 
@@ -42,6 +48,38 @@ impl Batch {
         second_value_words: [0; BATCH_LENGTH],
         indexes: [0; BATCH_LENGTH],
     };
+
+    #[inline(always)]
+    fn get_head(&self, position: usize) -> EntryHead {
+        let value_words = [self.first_value_words[position], self.second_value_words[position]];
+        EntryHead { tick: self.ticks[position], id: self.ids[position], value_words }
+    }
+
+    #[inline(always)]
+    fn set_head(&mut self, position: usize, head: EntryHead) {
+        (self.ticks[position], self.ids[position]) = (head.tick, head.id);
+        [self.first_value_words[position], self.second_value_words[position]] = head.value_words;
+    }
+
+    /// Appends version 0 of the entries at `indexes`. Returns `false`, having appended nothing, if
+    /// the depot has long ticks or long entries.
+    pub(super) fn append_inserts(
+        &mut self,
+        depot: &Depot,
+        indexes: Range<u64>,
+        entries: &mut Entries,
+    ) -> bool {
+        if !depot.has_short_ticks() || !depot.is_head_complete() {
+            return false;
+        }
+        for first_index in indexes.clone().step_by(BATCH_LENGTH) {
+            create_heads(self, depot, first_index);
+            for position in 0..BATCH_LENGTH.min((indexes.end - first_index) as usize) {
+                depot.append_head(self.get_head(position), entries);
+            }
+        }
+        true
+    }
 
     /// Returns, for each of at most [`BATCH_LENGTH`] `entries`, its index if it is byte for byte
     /// version 0 of a generated entry. A negative number means that it may or may not be one.
@@ -56,10 +94,7 @@ impl Batch {
             return &[-1; BATCH_LENGTH][..length];
         }
         for (position, (key, value)) in (0..BATCH_LENGTH).zip(entries.clone()) {
-            let head = depot.parse_head(key, value).unwrap_or(EntryHead::INVALID);
-            (self.ticks[position], self.ids[position]) = (head.tick, head.id);
-            [self.first_value_words[position], self.second_value_words[position]] =
-                head.value_words;
+            self.set_head(position, depot.parse_head(key, value).unwrap_or(EntryHead::INVALID));
         }
         identify_heads(self, depot, length);
         if !depot.is_head_complete() {
