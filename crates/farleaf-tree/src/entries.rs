@@ -157,10 +157,7 @@ impl Entries {
     /// Iterates over the keys and values.
     #[inline]
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&[u8], &[u8])> + ExactSizeIterator {
-        self.slots.iter().map(|slot| {
-            let length = (slot.key_length + slot.value_length) as usize;
-            self.bytes[slot.offset as usize..][..length].split_at(slot.key_length as usize)
-        })
+        self.slots.iter().map(|slot| self.split_entry(slot))
     }
 
     #[inline]
@@ -291,12 +288,49 @@ impl Entries {
         self.slots[start..].reverse();
     }
 
+    /// Appends the entries of `other` at `indexes`, with one move if they are adjacent in its buffer.
     pub(crate) fn extend_from(&mut self, other: &Self, indexes: Range<usize>) {
+        let slots = &other.slots[indexes.clone()];
+        let get_end = |slot: &Slot| slot.offset + slot.key_length + slot.value_length;
+        if let [first, .., last] = slots
+            && slots.is_sorted_by(|left, right| get_end(left) == right.offset)
+        {
+            let shift = (self.bytes.len() as u32).wrapping_sub(first.offset);
+            let move_slot = |slot: &Slot| Slot { offset: slot.offset.wrapping_add(shift), ..*slot };
+            self.slots.extend(slots.iter().map(move_slot));
+            self.bytes
+                .extend_from_slice(&other.bytes[first.offset as usize..get_end(last) as usize]);
+            return;
+        }
         self.slots.reserve(indexes.len());
         for index in indexes {
             self.slots.push(Slot { offset: self.bytes.len() as u32, ..other.slots[index] });
             other.copy_suffix_and_value(index, 0, &mut self.bytes);
         }
+    }
+
+    /// Returns whether all keys have one length, and all values too.
+    pub(crate) fn is_uniform(&self) -> bool {
+        let get_lengths = |slot: &Slot| (slot.key_length, slot.value_length);
+        self.slots.is_sorted_by(|left, right| get_lengths(left) == get_lengths(right))
+    }
+
+    /// Iterates over the keys and the stored values at `indexes`.
+    #[inline]
+    pub(crate) fn iterate_stored(
+        &self,
+        indexes: Range<usize>,
+    ) -> impl ExactSizeIterator<Item = (&[u8], StoredValue<'_>)> {
+        self.slots[indexes].iter().map(|slot| {
+            let (key, bytes) = self.split_entry(slot);
+            (key, StoredValue { bytes, is_reference: slot.is_reference })
+        })
+    }
+
+    #[inline(always)]
+    fn split_entry(&self, slot: &Slot) -> (&[u8], &[u8]) {
+        let (start, key_length) = (slot.offset as usize, slot.key_length as usize);
+        self.bytes[start..start + key_length + slot.value_length as usize].split_at(key_length)
     }
 
     /// Drops the bytes of replaced and removed entries.

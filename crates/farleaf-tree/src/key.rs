@@ -119,6 +119,11 @@ pub(crate) fn get_head_mask(byte_count: usize) -> u128 {
 /// Returns the length of the longest common prefix.
 #[inline]
 pub(crate) fn count_common_bytes(left: &[u8], right: &[u8]) -> usize {
+    if let (Some(left), Some(right)) = (left.first_chunk(), right.first_chunk())
+        && let difference @ 1.. = u128::from_le_bytes(*left) ^ u128::from_le_bytes(*right)
+    {
+        return difference.trailing_zeros() as usize / 8;
+    }
     let limit = left.len().min(right.len());
     let mut offset = 0;
     while offset < limit {

@@ -127,12 +127,13 @@ impl Request {
                 })
             }
             Self::Load(entries) => {
-                entries
-                    .iter()
-                    .try_for_each(|(key, value)| check_key(key).and(check_value(value)))?;
-                let is_sorted = entries
-                    .iter()
-                    .is_sorted_by(|left, right| compare_keys(left.0, right.0).is_lt());
+                let (mut previous_key, mut is_sorted) = (None, true);
+                for (key, value) in entries.iter() {
+                    check_key(key)?;
+                    check_value(value)?;
+                    let previous_key = previous_key.replace(key);
+                    is_sorted &= previous_key.is_none_or(|left| compare_keys(left, key).is_lt());
+                }
                 is_sorted
                     .then_some(())
                     .ok_or(Error::InvalidRequest("the keys of a load do not ascend strictly"))

@@ -7,6 +7,7 @@ mod delegation;
 mod failover;
 mod fencing;
 mod limits;
+mod loads;
 mod rare_branches;
 mod regressions;
 mod retention;

@@ -3,6 +3,7 @@
 //! A reader guesses the block of a key by interpolating between the fences of the leaf. The packer
 //! puts each entry as close to that guess as the other entries allow.
 
+use std::iter;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -22,7 +23,7 @@ const MAX_BLOCK_OVERHEAD: usize = FIXED_HEADER_BYTES + LINK_BYTES + 14;
 
 pub(super) type Blocks = SmallVec<[BlockPlan; UNIT_COUNT]>;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct EntryShape {
     key_length: u16,
     value_tag: u16,
@@ -93,7 +94,13 @@ impl BlockSize {
             + usize::from(is_first) * LINK_BYTES
             + get_varint_length(self.prefix_length)
             + (low_bytes + high_bytes + key_length_bytes + value_tag_bytes)
-            + (self.payload_bytes - (self.count - 1) * self.prefix_length)
+            + self.count_entry_bytes()
+    }
+
+    /// Returns the size of the prefix, the suffixes and the values.
+    #[inline]
+    fn count_entry_bytes(&self) -> usize {
+        self.payload_bytes - (self.count - 1) * self.prefix_length
     }
 }
 
@@ -113,20 +120,19 @@ impl<'a> Packer<'a> {
         let entries = &node.entries;
         let first_key = if entries.is_empty() { &[] } else { entries.get_key(0) };
         let (mut previous_key, mut key_bytes, mut distinct_bytes) = (first_key, 0, 0);
-        let mut max_entry_bytes = 0;
-        let measure_entry = |index| {
-            let (key, value) = (entries.get_key(index), entries.get_stored(index));
+        let (mut max_entry_bytes, mut shapes) = (0, vec![EntryShape::default(); entries.len()]);
+        for (shape, (key, value)) in shapes.iter_mut().zip(entries.iterate_stored(0..entries.len()))
+        {
             let shared_length = count_common_bytes(std::mem::replace(&mut previous_key, key), key);
             key_bytes += key.len();
             max_entry_bytes = max_entry_bytes.max(key.len() + value.bytes.len());
             distinct_bytes += key.len() - shared_length + value.bytes.len() + 1;
-            EntryShape {
+            *shape = EntryShape {
                 key_length: key.len() as u16,
                 value_tag: get_value_tag(value) as u16,
                 shared_length: shared_length as u16,
-            }
-        };
-        let shapes: Vec<_> = (0..entries.len()).map(measure_entry).collect();
+            };
+        }
         let outer_fences = [(&node.low, first_key), (&node.high, previous_key)]
             .map(|(fence, key)| (fence.len(), count_common_bytes(fence, key)));
         let preferred_bytes = 2 * FIXED_HEADER_BYTES
@@ -190,14 +196,28 @@ impl<'a> Packer<'a> {
         start: usize,
         is_eligible: impl Fn(usize) -> bool,
     ) -> Option<BlockPlan> {
-        let mut size = BlockSize::new(self.shapes[start]);
-        self.can_hold(&size, start..start + 1, block_index == 0).then_some(())?;
+        let is_first = block_index == 0;
+        // Only the last entries of a block need the exact test, which costs far more than a sum.
+        let (mut size, mut previous) = (BlockSize::new(self.shapes[start]), None);
+        let capacity = (UNIT_BYTES << self.size_shift) - FIXED_HEADER_BYTES;
         for index in (start + 1..self.shapes.len()).take_while(|&index| is_eligible(index)) {
             let grown = size.add_entry(self.shapes[index], self.shapes[index].shared_length);
-            if !self.can_hold(&grown, start..index + 1, block_index == 0) {
+            if grown.count_entry_bytes() > capacity {
                 break;
             }
-            size = grown;
+            previous = Some(std::mem::replace(&mut size, grown));
+        }
+        let fits = |size: &BlockSize| self.can_hold(size, start..start + size.count, is_first);
+        if !fits(&size) {
+            let mut grown = BlockSize::new(self.shapes[start]);
+            let shapes = &self.shapes[start + 1..start + size.count];
+            let grow = |shape: &EntryShape| {
+                grown = grown.add_entry(*shape, shape.shared_length);
+                grown
+            };
+            let sizes =
+                iter::once(BlockSize::new(self.shapes[start])).chain(shapes.iter().map(grow));
+            size = previous.filter(fits).or_else(|| sizes.take_while(fits).last())?;
         }
         Some(BlockPlan {
             unit: block_index << self.size_shift,
@@ -262,11 +282,11 @@ impl<'a> Packer<'a> {
         let end = if high.is_empty() { u64::MAX } else { get_coordinate(high, skip_count) };
         let scale = self.get_block_count() as f32 / (end - origin).max(1) as f32;
         let last_block = self.get_block_count() as u8 - 1;
-        let get_target = |index| {
-            let distance = get_coordinate(entries.get_key(index), skip_count) - origin;
+        let get_target = |(key, _)| {
+            let distance = get_coordinate(key, skip_count) - origin;
             ((distance as f32 * scale) as u8).min(last_block)
         };
-        (0..entries.len()).map(get_target).collect()
+        entries.iter().map(get_target).collect()
     }
 
     /// Returns the blocks of the node, or `None` if it does not fit with this block size.

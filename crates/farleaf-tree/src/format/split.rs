@@ -4,6 +4,7 @@
 //! then occupy a small part of its range. Such a node sheds nearly full nodes, and any other is cut
 //! evenly. No history is needed, so the rule also works for a writer that arrives with one key.
 
+use std::cell::OnceCell;
 use std::ops::{Range, RangeInclusive};
 
 use super::image::Layout;
@@ -20,6 +21,9 @@ const GAP_FACTOR: f32 = 64.0;
 const GAP_SAMPLE_COUNT: usize = 16;
 /// Bound on the nodes that one commit sheds by key span.
 const MAX_SPAN_CUTS: usize = 96;
+/// A load of uniform entries measures the capacity of one leaf in this many.
+const LEAVES_PER_SAMPLE: usize = 16;
+const MIN_SAMPLE_LENGTH: usize = 192;
 
 /// The measured density of an ascending run whose inserts arrive out of order.
 #[derive(Clone)]
@@ -79,7 +83,7 @@ fn append_parts(
     max_entries: Option<usize>,
     parts: &mut Vec<(Node, Layout)>,
 ) {
-    let splitter = Splitter { node, packer: Packer::new(node), max_entries };
+    let splitter = Splitter { node, packer: OnceCell::new(), max_entries };
     let (cuts, is_gap) = splitter.choose_cuts(hint);
     if cuts.is_empty() {
         // Runs of marked children are bounded, and so is the size of one entry.
@@ -106,11 +110,15 @@ fn append_parts(
 
 struct Splitter<'a> {
     node: &'a Node,
-    packer: Packer<'a>,
+    packer: OnceCell<Packer<'a>>,
     max_entries: Option<usize>,
 }
 
-impl Splitter<'_> {
+impl<'a> Splitter<'a> {
+    fn get_packer(&self) -> &Packer<'a> {
+        self.packer.get_or_init(|| Packer::new(self.node))
+    }
+
     /// Returns the cuts, and whether they are the single cut at the end of a run.
     fn choose_cuts(&self, hint: &SplitHint) -> (Vec<Cut>, bool) {
         let count = self.node.entries.len();
@@ -130,11 +138,11 @@ impl Splitter<'_> {
         let is_ascending =
             is_wide(right_gap) && (!is_wide(left_gap) || is_in_upper_half == Some(true));
         let mut indexes = if hint.is_load {
-            self.list_ascending_cuts()
+            self.list_load_cuts()
         } else if is_ascending {
             match hint.density.as_ref().map(|density| self.list_span_cuts(density)) {
                 Some(cuts) if !cuts.is_empty() => return (cuts, false),
-                _ => self.list_ascending_cuts(),
+                _ => self.list_ascending_cuts(|start| self.get_capacity(start)),
             }
         } else if is_wide(left_gap) && is_in_upper_half != Some(true) {
             let step = self.get_run_count(self.get_capacity(0));
@@ -163,7 +171,27 @@ impl Splitter<'_> {
     }
 
     fn get_capacity(&self, start: usize) -> usize {
-        self.packer.count_fitting(start).min(self.max_entries.unwrap_or(usize::MAX)).max(1)
+        self.limit_capacity(self.get_packer().count_fitting(start))
+    }
+
+    fn limit_capacity(&self, capacity: usize) -> usize {
+        capacity.min(self.max_entries.unwrap_or(usize::MAX)).max(1)
+    }
+
+    /// As [`Splitter::get_capacity`], and measures only the entries near `start`.
+    fn sample_capacity(&self, start: usize) -> usize {
+        let (count, mut sample_length) = (self.node.entries.len(), MIN_SAMPLE_LENGTH);
+        let low = if start == 0 { &self.node.low } else { self.node.get_separator(start) };
+        loop {
+            let end = count.min(start + sample_length);
+            let high = if end == count { &self.node.high } else { self.node.get_separator(end) };
+            let capacity =
+                Packer::new(&self.node.copy_part(start..end, low, high)).count_fitting(0);
+            if end == count || start + capacity < end {
+                return self.limit_capacity(capacity);
+            }
+            sample_length *= 4;
+        }
     }
 
     fn get_run_count(&self, capacity: usize) -> usize {
@@ -192,15 +220,31 @@ impl Splitter<'_> {
         above.find(ends_ascending_run).or_else(|| below.find(starts_descending_run))
     }
 
-    fn list_ascending_cuts(&self) -> Vec<usize> {
+    fn list_ascending_cuts(&self, mut get_capacity: impl FnMut(usize) -> usize) -> Vec<usize> {
         let (mut indexes, mut start) = (Vec::new(), 0);
-        let (count, mut capacity) = (self.node.entries.len(), self.get_capacity(0));
+        let (count, mut capacity) = (self.node.entries.len(), get_capacity(0));
         while start + capacity < count {
             start += self.get_run_count(capacity);
             indexes.push(start);
-            capacity = self.get_capacity(start);
+            capacity = get_capacity(start);
         }
         indexes
+    }
+
+    /// Leaves of entries of one size have nearly the same capacity, so few of them are measured. A
+    /// part that does not fit after all is cut again.
+    fn list_load_cuts(&self) -> Vec<usize> {
+        if !self.node.entries.is_uniform() {
+            return self.list_ascending_cuts(|start| self.get_capacity(start));
+        }
+        let (mut leaf_count, mut capacity) = (0, 0);
+        self.list_ascending_cuts(|start| {
+            if leaf_count % LEAVES_PER_SAMPLE == 0 {
+                capacity = self.sample_capacity(start);
+            }
+            leaf_count += 1;
+            capacity
+        })
     }
 
     /// Cuts by key span, so that each shed leaf is nearly full once its late inserts have arrived.
@@ -243,8 +287,9 @@ impl Splitter<'_> {
         let part_count = count.div_ceil(self.get_run_count(self.get_capacity(0))).clamp(2, count);
         let slack = count / part_count / 10;
         let choose_near = |center: usize, candidates: Range<usize>| {
-            let rank =
-                |&index: &usize| (self.packer.get_shared_length(index), index.abs_diff(center));
+            let rank = |&index: &usize| {
+                (self.get_packer().get_shared_length(index), index.abs_diff(center))
+            };
             candidates.filter(|&index| self.can_cut(index)).min_by_key(rank)
         };
         let centers = (1..part_count).map(|part| part * count / part_count);

@@ -5,7 +5,7 @@ use farleaf_pool::layout::NODE_BYTES;
 use crate::tree::Tree;
 
 /// Bound on the nodes' worth of entries in one commit.
-pub(super) const MAX_NODES_PER_COMMIT: usize = 48;
+const MAX_NODES_PER_COMMIT: usize = 48;
 
 /// What is left of the entries that one commit may add.
 pub(super) struct CommitBudget {

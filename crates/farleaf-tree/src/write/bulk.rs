@@ -1,112 +1,215 @@
 //! Loads, which add many entries to a leaf in one commit.
+//!
+//! A load into an empty range extends one leaf, which sheds many nodes per commit. A load over
+//! existing keys changes many leaves a little, and commits those concurrently.
 
+use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 
-use farleaf_pool::layout::NODE_BYTES;
 use farleaf_pool::{PoolFull, Priority};
+use futures::future::join_all;
 
-use super::budget::MAX_NODES_PER_COMMIT;
 use super::held::Guard;
 use super::overflow::OverflowChanges;
 use crate::entries::{Entries, StoredValue};
+use crate::format::node::Node;
 use crate::format::overflow::MAX_INLINE_BYTES;
 use crate::format::split::SplitHint;
-use crate::key::Probe;
+use crate::key::{Probe, compare_keys};
 use crate::pending::RequestId;
 use crate::request::{Bytes, Cause, Request, Response};
 use crate::tree::Tree;
 
+/// The leaves that one load commits concurrently take at most one lock in this many.
+const LOCK_BUDGET_DIVISOR: usize = 64;
+
+/// Why a load ends early.
+enum Interruption {
+    /// The request has timed out.
+    Expired,
+    PoolFull,
+}
+
+struct Load {
+    tree: Rc<Tree>,
+    id: RequestId,
+    has_committed: Cell<bool>,
+}
+
+/// The entries of a leaf with those of a load.
+struct Merge {
+    entries: Entries,
+    hint: SplitHint,
+    changes: OverflowChanges,
+}
+
 impl Tree {
-    /// Calls `read` with the entries of a load, unless it has timed out.
-    fn with_load<T>(&self, id: RequestId, read: impl FnOnce(&Entries) -> T) -> Option<T> {
-        match &*self.worker.pending.get_request(id)? {
-            Request::Load(entries) => Some(read(entries)),
-            _ => None,
-        }
-    }
-
     pub(crate) async fn load_entries(self: Rc<Self>, id: RequestId) {
-        let (pending, mut start) = (&self.worker.pending, 0);
-        let get_first_key = |start| {
-            self.with_load(id, |input| {
-                (start < input.len()).then(|| Bytes::from_slice(input.get_key(start)))
-            })
-        };
-        while let Some(Some(key)) = get_first_key(start) {
-            self.wait_for_post_backlog().await;
-            let mut guard = self.acquire_node(0, Probe::at(&key)).await;
-            self.session.wait_until_writable(guard.get_slot().pointer.node).await;
-            let mut budget = self.get_commit_budget();
-            let copy_batch = |input: &Entries| {
-                let end = input.partition_keys(|key| !Probe::at(key).is_after(&guard.node.high));
-                let count = (start..end)
-                    .take_while(|&index| {
-                        budget.admit_entry(input.get_key(index), input.get_value(index))
-                    })
-                    .count();
-                let mut batch =
-                    Entries::with_capacity(count, (MAX_NODES_PER_COMMIT + 1) * NODE_BYTES);
-                batch.extend_from(input, start..start + count);
-                batch
-            };
-            let Some(batch) = self.with_load(id, copy_batch) else { return };
-            let count = batch.len();
-            _ = pending.set_may_have_applied(id, true);
-            if self.commit_load(&mut guard, batch).await.is_err() {
-                _ = pending.set_may_have_applied(id, start > 0);
-                return pending.fail(id, Cause::PoolFull);
+        let load = Load { tree: self, id, has_committed: Cell::new(false) };
+        let pending = &load.tree.worker.pending;
+        match load.store_all().await {
+            Ok(()) => pending.complete(id, Ok(Response::Loaded), None),
+            Err(Interruption::Expired) => {}
+            Err(Interruption::PoolFull) => {
+                _ = pending.set_may_have_applied(id, load.has_committed.get());
+                pending.fail(id, Cause::PoolFull);
             }
-            pending.record_progress(id);
-            start += count;
         }
-        pending.complete(id, Ok(Response::Loaded), None);
+    }
+}
+
+impl Load {
+    /// Calls `read` with the entries of the request.
+    fn with_input<T>(&self, read: impl FnOnce(&Entries) -> T) -> Result<T, Interruption> {
+        match self.tree.worker.pending.get_request(self.id).as_deref() {
+            Some(Request::Load(entries)) => Ok(read(entries)),
+            _ => Err(Interruption::Expired),
+        }
     }
 
-    /// Merges `batch`, which the leaf covers, into the leaf.
-    async fn commit_load(
-        self: &Rc<Self>,
-        guard: &mut Guard,
-        mut batch: Entries,
-    ) -> Result<(), PoolFull> {
-        let mut changes = OverflowChanges::default();
-        for index in 0..batch.len() {
-            if batch.get_value(index).len() > MAX_INLINE_BYTES {
-                match self
-                    .write_overflow(batch.get_key(index), batch.get_value(index), &mut changes)
-                    .await
-                {
-                    Ok(reference) => batch.replace_value(
-                        index,
-                        StoredValue { bytes: &reference, is_reference: true },
-                    ),
-                    Err(error) => {
-                        self.abandon_overflow(changes);
-                        return Err(error);
-                    }
-                }
-            }
-        }
-        let old = std::mem::take(&mut guard.node.entries);
-        let mut merged = Entries::with_capacity(
-            old.len() + batch.len(),
-            old.get_byte_count() + batch.get_byte_count(),
-        );
-        let mut start = 0;
-        for index in 0..old.len() {
-            let position = batch.search_key(old.get_key(index));
-            let end = position.unwrap_or_else(|end| end);
-            merged.extend_from(&batch, start..end);
-            start = end;
-            match position {
-                Ok(_) => changes.unlink_value(Some(old.get_stored(index))),
-                Err(_) => merged.extend_from(&old, index..index + 1),
-            }
-        }
-        merged.extend_from(&batch, start..batch.len());
-        let [first, last] =
-            [0, batch.len() - 1].map(|index| merged.search_key(batch.get_key(index)).unwrap_or(0));
-        guard.node.entries = merged;
-        let hint = SplitHint { inserted: Some(first..=last), density: None, is_load: true };
-        self.commit_leaf(guard, &hint, Priority::Growth, changes).await
+    fn copy_key(&self, index: usize) -> Result<Bytes, Interruption> {
+        self.with_input(|input| Bytes::from_slice(input.get_key(index)))
     }
+
+    /// Returns the end of the first of `indexes` that one commit may add.
+    fn find_budget_end(&self, input: &Entries, indexes: Range<usize>) -> usize {
+        let mut budget = self.tree.get_commit_budget();
+        let entries = input.iterate_stored(indexes.clone());
+        indexes.start
+            + entries.take_while(|(key, value)| budget.admit_entry(key, value.bytes)).count()
+    }
+
+    async fn store_all(&self) -> Result<(), Interruption> {
+        let (mut start, count, mut spans_leaves) = (0, self.with_input(Entries::len)?, false);
+        while start < count {
+            if spans_leaves {
+                let ranges = self.partition_input(start..count).await?;
+                (start, spans_leaves) = (ranges[ranges.len() - 1].end, ranges.len() > 1);
+                // Every commit runs to its end, even if another has failed.
+                let results =
+                    join_all(ranges.into_iter().map(|range| self.store_range(range))).await;
+                results.into_iter().collect::<Result<(), _>>()?;
+            } else {
+                (start, spans_leaves) = self.store_in_leaf(start..count).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Divides the first of `indexes` among the leaves that their parent names. The ranges add no
+    /// more than one commit may, and there is at least one.
+    async fn partition_input(
+        &self,
+        indexes: Range<usize>,
+    ) -> Result<Vec<Range<usize>>, Interruption> {
+        let key = self.copy_key(indexes.start)?;
+        let parent = self.tree.read_covering_node(1, Probe::at(&key)).await;
+        let max_count = (self.tree.session.get_lock_budget() / LOCK_BUDGET_DIVISOR).max(2);
+        self.with_input(|input| {
+            let (mut start, end) = (indexes.start, self.find_budget_end(input, indexes));
+            let mut ranges = Vec::new();
+            while let Some(parent) =
+                parent.as_ref().filter(|_| start < end && ranges.len() < max_count)
+                && let probe = Probe::at(input.get_key(start))
+                && parent.covers(probe)
+            {
+                let high = parent.get_child_high(parent.find_child(probe));
+                let leaf_end = count_entries_below(input, high).min(end);
+                ranges.push(std::mem::replace(&mut start, leaf_end)..leaf_end);
+            }
+            if ranges.is_empty() {
+                ranges.push(start..end);
+            }
+            ranges
+        })
+    }
+
+    async fn store_range(&self, mut indexes: Range<usize>) -> Result<(), Interruption> {
+        while !indexes.is_empty() {
+            indexes.start = self.store_in_leaf(indexes.clone()).await?.0;
+        }
+        Ok(())
+    }
+
+    /// Stores the first of `indexes` with one commit. Returns their end, and whether that is the
+    /// end of the leaf.
+    async fn store_in_leaf(&self, indexes: Range<usize>) -> Result<(usize, bool), Interruption> {
+        let (tree, key) = (&self.tree, self.copy_key(indexes.start)?);
+        tree.wait_for_post_backlog().await;
+        let mut guard = tree.acquire_node(0, Probe::at(&key)).await;
+        tree.session.wait_until_writable(guard.get_slot().pointer.node).await;
+        let (merge, end, leaf_end) = self.with_input(|input| {
+            let leaf_end = count_entries_below(input, &guard.node.high);
+            let end = self.find_budget_end(input, indexes.start..leaf_end.min(indexes.end));
+            (Merge::new(&guard.node, input, indexes.start..end), end, leaf_end)
+        })?;
+        _ = tree.worker.pending.set_may_have_applied(self.id, true);
+        self.commit_merge(&mut guard, merge).await.map_err(|PoolFull| Interruption::PoolFull)?;
+        self.has_committed.set(true);
+        tree.worker.pending.record_progress(self.id);
+        Ok((end, end == leaf_end))
+    }
+
+    async fn commit_merge(&self, guard: &mut Guard, merge: Merge) -> Result<(), PoolFull> {
+        let Merge { mut entries, hint, mut changes } = merge;
+        let mut start = 0;
+        while let Some(index) = find_large_value(&entries, start) {
+            let (key, value) = (entries.get_key(index), entries.get_value(index));
+            let Ok(reference) = self.tree.write_overflow(key, value, &mut changes).await else {
+                self.tree.abandon_overflow(changes);
+                return Err(PoolFull);
+            };
+            entries.replace_value(index, StoredValue { bytes: &reference, is_reference: true });
+            start = index + 1;
+        }
+        guard.node.entries = entries;
+        self.tree.commit_leaf(guard, &hint, Priority::Growth, changes).await
+    }
+}
+
+impl Merge {
+    /// Merges the entries of `input` at `indexes`, which `leaf` covers, with those of `leaf`.
+    fn new(leaf: &Node, input: &Entries, indexes: Range<usize>) -> Self {
+        let (old, mut changes) = (&leaf.entries, OverflowChanges::default());
+        let byte_count = input.get_byte_count().div_ceil(input.len()) * indexes.len();
+        let mut entries =
+            Entries::with_capacity(old.len() + indexes.len(), old.get_byte_count() + byte_count);
+        // The entries at `kept_start..old_index` and at `new_start..new_index` are still to copy.
+        // One of the two ranges is empty.
+        let (mut kept_start, mut old_index) = (0, 0);
+        let (mut new_start, mut new_index) = (indexes.start, indexes.start);
+        while old_index < old.len() && new_index < indexes.end {
+            let ordering = compare_keys(old.get_key(old_index), input.get_key(new_index));
+            if ordering.is_lt() {
+                entries.extend_from(input, new_start..new_index);
+                (new_start, old_index) = (new_index, old_index + 1);
+                continue;
+            }
+            entries.extend_from(old, kept_start..old_index);
+            if ordering.is_eq() {
+                changes.unlink_value(Some(old.get_stored(old_index)));
+                old_index += 1;
+            }
+            (kept_start, new_index) = (old_index, new_index + 1);
+        }
+        entries.extend_from(old, kept_start..old_index);
+        entries.extend_from(input, new_start..indexes.end);
+        entries.extend_from(old, old_index..old.len());
+        let [first, last] = [indexes.start, indexes.end - 1]
+            .map(|index| entries.search_key(input.get_key(index)).expect("the key was copied"));
+        let hint = SplitHint { inserted: Some(first..=last), density: None, is_load: true };
+        Self { entries, hint, changes }
+    }
+}
+
+/// Returns the number of keys of `input` that are below the fence `high`.
+fn count_entries_below(input: &Entries, high: &[u8]) -> usize {
+    input.partition_keys(|key| !Probe::at(key).is_after(high))
+}
+
+/// Returns the first index from `start` on whose value belongs in overflow nodes.
+fn find_large_value(entries: &Entries, start: usize) -> Option<usize> {
+    let mut values = entries.iterate_stored(start..entries.len());
+    Some(start + values.position(|(_, value)| value.bytes.len() > MAX_INLINE_BYTES)?)
 }
