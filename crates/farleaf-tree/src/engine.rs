@@ -101,7 +101,7 @@ impl Engine {
     pub fn new(fabric: Rc<Fabric>, options: EngineOptions) -> Self {
         let joiner = Rc::new(Joiner::new(fabric.clone(), options.memory_servers.clone()));
         let worker = Rc::new(WorkerState {
-            pending: PendingTable::new(fabric.clone()),
+            pending: PendingTable::new(fabric.clone(), options.timeout),
             cache: RefCell::new(Cache::new(options.cache_bytes)),
             is_preloaded: false.into(),
             statistics: RefCell::default(),
@@ -239,7 +239,7 @@ impl Engine {
         {
             return;
         }
-        if self.timeout_check.take().is_some() && pending.fail_timed_out(timeout) {
+        if self.timeout_check.take().is_some() && pending.fail_timed_out() {
             self.waiting.iter_mut().for_each(|ids| ids.retain(|&id| pending.is_pending(id)));
             if let Phase::Running(session) = &self.phase {
                 session.tree.drop_timed_out_writes();

@@ -51,6 +51,20 @@ struct PendingRequest {
     may_have_applied: bool,
 }
 
+impl PendingRequest {
+    #[inline]
+    fn is_single_write(&self) -> bool {
+        matches!(self.request, Request::Write(_))
+    }
+
+    /// A write that is on its way is given a second timeout to arrive. Its caller then nearly always
+    /// learns the outcome, and cannot repeat a write that is still to take effect.
+    fn get_deadline(&self, timeout: Duration) -> Timestamp {
+        let is_on_its_way = self.may_have_applied && self.is_single_write();
+        self.started_at + timeout.saturating_mul(1 + u32::from(is_on_its_way))
+    }
+}
+
 #[derive(Default)]
 struct State {
     /// Indexed by [`RequestId`]. Unlike a slab, it can prefetch an element without reading it.
@@ -104,12 +118,13 @@ impl State {
 
 pub(crate) struct PendingTable {
     fabric: Rc<Fabric>,
+    timeout: Duration,
     state: RefCell<State>,
 }
 
 impl PendingTable {
-    pub(crate) fn new(fabric: Rc<Fabric>) -> Self {
-        Self { fabric, state: RefCell::default() }
+    pub(crate) fn new(fabric: Rc<Fabric>, timeout: Duration) -> Self {
+        Self { fabric, timeout, state: RefCell::default() }
     }
 
     pub(crate) fn get_request_count(&self) -> usize {
@@ -166,12 +181,20 @@ impl PendingTable {
     }
 
     /// Records whether the request may take effect. It must be set before that is possible.
-    /// Returns `false` if the request has already failed, in which case it must not take effect.
+    /// Returns `false` if the request has failed or is about to, in which case it must not take effect.
     #[inline]
     #[must_use]
     pub(crate) fn set_may_have_applied(&self, id: RequestId, may_have_applied: bool) -> bool {
         let mut state = self.state.borrow_mut();
-        state.find_mut(id).map(|pending| pending.may_have_applied = may_have_applied).is_some()
+        let Some(pending) = state.find_mut(id) else { return false };
+        if may_have_applied
+            && pending.is_single_write()
+            && self.fabric.get_time() - pending.started_at >= self.timeout
+        {
+            return false;
+        }
+        pending.may_have_applied = may_have_applied;
+        true
     }
 
     /// Restarts the timeout of a request of several steps.
@@ -250,10 +273,11 @@ impl PendingTable {
         self.state.borrow_mut().completions.pop_front()
     }
 
-    /// Fails the requests that are older than `timeout`, and returns whether there were any.
-    pub(crate) fn fail_timed_out(&self, timeout: Duration) -> bool {
+    /// Fails the requests that have timed out, and returns whether there were any.
+    pub(crate) fn fail_timed_out(&self) -> bool {
         let now = self.fabric.get_time();
-        let expired = self.state.borrow().list_ids(|pending| now >= pending.started_at + timeout);
+        let expired =
+            self.state.borrow().list_ids(|pending| now >= pending.get_deadline(self.timeout));
         expired.iter().for_each(|&id| self.fail(id, Cause::Timeout));
         if self.get_request_count() == 0 {
             let mut state = self.state.borrow_mut();
@@ -263,7 +287,7 @@ impl PendingTable {
     }
 
     /// After the end of a session: fails the requests that may have taken effect, since a write
-    /// never runs twice, and returns the others by [`Lane`].
+    /// never runs twice, and returns the others by [`Lane`], in order of submission.
     pub(crate) fn reset_running(&self) -> [Vec<RequestId>; 2] {
         self.flush_results();
         let uncertain = self.state.borrow().list_ids(|pending| pending.may_have_applied);
@@ -273,7 +297,12 @@ impl PendingTable {
         let mut state = self.state.borrow_mut();
         state.running_counts = [0; 2];
         state.requests.iter_mut().flatten().for_each(|pending| pending.running_lane = None);
-        [Lane::Read, Lane::Write]
-            .map(|lane| state.list_ids(|pending| Lane::for_request(&pending.request) == lane))
+        [Lane::Read, Lane::Write].map(|lane| {
+            let mut ids = state.list_ids(|pending| Lane::for_request(&pending.request) == lane);
+            ids.sort_unstable_by_key(|id| {
+                id.serial.wrapping_sub(state.next_serial).wrapping_sub(1)
+            });
+            ids
+        })
     }
 }

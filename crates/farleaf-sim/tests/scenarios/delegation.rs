@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};
-use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, KeyOrder, Load};
-use farleaf_tree::{Request, Response};
+use farleaf_sim::{Cluster, ClusterOptions, Crash, Cut, Direction, HostId, KeyOrder, Load};
+use farleaf_tree::{Cause, Error, Request, Response};
 
-use crate::support::create_options;
+use crate::support::{create_options, get_value};
 
 #[test]
 fn only_what_a_dead_holder_had_read_has_an_unknown_outcome() {
@@ -35,9 +35,13 @@ fn only_what_a_dead_holder_had_read_has_an_unknown_outcome() {
 }
 
 /// Returns a cluster with one hot leaf, its holder, and another worker that delegates to it.
-fn create_hot_leaf(seed: u64, seeded_bug: Option<SeededBug>) -> (Cluster, HostId, HostId) {
+fn create_hot_leaf(
+    seed: u64,
+    configure: impl FnOnce(&mut ClusterOptions),
+) -> (Cluster, HostId, HostId) {
     let mut options = create_options(None, 4);
-    (options.server_count, options.network.seeded_bug) = (4, seeded_bug);
+    options.server_count = 4;
+    configure(&mut options);
     let mut cluster = Cluster::new(seed, options);
     let workers = cluster.connect_workers(3);
     Load::from_inserts(KeyOrder::Ascending, 1, 2).run_requests(&mut cluster, 60);
@@ -50,7 +54,8 @@ fn create_hot_leaf(seed: u64, seeded_bug: Option<SeededBug>) -> (Cluster, HostId
 fn count_repeated_writes(loses_server: bool, seeded_bug: Option<SeededBug>) -> usize {
     let is_repeated = |seed: &u64| {
         let mut random = fastrand::Rng::with_seed(*seed);
-        let (mut cluster, holder, sender) = create_hot_leaf(*seed, seeded_bug);
+        let (mut cluster, holder, sender) =
+            create_hot_leaf(*seed, |options| options.network.seeded_bug = seeded_bug);
         let servers = cluster.get_servers();
         let tag = cluster.submit(sender, create_put(b"\xff", b"once"));
         let served_count = cluster.get_statistics(holder).delegated_served;
@@ -94,6 +99,27 @@ fn a_write_whose_mark_was_lost_is_applied_once() {
 fn an_unmarked_write_on_a_promoted_backup_does_not_run_again() {
     assert_eq!(count_repeated_writes(true, None), 0);
     assert!(count_repeated_writes(true, Some(SeededBug("trust-unmarked"))) > 0);
+}
+
+#[test]
+fn a_write_that_waits_in_a_mailbox_at_its_timeout_reports_its_outcome() {
+    let timeout = Duration::from_millis(200);
+    let (mut cluster, holder, sender) =
+        create_hot_leaf(1, |options| options.engine.timeout = timeout);
+    cluster.network.set_host_paused(holder, true);
+    let sent = cluster.submit(sender, create_put(b"\xff", b"sent"));
+    cluster.run_for(timeout / 4);
+    let deferred = cluster.submit(sender, create_put(b"\xff", b"deferred"));
+    assert_eq!(
+        cluster.wait_for_completion(deferred).result,
+        Err(Error::NotApplied(Cause::Timeout))
+    );
+    // If it had failed by now, it could still overwrite whatever its caller writes next.
+    assert!(cluster.is_pending(sent));
+    cluster.network.set_host_paused(holder, false);
+    assert!(cluster.wait_for_completion(sent).result.is_ok());
+    assert_eq!(get_value(&mut cluster, sender, b"\xff").as_deref(), Some(&b"sent"[..]));
+    cluster.finish();
 }
 
 #[test]
