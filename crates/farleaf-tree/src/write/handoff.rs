@@ -71,7 +71,8 @@ impl Tree {
         }
     }
 
-    /// Returns each run whose last leaf is held, with its operations since the last call.
+    /// Returns each run whose last leaf is held, with its operations since the last call. A new one
+    /// that does not ascend is left out: it may be a leaf that a backlog passes through.
     fn take_run_loads(&self) -> Vec<(Rc<Run>, u32)> {
         let slots = self.held.slots.borrow();
         let tails = slots.values().filter(|slot| slot.is_tail() && slot.span.borrow().is_some());
@@ -79,7 +80,7 @@ impl Tree {
         let kept_runs = runs.filter(|run| run.successor.get().is_none());
         kept_runs
             .map(|run| (run.clone(), run.operation_count.take()))
-            .filter(|run| run.1 > 0)
+            .filter(|(run, count)| run.is_established.replace(*count > 0) && *count > 0)
             .collect()
     }
 

@@ -23,6 +23,8 @@ pub(super) struct Run {
     pub(super) tail: Pointer,
     /// Operations since the load was last balanced.
     pub(super) operation_count: Cell<u32>,
+    /// The run ascends, or has lasted since the load was last balanced.
+    pub(super) is_established: Cell<bool>,
     /// The worker that the run has been handed off to.
     pub(super) successor: Cell<Option<LeaseId>>,
     insert_count: Cell<usize>,
@@ -34,8 +36,15 @@ pub(super) struct Run {
 
 impl Run {
     pub(super) fn new(tail: Pointer) -> Rc<Self> {
-        let (operation_count, successor, insert_count, late_count, samples) = Default::default();
-        Rc::new(Self { tail, operation_count, successor, insert_count, late_count, samples })
+        Rc::new(Self {
+            tail,
+            operation_count: Cell::default(),
+            is_established: Cell::default(),
+            successor: Cell::default(),
+            insert_count: Cell::default(),
+            late_count: Cell::default(),
+            samples: RefCell::default(),
+        })
     }
 
     /// Returns the density of the keys, if enough of them are late for it to matter.
@@ -74,6 +83,7 @@ impl Tree {
             );
         }
         if guard.node.is_run_end() {
+            run.is_established.set(true);
             changes.hint.density = run.measure_density(now, newest_key);
         }
     }
