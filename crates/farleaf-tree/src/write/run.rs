@@ -75,14 +75,19 @@ impl Tree {
         else {
             return;
         };
-        let Some(run) = &*slot.run.borrow() else { return };
+        let Some(run) = &mut *slot.run.borrow_mut() else { return };
+        let is_run_end = guard.node.is_run_end();
+        // A split has separated two runs, such as two depots that began in one leaf.
+        if is_run_end && run.tail != slot.pointer && run.successor.get().is_none() {
+            *run = Run::new(slot.pointer);
+        }
         run.insert_count.set(run.insert_count.get() + changes.insert_count);
         if *inserted.start() < initial_count {
             run.late_count.set(
                 run.late_count.get() + changes.insert_count.min(initial_count - inserted.start()),
             );
         }
-        if guard.node.is_run_end() {
+        if is_run_end {
             run.is_established.set(true);
             changes.hint.density = run.measure_density(now, newest_key);
         }
