@@ -184,10 +184,7 @@ fn write_page(encoder: &mut Encoder<'_>, entries: &Entries, is_last: bool) {
     encoder.start_array(2);
     encoder.write_optional_bulk(cursor.as_deref());
     encoder.start_array(2 * entries.len());
-    for (key, value) in entries.iter() {
-        encoder.write_bulk(key);
-        encoder.write_bulk(value);
-    }
+    encoder.write_entries(entries);
 }
 
 #[cfg(test)]
