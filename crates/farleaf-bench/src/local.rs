@@ -63,7 +63,7 @@ pub(crate) struct LocalArguments {
     /// Verify the tree, both replicas and the allocator afterwards
     #[arg(long)]
     check: bool,
-    /// Give each compute server cores of its own, and spread the memory servers over the others
+    /// Give each compute server cores of its own, and spread the other processes over the rest
     // It lowers p99 where the scheduler stacks busy processes (journal/rounds.md). It is off because it
     // hurts on a machine with other work or with fewer cores than processes.
     #[arg(long)]
@@ -130,9 +130,14 @@ impl LocalArguments {
             fleet = Fleet::start(deployment.get_launcher(), &plan, &Target::Resp(addresses))?;
         }
         if self.pin {
-            let clients = [fleet.list_process_ids(), deployment.list_process_ids("resp")].concat();
-            let servers =
-                ["memory", "valkey"].map(|role| deployment.list_process_ids(role)).concat();
+            // A generator that is only a RESP client needs a fraction of a core.
+            let (clients, mut servers) = match self.run.driver {
+                DriverName::Resp => (deployment.list_process_ids("resp"), fleet.list_process_ids()),
+                _ => (fleet.list_process_ids(), Vec::new()),
+            };
+            servers.extend(
+                ["memory", "valkey"].map(|role| deployment.list_process_ids(role)).concat(),
+            );
             let threads_per_generator = 1 + usize::from(self.run.driver == DriverName::Client);
             affinity::pin_processes(
                 &clients,

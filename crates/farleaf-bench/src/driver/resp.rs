@@ -1,6 +1,6 @@
 //! Farleaf through `farleaf serve`.
 //!
-//! Replies keep the order of their requests, so each type of request has its own connection and a
+//! Replies keep the order of their requests, so each type of request has its own connections and a
 //! lookup never waits for a write.
 
 use std::collections::VecDeque;
@@ -12,8 +12,12 @@ use farleaf::{Bytes, Cause, Completion, Condition, Entries, Error, Request, Resp
 
 use super::pipeline::{DecodeError, Dialect, Element, PipelineDriver, Queue, Reader};
 
+/// A connection runs at most this many scans at a time (docs/resp.md), so a generator has several.
+const SCANS_PER_CONNECTION: usize = 128;
+const SCAN_CONNECTION_COUNT: usize = 8;
+
 pub(super) fn connect(address: &str) -> Result<PipelineDriver<FarleafDialect>> {
-    PipelineDriver::connect(FarleafDialect, iter::repeat_n(address, 4))
+    PipelineDriver::connect(FarleafDialect, iter::repeat_n(address, 3 + SCAN_CONNECTION_COUNT))
 }
 
 pub(super) struct FarleafDialect;
@@ -62,8 +66,8 @@ impl Dialect for FarleafDialect {
     const MAX_BATCHES: usize = 4;
 
     fn encode_request(&mut self, tag: u64, request: Request, queues: &mut [Queue<(u64, Reply)>]) {
-        let [lookups, writes, scans, trims] = queues else {
-            unreachable!("there are 4 connections")
+        let [lookups, writes, trims, scans @ ..] = queues else {
+            unreachable!("each type of request has a connection")
         };
         match request {
             Request::Get(key) => lookups.push_command(&[&[b"GET"], &[&key]], (tag, Reply::Value)),
@@ -81,6 +85,9 @@ impl Dialect for FarleafDialect {
                 let mut digits = itoa::Buffer::new();
                 let limit = [digits.format(limit).as_bytes()];
                 let expected = (tag, Reply::Page);
+                let count_windows =
+                    |queue: &&mut Queue<_>| queue.get_pending_count() / SCANS_PER_CONNECTION;
+                let scans = scans.iter_mut().min_by_key(count_windows).expect("there is one");
                 if reverse {
                     scans.push_command(
                         &[&[b"RANGE"], &min, &max, &[b"REV"], &[b"LIMIT"], &limit],
