@@ -3,6 +3,7 @@
 //! Protocol code sees the world through one [`Fabric`] per thread. A *driver*, which is either the
 //! TCP event loop or the simulator, sets the time and moves the frames of each [`Link`].
 
+mod buffers;
 pub mod control;
 mod fabric;
 pub mod handshake;

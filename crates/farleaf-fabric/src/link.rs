@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use crate::buffers::BufferPool;
 use crate::control::{Answer, Call};
 use crate::fabric::Traffic;
 use crate::round::Round;
@@ -20,7 +21,6 @@ use crate::wire::{Address, ReplyHeader, RequestHeader, Verb};
 
 /// A frame takes no more verbs once its request or its reply has this size.
 const FRAME_TARGET_BYTES: usize = 256 << 10;
-const INITIAL_REQUEST_CAPACITY: usize = 2048;
 
 /// Why a link is unusable. A link never recovers.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,17 +42,26 @@ pub(crate) struct LinkShared {
     pub(crate) traffic: RefCell<Traffic>,
     pub(crate) round_trip_ns: Cell<u64>,
     pub(crate) round: Round,
+    request_buffers: BufferPool,
+    reply_buffers: BufferPool,
 }
 
 impl LinkShared {
     pub(crate) fn new(clock: Rc<Clock>) -> Self {
-        let (traffic, round) = Default::default();
-        Self { clock, traffic, round_trip_ns: Cell::new(200_000), round }
+        let (traffic, round, request_buffers, reply_buffers) = Default::default();
+        Self {
+            clock,
+            traffic,
+            round_trip_ns: Cell::new(200_000),
+            round,
+            request_buffers,
+            reply_buffers,
+        }
     }
 }
 
-#[derive(Default)]
 struct Frame {
+    shared: Rc<LinkShared>,
     reply: OnceCell<Result<Vec<u8>, LinkError>>,
     waiters: RefCell<Vec<Waker>>,
 }
@@ -61,6 +70,14 @@ impl Frame {
     fn complete(&self, reply: Result<Vec<u8>, LinkError>) {
         self.reply.get_or_init(|| reply);
         self.waiters.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Drop for Frame {
+    fn drop(&mut self) {
+        if let Some(Ok(reply)) = self.reply.take() {
+            self.shared.reply_buffers.return_buffer(reply);
+        }
     }
 }
 
@@ -155,11 +172,12 @@ impl Link {
     }
 
     fn create_frame(&self, reply_length: Option<usize>) -> PendingFrame {
-        let frame = Rc::<Frame>::default();
+        let (reply, waiters) = Default::default();
+        let frame = Rc::new(Frame { shared: self.shared.clone(), reply, waiters });
         if let Some(error) = self.error.get() {
             frame.complete(Err(error.clone()));
         }
-        let mut request = Vec::with_capacity(INITIAL_REQUEST_CAPACITY);
+        let mut request = self.shared.request_buffers.take_buffer(RequestHeader::BYTES);
         request.resize(RequestHeader::BYTES, 0);
         PendingFrame {
             frame,
@@ -295,6 +313,16 @@ impl Link {
     /// verb frame. A driver can then receive it into its final buffer with one system call.
     pub fn get_expected_reply_length(&self) -> Option<usize> {
         Some(ReplyHeader::BYTES + self.in_flight.borrow().front()?.reply_length?)
+    }
+
+    /// For the driver: returns the buffer of a request that has been sent.
+    pub fn recycle_request(&self, request: Vec<u8>) {
+        self.shared.request_buffers.return_buffer(request);
+    }
+
+    /// For the driver: returns an empty buffer with room for a reply of at least `length` bytes.
+    pub fn take_reply_buffer(&self, length: usize) -> Vec<u8> {
+        self.shared.reply_buffers.take_buffer(length)
     }
 
     /// For the driver: completes the oldest frame in flight with `reply`, header included.

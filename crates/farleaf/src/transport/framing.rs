@@ -42,7 +42,7 @@ impl Framing {
                 Err(error) => return Err(error),
             }
             if self.sent_length == self.request.len() {
-                self.request = Vec::new();
+                link.recycle_request(mem::take(&mut self.request));
             }
         }
         Ok(())
@@ -62,6 +62,9 @@ impl Framing {
                 .get_reply_length()?
                 .or(link.get_expected_reply_length())
                 .unwrap_or(CONTROL_REPLY_CAPACITY);
+            if self.reply.capacity() == 0 {
+                self.reply = link.take_reply_buffer(reply_length);
+            }
             self.reply.reserve_exact(reply_length - self.reply.len());
             match recv(stream, spare_capacity(&mut self.reply), RecvFlags::empty()) {
                 Ok((0, _)) => return Err(create_closed_error()),
@@ -80,7 +83,7 @@ impl Framing {
 
     fn deliver_complete_replies(&mut self, link: &Link) -> io::Result<()> {
         while let Some(length) = self.get_reply_length()?.filter(|&n| n <= self.reply.len()) {
-            // Only a read of unknown length can reach into the next reply.
+            // A read can reach into the next reply only if several frames are in flight.
             let rest = self.reply.split_off(length);
             link.deliver_reply(mem::replace(&mut self.reply, rest));
         }
