@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use farleaf_fabric::{Fabric, SeededBug, Timestamp};
 
-use crate::request::{Cause, Completion, Error, Request, Response};
+use crate::request::{Cause, Completion, Error, Request, Response, Write};
 
 const PREFETCH_DISTANCE: usize = 8;
 
@@ -160,6 +160,12 @@ impl PendingTable {
         RequestId { index, serial }
     }
 
+    #[inline]
+    pub(crate) fn prefetch_requests(&self, ids: &[RequestId]) {
+        let state = self.state.borrow();
+        ids.iter().for_each(|&id| state.prefetch_request(id));
+    }
+
     /// Hands a request to the current session. Returns `false` if it is no longer pending.
     #[inline]
     pub(crate) fn mark_running(&self, id: RequestId) -> bool {
@@ -174,6 +180,16 @@ impl PendingTable {
     #[inline]
     pub(crate) fn get_request(&self, id: RequestId) -> Option<Ref<'_, Request>> {
         Ref::filter_map(self.state.borrow(), |state| Some(&state.find(id)?.request)).ok()
+    }
+
+    /// Returns the request if it is a pending write.
+    #[inline]
+    pub(crate) fn get_write(&self, id: RequestId) -> Option<Ref<'_, Write>> {
+        let write = Ref::filter_map(self.get_request(id)?, |request| match request {
+            Request::Write(write) => Some(write),
+            _ => None,
+        });
+        write.ok()
     }
 
     pub(crate) fn is_pending(&self, id: RequestId) -> bool {

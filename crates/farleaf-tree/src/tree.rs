@@ -83,6 +83,7 @@ impl Tree {
     /// Starts a group of requests, whose cache misses overlap.
     pub(crate) fn start_requests(self: &Rc<Self>, ids: &[RequestId]) {
         let pending = &self.worker.pending;
+        pending.prefetch_requests(ids);
         ids.iter().filter(|&&id| pending.mark_running(id)).for_each(|&id| self.start_request(id));
         self.route_reads();
     }
@@ -92,10 +93,9 @@ impl Tree {
         let Some(request) = self.worker.pending.get_request(id) else { return };
         match &*request {
             Request::Get(key) => self.start_lookup(id, key),
-            Request::Write(write) => {
-                let write = write.clone();
+            Request::Write(_) => {
                 drop(request);
-                self.start_write(id, write);
+                self.start_write(id);
             }
             Request::Scan { range, reverse, limit } => {
                 let (span, is_reverse, limit) = (range.to_span(), *reverse, *limit);

@@ -15,11 +15,13 @@ mod read_ahead;
 mod ring;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Notify, Ticket, Timestamp};
+
+use rustc_hash::FxHashMap;
 
 use self::outbox::Outbox;
 use self::ring::RingSpace;
@@ -41,7 +43,7 @@ pub trait Receiver {
 /// The streams of one session.
 pub struct Mailbox {
     session: Rc<Session>,
-    outboxes: RefCell<BTreeMap<LeaseId, Rc<Outbox>>>,
+    outboxes: RefCell<FxHashMap<LeaseId, Rc<Outbox>>>,
     /// Outboxes with bytes that are not in their ring yet.
     dirty_outboxes: RefCell<Vec<Rc<Outbox>>>,
     ring_spaces: RefCell<Vec<RingSpace>>,

@@ -11,17 +11,27 @@ use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
 use super::hints::Hints;
-use super::message::{Message, decode_message, encode_answer, encode_release, encode_request};
-use super::operation::{Answer, Operation, Origin};
+use super::message::{
+    Message, decode_message, encode_answer, encode_release, encode_request, encode_write,
+};
+use super::operation::{Answer, Operation, Origin, needs_lock};
 use crate::key::Probe;
-use crate::request::{Bytes, Cause, Span};
+use crate::pending::RequestId;
+use crate::request::{Bytes, Cause, Response, Span};
 use crate::tree::Tree;
 
 /// An unused hint expires after this many linger times of a holder.
 const HINT_LINGERS: u32 = 8;
 
+/// An operation that awaits its answer.
+enum Sent {
+    /// The first attempt of a write, which the table of pending requests holds anyway.
+    Request(RequestId),
+    Operation(Box<Operation>),
+}
+
 struct SentOperation {
-    operation: Operation,
+    sent: Sent,
     stream_offset: u64,
     sent_at: Timestamp,
 }
@@ -123,14 +133,57 @@ impl Tree {
         }
     }
 
-    #[inline]
     fn send_operation(&self, holder: LeaseId, peer: &mut Peer, operation: Operation) {
         if self.set_may_apply(&operation, true) {
             let stream_offset =
                 self.mailbox.send(holder, |stream| encode_request(stream, &operation.action));
-            let sent_at = self.fabric.get_time();
-            peer.sent.push_back(Some(SentOperation { operation, stream_offset, sent_at }));
-            self.update_statistics(|statistics| statistics.delegated_sent += 1);
+            self.record_sent(peer, Sent::Operation(Box::new(operation)), stream_offset);
+        }
+    }
+
+    /// Sends a new write straight from its request, if a hint names a responsive holder. Returns
+    /// whether that has dealt with it.
+    #[inline]
+    pub(super) fn delegate_request(&self, id: RequestId) -> bool {
+        let pending = &self.worker.pending;
+        let Some(write) = pending.get_write(id) else { return true };
+        let probe = Probe::at(&write.key);
+        let holder = self.delegation.hints.borrow_mut().find_holder(probe, self.fabric.get_time());
+        let Some(holder) =
+            holder.filter(|_| !needs_lock(&write) && self.find_held_leaf(probe).is_none())
+        else {
+            return false;
+        };
+        drop(write);
+        let mut peers = self.delegation.peers.borrow_mut();
+        let peer = peers.entry(holder).or_default();
+        if self.is_stalled(peer) {
+            return false;
+        }
+        if pending.set_may_have_applied(id, true)
+            && let Some(write) = pending.get_write(id)
+        {
+            let stream_offset = self.mailbox.send(holder, |stream| encode_write(stream, &write));
+            self.record_sent(peer, Sent::Request(id), stream_offset);
+        }
+        true
+    }
+
+    #[inline]
+    fn record_sent(&self, peer: &mut Peer, sent: Sent, stream_offset: u64) {
+        peer.sent.push_back(Some(SentOperation {
+            sent,
+            stream_offset,
+            sent_at: self.fabric.get_time(),
+        }));
+        self.update_statistics(|statistics| statistics.delegated_sent += 1);
+    }
+
+    /// Returns the operation of `sent`, unless its request has timed out.
+    fn restore_operation(&self, sent: Sent) -> Option<Operation> {
+        match sent {
+            Sent::Request(id) => self.create_operation(id),
+            Sent::Operation(operation) => Some(*operation),
         }
     }
 
@@ -204,7 +257,7 @@ impl Tree {
                 peer.last_received_answer =
                     peer.last_received_answer.wrapping_add_signed(sequence_step);
                 let index = peer.last_received_answer.wrapping_sub(peer.first_sequence) as usize;
-                let Some(SentOperation { operation, sent_at, .. }) =
+                let Some(SentOperation { sent, sent_at, .. }) =
                     peer.sent.get_mut(index).and_then(Option::take)
                 else {
                     return;
@@ -217,6 +270,16 @@ impl Tree {
                     peer.first_sequence = peer.first_sequence.wrapping_add(1);
                 }
                 drop(peers);
+                if let (
+                    &Sent::Request(id),
+                    true,
+                    &Answer::Written { applied, existed, previous: None },
+                ) = (&sent, was_held, &answer)
+                {
+                    let response = Response::Written { applied, existed, previous: None };
+                    return self.worker.pending.complete(id, Ok(response), None);
+                }
+                let Some(operation) = self.restore_operation(sent) else { return };
                 let (hints, probe) = (&self.delegation.hints, operation.action.get_probe());
                 if let Answer::Declined { successor } = answer {
                     let successor = successor.filter(|&it| self.can_delegate_to(it));
@@ -279,7 +342,8 @@ impl Receiver for Tree {
         self.delegation.hints.borrow_mut().remove_holder(peer);
         let Peer { sent, deferred, .. } =
             self.delegation.peers.borrow_mut().remove(&peer).unwrap_or_default();
-        for SentOperation { operation, stream_offset, .. } in sent.into_iter().flatten() {
+        for SentOperation { sent, stream_offset, .. } in sent.into_iter().flatten() {
+            let Some(operation) = self.restore_operation(sent) else { continue };
             match operation.origin {
                 Origin::Request(id) if stream_offset < unmarked_offset => {
                     self.fabric.count_event("holder_failed_after_reading");

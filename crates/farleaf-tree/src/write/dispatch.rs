@@ -10,7 +10,7 @@ use crate::cache::Route;
 use crate::format::node::Child;
 use crate::key::Probe;
 use crate::pending::RequestId;
-use crate::request::{Bytes, Write};
+use crate::request::Bytes;
 use crate::tree::Tree;
 
 /// After this many detours an operation stops trusting the cache.
@@ -20,9 +20,13 @@ const MAX_DETOUR_COUNT: u8 = 12;
 
 impl Tree {
     #[inline]
-    pub(crate) fn start_write(self: &Rc<Self>, id: RequestId, write: Write) {
+    pub(crate) fn start_write(self: &Rc<Self>, id: RequestId) {
         self.delegation.count_own_operation();
-        self.dispatch_operation(Operation::new(Action::Write(write), Origin::Request(id)));
+        if !self.delegate_request(id)
+            && let Some(operation) = self.create_operation(id)
+        {
+            self.dispatch_operation(operation);
+        }
     }
 
     /// Returns the block that covers `probe`, from the worker that holds its lock or under the lock.

@@ -29,29 +29,32 @@ pub(super) enum Message {
 }
 
 #[inline]
+pub(super) fn encode_write(stream: &mut Vec<u8>, write: &Write) {
+    let Write { key, value, condition, return_previous } = write;
+    let condition_code = match condition {
+        Condition::Always => 0,
+        Condition::Absent => 1,
+        Condition::Present => 2,
+        Condition::Equals(_) => 3,
+    };
+    stream.push(
+        WRITE
+            | condition_code << 2
+            | u8::from(value.is_some()) << 4
+            | u8::from(*return_previous) << 5,
+    );
+    push_string(stream, key);
+    if let Some(value) = value {
+        push_string(stream, value);
+    }
+    if let Condition::Equals(expected) = condition {
+        push_string(stream, expected);
+    }
+}
+
 pub(super) fn encode_request(stream: &mut Vec<u8>, action: &Action) {
     match action {
-        Action::Write(Write { key, value, condition, return_previous }) => {
-            let condition_code = match condition {
-                Condition::Always => 0,
-                Condition::Absent => 1,
-                Condition::Present => 2,
-                Condition::Equals(_) => 3,
-            };
-            stream.push(
-                WRITE
-                    | condition_code << 2
-                    | u8::from(value.is_some()) << 4
-                    | u8::from(*return_previous) << 5,
-            );
-            push_string(stream, key);
-            if let Some(value) = value {
-                push_string(stream, value);
-            }
-            if let Condition::Equals(expected) = condition {
-                push_string(stream, expected);
-            }
-        }
+        Action::Write(write) => encode_write(stream, write),
         Action::Read { key, is_below } => {
             stream.push(READ | u8::from(*is_below) << 2);
             push_string(stream, key);

@@ -67,12 +67,18 @@ impl Action {
     }
 }
 
+/// Returns whether `write` involves an overflow value, and so cannot be delegated.
+#[inline]
+pub(super) fn needs_lock(write: &Write) -> bool {
+    let is_large = |value: &[u8]| value.len() > MAX_INLINE_BYTES;
+    write.value.as_deref().is_some_and(is_large)
+        || matches!(&write.condition, Condition::Equals(expected) if is_large(expected))
+}
+
 impl Operation {
     #[inline]
     pub(super) fn new(action: Action, origin: Origin) -> Self {
-        let is_large = |value: &[u8]| value.len() > MAX_INLINE_BYTES;
-        let is_direct = matches!(&action, Action::Write(write) if write.value.as_deref().is_some_and(is_large)
-            || matches!(&write.condition, Condition::Equals(expected) if is_large(expected)));
+        let is_direct = matches!(&action, Action::Write(write) if needs_lock(write));
         Self { action, origin, detour_count: 0, is_direct, is_suspect: false }
     }
 
@@ -88,6 +94,17 @@ impl Operation {
 }
 
 impl Tree {
+    /// Returns the operation of a write, unless it has timed out.
+    #[inline]
+    pub(super) fn create_operation(&self, id: RequestId) -> Option<Operation> {
+        let write = self.worker.pending.get_write(id)?;
+        // The `clone` of a `SmallVec` copies byte by byte.
+        let (key, value) =
+            (Bytes::from_slice(&write.key), write.value.as_deref().map(Bytes::from_slice));
+        let write = Write { key, value, condition: write.condition.clone(), ..*write };
+        Some(Operation::new(Action::Write(write), Origin::Request(id)))
+    }
+
     /// Records whether `operation` may take effect. Returns `false` if its caller has been told
     /// that it will not.
     #[inline]
