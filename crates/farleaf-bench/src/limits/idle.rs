@@ -1,12 +1,17 @@
 //! One client on an idle pool: the latency of a lookup beside that of a bare `READ`, the rate of one
 //! large scan, and the CPU time of idle processes.
 
+use std::mem::replace;
+use std::num::NonZeroUsize;
+use std::panic::resume_unwind;
 use std::process::ExitCode;
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use farleaf::{Options, Request, Response, blocking};
+use farleaf::{Entries, Options, Request, Response, blocking};
 use rand::RngExt;
 
 use super::print_figures;
@@ -17,6 +22,7 @@ use crate::generator::get_process_cpu_seconds;
 use crate::local::deployment::{ClusterArguments, Deployment};
 use crate::local::fleet::Fleet;
 use crate::local::{LOCAL_CLOCK_ERROR, sizing};
+use crate::plan::Plan;
 use crate::progress::Progress;
 use crate::scenario::{EntryId, Extent, Scan, Scenario, Share};
 use crate::units::parse_count;
@@ -33,6 +39,10 @@ pub(crate) struct IdleArguments {
     /// The entries of the one depot that is scanned
     #[arg(long, value_name = "N", default_value = "10M", value_parser = parse_count)]
     entries: u64,
+    /// The worker threads of the scan, and the threads that check its pages [default: a quarter of
+    /// the cores, at most 8]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
     #[command(flatten)]
     cluster: ClusterArguments,
     /// Print the figures as one JSON object
@@ -47,17 +57,79 @@ struct Dataset<'a> {
     view: View<'a>,
 }
 
-/// Returns the entries per second of a scan of the whole depot, with every entry checked.
-fn measure_scan(options: &Options, dataset: &Dataset<'_>, reverse: bool) -> Result<f64> {
+/// Calls `visit` with the entries that `plan` loads.
+fn visit_dataset<T>(plan: &Plan, visit: impl FnOnce(&Dataset<'_>) -> Result<T>) -> Result<T> {
+    let share = Share { index: 0, count: 1 };
+    let (scenario, own_writes) =
+        (plan.create_scenario(share), OwnWrites::new(share, Victims::default(), 0));
+    let dataset = Dataset {
+        scenario: &*scenario,
+        extent: scenario.list_extents(0.0..plan.start).remove(0),
+        view: View::for_quiet_index(plan.start..plan.start, TrimBounds::NONE, &own_writes),
+    };
+    ensure!(!dataset.extent.indexes.is_empty(), "there is no entry to read");
+    visit(&dataset)
+}
+
+/// Checks that each page holds all entries of its scan.
+fn check_pages(plan: &Plan, pages: Receiver<(Scan, Entries)>) -> Result<()> {
+    visit_dataset(plan, |Dataset { scenario, view, .. }| {
+        pages
+            .iter()
+            .try_for_each(|(mut scan, page)| Ok(scenario.check_page(&mut scan, &page, true, view)?))
+    })
+}
+
+/// Returns the entries per second of a scan of the whole depot. Other threads check every entry,
+/// since that takes longer than reading it.
+fn measure_scan(
+    options: &Options,
+    plan: &Plan,
+    dataset: &Dataset<'_>,
+    reverse: bool,
+) -> Result<f64> {
     let client = blocking::Client::connect(options)?;
     let pages = client.scan(dataset.scenario.create_range(&dataset.extent));
     let mut pages = if reverse { pages.reverse() } else { pages };
     let mut scan = Scan::for_extent(dataset.extent.clone(), reverse);
-    let (start, mut entry_count) = (Instant::now(), 0);
-    while let Some(page) = pages.next_page()? {
-        dataset.scenario.check_page(&mut scan, &page, false, &dataset.view)?;
-        entry_count += page.len();
-    }
+    let start = Instant::now();
+    let first_page = pages.next_page()?.unwrap_or_default();
+    dataset.scenario.check_page(&mut scan, &first_page, false, &dataset.view)?;
+    let mut entry_count = first_page.len();
+    thread::scope(|scope| {
+        let start_checker = |_| {
+            let (sender, receiver) = sync_channel(1);
+            (sender, scope.spawn(|| check_pages(plan, receiver)))
+        };
+        let (senders, checkers): (Vec<_>, Vec<_>) =
+            (0..options.get_thread_count()).map(start_checker).unzip();
+        for sender in senders.iter().cycle() {
+            let Some(page) = pages.next_page()? else { break };
+            // The loaded entries have no gap, so the length of a page determines its entries.
+            let (rest, length) = (&mut scan.extent.indexes, page.len() as u64);
+            ensure!(
+                length <= rest.end - rest.start,
+                "the scan returned more entries than were loaded"
+            );
+            let cut = if reverse { rest.end - length } else { rest.start + length };
+            let indexes = if reverse {
+                cut..replace(&mut rest.end, cut)
+            } else {
+                replace(&mut rest.start, cut)..cut
+            };
+            entry_count += page.len();
+            if sender
+                .send((Scan::for_extent(Extent { indexes, ..scan.extent }, reverse), page))
+                .is_err()
+            {
+                break;
+            }
+        }
+        drop(senders);
+        checkers
+            .into_iter()
+            .try_for_each(|checker| checker.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    })?;
     dataset.scenario.check_page(&mut scan, &Default::default(), true, &dataset.view)?;
     Ok(entry_count as f64 / start.elapsed().as_secs_f64())
 }
@@ -114,19 +186,16 @@ impl IdleArguments {
         fleet.close();
 
         let progress = Progress::start("Measuring".to_owned());
-        let share = Share { index: 0, count: 1 };
-        let (scenario, own_writes) =
-            (plan.create_scenario(share), OwnWrites::new(share, Victims::default(), 0));
-        let dataset = Dataset {
-            scenario: &*scenario,
-            extent: scenario.list_extents(0.0..plan.start).remove(0),
-            view: View::for_quiet_index(plan.start..plan.start, TrimBounds::NONE, &own_writes),
-        };
-        ensure!(!dataset.extent.indexes.is_empty(), "there is no entry to read");
         let options = deployment.get_options();
         let load = ReadLoad { read_bytes: BLOCK_BYTES, batch_size: 1, duration: SAMPLE_DURATION };
         let reads = run_reads(options, &deployment.get_addresses()[..1], load)?;
-        let (lookups, [worker_share, server_share]) = measure_worker(&deployment, &dataset)?;
+        let (lookups, [worker_share, server_share]) =
+            visit_dataset(&plan, |dataset| measure_worker(&deployment, dataset))?;
+        let thread_count = self.threads.map_or(count_cores().div_ceil(4).min(8), NonZeroUsize::get);
+        let scan_options = options.clone().with_threads(thread_count);
+        let measure_rate = |reverse| {
+            visit_dataset(&plan, |dataset| measure_scan(&scan_options, &plan, dataset, reverse))
+        };
         let figures = [
             ("read_p50_us", reads.get_quantile(0.5) as f64 / 1e3),
             ("read_p99_us", reads.get_quantile(0.99) as f64 / 1e3),
@@ -134,8 +203,8 @@ impl IdleArguments {
             ("lookup_p99_us", lookups.get_quantile(0.99) as f64 / 1e3),
             ("idle_worker_cpu_percent", worker_share * 100.0),
             ("idle_memory_cpu_percent", server_share * 100.0),
-            ("ascending_entries_per_second", measure_scan(options, &dataset, false)?),
-            ("descending_entries_per_second", measure_scan(options, &dataset, true)?),
+            ("ascending_entries_per_second", measure_rate(false)?),
+            ("descending_entries_per_second", measure_rate(true)?),
         ];
         drop(progress);
         print_figures(&figures, self.json)

@@ -10,55 +10,57 @@ use farleaf_tree::{Bytes, Entries, KeyRange, MAX_KEY_BYTES};
 
 /// The step is the median over this many parts of the page, which ignores a gap between key runs.
 const SAMPLE_COUNT: usize = 9;
-/// A range is this many samples wide, so that it usually fits in one page.
-const SAMPLES_PER_RANGE: u128 = 8;
 /// Bytes of the common prefix that remain part of a coordinate, to take the carry of an addition.
 const CARRY_BYTES: usize = 4;
 
-/// Cuts `rest`, which follows the non-empty `page`, into at most `max_count` ranges in scan order.
-pub(super) fn partition_range(
-    mut rest: KeyRange,
+/// Removes the first keys of `rest`, in scan order, and returns their range. They are about
+/// `entry_count` if they are as dense as those of `page`, an earlier page that is not empty. Returns
+/// `None` if `rest` is too short or too far from `page`.
+pub(super) fn cut_range(
+    rest: &mut KeyRange,
     page: &Entries,
     is_reverse: bool,
-    max_count: usize,
-) -> Vec<KeyRange> {
-    let mut ranges = Vec::new();
-    for cut in extrapolate_keys(page, is_reverse).take(max_count.saturating_sub(1)) {
-        if !(rest.start.as_ref(), rest.end.as_ref()).contains(&cut) {
-            break;
-        }
-        let (below, above) = (Bound::Excluded(cut.clone()), Bound::Included(cut));
-        ranges.push(match is_reverse {
-            false => KeyRange { start: mem::replace(&mut rest.start, above), end: below },
-            true => KeyRange { start: above, end: mem::replace(&mut rest.end, below) },
-        });
-    }
-    ranges.push(rest);
-    ranges
+    entry_count: usize,
+) -> Option<KeyRange> {
+    let (Bound::Included(origin) | Bound::Excluded(origin)) =
+        (if is_reverse { &rest.end } else { &rest.start })
+    else {
+        return None;
+    };
+    let cut = extrapolate_key(origin, page, is_reverse, entry_count)?;
+    (cut != *origin && (rest.start.as_ref(), rest.end.as_ref()).contains(&cut)).then_some(())?;
+    let (below, above) = (Bound::Excluded(cut.clone()), Bound::Included(cut));
+    Some(match is_reverse {
+        false => KeyRange { start: mem::replace(&mut rest.start, above), end: below },
+        true => KeyRange { start: above, end: mem::replace(&mut rest.end, below) },
+    })
 }
 
-/// Returns the keys at which the following pages would end if they were as dense as `page`.
-fn extrapolate_keys(page: &Entries, is_reverse: bool) -> impl Iterator<Item = Bytes> {
+/// Returns the key that is `entry_count` entries past `origin` at the density of `page`.
+fn extrapolate_key(
+    origin: &[u8],
+    page: &Entries,
+    is_reverse: bool,
+    entry_count: usize,
+) -> Option<Bytes> {
     let (first_key, last_key) = (page.get_key(0), page.get_key(page.len() - 1));
     let common_length =
         first_key.iter().zip(last_key).take_while(|(left, right)| left == right).count();
     let prefix = &last_key[..common_length.saturating_sub(CARRY_BYTES)];
-    let get_coordinate = |sample: usize| {
-        let suffix = &page.get_key((page.len() - 1) * sample / SAMPLE_COUNT)[prefix.len()..];
+    let get_coordinate = |suffix: &[u8]| {
         u128::from_be_bytes(std::array::from_fn(|index| suffix.get(index).copied().unwrap_or(0)))
     };
+    let get_sample = |sample: usize| {
+        get_coordinate(&page.get_key((page.len() - 1) * sample / SAMPLE_COUNT)[prefix.len()..])
+    };
     let mut spans: [u128; SAMPLE_COUNT] =
-        std::array::from_fn(|sample| get_coordinate(sample).abs_diff(get_coordinate(sample + 1)));
+        std::array::from_fn(|sample| get_sample(sample).abs_diff(get_sample(sample + 1)));
     spans.sort_unstable();
-    let step = spans[SAMPLE_COUNT / 2].saturating_mul(SAMPLES_PER_RANGE);
+    let entry_span = spans[SAMPLE_COUNT / 2] / (page.len() - 1).max(1) as u128;
+    let step = entry_span.checked_mul(entry_count as u128)?.checked_mul(SAMPLE_COUNT as u128)?;
     let advance = if is_reverse { u128::checked_sub } else { u128::checked_add };
-    std::iter::successors(Some(get_coordinate(SAMPLE_COUNT)), move |&coordinate| {
-        advance(coordinate, step)
-    })
-    .skip(1)
-    .map(|coordinate| {
-        prefix.iter().copied().chain(coordinate.to_be_bytes()).take(MAX_KEY_BYTES).collect()
-    })
+    let coordinate = advance(get_coordinate(origin.strip_prefix(prefix)?), step)?;
+    Some(prefix.iter().copied().chain(coordinate.to_be_bytes()).take(MAX_KEY_BYTES).collect())
 }
 
 #[cfg(test)]
@@ -70,6 +72,20 @@ mod tests {
         let mut page = Entries::default();
         keys.iter().for_each(|key| page.push(key, b""));
         page
+    }
+
+    /// Cuts `rest` into at most `max_count` ranges that are a little shorter than `page`.
+    fn partition_range(
+        mut rest: KeyRange,
+        page: &Entries,
+        is_reverse: bool,
+        max_count: usize,
+    ) -> Vec<KeyRange> {
+        let entry_count = page.len() * 8 / 9;
+        let cuts = std::iter::from_fn(|| cut_range(&mut rest, page, is_reverse, entry_count));
+        let mut ranges: Vec<_> = cuts.take(max_count - 1).collect();
+        ranges.push(rest);
+        ranges
     }
 
     fn select_keys<'a>(keys: &'a [Bytes], range: &KeyRange) -> Vec<&'a Bytes> {

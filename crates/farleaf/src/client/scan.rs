@@ -10,7 +10,7 @@ use farleaf_tree::{Bytes, Entries, Error, KeyRange, Request, Response};
 use futures::{FutureExt, Stream};
 
 use super::Client;
-use super::partition::partition_range;
+use super::partition::cut_range;
 use super::thread::{Outcome, Reply};
 
 /// Pages start small, so that a caller who stops early has not paid for much, and grow
@@ -48,10 +48,13 @@ const MAX_READS: usize = 16;
 pub struct Scan {
     client: Client,
     thread_index: usize,
-    /// The whole range, until the first poll.
-    initial_range: Option<KeyRange>,
-    /// The rest of the range, in scan order.
+    is_started: bool,
+    /// The next parts of the range, in scan order.
     reads: VecDeque<PageRead>,
+    /// The part that follows `reads`.
+    rest: Option<KeyRange>,
+    /// The entries of a part that probably fits in one page, or 0 until a page has been long.
+    part_entry_count: usize,
     is_reverse: bool,
     remaining_count: usize,
     page: Entries,
@@ -70,8 +73,10 @@ impl Scan {
         Self {
             thread_index: client.assign_thread(),
             client,
-            initial_range: Some(range),
+            is_started: false,
             reads: VecDeque::new(),
+            rest: Some(range),
+            part_entry_count: 0,
             is_reverse: false,
             remaining_count: usize::MAX,
             page: Entries::default(),
@@ -84,7 +89,7 @@ impl Scan {
     /// # Panics
     /// If the scan has been polled.
     pub fn reverse(mut self) -> Self {
-        assert!(self.initial_range.is_some(), "reverse must precede the first read");
+        assert!(!self.is_started, "reverse must precede the first read");
         self.is_reverse = true;
         self
     }
@@ -94,7 +99,7 @@ impl Scan {
     /// # Panics
     /// If the scan has been polled.
     pub fn limit(mut self, entry_count: usize) -> Self {
-        assert!(self.initial_range.is_some(), "limit must precede the first read");
+        assert!(!self.is_started, "limit must precede the first read");
         self.remaining_count = entry_count;
         self
     }
@@ -138,8 +143,11 @@ impl Scan {
     }
 
     fn poll_page(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Entries>, Error>> {
-        if let Some(range) = self.initial_range.take() {
-            self.request_pages(vec![range], FIRST_PAGE_ENTRIES);
+        if !std::mem::replace(&mut self.is_started, true)
+            && let Some(range) = self.rest.take().filter(|_| self.remaining_count > 0)
+        {
+            let read = self.request_page(range, FIRST_PAGE_ENTRIES);
+            self.reads.push_back(read);
         }
         while let Some(read) = self.reads.front_mut() {
             let outcome = ready!(read.reply.poll_unpin(context)).flatten();
@@ -155,8 +163,8 @@ impl Scan {
             self.remaining_count -= entries.len();
             if self.remaining_count == 0 {
                 self.reads.clear();
-            } else if !is_last {
-                self.read_after_page(range, &entries);
+            } else {
+                self.read_after_page(Some(range).filter(|_| !is_last), &entries);
             }
             if !entries.is_empty() {
                 return Poll::Ready(Ok(Some(entries)));
@@ -165,34 +173,48 @@ impl Scan {
         Poll::Ready(Ok(None))
     }
 
-    /// Starts to read the keys of `range` that follow `page`.
-    fn read_after_page(&mut self, mut range: KeyRange, page: &Entries) {
-        let bound = if self.is_reverse { &mut range.end } else { &mut range.start };
-        *bound = Bound::Excluded(page.get_key(page.len() - 1).into());
-        let is_long_scan =
+    /// Starts the reads that follow `page`. `range` is that of the page, if it has more keys.
+    fn read_after_page(&mut self, range: Option<KeyRange>, page: &Entries) {
+        let is_long =
             page.len() == MAX_PAGE_ENTRIES || page.get_byte_count() >= PARALLEL_PAGE_BYTES;
-        let ranges = if is_long_scan {
-            let max_read_count = (READS_PER_THREAD * self.client.0.threads.len()).min(MAX_READS);
-            let max_count =
-                (max_read_count - self.reads.len()).min(self.remaining_count / page.len());
-            partition_range(range, page, self.is_reverse, max_count)
-        } else {
-            vec![range]
-        };
+        if is_long && range.is_some() {
+            self.part_entry_count = (page.len() * 3 / 4).max(1);
+        }
         // Pages of large values end early, and a limit far above their length reads in vain.
-        self.request_pages(ranges, (page.len() * PAGE_GROWTH_FACTOR).min(MAX_PAGE_ENTRIES));
+        let page_limit =
+            (page.len().max(self.part_entry_count) * PAGE_GROWTH_FACTOR).min(MAX_PAGE_ENTRIES);
+        if let Some(mut range) = range {
+            let bound = if self.is_reverse { &mut range.end } else { &mut range.start };
+            *bound = Bound::Excluded(Bytes::from_slice(page.get_key(page.len() - 1)));
+            if self.reads.is_empty() && self.rest.is_none() {
+                self.rest = Some(range);
+            } else {
+                let read = self.request_page(range, page_limit);
+                self.reads.push_front(read);
+            }
+        }
+        let max_read_count = (READS_PER_THREAD * self.client.0.threads.len()).min(MAX_READS);
+        let part_count = self.part_entry_count;
+        while self.reads.len() < max_read_count
+            && let Some(rest) = &mut self.rest
+        {
+            // A short page says little about the next keys, so the rest is then read in one part.
+            let should_cut = (1..page.len() * 4).contains(&part_count)
+                && (self.reads.len() + 1) * part_count < self.remaining_count;
+            let part = should_cut.then(|| cut_range(rest, page, self.is_reverse, part_count));
+            let Some(range) = part.flatten().or_else(|| self.rest.take()) else { break };
+            let read = self.request_page(range, page_limit);
+            self.reads.push_back(read);
+        }
     }
 
-    /// Requests the first page of each of `ranges`, which precede the ranges that are being read.
-    fn request_pages(&mut self, ranges: Vec<KeyRange>, page_limit: usize) {
-        let limit @ 1.. = page_limit.min(self.remaining_count) else { return };
-        let threads = &self.client.0.threads;
-        for (index, range) in ranges.into_iter().enumerate() {
-            let request = Request::Scan { range: range.clone(), reverse: self.is_reverse, limit };
-            let reply =
-                threads[(self.thread_index + index) % threads.len()].submit_request(request);
-            self.reads.insert(index, PageRead { range, reply });
-        }
+    /// Requests the first page of `range`. The parts of a long scan go to each thread in turn.
+    fn request_page(&mut self, range: KeyRange, page_limit: usize) -> PageRead {
+        let (threads, limit) = (&self.client.0.threads, page_limit.min(self.remaining_count));
+        self.thread_index =
+            (self.thread_index + usize::from(self.part_entry_count > 0)) % threads.len();
+        let request = Request::Scan { range: range.clone(), reverse: self.is_reverse, limit };
+        PageRead { range, reply: threads[self.thread_index].submit_request(request) }
     }
 }
 
