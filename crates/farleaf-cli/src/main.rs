@@ -1,5 +1,6 @@
 //! The `farleaf` command.
 
+mod allocator;
 mod arguments;
 mod commands;
 mod encoding;
@@ -18,9 +19,6 @@ use crate::arguments::UsageError;
 use crate::commands::Command;
 use crate::logging::LogArguments;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A replicated, ordered key index on passive memory servers.
 #[derive(Debug, Parser)]
 #[command(name = "farleaf", version)]
@@ -32,6 +30,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    allocator::keep_huge_pages();
     let Arguments { command, log } = Arguments::parse();
     log.install_subscriber(command.get_default_log_level());
     match command.run() {
