@@ -19,6 +19,7 @@ use crate::write::compaction::CompactionQueue;
 use crate::write::delegation::Delegation;
 use crate::write::held::HeldNodes;
 use crate::write::post::PostQueue;
+use crate::write::range_queue::RangeQueue;
 
 /// A closing session waits this long for the merges that its deletes have called for.
 const COMPACTION_TIMEOUT: Duration = Duration::from_millis(100);
@@ -44,6 +45,7 @@ pub(crate) struct Tree {
     pub(crate) posts: PostQueue,
     pub(crate) delegation: Delegation,
     pub(crate) compactions: CompactionQueue,
+    pub(crate) range_deletes: RangeQueue,
     /// The session is ending gracefully, so it starts no optional work and keeps no lock.
     pub(crate) is_closing: Cell<bool>,
 }
@@ -67,6 +69,7 @@ impl Tree {
             posts: PostQueue::default(),
             delegation: Delegation::default(),
             compactions: CompactionQueue::default(),
+            range_deletes: RangeQueue::default(),
             is_closing: Cell::new(false),
         });
         tree.mailbox.start(tree.clone());
@@ -102,9 +105,7 @@ impl Tree {
                 drop(request);
                 self.start_scan(id, span, is_reverse, limit);
             }
-            Request::DeleteRange(range) => {
-                self.spawner.spawn(self.clone().delete_range(id, range.to_span()))
-            }
+            Request::DeleteRange(range) => self.start_range_delete(id, range.to_span()),
             Request::Load(_) => self.spawner.spawn(self.clone().load_entries(id)),
         }
     }

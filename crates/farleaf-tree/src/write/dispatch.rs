@@ -88,6 +88,7 @@ impl Tree {
     /// Drops the queued writes that have timed out. Otherwise the queue of a leaf that cannot be
     /// written would keep every key and value that was ever sent to it.
     pub(crate) fn drop_timed_out_writes(&self) {
+        self.drop_timed_out_range_deletes();
         let is_timed_out = |operation: &mut Operation| matches!(operation.origin, Origin::Request(id) if !self.worker.pending.is_pending(id));
         for slot in self.held.slots.borrow().values() {
             for _ in slot.queue.borrow_mut().extract_if(.., is_timed_out) {

@@ -24,5 +24,6 @@ mod operation;
 mod overflow;
 pub(crate) mod post;
 mod range_delete;
+pub(crate) mod range_queue;
 mod repair;
 mod run;

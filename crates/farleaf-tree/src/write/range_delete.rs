@@ -1,125 +1,173 @@
-//! Range deletes, which remove many entries of a leaf in one commit.
+//! One pass of range deletes, which removes many entries of a leaf in one commit.
 
+use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
+use farleaf_pool::layout::Pointer;
 use farleaf_pool::{PoolFull, Priority};
 use futures::{StreamExt, stream};
 
-use super::held::Slot;
+use super::held::{Guard, Slot};
 use super::overflow::OverflowChanges;
+use super::range_queue::Pass;
+use crate::entries::Entries;
 use crate::format::node::Node;
 use crate::format::split::SplitHint;
 use crate::key::Probe;
-use crate::pending::RequestId;
-use crate::request::{Bytes, Cause, Response, Span};
+use crate::request::{Bytes, Span};
 use crate::tree::Tree;
 
-/// Parents whose children one range delete empties at the same time.
+/// Parents whose children one pass empties at the same time.
 const MAX_PARALLEL_PARENTS: usize = 4;
-/// A range delete waits this long for its last merges, so that its space is free when it returns.
-const COMPACTION_TIMEOUT: Duration = Duration::from_millis(500);
+/// Leaves that all passes of a worker lock and read at the same time. Many make large frames, which
+/// cost less per leaf, but the other requests of the worker queue behind those frames.
+const MAX_PARALLEL_LEAVES: usize = 256;
 
-/// What a range delete has removed from the range of one child.
+/// What a pass has done to the range of one child.
+#[derive(Default)]
 struct Deletion {
-    key_count: u64,
-    /// The leaf, if it covers exactly the deleted range.
+    /// Whether the range was locked.
+    was_locked: bool,
+    /// The leaf, if it covers exactly the deleted range and is now empty.
     emptied: Option<Rc<Slot>>,
 }
 
 impl Tree {
-    pub(crate) async fn delete_range(self: Rc<Self>, id: RequestId, span: Option<Span>) {
+    pub(super) async fn delete_pass(self: &Rc<Self>, pass: &Pass) -> Result<(), PoolFull> {
         let next_parent = async |span: Option<Span>| {
-            let span = span.filter(|_| self.worker.pending.is_pending(id))?;
+            let span = span.filter(|_| self.check_pass_needed(pass))?;
             let parent = self.read_covering_node(1, Probe::at(&span.low)).await?;
             let rest = Probe::below(&span.high)
                 .is_after(&parent.high)
                 .then(|| Span { low: parent.high.clone(), high: span.high.clone() });
             Some(((parent, span), rest))
         };
-        let counts: Vec<_> = stream::unfold(span, next_parent)
-            .map(|(parent, span)| self.delete_children(id, parent, span))
+        let results: Vec<_> = stream::unfold(Some(pass.span.clone()), next_parent)
+            .map(|(parent, span)| self.delete_children(pass, parent, span))
             .buffer_unordered(MAX_PARALLEL_PARENTS)
             .collect()
             .await;
-        self.worker.pending.record_progress(id);
-        let timeout = COMPACTION_TIMEOUT.min(self.worker.options.timeout / 2);
-        self.fabric.run_with_timeout(timeout, self.wait_for_compactions()).await;
-        match counts.into_iter().sum() {
-            Ok(count) => self.worker.pending.complete(id, Ok(Response::Deleted(count)), None),
-            Err(PoolFull) => self.worker.pending.fail(id, Cause::PoolFull),
-        }
+        results.into_iter().collect()
     }
 
-    /// Deletes `span` from the children of `parent`, merges them, and returns the number of keys.
+    /// Deletes `span` from the children of `parent`, and merges them.
     async fn delete_children(
         self: &Rc<Self>,
-        id: RequestId,
+        pass: &Pass,
         parent: Node,
         span: Span,
-    ) -> Result<u64, PoolFull> {
+    ) -> Result<(), PoolFull> {
         let indexes = parent.find_child(Probe::at(&span.low))
             ..parent.find_child(Probe::below(&span.high)) + 1;
-        let delete_child = |index: usize| {
+        let delete_child = async |index: usize| {
             let (low, high) = (parent.entries.get_key(index), parent.get_child_high(index));
-            let high = if Probe::below(&span.high).is_after(high) { high } else { &span.high };
-            self.delete_span(id, low.max(&span.low), high)
+            let is_cut_above = Probe::below(high).is_after(&span.high);
+            let is_partial = is_cut_above || low < &span.low[..];
+            let (low, high) = (low.max(&span.low), if is_cut_above { &span.high } else { high });
+            // A leaf at an end of the range can be the hot tail of the adjacent keys.
+            if is_partial
+                && self.check_keys_absent(parent.get_child(index).pointer, low, high).await
+            {
+                return Ok(Deletion::default());
+            }
+            self.delete_span(pass, low, high).await
         };
-        // Many leaves at a time make large frames, which cost less per leaf.
-        let concurrency = (self.session.get_lock_budget() / (2 * MAX_PARALLEL_PARENTS)).max(1);
+        let leaf_count = MAX_PARALLEL_LEAVES.min(self.session.get_lock_budget() / 2);
+        let concurrency =
+            leaf_count.div_ceil(self.range_deletes.get_pass_count() * MAX_PARALLEL_PARENTS);
         let deletes = stream::iter(indexes.clone()).map(delete_child).buffered(concurrency);
         let deletions: Vec<_> = deletes.collect().await;
         let get_emptied = |index: usize| {
             deletions.get(index.checked_sub(indexes.start)?)?.as_ref().ok()?.emptied.as_ref()
         };
-        let neighborhood =
-            indexes.start.saturating_sub(1)..parent.entries.len().min(indexes.end + 1);
-        self.compact_children(&parent, neighborhood, |index| get_emptied(index).is_some()).await;
+        if deletions.iter().flatten().any(|deletion| deletion.was_locked) {
+            let neighborhood =
+                indexes.start.saturating_sub(1)..parent.entries.len().min(indexes.end + 1);
+            self.compact_children(&parent, neighborhood, |index| get_emptied(index).is_some())
+                .await;
+        }
         for slot in indexes.clone().filter_map(get_emptied) {
             slot.linger_until.take();
             self.settle_slot(slot);
         }
-        deletions.into_iter().map(|deletion| Ok(deletion?.key_count)).sum()
+        deletions.into_iter().try_for_each(|deletion| deletion.map(drop))
+    }
+
+    /// Returns whether a read without the lock shows that the leaf at `pointer` covers `[low, high)`
+    /// and has no key in it. Each valid block is as current as it is for a lookup.
+    async fn check_keys_absent(&self, pointer: Pointer, low: &[u8], high: &[u8]) -> bool {
+        self.read_node(pointer).await.is_some_and(|node| {
+            node.level == 0
+                && !node.is_frozen
+                && node.covers(Probe::at(low))
+                && node.covers(Probe::below(high))
+                && find_entries(&node.entries, low, high).is_empty()
+        })
     }
 
     /// Deletes `[low, high)` leaf by leaf, from the right.
     async fn delete_span(
         self: &Rc<Self>,
-        id: RequestId,
+        pass: &Pass,
         low: &[u8],
         high: &[u8],
     ) -> Result<Deletion, PoolFull> {
-        let (mut cursor, mut key_count) = (Bytes::from_slice(high), 0);
-        loop {
+        let mut cursor = Bytes::from_slice(high);
+        while self.check_pass_needed(pass) {
             let mut guard = self.acquire_node(0, Probe::below(&cursor)).await;
-            self.session.wait_until_writable(guard.get_slot().pointer.node).await;
-            if !self.worker.pending.set_may_have_applied(id, true) {
-                return Ok(Deletion { key_count, emptied: None });
-            }
-            let (leaf_low, entries) = (guard.node.low.clone(), &mut guard.node.entries);
-            let indexes = entries.partition_keys(|key| key < low)
-                ..entries.partition_keys(|key| !Probe::at(key).is_after(&cursor));
-            let mut changes = OverflowChanges::default();
-            indexes.clone().for_each(|index| changes.unlink_value(Some(entries.get_stored(index))));
-            key_count += indexes.len() as u64;
-            entries.remove(indexes);
-            self.commit_leaf(&mut guard, &SplitHint::default(), Priority::Structure, changes)
-                .await?;
-            self.worker.pending.record_progress(id);
-            let is_whole_span = leaf_low[..] == *low && guard.node.high[..] == *high;
-            let emptied = is_whole_span.then(|| guard.get_slot().clone());
+            let (leaf_low, indexes) =
+                (guard.node.low.clone(), find_entries(&guard.node.entries, low, &cursor));
+            self.delete_entries(pass, &mut guard, indexes).await?;
+            self.record_pass_progress(pass);
+            let is_emptied = leaf_low[..] == *low
+                && guard.node.high[..] == *high
+                && guard.node.entries.is_empty();
+            let emptied = is_emptied.then(|| guard.get_slot().clone());
             // Keeping the lock saves the merge a read of the leaf. Half of the locks that may
             // linger are left to hot leaves. The compaction skips other nodes that are locked.
-            if is_whole_span && self.held.slots.borrow().len() < self.session.get_lock_budget() / 4
-            {
+            if is_emptied && self.held.slots.borrow().len() < self.session.get_lock_budget() / 4 {
                 self.extend_linger(guard.get_slot());
             } else {
                 guard.unlock();
             }
             if leaf_low[..] <= *low {
-                return Ok(Deletion { key_count, emptied });
+                return Ok(Deletion { was_locked: true, emptied });
             }
             cursor = leaf_low;
         }
+        Ok(Deletion::default())
     }
+
+    /// Removes the entries at `indexes` in one commit, each on behalf of the request of its part.
+    async fn delete_entries(
+        self: &Rc<Self>,
+        pass: &Pass,
+        guard: &mut Guard,
+        mut indexes: Range<usize>,
+    ) -> Result<(), PoolFull> {
+        if !indexes.is_empty() {
+            self.session.wait_until_writable(guard.get_slot().pointer.node).await;
+        }
+        let (entries, mut changes) = (&mut guard.node.entries, OverflowChanges::default());
+        while let Some(last_index) = indexes.clone().next_back() {
+            let (request, low) = pass.find_part(entries.get_key(last_index));
+            let part = entries.partition_keys(|key| key < low).max(indexes.start)..indexes.end;
+            indexes.end = part.start;
+            if self.worker.pending.set_may_have_applied(request.id, true) {
+                part.clone()
+                    .for_each(|index| changes.unlink_value(Some(entries.get_stored(index))));
+                request.key_count.update(|count| count + part.len() as u64);
+                entries.remove(part);
+            } else {
+                pass.is_incomplete.set(true);
+            }
+        }
+        self.commit_leaf(guard, &SplitHint::default(), Priority::Structure, changes).await
+    }
+}
+
+/// Returns the indexes of the keys in `[low, high)`.
+fn find_entries(entries: &Entries, low: &[u8], high: &[u8]) -> Range<usize> {
+    entries.partition_keys(|key| key < low)
+        ..entries.partition_keys(|key| !Probe::at(key).is_after(high))
 }

@@ -1,0 +1,70 @@
+//! Range deletes that overlap each other, or that border on a hot leaf.
+
+use std::time::Duration;
+
+use farleaf_sim::requests::create_put;
+use farleaf_sim::{Cluster, HostId};
+use farleaf_tree::{Request, Response};
+
+use crate::support::{
+    create_key, create_options, create_range, create_value, execute_all, load_entries,
+};
+
+const ENTRY_COUNT: u64 = 8000;
+const DELETE_COUNT: u64 = 200;
+
+fn create_loaded_cluster(worker_count: usize) -> (Cluster, Vec<HostId>) {
+    let mut cluster = Cluster::new(1, create_options(Some(8), 32));
+    let workers = cluster.connect_workers(worker_count);
+    load_entries(&mut cluster, workers[0], 0..ENTRY_COUNT);
+    cluster.run_for(Duration::from_secs(1));
+    (cluster, workers)
+}
+
+/// Deletes all entries by `delete_count` ever longer prefixes, which `worker_count` workers start in
+/// turn without waiting. Returns the verbs that this took.
+fn delete_prefixes(worker_count: usize, delete_count: u64) -> u64 {
+    let (mut cluster, workers) = create_loaded_cluster(worker_count);
+    let count_verbs = |cluster: &Cluster| -> u64 {
+        workers.iter().map(|&worker| cluster.network.get_executed_verb_count(worker)).sum()
+    };
+    let (initial_count, mut tags) = (count_verbs(&cluster), Vec::new());
+    for (number, &worker) in (1..=delete_count).zip(workers.iter().cycle()) {
+        let range = create_range(0..number * ENTRY_COUNT / delete_count);
+        tags.push(cluster.submit(worker, Request::DeleteRange(range)));
+        cluster.run_for(Duration::from_micros(100));
+    }
+    let count_deleted = |tag| match cluster.wait_for_completion(tag).result {
+        Ok(Response::Deleted(key_count)) => key_count,
+        other => panic!("a range delete returned {other:?}"),
+    };
+    assert_eq!(tags.into_iter().map(count_deleted).sum::<u64>(), ENTRY_COUNT);
+    let verb_count = count_verbs(&cluster) - initial_count;
+    assert_eq!(cluster.network.get_event_count("session_failed"), 0);
+    assert_eq!(cluster.finish().entries, 0);
+    verb_count
+}
+
+#[test]
+fn overlapping_range_deletes_of_one_worker_cost_about_as_much_as_one() {
+    let [single, overlapping] = [1, DELETE_COUNT].map(|count| delete_prefixes(1, count));
+    assert!(overlapping < single * 3 / 2, "{overlapping} verbs against {single}");
+}
+
+#[test]
+fn overlapping_range_deletes_of_many_workers_share_the_work() {
+    let (single, overlapping) = (delete_prefixes(1, 1), delete_prefixes(16, DELETE_COUNT));
+    assert!(overlapping < single * 8, "{overlapping} verbs against {single}");
+}
+
+#[test]
+fn a_range_delete_leaves_an_adjacent_hot_leaf_with_its_holder() {
+    let (mut cluster, workers) = create_loaded_cluster(2);
+    let indexes = ENTRY_COUNT..ENTRY_COUNT + 8;
+    let puts = indexes.clone().map(|index| create_put(&create_key(index), &create_value(index)));
+    execute_all(&mut cluster, workers[0], puts);
+    let delete = Request::DeleteRange(create_range(indexes.end..2 * ENTRY_COUNT));
+    assert_eq!(cluster.execute(workers[1], delete), Ok(Response::Deleted(0)));
+    assert_eq!(cluster.network.get_event_count("lock_released_on_request"), 0);
+    cluster.finish();
+}
