@@ -68,3 +68,16 @@ fn a_range_delete_leaves_an_adjacent_hot_leaf_with_its_holder() {
     assert_eq!(cluster.network.get_event_count("lock_released_on_request"), 0);
     cluster.finish();
 }
+
+#[test]
+fn a_stale_cache_leads_through_no_chain_of_merged_leaves() {
+    let (mut cluster, workers) = create_loaded_cluster(2);
+    cluster.scan_all(workers[1]);
+    let delete = Request::DeleteRange(create_range(0..ENTRY_COUNT));
+    assert_eq!(cluster.execute(workers[0], delete), Ok(Response::Deleted(ENTRY_COUNT)));
+    let initial_count = cluster.network.get_event_count("merge_helped");
+    let completions = execute_all(&mut cluster, workers[1], [create_put(&create_key(0), b"new")]);
+    let help_count = cluster.network.get_event_count("merge_helped") - initial_count;
+    assert!(help_count <= 1 && completions[0].round_trips < 20, "{help_count}, {completions:?}");
+    cluster.finish();
+}

@@ -99,6 +99,17 @@ impl Tree {
 
     /// Locks the live node at `level` that covers `probe`. The root must not be below `level`.
     pub(super) async fn acquire_node(self: &Rc<Self>, level: u8, probe: Probe<'_>) -> Guard {
+        loop {
+            let guard = self.lock_covering_node(level, probe).await;
+            if !guard.node.is_frozen {
+                return guard;
+            }
+            self.help_merge(guard).await;
+        }
+    }
+
+    /// As [`Tree::acquire_node`], but it also returns a frozen node that is still in the way.
+    pub(super) async fn lock_covering_node(self: &Rc<Self>, level: u8, probe: Probe<'_>) -> Guard {
         let mut next = match self.find_held_leaf(probe).filter(|_| level == 0) {
             Some(slot) => Some(slot.pointer),
             None => self
@@ -131,7 +142,8 @@ impl Tree {
             match self.lock_node_unless(pointer, is_left_of_image).await {
                 Some(guard) if guard.node.level != level => {}
                 Some(guard) if probe.is_before(&guard.node.low) => left = guard.node.left,
-                Some(guard) if guard.node.is_frozen => self.help_merge(guard).await,
+                // The cache can name thousands of nodes that were merged away long ago.
+                Some(guard) if guard.node.is_frozen && descent_count == 0 => guard.unlock(),
                 Some(guard) if guard.node.covers(probe) => return guard,
                 _ => {}
             }

@@ -140,7 +140,13 @@ impl Tree {
         mut frozen: Vec<(Pointer, Node)>,
     ) -> Result<(), PoolFull> {
         while let Some((pointer, last)) = frozen.last() {
-            let mut right = self.acquire_node(last.level, Probe::at(&last.high)).await;
+            let mut right = self.lock_covering_node(last.level, Probe::at(&last.high)).await;
+            if right.node.is_frozen {
+                // Its own absorption comes first. Recursion would be as deep as the run is long.
+                frozen.push((right.get_slot().pointer, right.node.clone()));
+                right.unlock();
+                continue;
+            }
             if right.node.left.map(|left| left.pointer) != Some(*pointer) {
                 frozen.pop();
                 continue;
