@@ -54,7 +54,7 @@ fn overlapping_range_deletes_of_one_worker_cost_about_as_much_as_one() {
 #[test]
 fn overlapping_range_deletes_of_many_workers_share_the_work() {
     let (single, overlapping) = (delete_prefixes(1, 1), delete_prefixes(16, DELETE_COUNT));
-    assert!(overlapping < single * 8, "{overlapping} verbs against {single}");
+    assert!(overlapping < single * 5, "{overlapping} verbs against {single}");
 }
 
 #[test]

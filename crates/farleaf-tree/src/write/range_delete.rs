@@ -1,5 +1,6 @@
 //! One pass of range deletes, which removes many entries of a leaf in one commit.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -7,6 +8,7 @@ use farleaf_pool::layout::Pointer;
 use farleaf_pool::{PoolFull, Priority};
 use futures::{StreamExt, stream};
 
+use super::acquire::LockOutcome;
 use super::held::{Guard, Slot};
 use super::overflow::OverflowChanges;
 use super::range_queue::Pass;
@@ -23,6 +25,17 @@ const MAX_PARALLEL_PARENTS: usize = 4;
 /// cost less per leaf, but the other requests of the worker queue behind those frames.
 const MAX_PARALLEL_LEAVES: usize = 256;
 
+const MAX_WALKS: u32 = 3;
+/// About the time in which another worker empties and merges the children of one parent.
+const YIELD_ROUND_TRIPS: u32 = 24;
+
+/// One attempt of a pass.
+struct Walk<'a> {
+    pass: &'a Pass,
+    may_skip: bool,
+    has_skipped: Cell<bool>,
+}
+
 /// What a pass has done to the range of one child.
 #[derive(Default)]
 struct Deletion {
@@ -33,7 +46,23 @@ struct Deletion {
 }
 
 impl Tree {
+    /// Another worker that holds leaves inside the range probably deletes them too. So the first walks
+    /// skip busy leaves, and only the last one waits for them.
     pub(super) async fn delete_pass(self: &Rc<Self>, pass: &Pass) -> Result<(), PoolFull> {
+        for attempt in 1..=MAX_WALKS {
+            let walk = Walk { pass, may_skip: attempt < MAX_WALKS, has_skipped: Cell::new(false) };
+            self.walk_parents(&walk).await?;
+            if !walk.has_skipped.get() {
+                break;
+            }
+            self.fabric.count_event("range_delete_yielded");
+            self.fabric.sleep(self.fabric.get_round_trip() * YIELD_ROUND_TRIPS).await;
+        }
+        Ok(())
+    }
+
+    async fn walk_parents(self: &Rc<Self>, walk: &Walk<'_>) -> Result<(), PoolFull> {
+        let pass = walk.pass;
         let next_parent = async |span: Option<Span>| {
             let span = span.filter(|_| self.check_pass_needed(pass))?;
             let parent = self.read_covering_node(1, Probe::at(&span.low)).await?;
@@ -43,7 +72,7 @@ impl Tree {
             Some(((parent, span), rest))
         };
         let results: Vec<_> = stream::unfold(Some(pass.span.clone()), next_parent)
-            .map(|(parent, span)| self.delete_children(pass, parent, span))
+            .map(|(parent, span)| self.delete_children(walk, parent, span))
             .buffer_unordered(MAX_PARALLEL_PARENTS)
             .collect()
             .await;
@@ -53,7 +82,7 @@ impl Tree {
     /// Deletes `span` from the children of `parent`, and merges them.
     async fn delete_children(
         self: &Rc<Self>,
-        pass: &Pass,
+        walk: &Walk<'_>,
         parent: Node,
         span: Span,
     ) -> Result<(), PoolFull> {
@@ -64,13 +93,19 @@ impl Tree {
             let is_cut_above = Probe::below(high).is_after(&span.high);
             let is_partial = is_cut_above || low < &span.low[..];
             let (low, high) = (low.max(&span.low), if is_cut_above { &span.high } else { high });
+            let (pointer, mut guard) = (parent.get_child(index).pointer, None);
             // A leaf at an end of the range can be the hot tail of the adjacent keys.
-            if is_partial
-                && self.check_keys_absent(parent.get_child(index).pointer, low, high).await
-            {
+            if is_partial && self.check_keys_absent(pointer, low, high).await {
                 return Ok(Deletion::default());
             }
-            self.delete_span(pass, low, high).await
+            if !is_partial && walk.may_skip {
+                guard = self.try_lock_leaf(pointer, Probe::below(high)).await;
+                if guard.is_none() {
+                    walk.has_skipped.set(true);
+                    return Ok(Deletion::default());
+                }
+            }
+            self.delete_span(walk.pass, low, high, guard).await
         };
         let leaf_count = MAX_PARALLEL_LEAVES.min(self.session.get_lock_budget() / 2);
         let concurrency =
@@ -105,16 +140,30 @@ impl Tree {
         })
     }
 
-    /// Deletes `[low, high)` leaf by leaf, from the right.
+    /// Tries once to lock the leaf at `pointer`, and returns it if it is live and covers `probe`.
+    async fn try_lock_leaf(self: &Rc<Self>, pointer: Pointer, probe: Probe<'_>) -> Option<Guard> {
+        match self.try_lock_node(self.wait_for_turn(self.get_slot(pointer)).await).await {
+            LockOutcome::Locked(guard) if !guard.node.is_frozen && guard.node.covers(probe) => {
+                Some(guard)
+            }
+            _ => None,
+        }
+    }
+
+    /// Deletes `[low, high)` leaf by leaf, from the right. `first` is the first of them, if it is locked.
     async fn delete_span(
         self: &Rc<Self>,
         pass: &Pass,
         low: &[u8],
         high: &[u8],
+        mut first: Option<Guard>,
     ) -> Result<Deletion, PoolFull> {
         let mut cursor = Bytes::from_slice(high);
         while self.check_pass_needed(pass) {
-            let mut guard = self.acquire_node(0, Probe::below(&cursor)).await;
+            let mut guard = match first.take() {
+                Some(guard) => guard,
+                None => self.acquire_node(0, Probe::below(&cursor)).await,
+            };
             let (leaf_low, indexes) =
                 (guard.node.low.clone(), find_entries(&guard.node.entries, low, &cursor));
             self.delete_entries(pass, &mut guard, indexes).await?;
