@@ -105,7 +105,11 @@ impl Tree {
                 drop(request);
                 self.start_scan(id, span, is_reverse, limit);
             }
-            Request::DeleteRange(range) => self.start_range_delete(id, range.to_span()),
+            Request::DeleteRange(range) => {
+                let span = range.to_span();
+                drop(request);
+                self.start_range_delete(id, span);
+            }
             Request::Load(_) => self.spawner.spawn(self.clone().load_entries(id)),
         }
     }
