@@ -259,7 +259,7 @@ impl Session {
         patches.into_iter().map(write).last().unwrap_or_else(|| link.ping())
     }
 
-    /// Sleeps for up to 50 ms less than `duration`, which is at least that long, so that the periodic
+    /// Sleeps for up to 100 ms less than `duration`, which is at least that long, so that the periodic
     /// tasks of an idle worker share their wake-ups.
     pub fn sleep_coarsely(&self, duration: Duration) -> Sleep {
         wait_for_tick_within(&self.fabric, self.lease.id, duration)

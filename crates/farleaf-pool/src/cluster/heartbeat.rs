@@ -8,9 +8,10 @@ use futures::future::{Either, select};
 
 use super::error::SessionEnd;
 
-pub(super) const TICK: Duration = Duration::from_millis(50);
+/// An idle worker wakes once per tick. The wake-ups are most of its processor time.
+pub(super) const TICK: Duration = Duration::from_millis(100);
 /// The links without traffic get their heartbeats together, on one of this many ticks.
-const TICKS_PER_HEARTBEAT: u32 = 3;
+const TICKS_PER_HEARTBEAT: u32 = 2;
 const MIN_SILENCE: Duration = Duration::from_millis(500);
 const MIN_SILENT_ROUND_TRIPS: u32 = 20;
 
@@ -36,10 +37,11 @@ fn get_shifted_time(fabric: &Fabric, lease: LeaseId) -> u64 {
     fabric.get_time().0 + lease.0 % (TICKS_PER_HEARTBEAT * TICK).as_nanos() as u64
 }
 
-/// Sleeps for `duration` of this worker's running time: a pause counts as one tick.
-pub(super) async fn sleep_in_ticks(fabric: &Fabric, duration: Duration) {
-    for _ in 0..duration.div_duration_f64(TICK).ceil() as u32 {
-        fabric.sleep(TICK).await;
+/// Sleeps for `duration` of this worker's running time: a pause counts as one of several steps.
+pub(super) async fn sleep_in_steps(fabric: &Fabric, duration: Duration) {
+    const STEP_COUNT: u32 = 5;
+    for _ in 0..STEP_COUNT {
+        fabric.sleep(duration / STEP_COUNT).await;
     }
 }
 

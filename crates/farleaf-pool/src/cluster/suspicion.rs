@@ -12,7 +12,7 @@ use futures::future::{Either, join_all, select};
 
 use super::contact::Contact;
 use super::error::{JoinError, SessionEnd};
-use super::heartbeat::{get_silence_timeout, sleep_in_ticks};
+use super::heartbeat::{TICK, get_silence_timeout, sleep_in_steps};
 use super::joiner::Joiner;
 use super::lease::{Lease, PartialLease};
 
@@ -30,7 +30,8 @@ enum Verdict {
 /// Sends the heartbeats of `lease`, votes against a lost member, and returns when the lease must
 /// end. It leaves the suspect, if there is one, with `joiner`.
 pub(super) async fn monitor_members(lease: &Lease, joiner: &Joiner) -> SessionEnd {
-    let get_alarm_timeout = || get_silence_timeout(&lease.fabric) / 2;
+    // Silence is counted in whole ticks, so the alarm comes at about half of the timeout.
+    let get_alarm_timeout = || (get_silence_timeout(&lease.fabric) - TICK) / 2;
     loop {
         let mut others = lease.to_partial();
         let alarm = others.monitor_links(get_alarm_timeout).await;
@@ -124,6 +125,6 @@ impl Suspicion<'_> {
     async fn confirm_silence(&self) {
         let fabric = &self.others.fabric;
         join_all(self.others.list_links().map(|(_, link)| link.ping())).await;
-        sleep_in_ticks(fabric, get_silence_timeout(fabric) / 2).await;
+        sleep_in_steps(fabric, get_silence_timeout(fabric) / 2).await;
     }
 }

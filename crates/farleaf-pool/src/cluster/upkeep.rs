@@ -27,6 +27,10 @@ const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_TRANSFER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The mean time between two probes of the evicted addresses, by any workers.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A planned change stops the writes of each worker until the last one has noticed it. So a worker
+/// that has posted [`MIN_BUSY_VERB_COUNT`] verbs since its last look does not wait for a tick.
+const BUSY_WATCH_INTERVAL: Duration = Duration::from_millis(20);
+const MIN_BUSY_VERB_COUNT: u64 = 16;
 /// Between two batches of moves, sessions run this many times as long as a batch stopped them.
 const SESSION_TO_STALL_RATIO: u32 = 8;
 const MAX_COUNTED_STALL: Duration = Duration::from_millis(500);
@@ -118,11 +122,17 @@ impl Upkeep {
     async fn watch_changes(&self, joiner: &Joiner) -> Result<(), JoinError> {
         let (fabric, epoch) = (&self.lease.fabric, self.lease.configuration.epoch);
         let (mut highest_promise, mut quiet_from) = (0, fabric.get_time());
+        let mut verb_count = 0;
         let stored = loop {
             if self.lease.is_changing {
                 break None;
             }
-            select(wait_for_tick(fabric, self.lease.id), self.proposal_added.wait()).await;
+            let earlier_count = std::mem::replace(&mut verb_count, fabric.get_traffic().verb_count);
+            let interval = match verb_count - earlier_count < MIN_BUSY_VERB_COUNT {
+                true => wait_for_tick(fabric, self.lease.id),
+                false => fabric.sleep(BUSY_WATCH_INTERVAL),
+            };
+            select(interval, self.proposal_added.wait()).await;
             let link = &self.lease.links[fabric.choose_index(self.lease.links.len())];
             let state = AcceptorState::decode(read_word(link, ACCEPTOR_WORD).await?, epoch);
             if state.has_accepted() {
