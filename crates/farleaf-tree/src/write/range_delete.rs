@@ -1,6 +1,6 @@
 //! One pass of range deletes, which removes many entries of a leaf in one commit.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -26,6 +26,7 @@ const MAX_PARALLEL_PARENTS: usize = 4;
 const MAX_PARALLEL_LEAVES: usize = 256;
 
 const MAX_WALKS: u32 = 3;
+const MAX_SKIPPED_LEAVES: usize = 4096;
 /// About the time in which another worker empties and merges the children of one parent.
 const YIELD_ROUND_TRIPS: u32 = 24;
 
@@ -33,7 +34,28 @@ const YIELD_ROUND_TRIPS: u32 = 24;
 struct Walk<'a> {
     pass: &'a Pass,
     may_skip: bool,
-    has_skipped: Cell<bool>,
+    /// Only these are walked again, since a request deletes each key at one moment.
+    skipped: RefCell<Vec<Span>>,
+}
+
+impl Walk<'_> {
+    fn can_skip(&self) -> bool {
+        self.may_skip && self.skipped.borrow().len() < MAX_SKIPPED_LEAVES
+    }
+
+    /// Returns the skipped ranges, with adjacent ones joined.
+    fn take_skipped(&self) -> Vec<Span> {
+        let mut spans = self.skipped.take();
+        spans.sort_unstable_by(|left, right| left.low.cmp(&right.low));
+        spans.dedup_by(|next, previous| {
+            let is_adjacent = previous.high == next.low;
+            if is_adjacent {
+                std::mem::swap(&mut previous.high, &mut next.high);
+            }
+            is_adjacent
+        });
+        spans
+    }
 }
 
 /// What a pass has done to the range of one child.
@@ -49,10 +71,12 @@ impl Tree {
     /// Another worker that holds leaves inside the range probably deletes them too. So the first walks
     /// skip busy leaves, and only the last one waits for them.
     pub(super) async fn delete_pass(self: &Rc<Self>, pass: &Pass) -> Result<(), PoolFull> {
+        let mut spans = vec![pass.span.clone()];
         for attempt in 1..=MAX_WALKS {
-            let walk = Walk { pass, may_skip: attempt < MAX_WALKS, has_skipped: Cell::new(false) };
-            self.walk_parents(&walk).await?;
-            if !walk.has_skipped.get() {
+            let walk = Walk { pass, may_skip: attempt < MAX_WALKS, skipped: RefCell::default() };
+            self.walk_parents(&walk, spans).await?;
+            spans = walk.take_skipped();
+            if spans.is_empty() {
                 break;
             }
             self.fabric.count_event("range_delete_yielded");
@@ -61,17 +85,22 @@ impl Tree {
         Ok(())
     }
 
-    async fn walk_parents(self: &Rc<Self>, walk: &Walk<'_>) -> Result<(), PoolFull> {
+    async fn walk_parents(
+        self: &Rc<Self>,
+        walk: &Walk<'_>,
+        spans: Vec<Span>,
+    ) -> Result<(), PoolFull> {
         let pass = walk.pass;
         let next_parent = async |span: Option<Span>| {
-            let span = span.filter(|_| self.check_pass_needed(pass))?;
+            let span = span.filter(|_| self.is_pass_needed(pass))?;
             let parent = self.read_covering_node(1, Probe::at(&span.low)).await?;
             let rest = Probe::below(&span.high)
                 .is_after(&parent.high)
                 .then(|| Span { low: parent.high.clone(), high: span.high.clone() });
             Some(((parent, span), rest))
         };
-        let results: Vec<_> = stream::unfold(Some(pass.span.clone()), next_parent)
+        let results: Vec<_> = stream::iter(spans)
+            .flat_map(|span| stream::unfold(Some(span), next_parent))
             .map(|(parent, span)| self.delete_children(walk, parent, span))
             .buffer_unordered(MAX_PARALLEL_PARENTS)
             .collect()
@@ -98,10 +127,11 @@ impl Tree {
             if is_partial && self.check_keys_absent(pointer, low, high).await {
                 return Ok(Deletion::default());
             }
-            if !is_partial && walk.may_skip {
+            if !is_partial && walk.can_skip() {
                 guard = self.try_lock_leaf(pointer, Probe::below(high)).await;
                 if guard.is_none() {
-                    walk.has_skipped.set(true);
+                    let (low, high) = (Bytes::from_slice(low), Bytes::from_slice(high));
+                    walk.skipped.borrow_mut().push(Span { low, high });
                     return Ok(Deletion::default());
                 }
             }
@@ -159,7 +189,7 @@ impl Tree {
         mut first: Option<Guard>,
     ) -> Result<Deletion, PoolFull> {
         let mut cursor = Bytes::from_slice(high);
-        while self.check_pass_needed(pass) {
+        while self.is_pass_needed(pass) {
             let mut guard = match first.take() {
                 Some(guard) => guard,
                 None => self.acquire_node(0, Probe::below(&cursor)).await,
@@ -199,16 +229,19 @@ impl Tree {
         }
         let (entries, mut changes) = (&mut guard.node.entries, OverflowChanges::default());
         while let Some(last_index) = indexes.clone().next_back() {
-            let (request, low) = pass.find_part(entries.get_key(last_index));
-            let part = entries.partition_keys(|key| key < low).max(indexes.start)..indexes.end;
+            let (low, request) = pass.find_part(entries.get_key(last_index));
+            if request.is_some_and(|it| !self.worker.pending.set_may_have_applied(it.id, true)) {
+                self.fabric.count_event("range_delete_reassigned");
+                pass.assign_parts(|id| self.worker.pending.is_pending(id));
+                continue;
+            }
+            let part = entries.partition_keys(|key| key < &low[..]).max(indexes.start)..indexes.end;
             indexes.end = part.start;
-            if self.worker.pending.set_may_have_applied(request.id, true) {
+            if let Some(request) = request {
                 part.clone()
                     .for_each(|index| changes.unlink_value(Some(entries.get_stored(index))));
                 request.key_count.update(|count| count + part.len() as u64);
                 entries.remove(part);
-            } else {
-                pass.is_incomplete.set(true);
             }
         }
         self.commit_leaf(guard, &SplitHint::default(), Priority::Structure, changes).await

@@ -37,30 +37,44 @@ pub(super) struct RangeDelete {
 pub(super) struct Pass {
     pub(super) span: Span,
     requests: Vec<RangeDelete>,
-    /// The ascending low keys of the parts of `span`, each with the request that deletes it.
-    parts: Vec<(Bytes, usize)>,
-    /// The request of some part has timed out, so that keys were left.
-    pub(super) is_incomplete: Cell<bool>,
+    /// The ascending low keys of the parts of `span`, each with the index of the request that deletes
+    /// it. A part has none if all of its requests have timed out.
+    parts: RefCell<Vec<(Bytes, Option<usize>)>>,
     reported_at: Cell<Timestamp>,
 }
 
 impl Pass {
-    /// `requests` must ascend by their low keys, and have no gap.
+    /// `requests` must ascend by their low keys.
     fn new(requests: Vec<RangeDelete>) -> Self {
         let mut span = requests[0].span.clone();
-        let mut parts = vec![(span.low.clone(), 0)];
-        for (index, request) in requests.iter().enumerate() {
+        for request in &requests {
             if request.span.ends_after(&span) {
-                parts.push((std::mem::replace(&mut span.high, request.span.high.clone()), index));
+                span.high = request.span.high.clone();
             }
         }
-        Self { span, requests, parts, is_incomplete: false.into(), reported_at: Cell::default() }
+        let pass = Self { span, requests, parts: RefCell::default(), reported_at: Cell::default() };
+        pass.assign_parts(|_| true);
+        pass
     }
 
-    /// Returns the request that deletes `key`, and the low key of its part.
-    pub(super) fn find_part(&self, key: &[u8]) -> (&RangeDelete, &[u8]) {
-        let (low, index) = &self.parts[self.parts.partition_point(|part| &part.0[..] <= key) - 1];
-        (&self.requests[*index], low)
+    /// Gives each key to the first of the requests that cover it and for which `is_pending` holds.
+    pub(super) fn assign_parts(&self, is_pending: impl Fn(RequestId) -> bool) {
+        let mut parts = vec![(self.span.low.clone(), None)];
+        for (index, RangeDelete { id, span, .. }) in self.requests.iter().enumerate() {
+            let (free_low, None) = parts.last().expect("parts is not empty") else { break };
+            if is_pending(*id) && !Probe::at(free_low).is_after(&span.high) {
+                parts.push((free_low.max(&span.low).clone(), Some(index)));
+                parts.extend((!span.high.is_empty()).then(|| (span.high.clone(), None)));
+            }
+        }
+        self.parts.replace(parts);
+    }
+
+    /// Returns the low key of the part that holds `key`, and the request that deletes it.
+    pub(super) fn find_part(&self, key: &[u8]) -> (Bytes, Option<&RangeDelete>) {
+        let parts = self.parts.borrow();
+        let (low, index) = &parts[parts.partition_point(|part| &part.0[..] <= key) - 1];
+        (Bytes::from_slice(low), index.map(|index| &self.requests[index]))
     }
 }
 
@@ -154,17 +168,9 @@ impl Tree {
     async fn run_pass(self: Rc<Self>, pass: Rc<Pass>) {
         let (queue, pending) = (&self.range_deletes, &self.worker.pending);
         let result = self.delete_pass(&pass).await;
-        let must_repeat = result.is_ok() && pass.is_incomplete.get();
-        if must_repeat {
-            let remaining = pass.requests.iter().rev().filter(|it| pending.is_pending(it.id));
-            remaining.for_each(|request| queue.waiting.borrow_mut().push_front(request.clone()));
-        }
         queue.running.borrow_mut().retain(|other| !Rc::ptr_eq(other, &pass));
         while let Some(requests) = queue.take_group() {
             self.start_pass(requests);
-        }
-        if must_repeat {
-            return;
         }
         pass.requests.iter().for_each(|request| pending.record_progress(request.id));
         let timeout = COMPACTION_TIMEOUT.min(self.worker.options.timeout / 2);
@@ -177,11 +183,9 @@ impl Tree {
         }
     }
 
-    /// Returns whether some request of `pass` is pending. If not, the pass is incomplete.
-    pub(super) fn check_pass_needed(&self, pass: &Pass) -> bool {
-        let is_needed = pass.requests.iter().rev().any(|it| self.worker.pending.is_pending(it.id));
-        pass.is_incomplete.set(pass.is_incomplete.get() || !is_needed);
-        is_needed
+    /// Returns whether some request of `pass` has not timed out.
+    pub(super) fn is_pass_needed(&self, pass: &Pass) -> bool {
+        pass.requests.iter().rev().any(|request| self.worker.pending.is_pending(request.id))
     }
 
     /// Restarts the timeouts of the requests of `pass`, and of those that wait for it.

@@ -16,7 +16,8 @@ use crate::tree::Tree;
 
 /// All workers together inspect about one parent per interval.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
-/// Each step without work doubles the shortest interval of one worker, up to this.
+/// Each step without work lengthens the shortest interval of one worker by this, up to the maximum.
+const SWEEP_BACKOFF_STEP: Duration = Duration::from_millis(50);
 const MAX_SWEEP_BACKOFF: Duration = Duration::from_millis(800);
 /// Bound on the children that one step of the sweep reads.
 const SWEEP_CHILD_COUNT: usize = 64;
@@ -89,7 +90,7 @@ impl Tree {
         let mut group_index = self.fabric.choose_index(1 << 24);
         let mut backoff = Duration::ZERO;
         loop {
-            backoff = (2 * backoff).clamp(SWEEP_INTERVAL, MAX_SWEEP_BACKOFF);
+            backoff = MAX_SWEEP_BACKOFF.min(backoff + SWEEP_BACKOFF_STEP);
             let mean =
                 backoff.max(SWEEP_INTERVAL * self.session.directory.get_lease_count() as u32);
             let jitter =
