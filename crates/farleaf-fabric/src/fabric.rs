@@ -95,6 +95,11 @@ impl Fabric {
         Duration::from_nanos(self.shared.round_trip_ns.get())
     }
 
+    /// Returns the longest round trip of the last seconds. It halves once per second.
+    pub fn get_peak_round_trip(&self) -> Duration {
+        self.shared.peak_round_trip.get_value(self.get_time())
+    }
+
     /// Returns the traffic totals.
     pub fn get_traffic(&self) -> Traffic {
         *self.shared.traffic.borrow()

@@ -8,6 +8,7 @@ pub mod control;
 mod fabric;
 pub mod handshake;
 mod link;
+mod peak;
 mod prefetch;
 mod round;
 mod tasks;

@@ -14,6 +14,7 @@ use std::time::Duration;
 use crate::buffers::BufferPool;
 use crate::control::{Answer, Call};
 use crate::fabric::Traffic;
+use crate::peak::DecayingPeak;
 use crate::round::Round;
 use crate::tasks::Notify;
 use crate::time::{Clock, Timestamp};
@@ -41,6 +42,7 @@ pub(crate) struct LinkShared {
     pub(crate) clock: Rc<Clock>,
     pub(crate) traffic: RefCell<Traffic>,
     pub(crate) round_trip_ns: Cell<u64>,
+    pub(crate) peak_round_trip: DecayingPeak,
     pub(crate) round: Round,
     request_buffers: BufferPool,
     reply_buffers: BufferPool,
@@ -53,6 +55,7 @@ impl LinkShared {
             clock,
             traffic,
             round_trip_ns: Cell::new(200_000),
+            peak_round_trip: DecayingPeak::default(),
             round,
             request_buffers,
             reply_buffers,
@@ -339,9 +342,11 @@ impl Link {
         self.shared.round.remove_frame(pending.round_number, pending.verb_count);
         self.shared.traffic.borrow_mut().received_bytes += reply.len() as u64;
         if pending.reply_length.is_some() {
+            let now = self.shared.clock.now.get();
+            self.shared.peak_round_trip.add_sample(now - pending.sent_at, now);
             let average = self.shared.round_trip_ns.get();
             // The bound keeps one pause from inflating every timeout that follows the average.
-            let sample = (self.shared.clock.now.get().0 - pending.sent_at.0).min(average * 8);
+            let sample = (now.0 - pending.sent_at.0).min(average * 8);
             self.shared.round_trip_ns.set(((average * 31 + sample) / 32).max(1000));
         }
         self.reply_count.set(self.reply_count.get() + 1);

@@ -7,6 +7,8 @@ use farleaf_fabric::{Epoch, Link, LinkError};
 use super::configuration::{MAX_ADDRESS_BYTES, MAX_MEMBERS, MIN_MEMBERS};
 use super::metadata::{MAX_SCRATCH_SLOTS, POOL_FORMAT_VERSION};
 
+const SILENCE_REASON: &str = "no reply";
+
 /// Why a worker has no lease on the pool. Only a permanent error outlasts every retry.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
@@ -54,7 +56,11 @@ impl JoinError {
     }
 
     pub(super) fn from_silence(address: &str) -> Self {
-        Self::Unreachable { address: address.to_owned(), reason: "no reply".to_owned() }
+        Self::Unreachable { address: address.to_owned(), reason: SILENCE_REASON.to_owned() }
+    }
+
+    pub(super) fn is_silence(&self) -> bool {
+        matches!(self, Self::Unreachable { reason, .. } if reason == SILENCE_REASON)
     }
 }
 

@@ -27,8 +27,8 @@ const MAX_COUNT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The state of the vote on one suspect.
 struct Tally {
-    /// Whether most of the live leases report the suspect.
-    has_majority: bool,
+    /// Whether enough of the live leases report the suspect.
+    has_quorum: bool,
     /// The number of reporters in lower slots than this lease.
     rank: u32,
 }
@@ -57,7 +57,9 @@ impl PartialLease {
                 if let Some(tally) = &previous {
                     self.wait_for_next_count(tally, self.fabric.get_time() < recent_until).await;
                 }
-                self.count_reports(suspect).await
+                // A server with a backlog is silent to many workers, but it answers the others.
+                let is_strict = get_error().is_silence() && self.fabric.get_time() < recent_until;
+                self.count_reports(suspect, is_strict).await
             };
             let mut tally = match select(cancellation.as_mut(), pin!(count)).await {
                 Either::Left((output, _)) => {
@@ -68,9 +70,9 @@ impl PartialLease {
             };
             let mut error = get_error();
             // Another incarnation at the address is proof of the loss.
-            tally.has_majority |= matches!(error, JoinError::Restarted { .. });
-            let is_turn = tally.rank == 0 || previous.is_some_and(|it| it.has_majority);
-            if tally.has_majority && is_turn {
+            tally.has_quorum |= matches!(error, JoinError::Restarted { .. });
+            let is_turn = tally.rank == 0 || previous.is_some_and(|it| it.has_quorum);
+            if tally.has_quorum && is_turn {
                 match self.prepare_eviction(suspect).await {
                     Ok(change) => self.install_next(joiner, Some(&change)).await?,
                     Err(refusal @ JoinError::CannotEvict(_)) => {
@@ -94,10 +96,10 @@ impl PartialLease {
         // The interval grows with the rank, so the total work is logarithmic in the number of
         // workers, and one of them is normally done before the next one starts.
         let step = RANK_DELAY + RANK_ROUND_TRIPS * fabric.get_round_trip();
-        let is_awaiting_majority = is_recent && !tally.has_majority && tally.rank == 0;
+        let is_awaiting_quorum = is_recent && !tally.has_quorum && tally.rank == 0;
         let delay = async {
             fabric.sleep((step * 2 * tally.rank).min(MAX_COUNT_INTERVAL)).await;
-            sleep_randomly(fabric, if is_awaiting_majority { POLL_INTERVAL } else { step }).await;
+            sleep_randomly(fabric, if is_awaiting_quorum { POLL_INTERVAL } else { step }).await;
         };
         if is_recent {
             select(pin!(delay), pin!(self.probe_epoch())).await;
@@ -120,14 +122,18 @@ impl PartialLease {
         self.members[usize::from(suspect == 0)].as_ref().expect("only the suspect is missing")
     }
 
-    async fn count_reports(&self, suspect: usize) -> Result<Tally, JoinError> {
+    /// A quorum is more than half of the voters, and more than three quarters if `is_strict`.
+    async fn count_reports(&self, suspect: usize, is_strict: bool) -> Result<Tally, JoinError> {
         let OpenLink { link, slot } = self.get_witness(suspect);
         let mut voters = read_reports(link).await?;
         voters.retain(|voter| !voter.has_posted(Report::Abstention));
         let voter_count = voters.len();
         voters.retain(|voter| voter.has_posted(self.create_report(suspect)));
         Ok(Tally {
-            has_majority: 2 * voters.len() > voter_count,
+            has_quorum: match is_strict {
+                true => 4 * voters.len() > 3 * voter_count,
+                false => 2 * voters.len() > voter_count,
+            },
             rank: voters.iter().filter(|voter| voter.lease.slot < *slot).count() as u32,
         })
     }

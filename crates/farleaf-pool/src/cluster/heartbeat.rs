@@ -14,10 +14,15 @@ pub(super) const TICK: Duration = Duration::from_millis(100);
 const TICKS_PER_HEARTBEAT: u32 = 2;
 const MIN_SILENCE: Duration = Duration::from_millis(500);
 const MIN_SILENT_ROUND_TRIPS: u32 = 20;
+/// An overloaded server answers ever later before it seems silent, so recent delays lengthen the timeout.
+const MIN_SILENT_PEAKS: u32 = 3;
+/// A longer round trip is probably a pause of this worker.
+const MAX_COUNTED_PEAK: Duration = Duration::from_secs(1);
 
 /// Returns how long a member must be silent to be suspected.
 pub(super) fn get_silence_timeout(fabric: &Fabric) -> Duration {
-    MIN_SILENCE.max(MIN_SILENT_ROUND_TRIPS * fabric.get_round_trip())
+    let peak = fabric.get_peak_round_trip().min(MAX_COUNTED_PEAK);
+    MIN_SILENCE.max(MIN_SILENT_ROUND_TRIPS * fabric.get_round_trip()).max(MIN_SILENT_PEAKS * peak)
 }
 
 /// Sleeps until the next tick of `lease`. All periodic work of one worker shares a wake-up, and

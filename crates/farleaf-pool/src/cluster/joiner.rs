@@ -50,7 +50,7 @@ pub struct Joiner {
     /// Whether some member's copy of the configuration failed its checksum.
     pub(super) has_seen_damage: Cell<bool>,
     last_error: RefCell<Option<JoinError>>,
-    /// While the configuration has moves: when the last session that took writes ended.
+    /// When a planned change stopped the writes, until a session takes them again.
     stalled_since: Cell<Option<Timestamp>>,
     last_write_stall: Cell<Duration>,
 }
@@ -112,7 +112,12 @@ impl Joiner {
         self.suspect.borrow().is_some()
     }
 
-    /// Returns the time between the last two sessions that took writes.
+    /// Records that a planned change stops the writes of this worker.
+    pub(super) fn record_write_stop(&self) {
+        self.stalled_since.set(self.stalled_since.get().or(Some(self.fabric.get_time())));
+    }
+
+    /// Returns for how long the writes were stopped before this session.
     pub(super) fn get_last_write_stall(&self) -> Duration {
         self.last_write_stall.get()
     }

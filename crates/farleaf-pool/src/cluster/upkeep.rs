@@ -33,7 +33,7 @@ const BUSY_WATCH_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_BUSY_VERB_COUNT: u64 = 16;
 /// Between two batches of moves, sessions run this many times as long as a batch stopped them.
 const SESSION_TO_STALL_RATIO: u32 = 8;
-const MAX_COUNTED_STALL: Duration = Duration::from_millis(500);
+const MAX_COUNTED_STALL: Duration = Duration::from_secs(2);
 
 pub(super) struct Upkeep {
     lease: Rc<Lease>,
@@ -157,11 +157,14 @@ impl Upkeep {
 
     async fn run_ballot(&self) -> Result<Option<Rc<Configuration>>, JoinError> {
         let Some(change) = self.proposal.borrow().clone() else { return Ok(None) };
-        // Every live lease needs a second slot until its present one is released.
-        let table = self.transfers.get_lease_table(self.get_home()).await?;
-        let live_count = count_live_leases(&table);
+        // Each epoch takes a slot per live lease, until the previous ones are released. A batch takes
+        // two epochs, and an eviction must always find room. The oldest member has the most leases.
+        let table = self.transfers.get_lease_table(0).await?;
+        let (live_count, epoch_count) =
+            (count_live_leases(&table), if self.has_moves { 2 } else { 4 });
         if table.leases.len() > live_count
-            && table.leases.len() + 2 * live_count > self.lease.scratch_slot_count as usize
+            && table.leases.len() + epoch_count * live_count
+                > self.lease.scratch_slot_count as usize
         {
             self.lease.fabric.count_event("change_awaits_slots");
             return Ok(None);

@@ -117,6 +117,19 @@ fn reads_continue_through_a_readmission_and_its_moves() {
 }
 
 #[test]
+fn a_server_that_answers_ever_later_is_not_evicted() {
+    let mut scenario = Scenario::start(8, Duration::from_micros(500));
+    for delay_ms in [200, 400, 800, 800, 1200, 1200] {
+        scenario.cluster.network.set_server_paused(LOST, true);
+        scenario.cluster.run_for(Duration::from_millis(delay_ms));
+        scenario.cluster.network.set_server_paused(LOST, false);
+        scenario.run_load(Duration::from_millis(20));
+    }
+    assert_eq!(scenario.cluster.network.get_event_count("session_failed"), 0);
+    scenario.finish();
+}
+
+#[test]
 fn a_short_pause_of_a_server_costs_no_session() {
     let mut scenario = Scenario::start(4, Duration::from_micros(500));
     scenario.cluster.network.set_server_paused(LOST, true);
