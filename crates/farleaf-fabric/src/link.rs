@@ -22,6 +22,8 @@ use crate::wire::{Address, ReplyHeader, RequestHeader, Verb};
 
 /// A frame takes no more verbs once its request or its reply has this size.
 const FRAME_TARGET_BYTES: usize = 256 << 10;
+/// A link has at most as many full frames in flight as average round trips fit into this time.
+const WINDOW_DURATION_NS: u64 = 20_000_000;
 
 /// Why a link is unusable. A link never recovers.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -90,6 +92,8 @@ struct PendingFrame {
     verb_count: u64,
     /// `None` for a control call, whose reply has any length.
     reply_length: Option<usize>,
+    /// The longer of the request and its reply, once the frame is sent.
+    byte_count: usize,
     sent_at: Timestamp,
     round_number: u64,
 }
@@ -187,6 +191,7 @@ impl Link {
             request,
             verb_count: 0,
             reply_length,
+            byte_count: 0,
             sent_at: Timestamp(0),
             round_number: 0,
         }
@@ -287,7 +292,16 @@ impl Link {
     /// batch size follows the load. A frame with another queued behind it cannot grow any more.
     pub fn is_frame_due(&self) -> bool {
         let unsent_count = self.get_unsent_count();
-        unsent_count > 1 || (unsent_count == 1 && self.is_free())
+        (unsent_count > 1 && self.has_window()) || (unsent_count == 1 && self.is_free())
+    }
+
+    /// Returns whether the bytes in flight allow another frame. The backlogs of all workers would
+    /// otherwise queue at one busy server, for so long that they take it for lost.
+    fn has_window(&self) -> bool {
+        let frame_count = (WINDOW_DURATION_NS / self.shared.round_trip_ns.get()).max(1) as usize;
+        let in_flight = self.in_flight.borrow();
+        in_flight.iter().map(|pending| pending.byte_count).sum::<usize>()
+            < frame_count * FRAME_TARGET_BYTES
     }
 
     /// For the driver: takes the next request, header included. Later verbs start a new frame, so
@@ -304,6 +318,7 @@ impl Link {
         traffic.frame_count += 1;
         traffic.verb_count += pending.verb_count;
         traffic.sent_bytes += request.len() as u64;
+        pending.byte_count = request.len().max(pending.reply_length.unwrap_or(0));
         pending.sent_at = self.shared.clock.now.get();
         let round_trip = Duration::from_nanos(self.shared.round_trip_ns.get());
         pending.round_number =

@@ -94,3 +94,16 @@ fn a_reply_of_the_wrong_length_or_without_a_request_fails_the_link() {
     link.deliver_reply(encode_reply(&[], false));
     assert!(link.get_error().is_some());
 }
+
+#[test]
+fn full_frames_wait_once_the_window_is_in_flight() {
+    let link = create_link();
+    (0..20_000).for_each(|_| drop(link.read(ADDRESS, 4096)));
+    while link.is_frame_due() {
+        link.take_request();
+    }
+    // The initial estimate of the round trip is 200 microseconds.
+    assert_eq!(link.get_in_flight_count(), 100);
+    link.deliver_reply(encode_reply(&vec![0; 256 << 10], false));
+    assert!(link.is_frame_due());
+}
