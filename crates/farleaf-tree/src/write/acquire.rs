@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use farleaf_fabric::{LeaseId, ReplyData};
-use farleaf_pool::LockAttempt;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
+use farleaf_pool::{LockAttempt, wait_for_reply};
 
 use super::held::{Guard, LockedNode, Turn};
 use crate::format::image::Image;
@@ -12,8 +12,10 @@ use crate::key::Probe;
 use crate::read::window::{ALL_UNITS, Extent, Search};
 use crate::tree::Tree;
 
-/// A waiter repeats its request for the lock after this many attempts.
-const ASK_INTERVAL: u32 = 12;
+/// An attempt reads the whole node, so after this many a waiter polls the lock word in between.
+const EAGER_ATTEMPT_COUNT: u32 = 4;
+/// A waiter repeats its request for the lock after this many polls.
+const POLL_COUNT: u32 = 10;
 
 pub(super) enum LockOutcome {
     Locked(Guard),
@@ -63,14 +65,23 @@ impl Tree {
         attempt: u32,
     ) -> bool {
         self.fabric.count_event("lock_retried");
-        if attempt.is_multiple_of(ASK_INTERVAL) && holder != self.session.get_lease_id() {
+        let is_eager = attempt < EAGER_ATTEMPT_COUNT;
+        if (attempt == 0 || !is_eager) && holder != self.session.get_lease_id() {
             self.send_release(holder, pointer);
         }
-        if attempt % ASK_INTERVAL == 2 {
-            return self.allocator.check_allocated(pointer).await;
+        if !is_eager {
+            for _ in 0..POLL_COUNT {
+                if wait_for_reply(self.session.read_lock_word(pointer.node)).await.get_word(0) == 0
+                {
+                    return true;
+                }
+                self.session.back_off((attempt - EAGER_ATTEMPT_COUNT) / 2).await;
+            }
+        } else if attempt != 2 {
+            self.session.back_off(0).await;
+            return true;
         }
-        self.session.back_off(attempt / (2 * ASK_INTERVAL)).await;
-        true
+        self.allocator.check_allocated(pointer).await
     }
 
     /// Locks the node at `pointer`, unless it has been freed. It may be frozen.
