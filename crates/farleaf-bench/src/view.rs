@@ -197,6 +197,8 @@ impl TrimBounds {
 pub(crate) struct View<'a> {
     /// Earlier writes were complete when the step began.
     pub(crate) settled_before: f64,
+    /// As `settled_before`, for the writes of other generators, which a step need not wait for.
+    pub(crate) others_settled_before: f64,
     /// Earlier writes had exceeded the write timeout when the read was sent.
     pub(crate) required_before: f64,
     /// Earlier writes of this generator were added to `own_writes` before the read was sent.
@@ -219,6 +221,7 @@ impl<'a> View<'a> {
     ) -> Self {
         Self {
             settled_before: times.start,
+            others_settled_before: times.start,
             required_before: times.start,
             issued_before: times.start,
             permitted_before: times.end,
@@ -238,7 +241,9 @@ impl<'a> View<'a> {
         let owner = share.get_owner(write.entry);
         let problem = if time >= victims.from_time && victims.generators.contains(&owner) {
             return Ok(());
-        } else if time < self.settled_before {
+        } else if time < self.others_settled_before
+            || (owner == share.index && time < self.settled_before)
+        {
             Problem::Stale
         } else if owner == share.index && time < self.issued_before {
             let offset = self.own_writes.find_write(write, time);

@@ -352,6 +352,10 @@ impl<'a> StepRunner<'a> {
         };
         let view = View {
             settled_before: self.pace.event_start,
+            others_settled_before: match self.later_steps {
+                Some(_) => self.generator.plan.start,
+                None => self.pace.event_start,
+            },
             required_before,
             issued_before: pending.issued_before,
             permitted_before,
