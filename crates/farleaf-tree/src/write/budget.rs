@@ -4,8 +4,9 @@ use farleaf_pool::layout::NODE_BYTES;
 
 use crate::tree::Tree;
 
-/// Bound on the nodes' worth of entries in one commit.
-const MAX_NODES_PER_COMMIT: usize = 48;
+/// A commit takes this many nodes' worth of entries, or a sixteenth of the lock budget. That bounds
+/// the inserts of one leaf per round trip.
+const MIN_NODES_PER_COMMIT: usize = 48;
 
 /// What is left of the entries that one commit may add.
 pub(super) struct CommitBudget {
@@ -25,11 +26,12 @@ impl CommitBudget {
 
 impl Tree {
     pub(super) fn get_commit_budget(&self) -> CommitBudget {
+        let node_count = MIN_NODES_PER_COMMIT.max(self.session.get_lock_budget() / 16);
         let entry_count = self
             .worker
             .options
             .max_node_entries
-            .map_or(usize::MAX, |max| max.saturating_mul(MAX_NODES_PER_COMMIT / 2));
-        CommitBudget { entry_count, byte_count: MAX_NODES_PER_COMMIT * NODE_BYTES }
+            .map_or(usize::MAX, |max| max.saturating_mul(node_count / 2));
+        CommitBudget { entry_count, byte_count: node_count * NODE_BYTES }
     }
 }

@@ -10,6 +10,7 @@ use farleaf_pool::Receiver;
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
+use super::dispatch::MAX_DETOUR_COUNT;
 use super::hints::Hints;
 use super::message::{
     Message, decode_message, encode_answer, encode_release, encode_request, encode_write,
@@ -105,7 +106,7 @@ impl Tree {
         let (now, probe) = (self.fabric.get_time(), operation.action.get_probe());
         let mut hints = self.delegation.hints.borrow_mut();
         let holder = match operation.origin {
-            _ if operation.is_direct => None,
+            _ if operation.is_direct || operation.detour_count >= MAX_DETOUR_COUNT => None,
             Origin::Remote { sender, .. } => {
                 hints.find_successor(probe, now).filter(|&it| it != sender)
             }

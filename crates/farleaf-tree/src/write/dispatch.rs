@@ -15,8 +15,11 @@ use crate::tree::Tree;
 
 /// After this many detours an operation stops trusting the cache.
 const UNCACHED_DETOUR_COUNT: u8 = 3;
-/// After this many detours an operation is declined if it is remote, and otherwise not delegated.
-const MAX_DETOUR_COUNT: u8 = 12;
+/// After this many detours an operation is declined if it is remote, and otherwise ignores hints.
+pub(super) const MAX_DETOUR_COUNT: u8 = 12;
+/// After this many detours an operation is not delegated. It then takes the leaf from its holder,
+/// which sends the operations of all other workers on a detour too.
+const DIRECT_DETOUR_COUNT: u8 = 48;
 
 impl Tree {
     #[inline]
@@ -102,7 +105,7 @@ impl Tree {
         if self.set_may_apply(&operation, false) {
             self.fabric.count_event("operation_retried");
             operation.detour_count = operation.detour_count.saturating_add(1);
-            operation.is_direct |= operation.detour_count >= MAX_DETOUR_COUNT;
+            operation.is_direct |= operation.detour_count >= DIRECT_DETOUR_COUNT;
             self.dispatch_operation(operation);
         }
     }

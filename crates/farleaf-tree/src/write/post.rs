@@ -19,7 +19,8 @@ use crate::request::Bytes;
 use crate::tree::Tree;
 
 /// Bound on the children that one commit adds to a parent, and so on the nodes that it sheds.
-const MAX_POSTS_PER_COMMIT: usize = 160;
+/// It is an eighth of the lock budget if that is more.
+const MIN_POSTS_PER_COMMIT: usize = 160;
 
 struct Post {
     pin: Pin,
@@ -83,7 +84,7 @@ impl Tree {
             .posts
             .borrow_mut()
             .extract_if(.., is_covered)
-            .take(MAX_POSTS_PER_COMMIT)
+            .take(MIN_POSTS_PER_COMMIT.max(self.session.get_lock_budget() / 8))
             .collect();
         let (mut hint, mut replaced) = (SplitHint::default(), Vec::new());
         for post in posts.iter().filter(|post| !post.pin.slot.is_frozen.get()) {
