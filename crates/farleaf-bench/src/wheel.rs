@@ -29,14 +29,19 @@ impl<T> Wheel<T> {
         (((time - self.origin) * self.buckets_per_second) as i64).max(self.current)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn push(&mut self, time: f64, event: T) {
         let bucket = self.locate_bucket(time);
         if bucket - self.current < BUCKET_COUNT {
             self.buckets[bucket as usize % BUCKET_COUNT as usize].push((time, event));
         } else {
-            self.distant.entry(bucket / GROUP_BUCKETS).or_default().push((time, event));
+            self.get_distant_group(bucket).push((time, event));
         }
+    }
+
+    #[inline(never)]
+    fn get_distant_group(&mut self, bucket: i64) -> &mut Vec<(f64, T)> {
+        self.distant.entry(bucket / GROUP_BUCKETS).or_default()
     }
 
     /// Removes an event whose time is below `end`.
