@@ -117,13 +117,19 @@ pub(crate) fn get_head_mask(byte_count: usize) -> u128 {
 }
 
 /// Returns the length of the longest common prefix.
-#[inline]
+#[inline(always)]
 pub(crate) fn count_common_bytes(left: &[u8], right: &[u8]) -> usize {
     if let (Some(left), Some(right)) = (left.first_chunk(), right.first_chunk())
         && let difference @ 1.. = u128::from_le_bytes(*left) ^ u128::from_le_bytes(*right)
     {
         return difference.trailing_zeros() as usize / 8;
     }
+    count_common_bytes_by_words(left, right)
+}
+
+/// As [`count_common_bytes`], for keys of any length.
+#[inline]
+fn count_common_bytes_by_words(left: &[u8], right: &[u8]) -> usize {
     let limit = left.len().min(right.len());
     let mut offset = 0;
     while offset < limit {
