@@ -39,7 +39,14 @@ memory servers and 6 compute servers. Each cell has three runs per machine.
 
 On 32 cores with 100 million entries and 18 compute servers, the load ran at 25.5, 15.2 and 32.2 million
 entries/s. With both changes it ran at 17.1, 31.9 and 31.9, and unchanged with 28 compute servers at 28.2, 33.6
-and 27.4. The target of 50 million needs fewer copies of each entry between the input and its leaf.
+and 27.4. [Bulk loads](bulk-loads.md) has the later changes.
+
+## The hand-off of the async client
+
+At 350,000 ops/s on two clients, the hand-off takes about 520 ns per operation on the calling thread and 230 ns
+on the worker, and twice to three times that in overload. Nearly all samples are loads of cache lines that the
+other core wrote last: the reply channel, the caller's task and the executor's queue. Two of the three belong to
+the executor, so nothing was changed. `get_many` and `put_many` pay this once per batch.
 
 ## A stall that looked like slowness
 

@@ -11,7 +11,7 @@ entries per operation, and each takes five hashes and a division to check.
 - **One thread is both generator and worker.** It submits what is due, polls and checks, with one clock read
   per turn. The `client` driver measures the alternative with a hand-off.
 - **Only writes in flight are stored.** A read must see every write of its own generator that was acknowledged
-  before it was sent. Storing acknowledgements would grow with the run. The table holds the complement: writes
+  before it was sent. Storing acknowledgements would grow with the run. A log holds the complement: writes
   that are outstanding, or were acknowledged after some outstanding read was sent.
 - **Cursors feed a timing wheel.** Scheduling the delete of an entry at its insert would keep the whole history
   in the wheel. Late entries and deletes have their own cursor per depot instead.
@@ -35,6 +35,47 @@ over 1.5 million operations. The two versions ran alternately on a busy 32-core 
 The second version also checks a settled lookup by its index, without computing its tick, and has wider wheel
 buckets. These were not timed apart. In the profile, which inflates everything by about half, page checks
 went from 295 to 171 ns per operation and lookup checks from 36 to 19.
+
+## Beside the real engine
+
+With the engine on the same core, the generator took 0.7 to 0.8 µs per operation, and 1.5 to 2.0 µs in
+overload. `perf annotate` showed single loads, not arithmetic: the engine evicts the generator's tables between
+two turns. The figures are ns per operation in the generator's functions, from `perf record`, with 3 memory
+servers and 3 generators on 6 cores of a busy machine.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Visit the own entries of a gap only up to the highest acknowledged index of the depot. A later one cannot be required. In overload, `check_missing`. | 167 | 14 |
+| Keep own writes in a log by due time, and search it only for the rare missing entry. The hash table had three misses per write. `insert` and `remove`, against the search. | 76 | 17 |
+| Keep the free list of pending operations outside the slots, and prefetch them. `start_operation`, in overload. | 204 | 34 |
+| Identify the keys and values of a page in vectorized columns, and prefetch the pages of 32 completions. Page checks. | 165 | 80 |
+| All of them, at 400,000 ops/s, alternating | 832, 719, 687 | 562, 521, 537 |
+| All of them, in overload | 2,013 | 1,071, and 610 in a later run |
+
+The first four rows are single profiles. The goal of 250 ns is missed. No function now has more than a fifth
+of the time, and most samples are still cache misses.
+
+The batch inverts every key by itself, from the two indexes that its tick can hold. So holes and shared ticks
+cost nothing extra, whereas each of them sent the earlier block of expected entries to the scalar code. Any
+entry that the batch does not confirm goes to that code, which alone reports violations.
+
+Without effect:
+
+- The vectorized batch alone: 199 ns against 165. The time was in loading the page, until that was prefetched.
+- One dynamic call per request with the key and value inlined, and a depot in one cache line: 578, 573 and 456
+  against 562, 521 and 537.
+
+## Valkey
+
+Our driver measured 1.4 million ops/s on 32 cores, and another one 2.7 million. A primary takes about 9 µs per
+operation, over half of it in the skip list. The largest depot has 8.9% of the traffic, so in an open loop its
+primary limits the whole run to about 1.3 million, while its replica is nearly idle. After `WAIT 1` the replica
+has every acknowledged write, so the driver now reads from both.
+
+| 3 shards on 6 cores, ops/s in overload | Before | After |
+| --- | --- | --- |
+| Reads at the replicas too | 265,000 and 297,000 | 588,000 and 423,000 |
+| jemalloc's `thp:always`, with `disable-thp no`. Not kept. | 331,000 | 286,000 and 296,000 |
 
 ## Wrong guesses
 

@@ -39,6 +39,48 @@ Most samples in this crate are single loads: of an operation's slot, and of its 
 the round trip. Copying encoded replies by slice instead of by byte changed `PING` from 125 to 138 ns
 to 100 to 137 ns, which is within the noise.
 
+## Hot keys
+
+YCSB A completed 0.22 million ops/s on 12 servers, and an overloaded step did not finish. Its hottest key gets
+6% of the updates, and the writes of one key ran one after another, each for a whole commit. That limits a
+connection to about 10,000 updates per second, however idle the server is.
+
+| Option | Verdict |
+| --- | --- |
+| Spread the driver's writes over more connections | Not built. A user's pipeline would stay slow. |
+| Let the engine keep the order of two writes | Not built. The order would have to survive delegation, retries and the loss of a holder. |
+| **Combine the waiting commands of a key into one write** | Chosen. The write returns the previous value, from which every reply follows, including those of the reads in between. |
+
+A sequence ends where no single write has its effect, such as `SET XX` after `SET IFEQ`, or at a command that
+also waits for a range. The scheduler's property test compares every reply with a sequential execution.
+
+| 2 servers, 1 million entries, ops/s completed | Before | After |
+| --- | --- | --- |
+| YCSB A, 200,000 offered | 23,000 | 160,000 |
+| YCSB A, 1 million offered, with the later engine | | 502,000 |
+| YCSB F, 150,000 offered, the released version against the later engine | 86,000 | 151,000 |
+
+## The parcel mix
+
+One profile each, in ns per completed operation, on 6 cores of a busy machine and in overload.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Link lookups into chains only while a write is pending, and purge the table in bulk. Removal of results. | 204 | 62 |
+| Prefetch the slots of 32 completions. The event loop. | 221 | 87 |
+| Decode short lengths without a search, in the driver | 247 | 105 |
+| Encode pages with fixed-size moves, after a prefetch | About 240 | About 180 |
+
+The code of this crate is now about 10% of a server's time, the kernel 19%, and the engine the rest.
+
+Windows limited the rate before the CPU did. At 480,000 ops/s on two servers, scans had p99 868 ms and the
+other types under 76 ms, because a connection runs 128 ranges at a time. That bound protects the server's
+memory, so the driver opens more connections. The window for other commands went from 1,024 to 4,096, with a
+new bound on the bytes of their values: at 10 ms per write, 1,024 allow only 100,000 writes per second.
+
+With these changes and the engine's, 4 servers on 6 cores completed 737,000 and 821,000 ops/s in overload,
+against 390,000 and 383,000 for the released version.
+
 ## What the tests missed at first
 
 - The `redis-protocol` oracle does not check the line end after an argument, so a seeded bug there

@@ -1,0 +1,50 @@
+# Bulk loads
+
+## Problem
+
+A load ran at 27 million entries/s on 32 cores, against a target of 50 million. A worker copied each entry
+three times, one entry at a time: into a batch, into the merged leaf and into its part. It then measured each
+entry twice and tested the exact size of a block after every entry, once to choose the cuts and once to pack.
+
+Over existing keys, a load took a lock and two writes for each leaf in turn.
+
+## Changes
+
+All runs had 3 memory servers and 3 generators on 6 cores of a busy machine, and entries of 34 bytes. Each row is
+from one profile before and one after, in ns per entry, so differences under 20% mean nothing.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Merge straight from the request, and copy adjacent entries with one move. `extend_from`. | 62 | 9 |
+| Measure one leaf in 16 if all entries have one size, and compare 16 bytes of two keys at once. Measuring. | 44 | 25 |
+| Test the exact size only for the last entries of a block. Packing, which every split shares. | 43 | 14 |
+| Generate the benchmark's entries in vectorized batches | 71 | 7 |
+| Commit up to 64 existing leaves concurrently. Seconds for a `restore` of 10 million entries over themselves. | 4.7 | 1.6 |
+
+| The released version against all changes, alternating | Before | After |
+| --- | --- | --- |
+| User time of the workers, ns per entry | 325, 384, 356 | 248, 213, 218 |
+| Million entries/s | 5.8, 5.3, 6.4 | 8.1, 9.6, 7.5 |
+
+A load first commits one leaf. Only if that ends at the leaf's fence does it read the parent and divide the input
+among the children, so a load into an empty range pays no extra round trip. One round adds no more than one commit
+may, which keeps the bound on the locks of new nodes.
+
+What remains is flat: `memmove` 45 ns, the kernel's sockets about 45, encoding and checksums 27, and up to 75 for the
+first touch of the worker's own buffers during its first second.
+
+## Without effect
+
+| Attempt | Million entries/s, against 6.6 to 7.3, 5.6 to 9.2 and 5.7 to 9.8 unchanged |
+| --- | --- |
+| Reserve a whole frame once it has 8 KiB | 8.3 to 9.7 in the first series, which looked like a gain. Then 5.7 to 8.5 and 4.4 to 9.4. |
+| Requests of 160 to 180 KiB, which stay in L2 | 8.1 to 8.7, then 5.9 to 8.7 |
+| 16 nodes per commit instead of 48 | 5.3 to 6.8: more round trips per entry |
+| 96 nodes per commit, with reserved frames | 5.7 to 7.8 |
+
+A separate packer that writes blocks straight from the input was not built. After the changes above it could
+save about 50 ns, and a new node must exist in decoded form anyway, for the tasks that wait for its lock.
+
+`restore` of 10 million entries into an empty pool took 1.5 to 2.1 s on these 6 cores, and 1.8 s before. It
+verifies the file on one thread first, and a fifth of its CPU time is the first touch of its buffers. Never
+returning memory to the kernel did not change that.
