@@ -41,6 +41,8 @@ pub(crate) struct Recovery {
     pub(crate) throughput_recovers: Duration,
     /// The longest latency of a single-key write.
     pub(crate) max_write_stall: Duration,
+    /// The longest latency of a read, also long after the reads have resumed.
+    pub(crate) max_read_stall: Duration,
     pub(crate) unknown_outcome_count: usize,
 }
 
@@ -57,13 +59,15 @@ pub(crate) fn measure_recovery(mut samples: Vec<Sample>, starts: &[Duration]) ->
         let times = starts.iter().map(|&start| measure_blocked_time(select(classes), start));
         times.fold(Duration::ZERO, Duration::max)
     };
-    let writes = select(WRITE_CLASSES);
+    let measure_stall =
+        |classes| select(classes).map(|it| it.end - it.start).max().unwrap_or_default();
     Recovery {
         writes_resume: measure_longest(WRITE_CLASSES),
         reads_resume: measure_longest(&[Class::Read]),
         tail_inserts_resume: measure_longest(&[Class::TailInsert]),
         throughput_recovers: measure_throughput_recovery(&samples, fault_start),
-        max_write_stall: writes.map(|write| write.end - write.start).max().unwrap_or_default(),
+        max_write_stall: measure_stall(WRITE_CLASSES),
+        max_read_stall: measure_stall(&[Class::Read]),
         unknown_outcome_count: samples.iter().filter(|s| s.outcome == Outcome::Unknown).count(),
     }
 }
@@ -138,6 +142,7 @@ mod tests {
             tail_inserts_resume: Duration::from_millis(800),
             throughput_recovers: Duration::from_millis(800),
             max_write_stall: Duration::from_millis(500),
+            max_read_stall: Duration::from_millis(2),
             unknown_outcome_count: 10,
         };
         assert_eq!(measure_recovery(samples, &[FAULT_START]), expected);

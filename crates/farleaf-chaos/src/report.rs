@@ -68,11 +68,12 @@ impl fmt::Display for FaultRecord {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{} at {:.1?} for {:.1?}: reads resumed in {:.0?}, longest write {:.0?}, {} unknown",
+            "{} at {:.1?} for {:.1?}: reads resumed in {:.0?}, longest read {:.0?}, longest write {:.0?}, {} unknown",
             self.kind,
             self.start,
             self.end - self.start,
             self.recovery.reads_resume,
+            self.recovery.max_read_stall,
             self.recovery.max_write_stall,
             self.recovery.unknown_outcome_count,
         )
@@ -110,6 +111,7 @@ struct KindSummary {
     tail_inserts_resume_ms: Spread,
     throughput_recovers_ms: Spread,
     max_write_stall_ms: Spread,
+    max_read_stall_ms: Spread,
     unknown_outcomes: Spread,
 }
 
@@ -131,6 +133,7 @@ impl KindSummary {
             tail_inserts_resume_ms: compute_spread_ms(|recovery| recovery.tail_inserts_resume),
             throughput_recovers_ms: compute_spread_ms(|recovery| recovery.throughput_recovers),
             max_write_stall_ms: compute_spread_ms(|recovery| recovery.max_write_stall),
+            max_read_stall_ms: compute_spread_ms(|recovery| recovery.max_read_stall),
             unknown_outcomes: compute_spread(&|recovery| recovery.unknown_outcome_count as u64),
         }
     }
@@ -194,7 +197,7 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "At the surviving compute servers, median / maximum, times in ms:")?;
-        let mut write_row = |kind: &dyn fmt::Display, cells: [&dyn fmt::Display; 8]| {
+        let mut write_row = |kind: &dyn fmt::Display, cells: [&dyn fmt::Display; 9]| {
             write!(formatter, "{kind:<20}{:>6}", cells[0])?;
             cells[1..].iter().try_for_each(|cell| write!(formatter, "{cell:>14}"))?;
             writeln!(formatter)
@@ -209,6 +212,7 @@ impl fmt::Display for Report {
                 &"tail inserts",
                 &"80% rate",
                 &"longest write",
+                &"longest read",
                 &"unknown",
             ],
         )?;
@@ -223,6 +227,7 @@ impl fmt::Display for Report {
                     &summary.tail_inserts_resume_ms,
                     &summary.throughput_recovers_ms,
                     &summary.max_write_stall_ms,
+                    &summary.max_read_stall_ms,
                     &summary.unknown_outcomes,
                 ],
             )?;

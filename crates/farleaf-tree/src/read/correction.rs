@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use super::attempt::{Attempt, Reply};
 use super::guess::{Demand, ESTIMATE_MARGIN, Guess, GuessKind, UNKNOWN_BOTTOM};
@@ -17,6 +18,7 @@ use crate::tree::Tree;
 /// A reader asks the holder of the lock after this many reads. That ends the chase of a leaf that
 /// moves faster than it can be followed, and repairs a node that a crash left unreadable.
 const MAX_MISS_COUNT: u16 = 12;
+const MIN_HOLDER_TIMEOUT: Duration = Duration::from_millis(10);
 /// After this many partial reads of one leaf, a reader reads all of it.
 const MAX_LEAF_MISS_COUNT: u16 = 2;
 /// Blocks added to a read that was just beside the probe.
@@ -34,8 +36,9 @@ impl Tree {
         let (probe, demand) = (reader.job.get_probe(), reader.job.get_demand());
         let (progress, attempt) = (&mut reader.progress, reply.attempt);
         let leaf_miss_count = std::mem::take(&mut progress.leaf_miss_count) + 1;
-        progress.miss_count += 1;
-        if progress.miss_count >= MAX_MISS_COUNT {
+        progress.miss_count = progress.miss_count.saturating_add(1);
+        // After a request to the holder has timed out, the reader follows the links for longer.
+        if u32::from(progress.miss_count) >= (progress.round_trips / 4).max(MAX_MISS_COUNT.into()) {
             return Step::AskHolder;
         }
         match reply.search(probe).0 {
@@ -65,7 +68,7 @@ impl Tree {
                 attempt.guess.tail.inspect(|&tail| self.reads.tails.borrow_mut().remove_hint(tail));
                 // Each further attempt on this leaf reads all of it.
                 progress.leaf_miss_count = MAX_LEAF_MISS_COUNT;
-                progress.miss_count += 1;
+                progress.miss_count = progress.miss_count.saturating_add(1);
                 Step::ReadParent
             }
         }
@@ -172,11 +175,21 @@ impl Tree {
     pub(super) async fn ask_holder(self: Rc<Self>, mut reader: Reader) {
         self.fabric.count_event("read_sent_to_holder");
         let started_at = self.fabric.get_time();
-        let bytes = self.read_from_holder(reader.job.get_probe()).await;
-        let block = Block::parse(&bytes).expect("the holder sends a valid block");
+        // The holder may be waiting for a shard copy or have failed. Its leaves then stand still, and
+        // the reader can catch up. The timeout doubles with each request, so a slow holder is heard.
+        let timeout =
+            MIN_HOLDER_TIMEOUT + self.fabric.get_round_trip() * reader.progress.round_trips;
+        let request = self.read_from_holder(reader.job.get_probe());
+        let bytes = self.fabric.run_with_timeout(timeout, request).await;
         let elapsed = self.fabric.get_time() - started_at;
         reader.progress.round_trips +=
             elapsed.div_duration_f32(self.fabric.get_round_trip()) as u32;
+        let Some(bytes) = bytes else {
+            self.fabric.count_event("holder_read_timed_out");
+            reader.progress.miss_count = 0;
+            return self.take_step(reader, Step::ReadParent);
+        };
+        let block = Block::parse(&bytes).expect("the holder sends a valid block");
         let step = match &mut reader.job {
             Job::Lookup(lookup) => {
                 let value = block.find_value(&lookup.key);
