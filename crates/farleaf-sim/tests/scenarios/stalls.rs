@@ -8,7 +8,7 @@ use farleaf_tree::Bytes;
 
 use crate::support::{create_key, create_options, create_value, load_entries};
 
-/// A reply is overdue after 20 ms, and a failure is detected after 600 ms or more.
+/// A reply is overdue after 20 ms, and a failure is detected after about 500 ms.
 const MAX_UNKNOWN_PER_WORKER: u64 = 25;
 
 /// Submits one write per millisecond to each of `workers`, for longer than a recovery takes.

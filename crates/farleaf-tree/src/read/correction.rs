@@ -187,7 +187,10 @@ impl Tree {
         let Some(bytes) = bytes else {
             self.fabric.count_event("holder_read_timed_out");
             reader.progress.miss_count = 0;
-            return self.take_step(reader, Step::ReadParent);
+            let is_pending =
+                reader.job.get_request_id().is_none_or(|id| self.worker.pending.is_pending(id));
+            return self
+                .take_step(reader, if is_pending { Step::ReadParent } else { Step::Finish });
         };
         let block = Block::parse(&bytes).expect("the holder sends a valid block");
         let step = match &mut reader.job {

@@ -27,6 +27,12 @@ enum Client {
     Repair(Box<Option<oneshot::Sender<Vec<u8>>>>),
 }
 
+impl Lookup {
+    pub(super) fn get_request_id(&self) -> Option<RequestId> {
+        if let Client::Request(id) = self.client { Some(id) } else { None }
+    }
+}
+
 impl Tree {
     /// Starts a lookup. The caller follows it with [`Tree::route_reads`].
     #[inline]

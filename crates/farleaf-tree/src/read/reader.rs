@@ -57,6 +57,14 @@ pub(super) enum Step {
 }
 
 impl Job {
+    /// Returns `None` for a lookup on behalf of a repair.
+    pub(super) fn get_request_id(&self) -> Option<RequestId> {
+        match self {
+            Self::Lookup(lookup) => lookup.get_request_id(),
+            Self::Scan(scan) => Some(scan.id),
+        }
+    }
+
     #[inline]
     pub(super) fn get_probe(&self) -> Probe<'_> {
         match self {

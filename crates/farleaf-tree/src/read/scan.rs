@@ -28,7 +28,7 @@ const MAX_PARALLEL_LEAVES: usize = 64;
 const MAX_LINKED_ENTRIES: usize = 256;
 
 pub(super) struct Scan {
-    id: RequestId,
+    pub(super) id: RequestId,
     started_at: Timestamp,
     pub(super) page: Page,
     /// The reads of later leaves, each with the fence at which the cursor should reach it.
