@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::*;
 use crate::hash::mix;
 use crate::scenario::Kind;
+use crate::view::{OwnWrites, Problem, TrimBounds, Victims};
 use crate::workload::Mix;
 use crate::workload::tests::modify_workload;
 
@@ -197,4 +198,38 @@ fn batch_creates_and_identifies_exactly_the_unchanged_inserts() {
             }
         }
     }
+}
+
+#[test]
+fn page_may_miss_an_own_insert_only_if_it_was_not_acknowledged_before_the_read() {
+    let (share, times) = (Share { index: 1, count: 3 }, 0.01..0.015);
+    let mut scenario =
+        ParcelScenario::new(&create_mix("single-tail", &[]), 0.01, share, 0.01, None);
+    let (mut own_writes, mut writes, mut due) =
+        (OwnWrites::new(share, Victims::default(), 0), Vec::new(), Vec::new());
+    for slice_end in (1..=50).map(|slice| times.start + f64::from(slice) * 0.0001) {
+        scenario.take_due(slice_end, &mut due);
+        for (_, operation) in due.drain(..) {
+            let Operation::Write { id, .. } = operation else { unreachable!() };
+            writes.push((id.entry, own_writes.add_write(id, slice_end)));
+        }
+    }
+    let first_index = scenario.history.get_depot(0).find_first_at(times.start);
+    writes.retain(|(entry, _)| entry.index >= first_index);
+    let check_empty_page = |own_writes: &OwnWrites, sent_at| {
+        let quiet = View::for_quiet_index(times.clone(), TrimBounds::NONE, own_writes);
+        let view = View { issued_before: times.end, sent_at, ..quiet };
+        let extent = Extent { depot: 0, indexes: first_index..1 << 20 };
+        scenario.check_page(&mut Scan::for_extent(extent, true), &Entries::default(), true, &view)
+    };
+    assert_eq!(check_empty_page(&own_writes, 1.0), Ok(()));
+
+    let &(entry, position) = writes.iter().max_by_key(|(entry, _)| entry.index).unwrap();
+    own_writes.acknowledge_write(entry, position, 2.0);
+    own_writes.forget_writes(1.0);
+    assert_eq!(check_empty_page(&own_writes, 1.0), Ok(()));
+    assert_eq!(
+        check_empty_page(&own_writes, 2.0),
+        Err(Violation { problem: Problem::Stale, entry })
+    );
 }
