@@ -45,6 +45,12 @@ first touch of the worker's own buffers during its first second.
 A separate packer that writes blocks straight from the input was not built. After the changes above it could
 save about 50 ns, and a new node must exist in decoded form anyway, for the tasks that wait for its lock.
 
-`restore` of 10 million entries into an empty pool took 1.5 to 2.1 s on these 6 cores, and 1.8 s before. It
-verifies the file on one thread first, and a fifth of its CPU time is the first touch of its buffers. Never
-returning memory to the kernel did not change that.
+## Dump and restore
+
+Each worker of a restore loaded one range, and was idle during every commit. With two ranges per worker, and room
+for a block's entries reserved at once, `restore --threads 2` of 10 million entries took 2.1, 2.1 and 2.8 s instead of
+3.8, 3.3 and 4.3 s. It still verifies the file on one thread first. A fifth of its CPU time is the first touch of its
+buffers, and never returning memory to the kernel did not change that.
+
+`dump` took 1.0 to 4.0 s on the shared disk, with 0.5 to 0.9 s of user time. The rest is the kernel's page cache and
+the sync, so it was left alone.

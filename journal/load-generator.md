@@ -52,7 +52,7 @@ servers and 3 generators on 6 cores of a busy machine.
 | All of them, at 400,000 ops/s, alternating | 832, 719, 687 | 562, 521, 537 |
 | All of them, in overload | 2,013 | 1,071, and 610 in a later run |
 
-The first four rows are single profiles. The goal of 250 ns is missed. No function now has more than a fifth
+The first four rows are single profiles, and in overload most figures are per offered operation. The goal of 250 ns is missed. No function now has more than a fifth
 of the time, and most samples are still cache misses.
 
 The batch inverts every key by itself, from the two indexes that its tick can hold. So holes and shared ticks

@@ -71,7 +71,7 @@ One profile each, in ns per completed operation, on 6 cores of a busy machine an
 | Decode short lengths without a search, in the driver | 247 | 105 |
 | Encode pages with fixed-size moves, after a prefetch | About 240 | About 180 |
 
-The code of this crate is now about 10% of a server's time, the kernel 19%, and the engine the rest.
+The code of this crate is now about 10% of a server's time, the kernel 18%, and the engine the rest.
 
 Windows limited the rate before the CPU did. At 480,000 ops/s on two servers, scans had p99 868 ms and the
 other types under 76 ms, because a connection runs 128 ranges at a time. That bound protects the server's

@@ -34,7 +34,7 @@ impl DumpArguments {
 pub(crate) struct RestoreArguments {
     /// A file that `farleaf dump` wrote
     file: PathBuf,
-    /// The number of key ranges to load in parallel
+    /// The number of workers, each of which loads two key ranges at a time
     #[arg(long, value_name = "N", default_value = "4")]
     threads: NonZeroUsize,
     #[command(flatten)]

@@ -15,6 +15,9 @@ use super::dump_format::{DumpFileError, DumpReader, DumpWriter, Position};
 use crate::client::ChunkLoader;
 use crate::{Options, blocking};
 
+/// A worker packs the leaves of one range while it waits for the commit of the other.
+const RANGES_PER_THREAD: usize = 2;
+
 /// An amount of dump data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct DumpSize {
@@ -104,7 +107,7 @@ fn describe_file_error(path: &Path, error: impl Into<DumpFileError>) -> AdminErr
     AdminError::File { path: path.to_owned(), error: error.into() }
 }
 
-/// Stores the entries of the dump at `path`, in as many parallel ranges as `options` has threads.
+/// Stores the entries of the dump at `path`, in two parallel ranges per thread of `options`.
 ///
 /// It verifies the whole file first, so a truncated or damaged file changes nothing. It replaces the
 /// values of existing keys and keeps other keys, so an interrupted restore can be repeated.
@@ -119,13 +122,13 @@ pub fn restore(
         .map_err(|error| describe_file_error(path, error))?;
 
     let has_failed = &AtomicBool::new(false);
-    let (sender, receiver) = mpsc::sync_channel(options.thread_count);
+    let range_count = RANGES_PER_THREAD * options.thread_count;
+    let (sender, receiver) = mpsc::sync_channel(range_count);
     thread::scope(|scope| {
-        for range in blocks.chunks(blocks.len().div_ceil(options.thread_count).max(1)) {
-            let (client, sender) = (client.as_async(), sender.clone());
+        for range in blocks.chunks(blocks.len().div_ceil(range_count).max(1)) {
+            let (loader, sender) = (ChunkLoader::new(client.as_async()), sender.clone());
             scope.spawn(move || {
-                let loading =
-                    load_blocks(ChunkLoader::new(client), path, range, has_failed, &sender);
+                let loading = load_blocks(loader, path, range, has_failed, &sender);
                 if let Err(error) = block_on(loading) {
                     has_failed.store(true, Ordering::Relaxed);
                     sender.send(Err(error)).ok();

@@ -112,6 +112,8 @@ pub(super) struct DumpReader<R> {
     pub(super) position: Position,
     block: Vec<u8>,
     last_key: Option<Vec<u8>>,
+    /// The expected bound on the entries of the next block.
+    entry_capacity: usize,
 }
 
 impl<R: Read> DumpReader<R> {
@@ -129,13 +131,14 @@ impl<R: Read> DumpReader<R> {
 
     /// Continues with `input`, which is at `position`.
     pub(super) fn resume(input: R, position: Position) -> Self {
-        Self { input, position, block: Vec::new(), last_key: None }
+        Self { input, position, block: Vec::new(), last_key: None, entry_capacity: 0 }
     }
 
     /// Returns the entries of the next block, or `None` after a valid end of the file.
     pub(super) fn read_entries(&mut self) -> Result<Option<Entries>, DumpFileError> {
-        let mut entries = Entries::with_capacity(0, TARGET_BLOCK_BYTES);
+        let mut entries = Entries::with_capacity(self.entry_capacity, TARGET_BLOCK_BYTES);
         let is_data = self.visit_block(|key, value| entries.push(key, value))?;
+        self.entry_capacity = entries.len() + entries.len() / 8;
         Ok(is_data.then_some(entries))
     }
 
