@@ -15,9 +15,14 @@ const ENTRY_COUNT: u64 = 20_000;
 
 /// Means per operation.
 #[derive(Debug)]
-struct Cost {
-    round_trips: f64,
-    wire_bytes: f64,
+pub struct Cost {
+    pub round_trips: f64,
+    pub wire_bytes: f64,
+}
+
+pub fn count_wire_bytes(cluster: &Cluster, worker: HostId) -> u64 {
+    let traffic = cluster.network.get_fabric(worker).get_traffic();
+    traffic.sent_bytes + traffic.received_bytes
 }
 
 /// Returns a cluster with entries of 34 bytes, and a worker with a warm cache.
@@ -33,30 +38,26 @@ fn create_loaded_cluster() -> (Cluster, HostId) {
 /// Runs 1,024 requests for random indexes, `batch_size` at a time.
 fn measure_cost(batch_size: usize, create_request: impl Fn(u64) -> Request) -> Cost {
     let (mut cluster, worker) = create_loaded_cluster();
-    let count_bytes = |cluster: &Cluster| {
-        let traffic = cluster.network.get_fabric(worker).get_traffic();
-        traffic.sent_bytes + traffic.received_bytes
-    };
     let (mut random, initial_bytes, mut round_trips) =
-        (Rng::with_seed(1), count_bytes(&cluster), 0);
+        (Rng::with_seed(1), count_wire_bytes(&cluster, worker), 0);
     for _ in 0..1024 / batch_size {
         let requests = (0..batch_size).map(|_| create_request(random.u64(..ENTRY_COUNT)));
         let completions = execute_all(&mut cluster, worker, requests);
         round_trips += completions.iter().map(|completion| completion.round_trips).sum::<u32>();
     }
-    let wire_bytes = (count_bytes(&cluster) - initial_bytes) as f64 / 1024.0;
+    let wire_bytes = (count_wire_bytes(&cluster, worker) - initial_bytes) as f64 / 1024.0;
     cluster.finish();
     Cost { round_trips: f64::from(round_trips) / 1024.0, wire_bytes }
 }
 
 #[track_caller]
-fn assert_cost(cost: Cost, max_round_trips: f64, max_wire_bytes: f64) {
+pub fn assert_cost(cost: Cost, max_round_trips: f64, max_wire_bytes: f64) {
     assert!(cost.round_trips <= max_round_trips && cost.wire_bytes <= max_wire_bytes, "{cost:?}");
 }
 
 #[test]
 fn a_lookup_reads_one_block() {
-    assert_cost(measure_cost(128, |index| create_get(&create_key(index))), 1.2, 400.0);
+    assert_cost(measure_cost(128, |index| create_get(&create_key(index))), 1.05, 300.0);
 }
 
 #[test]
@@ -66,7 +67,7 @@ fn a_page_of_fifty_entries_reads_little_more_than_its_bytes() {
             let range = create_range(if reverse { 0..index } else { index..ENTRY_COUNT });
             Request::Scan { range, reverse, limit: 50 }
         };
-        assert_cost(measure_cost(128, create_scan), 1.2, 2500.0);
+        assert_cost(measure_cost(128, create_scan), 1.1, 2300.0);
     }
 }
 

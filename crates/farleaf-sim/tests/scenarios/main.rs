@@ -8,6 +8,7 @@ mod failover;
 mod fencing;
 mod limits;
 mod loads;
+mod moving_tail;
 mod overload;
 mod range_deletes;
 mod rare_branches;

@@ -58,7 +58,7 @@ impl<'a> Block<'a> {
     }
 
     /// Returns the number of entries whose keys are below `key`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn count_entries_below(&self, key: &[u8]) -> usize {
         match self.compare_prefix(key) {
             Ordering::Less => 0,
@@ -69,7 +69,7 @@ impl<'a> Block<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn find_value(&self, key: &[u8]) -> Option<StoredValue<'a>> {
         self.compare_prefix(key).is_eq().then_some(())?;
         let (suffix, value) = self.skip_entries_below(key).next()?;

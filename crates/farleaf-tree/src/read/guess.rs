@@ -128,10 +128,11 @@ impl Tree {
     /// whether the first block is needed besides.
     #[inline]
     pub(super) fn choose_units(&self, guess: &Guess, demand: Demand) -> (Range<usize>, bool) {
-        let (position, margin) = (guess.position, self.reads.margin.get() + guess.margin);
+        let (position, is_tail) = (guess.position, guess.kind == GuessKind::Tail);
+        let margin = guess.margin + if is_tail { 0.0 } else { self.reads.margin.get() };
         let get_share = |count: usize| match count as f32 / self.estimate_leaf_entries() {
             // A tail is dense, and has moved by the time of a second read.
-            share if guess.kind == GuessKind::Tail => share * RUN_FILL + margin,
+            share if is_tail => share * RUN_FILL + margin,
             share => (share + margin / 2.0).max(margin),
         };
         let (start, end) = match demand {

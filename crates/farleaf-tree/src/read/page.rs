@@ -7,6 +7,7 @@ use super::guess::Demand;
 use crate::entries::Entries;
 use crate::format::block::Block;
 use crate::format::overflow::decode_reference;
+use crate::format::stored_key::StoredKey;
 use crate::key::{Probe, copy_bytes, join_key};
 use crate::request::Span;
 
@@ -72,9 +73,10 @@ impl Page {
     }
 
     /// Appends the entries of `block`. It covers the cursor, or else `is_adjacent` and it continues
-    /// the previous block. The caller then passes the last block to [`Page::move_cursor`].
+    /// the previous block. Returns its far fence, and the caller passes the last one to
+    /// [`Page::move_cursor`].
     #[inline(always)]
-    pub(super) fn emit_block(&mut self, block: &Block<'_>, is_adjacent: bool) {
+    pub(super) fn emit_block<'a>(&mut self, block: &Block<'a>, is_adjacent: bool) -> StoredKey<'a> {
         let (far_end, Span { low, high }) = (self.get_far_end(), &self.span);
         let (is_at_end, has_low, has_high);
         if self.is_reverse {
@@ -103,6 +105,7 @@ impl Page {
         if block.copy_entries(indexes, self.is_reverse, &mut self.entries) {
             self.count_overflow_bytes(first_index);
         }
+        if self.is_reverse { block.low } else { block.high }
     }
 
     #[cold]
@@ -113,13 +116,10 @@ impl Page {
             references.map(|value| decode_reference(value.bytes).0).sum::<usize>();
     }
 
-    /// Moves the cursor past `block`.
     #[inline]
-    pub(super) fn move_cursor(&mut self, block: &Block<'_>) {
-        match self.is_reverse {
-            true => self.span.high = block.get_low(),
-            false => self.span.low = block.get_high(),
-        }
+    pub(super) fn move_cursor(&mut self, fence: StoredKey<'_>) {
+        *(if self.is_reverse { &mut self.span.high } else { &mut self.span.low }) =
+            fence.to_bytes();
     }
 
     /// Drops the entries, of which there is at least one, and moves the cursor back to the first.

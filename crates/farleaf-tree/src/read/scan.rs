@@ -35,7 +35,8 @@ pub(super) struct Scan {
     planned: VecDeque<(Bytes, Attempt)>,
 }
 
-/// Where a scan continues after the blocks of a read.
+/// Where a scan continues after a block.
+#[derive(Clone, Copy)]
 enum Continuation {
     /// In the same leaf.
     Within,
@@ -146,8 +147,8 @@ impl Tree {
         progress: &mut Progress,
         block: &Block<'_>,
     ) -> Step {
-        scan.page.emit_block(block, false);
-        scan.page.move_cursor(block);
+        let fence = scan.page.emit_block(block, false);
+        scan.page.move_cursor(fence);
         let link = block.get_left().filter(|_| scan.page.is_reverse);
         self.finish_scan(scan, progress).unwrap_or_else(|| self.enter_next_leaf(scan, link))
     }
@@ -155,7 +156,7 @@ impl Tree {
     /// Emits the block that covers the cursor, if there is one, and those that continue it.
     fn emit_reply(&self, page: &mut Page, reply: &Reply<'_>) -> Option<Continuation> {
         let is_via_link = reply.attempt.is_via_link;
-        let (first_unit, mut block, View { extent, bytes }) =
+        let (first_unit, block, View { extent, bytes }) =
             match reply.get_guessed_block(page.get_probe()) {
                 Some((unit, block)) => (unit, block, &reply.main),
                 None => match reply.search(page.get_probe()) {
@@ -164,31 +165,32 @@ impl Tree {
                 },
             };
         self.is_current(&block, is_via_link).then_some(())?;
-        let (mut unit, mut next_unit, mut entry_count) = (first_unit, first_unit, 0);
-        let step = if page.is_reverse { usize::MAX } else { 1 };
-        page.emit_block(&block, false);
-        while !page.is_finished() && (page.is_reverse || !block.is_last()) {
-            next_unit = next_unit.wrapping_add(step.wrapping_mul(block.get_unit_count()));
-            if !extent.units.contains(&next_unit) {
-                break;
-            }
-            let Some(next) = extent.get_block(bytes, next_unit) else { continue };
-            let is_adjacent =
-                if page.is_reverse { next.high == block.low } else { next.low == block.high };
-            if !is_adjacent || !self.is_current(&next, is_via_link) {
-                break;
-            }
-            page.emit_block(&next, true);
-            entry_count += next.get_entry_count();
-            (unit, block) = (next_unit, next);
-        }
         if block.is_first() && block.is_last() {
             self.record_density(block.get_entry_count(), UNIT_COUNT);
-        } else if reply.attempt.guess.kind != GuessKind::Tail {
-            self.record_density(entry_count, unit.abs_diff(first_unit));
         }
-        page.move_cursor(&block);
-        Some(Continuation::after_block(&block, page.is_reverse))
+        let step = block.get_unit_count() as isize * if page.is_reverse { -1 } else { 1 };
+        let mut fence = page.emit_block(&block, false);
+        let mut continuation = Continuation::after_block(&block, page.is_reverse);
+        let (mut unit, mut last_unit, mut entry_count) = (first_unit, first_unit, 0);
+        while matches!(continuation, Continuation::Within) && !page.is_finished() {
+            unit = unit.wrapping_add_signed(step);
+            if !extent.units.contains(&unit) {
+                break;
+            }
+            let Some(block) = extent.get_block(bytes, unit) else { continue };
+            let near_fence = if page.is_reverse { block.high } else { block.low };
+            if near_fence != fence || !self.is_current(&block, is_via_link) {
+                break;
+            }
+            fence = page.emit_block(&block, true);
+            continuation = Continuation::after_block(&block, page.is_reverse);
+            (last_unit, entry_count) = (unit, entry_count + block.get_entry_count());
+        }
+        if reply.attempt.guess.kind != GuessKind::Tail {
+            self.record_density(entry_count, last_unit.abs_diff(first_unit));
+        }
+        page.move_cursor(fence);
+        Some(continuation)
     }
 
     fn record_density(&self, entry_count: usize, unit_count: usize) {

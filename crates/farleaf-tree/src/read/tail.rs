@@ -70,16 +70,15 @@ struct TailHint {
 }
 
 impl TailHint {
-    /// Returns `None` if the leaf of `route` is no tail, or the leaf before it is not cached.
-    fn create(cache: &Cache, route: &Route) -> Option<Self> {
-        let previous_low = find_previous_low(cache, route)?;
+    /// Returns `None` if the leaf of `route` is no tail. The leaf before it starts at `previous_low`.
+    fn create(previous_low: &[u8], route: &Route) -> Option<Self> {
         let prefix_length =
-            count_common_bytes(&previous_low, &route.low).saturating_sub(CARRY_BYTES);
+            count_common_bytes(previous_low, &route.low).saturating_sub(CARRY_BYTES);
         let base = get_coordinate(&route.low, prefix_length);
         let hint = Self {
             prefix: Bytes::from_slice(&route.low[..prefix_length]),
             base,
-            span: (base - get_coordinate(&previous_low, prefix_length)).max(1) as f32,
+            span: (base - get_coordinate(previous_low, prefix_length)).max(1) as f32,
             links: SmallVec::new(),
             samples: None,
             error: 0.0,
@@ -220,7 +219,7 @@ impl TailHint {
         } else {
             UNKNOWN_BOTTOM
         };
-        let position = get_position(depth).min(1.0 + margin / 2.0);
+        let position = get_position(depth).min(1.0 + margin);
         Guess {
             bottom,
             needs_parent: !is_trusted && (2.0..1.0 / OPEN_RANGE_POSITION).contains(&key_height),
@@ -255,7 +254,12 @@ impl TailHints {
         {
             return Some(guess_with(hint));
         }
-        let hint = TailHint::create(cache, route)?;
+        let Some(previous_low) = find_previous_low(cache, route) else {
+            // Nothing tells the span. The tail may have shed a leaf since the parent was cached.
+            let guess = Guess { needs_parent: true, ..Guess::for_whole_leaf(route.child) };
+            return Some(guess).filter(|_| !probe.is_below);
+        };
+        let hint = TailHint::create(&previous_low, route)?;
         if self.0.len() >= MAX_HINT_COUNT {
             self.0.clear();
         }
