@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use super::attempt::{Attempt, Reply};
+use super::attempt::{Attempt, Reply, View};
 use super::guess::{Demand, ESTIMATE_MARGIN, Guess, GuessKind, UNKNOWN_BOTTOM};
 use super::reader::{Job, Reader, Step};
 use super::window::{ALL_UNITS, Search};
@@ -15,12 +15,16 @@ use crate::format::node::Child;
 use crate::key::{Probe, interpolate};
 use crate::tree::Tree;
 
-/// A reader asks the holder of the lock after this many reads. That ends the chase of a leaf that
-/// moves faster than it can be followed, and repairs a node that a crash left unreadable.
-const MAX_MISS_COUNT: u16 = 12;
+/// A reader asks the holder of the lock when its misses add up to this. That ends the chase of a leaf
+/// that moves faster than it can be followed, and repairs a node that a crash left unreadable.
+const MAX_MISS_WEIGHT: u32 = 32;
+/// The weights of a miss that leads to a left sibling, to other units, and to the parent.
+const LINK_WEIGHT: u32 = 1;
+const WIDENING_WEIGHT: u32 = 2;
+const REROUTING_WEIGHT: u32 = 6;
 const MIN_HOLDER_TIMEOUT: Duration = Duration::from_millis(10);
 /// After this many partial reads of one leaf, a reader reads all of it.
-const MAX_LEAF_MISS_COUNT: u16 = 2;
+const MAX_LEAF_MISS_COUNT: u32 = 2;
 /// Blocks added to a read that was just beside the probe.
 const CORRECTION_BLOCKS: usize = 2;
 
@@ -36,14 +40,14 @@ impl Tree {
         let (probe, demand) = (reader.job.get_probe(), reader.job.get_demand());
         let (progress, attempt) = (&mut reader.progress, reply.attempt);
         let leaf_miss_count = std::mem::take(&mut progress.leaf_miss_count) + 1;
-        progress.miss_count = progress.miss_count.saturating_add(1);
         // After a request to the holder has timed out, the reader follows the links for longer.
-        if u32::from(progress.miss_count) >= (progress.round_trips / 4).max(MAX_MISS_COUNT.into()) {
+        if progress.miss_weight >= (progress.round_trips / 4).max(MAX_MISS_WEIGHT) {
             return Step::AskHolder;
         }
         match reply.search(probe).0 {
             Search::Left(first, left) => {
                 self.fabric.count_event("read_stepped_left");
+                progress.miss_weight += LINK_WEIGHT;
                 let is_link_current = self.is_current(&first, attempt.is_via_link);
                 let mut guess = self.guess_left(probe, &first.get_low(), left, route);
                 // An uncached parent costs a descent, so it is not read again between two links.
@@ -56,8 +60,9 @@ impl Tree {
                 if reply.main.extent.units != ALL_UNITS =>
             {
                 self.fabric.count_event("read_widened");
+                progress.miss_weight += WIDENING_WEIGHT;
                 let side = if let Search::Outside(side) = search { side } else { Ordering::Equal };
-                let next = self.post_wider_read(attempt, (probe, demand), side, leaf_miss_count);
+                let next = self.post_wider_read(reply, (probe, demand), side, leaf_miss_count);
                 if next.guess.child.pointer == attempt.guess.child.pointer {
                     progress.leaf_miss_count = leaf_miss_count;
                 }
@@ -68,7 +73,7 @@ impl Tree {
                 attempt.guess.tail.inspect(|&tail| self.reads.tails.borrow_mut().remove_hint(tail));
                 // Each further attempt on this leaf reads all of it.
                 progress.leaf_miss_count = MAX_LEAF_MISS_COUNT;
-                progress.miss_count = progress.miss_count.saturating_add(1);
+                progress.miss_weight += REROUTING_WEIGHT;
                 Step::ReadParent
             }
         }
@@ -108,12 +113,14 @@ impl Tree {
     /// Posts a read for a probe that is on `side` of the units of `attempt`, or on an unknown side.
     fn post_wider_read(
         &self,
-        attempt: &Attempt,
+        reply: &Reply<'_>,
         (probe, demand): (Probe<'_>, Demand),
         side: Ordering,
-        leaf_miss_count: u16,
+        leaf_miss_count: u32,
     ) -> Attempt {
+        let attempt = reply.attempt;
         let (old, old_units) = (attempt.guess, attempt.get_extent().units);
+        let distance = measure_distance(&reply.main, old.child, probe, side);
         // The read, or that of the parent, has usually improved on an estimate.
         if old.kind != GuessKind::Interpolated
             && leaf_miss_count <= MAX_LEAF_MISS_COUNT
@@ -122,6 +129,12 @@ impl Tree {
             let is_same_leaf = guess.child.pointer == old.child.pointer;
             let (units, _) = self.choose_units(&guess, Demand::One);
             let is_new = match is_same_leaf {
+                // The keys of this tail are too uneven for its hint.
+                true if (old.kind, guess.kind) == (GuessKind::Tail, GuessKind::Tail)
+                    && (leaf_miss_count > 1 || distance > Some(ALL_UNITS.end as f32)) =>
+                {
+                    false
+                }
                 true => units.start < old_units.start || units.end > old_units.end,
                 // A link is newer than the cache.
                 false => !attempt.is_via_link || guess.tail.is_some(),
@@ -134,7 +147,15 @@ impl Tree {
         }
         let units = match leaf_miss_count {
             ..MAX_LEAF_MISS_COUNT if old.kind != GuessKind::Passing => {
-                self.choose_neighbors(&old, old_units, demand, side)
+                let near_step = (CORRECTION_BLOCKS << old.child.size_shift)
+                    .max(self.choose_units(&old, Demand::One).0.len());
+                let is_far = distance > Some(2.0 * near_step as f32);
+                choose_neighbors(
+                    old_units,
+                    if is_far { ALL_UNITS.end } else { near_step },
+                    demand,
+                    side,
+                )
             }
             _ => ALL_UNITS,
         };
@@ -144,32 +165,6 @@ impl Tree {
             (units, needs_link),
             attempt.is_via_link,
         )
-    }
-
-    /// Returns the units on `side` of `units`, and those that `demand` needs beyond them.
-    fn choose_neighbors(
-        &self,
-        guess: &Guess,
-        units: Range<usize>,
-        demand: Demand,
-        side: Ordering,
-    ) -> Range<usize> {
-        let step = (CORRECTION_BLOCKS << guess.child.size_shift)
-            .max(self.choose_units(guess, Demand::One).0.len());
-        let (start, end) = match (side, demand) {
-            (Ordering::Equal, _) => return ALL_UNITS,
-            (Ordering::Greater, Demand::One) => (units.end, units.end + step),
-            (Ordering::Greater, Demand::Ascending(_)) => {
-                (units.end, units.end + step + units.len())
-            }
-            (Ordering::Greater, Demand::Descending(_)) => (units.start, units.end + step),
-            (Ordering::Less, Demand::One) => (units.start.saturating_sub(step), units.start),
-            (Ordering::Less, Demand::Ascending(_)) => (units.start.saturating_sub(step), units.end),
-            (Ordering::Less, Demand::Descending(_)) => {
-                (units.start.saturating_sub(step + units.len()), units.start)
-            }
-        };
-        Some(start..end.min(ALL_UNITS.end)).filter(|units| !units.is_empty()).unwrap_or(ALL_UNITS)
     }
 
     pub(super) async fn ask_holder(self: Rc<Self>, mut reader: Reader) {
@@ -186,7 +181,7 @@ impl Tree {
             elapsed.div_duration_f32(self.fabric.get_round_trip()) as u32;
         let Some(bytes) = bytes else {
             self.fabric.count_event("holder_read_timed_out");
-            reader.progress.miss_count = 0;
+            reader.progress.miss_weight = 0;
             let is_pending =
                 reader.job.get_request_id().is_none_or(|id| self.worker.pending.is_pending(id));
             return self
@@ -202,4 +197,39 @@ impl Tree {
         };
         self.take_step(reader, step);
     }
+}
+
+/// Returns how many units `probe` is beyond `side` of `view`, at the density of the nearest block.
+fn measure_distance(view: &View<'_>, leaf: Child, probe: Probe<'_>, side: Ordering) -> Option<f32> {
+    let Range { start, end } = view.extent.units;
+    let block = view
+        .extent
+        .get_block(view.bytes, if side.is_lt() { start } else { end - (1 << leaf.size_shift) })?;
+    let (low, high) = (block.get_low(), block.get_high());
+    let block_count = match side {
+        Ordering::Less => 1.0 / (1.0 - interpolate(&low, probe.key, &high)) - 1.0,
+        _ => interpolate(probe.key, &low, &high) - 1.0,
+    };
+    Some(block_count * block.get_unit_count() as f32)
+}
+
+/// Returns `step` units on `side` of `units`, and those that `demand` needs beyond them.
+fn choose_neighbors(
+    units: Range<usize>,
+    step: usize,
+    demand: Demand,
+    side: Ordering,
+) -> Range<usize> {
+    let (start, end) = match (side, demand) {
+        (Ordering::Equal, _) => return ALL_UNITS,
+        (Ordering::Greater, Demand::One) => (units.end, units.end + step),
+        (Ordering::Greater, Demand::Ascending(_)) => (units.end, units.end + step + units.len()),
+        (Ordering::Greater, Demand::Descending(_)) => (units.start, units.end + step),
+        (Ordering::Less, Demand::One) => (units.start.saturating_sub(step), units.start),
+        (Ordering::Less, Demand::Ascending(_)) => (units.start.saturating_sub(step), units.end),
+        (Ordering::Less, Demand::Descending(_)) => {
+            (units.start.saturating_sub(step + units.len()), units.start)
+        }
+    };
+    Some(start..end.min(ALL_UNITS.end)).filter(|units| !units.is_empty()).unwrap_or(ALL_UNITS)
 }

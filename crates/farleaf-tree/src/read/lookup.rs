@@ -70,7 +70,7 @@ impl Tree {
         };
         if guess.kind == GuessKind::Interpolated
             && guess.child.size_shift < 4
-            && progress.miss_count == 0
+            && progress.miss_weight == 0
         {
             self.record_guess(matches!(search, Search::Found(..) | Search::Left(..)));
         }

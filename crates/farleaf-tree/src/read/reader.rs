@@ -33,10 +33,10 @@ pub(super) enum Job {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Progress {
     pub(super) round_trips: u32,
-    /// The reads since a block last covered the probe.
-    pub(super) miss_count: u16,
-    /// Those of them that went to the current leaf.
-    pub(super) leaf_miss_count: u16,
+    /// The weighted reads since a block last covered the probe.
+    pub(super) miss_weight: u32,
+    /// The number of those reads that went to the current leaf.
+    pub(super) leaf_miss_count: u32,
 }
 
 /// What a reader does next.
