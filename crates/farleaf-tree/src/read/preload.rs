@@ -5,6 +5,7 @@ use std::rc::Rc;
 use futures::{StreamExt, stream};
 
 use super::window::{ALL_UNITS, Extent};
+use crate::format::node::ROOT;
 use crate::key::Probe;
 use crate::request::Bytes;
 use crate::tree::Tree;
@@ -13,11 +14,35 @@ use crate::tree::Tree;
 const PRELOAD_CONCURRENCY: usize = 96;
 
 impl Tree {
-    /// Reads the parents of leaves that are not cached, in key order, until the cache is full.
+    /// Reads the parents of leaves that are not cached, until the cache is full.
+    ///
+    /// Neighboring parents share a memory server. Workers that start together therefore begin at
+    /// different keys, or all of them would queue at one server after another.
     pub(crate) async fn preload_cache(self: Rc<Self>) {
+        let start = self.choose_start_key().await;
+        self.preload_range(start.clone(), None).await;
+        self.preload_range(Bytes::new(), Some(&start)).await;
+        self.worker.is_preloaded.set(true);
+    }
+
+    /// Returns the low fence of a random node at level 2.
+    async fn choose_start_key(&self) -> Bytes {
+        let (mut key, mut pointer, mut parent_level) = (Bytes::new(), ROOT, u8::MAX);
+        while let Some(node) = self.read_node(pointer).await
+            && (3..parent_level).contains(&node.level)
+            && !node.entries.is_empty()
+        {
+            let index = self.fabric.choose_index(node.entries.len());
+            key = Bytes::from_slice(node.entries.get_key(index));
+            (pointer, parent_level) = (node.get_child(index).pointer, node.level);
+        }
+        key
+    }
+
+    async fn preload_range(self: &Rc<Self>, start: Bytes, end: Option<&Bytes>) {
         let is_useful = || !self.is_closing.get() && self.worker.cache.borrow().has_room();
         let list_parents = async |cursor: Option<Bytes>| {
-            let cursor = cursor.filter(|_| is_useful())?;
+            let cursor = cursor.filter(|key| is_useful() && end.is_none_or(|end| key < end))?;
             let route = self.descend(2, Probe::at(&cursor), true, &mut 0).await?;
             // A node that is being changed is skipped, since the cache is only a hint.
             let node = self.read_node(route.child.pointer).await.unwrap_or_default();
@@ -34,10 +59,9 @@ impl Tree {
         };
         let read_parent =
             async |pointer| drop(self.read_inner(Extent { pointer, units: ALL_UNITS }).await);
-        stream::unfold(Some(Bytes::new()), list_parents)
+        stream::unfold(Some(start), list_parents)
             .flatten()
             .for_each_concurrent(PRELOAD_CONCURRENCY, read_parent)
             .await;
-        self.worker.is_preloaded.set(true);
     }
 }
