@@ -12,7 +12,7 @@ use futures::future::{Either, join_all, select, try_join};
 use super::acceptor::AcceptorState;
 use super::admission::prepare_admission;
 use super::change::Change;
-use super::configuration::Configuration;
+use super::configuration::{Configuration, Shard};
 use super::contact::{count_live_leases, sleep_randomly};
 use super::error::{JoinError, SessionEnd};
 use super::heartbeat::{TICK, wait_for_tick};
@@ -31,6 +31,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// that has posted [`MIN_BUSY_VERB_COUNT`] verbs since its last look does not wait for a tick.
 const BUSY_WATCH_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_BUSY_VERB_COUNT: u64 = 16;
+/// A readmission stops the writes again. Unless some shard needs the server, the backlog of the
+/// eviction gets this long to clear first.
+const READMISSION_DELAY: Duration = Duration::from_millis(1500);
 /// Between two batches of moves, sessions run this many times as long as a batch stopped them.
 const SESSION_TO_STALL_RATIO: u32 = 8;
 const MAX_COUNTED_STALL: Duration = Duration::from_secs(2);
@@ -188,6 +191,9 @@ impl Upkeep {
                 self.wait_between_batches(joiner).await?;
             }
             self.propose_unless_proposing(Change::Advance);
+        }
+        if configuration.shards.iter().all(Shard::has_backup) {
+            fabric.sleep(READMISSION_DELAY).await;
         }
         while !configuration.evicted_addresses.is_empty() && self.proposal.borrow().is_none() {
             self.wait_for_turn(PROBE_INTERVAL, Duration::MAX).await?;

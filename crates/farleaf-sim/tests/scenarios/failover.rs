@@ -110,7 +110,7 @@ fn reads_and_inserts_resume_within_1_s_of_a_pause() {
 
 #[test]
 fn reads_continue_through_a_readmission_and_its_moves() {
-    for latencies in measure_fault(|network| network.restart_server(LOST), Duration::from_secs(3)) {
+    for latencies in measure_fault(|network| network.restart_server(LOST), Duration::from_secs(5)) {
         assert!(latencies.read < Duration::from_millis(200), "{latencies:?}");
         assert!(latencies.insert < Duration::from_secs(1), "{latencies:?}");
     }
