@@ -154,6 +154,14 @@ impl Difference {
         self.retired.iter().map(retire).chain([write])
     }
 
+    /// Iterates over the blocks of `new` that are written, with their units.
+    pub(crate) fn iterate_written_blocks<'a>(
+        &self,
+        new: &'a Image,
+    ) -> impl Iterator<Item = (usize, Block<'a>)> {
+        new.iterate_blocks().filter(|(unit, _)| self.written.contains(&(unit * UNIT_BYTES)))
+    }
+
     /// Seeds a bug in the simulator.
     pub(crate) fn forget_retirements(&mut self) {
         self.retired.clear();

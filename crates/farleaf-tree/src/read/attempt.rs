@@ -19,7 +19,7 @@ pub(super) struct Attempt {
     units: Range<u8>,
     pub(super) read: PendingRead,
     /// A separate read of the first block, for its link.
-    link_read: Option<Box<PendingRead>>,
+    link_read: Option<PendingRead>,
     /// The leaf was reached by a left link that this request has read.
     pub(super) is_via_link: bool,
 }
@@ -61,7 +61,7 @@ impl Attempt {
     #[inline]
     pub(super) fn prefetch_reply(&self) {
         self.read.prefetch_data();
-        self.link_read.as_deref().inspect(|read| read.prefetch_data());
+        self.link_read.as_ref().inspect(|read| read.prefetch_data());
     }
 }
 
@@ -110,7 +110,7 @@ impl Tree {
         if needs_link {
             let first = align_extent(guess.child, 0..1);
             if extent.units.start > first.units.end {
-                link_read = Some(Box::new(first.post_read(&self.session)));
+                link_read = Some(first.post_read(&self.session));
             } else {
                 extent.units.start = 0;
             }

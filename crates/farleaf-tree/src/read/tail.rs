@@ -33,8 +33,9 @@ const MAX_PREDICTED_SHEDS: f32 = 2.0;
 /// Two fences that are closer than this many spans belong to one leaf.
 const MAX_LEAF_SPANS: f32 = 1.5;
 const MAX_TAIL_MARGIN: f32 = 2.0 * UNIT_SHARE;
-/// The velocity is measured over one to two of these intervals.
+/// The velocity is measured over one to two intervals of at least this time and this many samples.
 const VELOCITY_INTERVAL: Duration = Duration::from_millis(250);
+const VELOCITY_SAMPLE_COUNT: u32 = 8;
 /// A prediction is trusted for this many times the interval of its measurement.
 const MAX_EXTRAPOLATION_FACTOR: u64 = 2;
 
@@ -57,12 +58,16 @@ struct TailHint {
     prefix: Bytes,
     /// The low fence of the tail in the cached parent.
     base: u64,
+    /// The highest of `base` and the fences of `links`. Most reads need no other.
+    floor: u64,
     /// The key span of a shed leaf.
     span: f32,
     /// The links above `base`, by fence.
     links: SmallVec<[Link; 2]>,
     /// The start of the measurement of the velocity, the next start, and the latest sample.
     samples: Option<[Sample; 3]>,
+    /// The samples since the next start.
+    sample_count: u32,
     /// The moving average of the error of a prediction, in spans.
     error: f32,
     /// When the link of the tail was last read.
@@ -78,9 +83,11 @@ impl TailHint {
         let hint = Self {
             prefix: Bytes::from_slice(&route.low[..prefix_length]),
             base,
+            floor: base,
             span: (base - get_coordinate(previous_low, prefix_length)).max(1) as f32,
             links: SmallVec::new(),
             samples: None,
+            sample_count: 0,
             error: 0.0,
             link_seen_at: Timestamp(0),
         };
@@ -103,8 +110,8 @@ impl TailHint {
             let is_similar = (0.7..1.4).contains(&(span / self.span));
             self.span = if is_similar { (self.span + span) / 2.0 } else { span };
         }
-        self.base = base;
         self.links.retain(|link| link.fence > base);
+        (self.base, self.floor) = (base, self.links.last().map_or(base, |link| link.fence));
         true
     }
 
@@ -146,16 +153,23 @@ impl TailHint {
 
     fn add_sample(&mut self, sample: Sample) {
         let [first, next, last] = self.samples.get_or_insert([sample; 3]);
-        if sample.time - next.time >= VELOCITY_INTERVAL {
+        self.sample_count = self.sample_count.saturating_add(u32::from(sample.time > last.time));
+        if sample.time - next.time >= VELOCITY_INTERVAL
+            && self.sample_count >= VELOCITY_SAMPLE_COUNT
+        {
+            self.sample_count = 0;
             *first = std::mem::replace(next, sample);
         }
         *last = sample;
     }
 
     fn add_link(&mut self, link: Link) {
+        if link.fence <= self.base || link.fence == self.floor || link.fence == u64::MAX {
+            return;
+        }
+        self.floor = self.floor.max(link.fence);
         match self.links.binary_search_by_key(&link.fence, |link| link.fence) {
             Ok(index) => self.links[index] = link,
-            Err(_) if link.fence <= self.base || link.fence == u64::MAX => {}
             Err(index) => self.links.insert(index, link),
         }
         if self.links.len() > MAX_LINK_COUNT {
@@ -166,12 +180,12 @@ impl TailHint {
     #[inline]
     fn guess(&self, tail: Child, probe: Probe<'_>, fabric: &Fabric) -> Guess {
         let key = self.get_coordinate(probe);
+        if key >= self.floor || self.links.is_empty() {
+            return self.guess_in_tail(tail, key, fabric);
+        }
         let index = self.links.partition_point(|link| link.fence <= key);
         let floor = index.checked_sub(1).map_or(self.base, |index| self.links[index].fence);
-        match self.links.get(index) {
-            Some(link) => self.guess_in_shed_leaf(*link, floor, key),
-            None => self.guess_in_tail(tail, floor, key, fabric),
-        }
+        self.guess_in_shed_leaf(self.links[index], floor, key)
     }
 
     /// `floor` is the highest known fence that is not above `key`.
@@ -187,7 +201,7 @@ impl TailHint {
         }
     }
 
-    fn guess_in_tail(&self, tail: Child, floor: u64, key: u64, fabric: &Fabric) -> Guess {
+    fn guess_in_tail(&self, tail: Child, key: u64, fabric: &Fabric) -> Guess {
         // A read that is posted now returns what is seen one round trip from now.
         let prediction = self.predict_top(fabric.get_time() + fabric.get_round_trip());
         let is_trusted = prediction.is_some_and(|(_, is_trusted)| is_trusted);
@@ -195,9 +209,9 @@ impl TailHint {
         let max_height =
             if self.link_seen_at == fabric.get_time() { 1.0 + MIN_TAIL_FILL } else { f32::MAX };
         let height = prediction
-            .map_or(MEAN_TAIL_FILL, |(top, _)| self.count_spans(floor, top))
+            .map_or(MEAN_TAIL_FILL, |(top, _)| self.count_spans(self.floor, top))
             .clamp(MIN_TAIL_FILL, max_height);
-        let key_height = self.count_spans(floor, key);
+        let key_height = self.count_spans(self.floor, key);
         // The top lies in the last block, so a full tail that has not shed yet is half a block higher.
         let shed_count = ((height - MIN_TAIL_FILL - UNIT_SHARE / 2.0) as u32) as f32;
         let is_fill_known = is_trusted && shed_count <= MAX_PREDICTED_SHEDS;

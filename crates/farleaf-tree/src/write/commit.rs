@@ -108,7 +108,8 @@ impl Tree {
         wait_for_reply(self.session.publish(&guard.lock, difference.list_patches(&guard.image)))
             .await;
         if guard.node.level > 0 {
-            self.worker.cache.borrow_mut().insert_blocks(pointer, guard.image.iterate_blocks());
+            let blocks = difference.iterate_written_blocks(&guard.image);
+            self.worker.cache.borrow_mut().insert_blocks(pointer, blocks);
         }
         if guard.node.entries.get_byte_count() > MAX_BUFFER_BYTES {
             guard.node.entries.compact();
