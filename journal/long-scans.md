@@ -23,10 +23,28 @@ over nine parts of the page, so that one jump to the next depot does not inflate
 | Parallel ranges, 4 threads | 9 to 24 |
 | Parallel ranges, 8 threads | 8 to 35 |
 
-With one thread, the gain is within the noise. The pieces are requested in batches, and the next batch
-starts when the last piece of the previous one is returned, so the workers are idle about half of the
-time. Asking the tree for its separators would give exact pieces and a continuous pipeline. That was
-not built.
+With one thread, the gain is within the noise. The pieces were requested in batches, and the next batch
+started when the last piece of the previous one was returned, so the workers were idle about half of the
+time. Asking the tree for its separators would give exact pieces. That was not built.
+
+## A continuous pipeline
+
+Each returned page now cuts one more piece from the rest of the range. The first profile of
+`farleaf bench idle` then showed that its 8.5 million entries/s had never measured the scan alone: the
+check of the benchmark took about 100 ns per entry on the thread that received the pages, because several
+keys of its depot share a timestamp. Other threads now check the pages. The two changes were timed together,
+one run each on 6 shared cores with 3 memory servers and 30 million entries:
+
+| Variant | Ascending, million entries/s | Descending |
+| --- | --- | --- |
+| Before, 1 thread | 6.2 | 4.9 |
+| `--threads 1` | 10.5 | 8.4 |
+| `--threads 2` | 18.9 | 15.7 |
+| `--threads 3` | 21.9 | 21.0 |
+
+With 3 threads the 6 cores are full, and half of their time is the check. A third of a worker's time is the
+kernel waking the memory servers. More than 64 leaves in flight would amortize that, and delay other
+operations by more, so it was not tried.
 
 ## Descending scans with a cold cache
 
