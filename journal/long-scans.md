@@ -42,7 +42,7 @@ one run each on 6 shared cores with 3 memory servers and 30 million entries:
 | `--threads 2` | 18.9 | 15.7 |
 | `--threads 3` | 21.9 | 21.0 |
 
-With 3 threads the 6 cores are full, and half of their time is the check. A third of a worker's time is the
+Version 0.1.0 gave 8.6 and 7.3 in one run with 10 million entries. With 3 threads the 6 cores are full, and half of their time is the check. A third of a worker's time is the
 kernel waking the memory servers. More than 64 leaves in flight would amortize that, and delay other
 operations by more, so it was not tried.
 

@@ -65,6 +65,6 @@ The cause of the chase was that a tail advances in steps, one per commit, and th
 - A tail that moves its blocks once in 32 inserts would save about 60 bytes of commits per operation, and add
   about 25 to the scans. With large commits it would only add. That is arithmetic; it was not built.
 - Keys that interpolate badly cost more: 2,800 bytes per lookup in `many-depots` at 5 million entries.
-- An idle lookup takes 1.6 to 3.1 times a bare `READ` with 3 memory servers, and 3.3 times with 12. About a tenth
+- An idle lookup takes 1.6 to 3.0 times a bare `READ` with 3 memory servers, and 3.3 times with 12. About a tenth
   of its profile is in user space. It wakes two sleeping servers one after the other, while the bare `READ` goes
   to one server again and again.

@@ -94,8 +94,9 @@ impl Cache {
         pointer: Pointer,
         blocks: impl Iterator<Item = (usize, Block<'a>)>,
     ) {
-        let is_usable =
-            |(_, block): &(usize, Block<'_>)| block.get_level() > 0 && !block.is_frozen();
+        let is_usable = |(_, block): &(usize, Block<'_>)| {
+            block.get_level() > 0 && block.get_entry_count() > 0 && !block.is_frozen()
+        };
         let blocks: SmallVec<[_; UNIT_COUNT]> = blocks.filter(is_usable).collect();
         let is_continued = |(_, left): &(usize, Block<'_>), (_, right): &(usize, Block<'_>)| {
             left.high == right.low
@@ -133,7 +134,7 @@ impl Cache {
                 }
             }
         }
-        let Some(mut open) = open else { unreachable!("an inner block has a child") };
+        let Some(mut open) = open else { unreachable!("a usable block has a child") };
         match after {
             Some(after) if after.get_fence(0) == high && open.append(&after) => {
                 level.insert_segment(open, &after.high)
