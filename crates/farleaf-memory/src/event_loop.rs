@@ -7,7 +7,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-use farleaf_fabric::Timestamp;
+use farleaf_fabric::{SpinPolicy, Timestamp};
 use farleaf_socket::{Inbox, InboxSender, Socket, create_inbox};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -27,6 +27,10 @@ const EVENT_CAPACITY: usize = 1024;
 const MIN_SLEEP: Duration = Duration::from_micros(30);
 /// While the loop polls, it checks the sockets at least this often.
 const MAX_SPIN: Duration = Duration::from_micros(5);
+/// The longest busy poll for the next frame.
+const MAX_BUSY_POLL: Duration = Duration::from_micros(100);
+/// After a longer poll, the core is shared with a thread that does not yield, and sleeping is faster.
+const MAX_YIELD_TIME: Duration = Duration::from_millis(1);
 const CHECKS_PER_LEASE_TIMEOUT: u32 = 16;
 
 pub(crate) struct EventLoop {
@@ -44,6 +48,7 @@ pub(crate) struct EventLoop {
     timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
     next_check_at: Timestamp,
     output: Vec<u8>,
+    spin_policy: SpinPolicy,
 }
 
 impl EventLoop {
@@ -68,6 +73,7 @@ impl EventLoop {
             timers: BinaryHeap::new(),
             next_check_at: Timestamp(0),
             output: Vec::new(),
+            spin_policy: SpinPolicy::default(),
         };
         Ok((sender, event_loop))
     }
@@ -106,7 +112,46 @@ impl EventLoop {
         Ok(())
     }
 
+    /// Polls for a while without sleeping, if that has paid lately. Returns whether an event arrived.
+    fn spin_for_events(&mut self, events: &mut Events) -> io::Result<bool> {
+        if !self.spin_policy.should_spin() {
+            return Ok(false);
+        }
+        let started_at = self.shared.read_clock();
+        let elapsed = loop {
+            // Otherwise a busy server would keep a shared core from its neighbor for a whole time slice.
+            std::thread::yield_now();
+            self.poll_events(events, Some(Duration::ZERO))?;
+            let elapsed = self.shared.read_clock() - started_at;
+            if !events.is_empty() || elapsed >= MAX_BUSY_POLL {
+                break elapsed;
+            }
+        };
+        if events.is_empty() || elapsed >= MAX_YIELD_TIME {
+            self.spin_policy.record_failure();
+        } else {
+            self.spin_policy.record_success();
+        }
+        Ok(!events.is_empty())
+    }
+
+    fn poll_events(&mut self, events: &mut Events, timeout: Option<Duration>) -> io::Result<()> {
+        match self.poll.poll(events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {
+                events.clear();
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
     fn wait_for_events(&mut self, events: &mut Events) -> io::Result<()> {
+        if self.timers.is_empty()
+            && self.receive_queue.is_empty()
+            && self.spin_for_events(events)?
+        {
+            return Ok(());
+        }
         let now = self.shared.read_clock();
         let due_at = self.timers.peek().map(|Reverse((due_at, _))| *due_at);
         let spin_until = due_at.filter(|&due_at| due_at - now < MIN_SLEEP);
@@ -118,10 +163,7 @@ impl EventLoop {
             }
             (!self.peers.is_empty()).then(|| self.next_check_at - now)
         };
-        match self.poll.poll(events, timeout) {
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => events.clear(),
-            result => result?,
-        }
+        self.poll_events(events, timeout)?;
         if let Some(due_at) =
             spin_until.filter(|_| events.is_empty() && self.receive_queue.is_empty())
         {

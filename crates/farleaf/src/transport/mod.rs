@@ -5,7 +5,7 @@
 
 mod connection;
 mod framing;
-mod policy;
+
 mod poller;
 mod resolver;
 mod signal;
@@ -17,14 +17,14 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 pub use farleaf_fabric::Fabric;
-use farleaf_fabric::Timestamp;
 use farleaf_fabric::handshake::Token;
+use farleaf_fabric::{SpinPolicy, Timestamp};
 use mio::Registry;
 use mio::event::Event;
 use slab::Slab;
 
 use self::connection::Connection;
-use self::policy::{SPIN_DURATION, SpinPolicy};
+
 use self::poller::Poller;
 use self::resolver::Resolver;
 pub use self::signal::WorkerWaker;
@@ -38,6 +38,11 @@ const MAX_TASK_PASSES: usize = 4;
 /// time out on replies that are already in the socket buffers.
 const MAX_TURN_INTERVAL: Duration = Duration::from_millis(10);
 
+/// The longest busy poll. It covers a round trip to a sleeping server on the same machine.
+const SPIN_DURATION: Duration = Duration::from_micros(200);
+/// With a longer round trip, a wake-up hardly counts and other threads probably need the core.
+const MAX_SPIN_ROUND_TRIP: Duration = Duration::from_micros(1500);
+
 /// A [`Fabric`] and the TCP connections of its links. Dropping it closes them.
 pub struct Driver {
     fabric: Rc<Fabric>,
@@ -49,8 +54,7 @@ pub struct Driver {
     spin_policy: SpinPolicy,
     /// Whether a caller waits for the replies in flight. Background traffic is not worth a busy poll.
     pub(crate) is_latency_sensitive: bool,
-    /// The number of verbs in the latest batch of frames.
-    latest_verb_count: u64,
+
     received_at: Timestamp,
 }
 
@@ -67,7 +71,7 @@ impl Driver {
             connections: Slab::new(),
             spin_policy: SpinPolicy::default(),
             is_latency_sensitive: true,
-            latest_verb_count: 0,
+
             received_at: Timestamp(0),
         })
     }
@@ -161,16 +165,12 @@ impl Driver {
             let poll_token = mio::Token(FIRST_RESERVED_TOKEN.0 + entry.key());
             entry.insert(Connection::new(link, resolution, poll_token));
         }
-        let initial_verb_count = self.fabric.get_traffic().verb_count;
+
         let registry = self.poller.get_registry();
         self.connections.retain(|_, connection| {
             connection.send_requests(registry, self.token.as_ref());
             !connection.is_finished()
         });
-        let verb_count = self.fabric.get_traffic().verb_count - initial_verb_count;
-        if verb_count > 0 {
-            self.latest_verb_count = verb_count;
-        }
     }
 
     fn wait_for_events(&mut self, caller_deadline: Option<Timestamp>) -> io::Result<()> {
@@ -179,10 +179,10 @@ impl Driver {
         if deadline.is_some_and(|deadline| deadline <= now) || self.poller.signal.is_raised() {
             return self.poller.collect_events();
         }
-        let in_flight_count =
-            self.connections.iter().map(|(_, connection)| connection.get_in_flight_count()).sum();
         if self.is_latency_sensitive
-            && self.spin_policy.should_spin(in_flight_count, self.latest_verb_count)
+            && self.fabric.get_round_trip() <= MAX_SPIN_ROUND_TRIP
+            && self.connections.iter().any(|(_, connection)| connection.get_in_flight_count() > 0)
+            && self.spin_policy.should_spin()
         {
             let spin_deadline = now + SPIN_DURATION;
             let earlier_deadline = deadline.filter(|&deadline| deadline < spin_deadline);
