@@ -121,22 +121,27 @@ impl Mailbox {
             // The reads may have filled the frame of the doorbells.
             wait_for_reply(link.ping()).await;
             let doorbells = wait_for_reply(doorbells).await;
-            let mut is_active = false;
+            let (mut is_active, mut has_unread_chunks) = (false, false);
             for (slot, inbox) in iterate_inboxes(&mut inboxes) {
                 is_active |= inbox.update_doorbell(doorbells.get_word(slot as usize), page_count);
                 if inbox.pieces[0].is_some() {
                     self.deliver_chunks(home, slot, inbox, &mut buffer, &receiver);
                 }
-                is_active |= inbox.has_unread_chunks() && !self.is_closed.get();
+                has_unread_chunks |= inbox.has_unread_chunks() && !self.is_closed.get();
             }
             drop(doorbells);
             self.poll_count.set(self.poll_count.get() + 1);
             self.polled.notify_all();
-            if is_active {
+            if is_active || has_unread_chunks {
                 self.has_peers.set(true);
                 self.expect_messages();
             } else {
                 self.wait_for_next_poll().await;
+            }
+            if !self.pause.get().is_zero() && !has_unread_chunks {
+                self.is_paused.set(true);
+                session.fabric.sleep(self.pause.get()).await;
+                self.is_paused.set(false);
             }
         }
     }

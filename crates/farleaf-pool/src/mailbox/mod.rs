@@ -52,6 +52,9 @@ pub struct Mailbox {
     /// The poll interval is a fraction of the time since then.
     active_at: Cell<Timestamp>,
     is_sleeping: Cell<bool>,
+    /// The shortest time between two polls, and between two flushes.
+    pause: Cell<Duration>,
+    is_paused: Cell<bool>,
     activated: Notify,
     poll_count: Cell<u64>,
     polled: Notify,
@@ -72,6 +75,8 @@ impl Mailbox {
             latest_mark: RefCell::default(),
             active_at: Cell::default(),
             is_sleeping: Cell::default(),
+            pause: Cell::default(),
+            is_paused: Cell::default(),
             activated: Notify::default(),
             poll_count: Cell::default(),
             polled: Notify::default(),
@@ -116,6 +121,11 @@ impl Mailbox {
         if was_slow && self.is_sleeping.replace(false) {
             self.activated.notify_all();
         }
+    }
+
+    /// Makes the mailbox rest for `pause` after each poll, and send only when it polls.
+    pub fn set_pause(&self, pause: Duration) {
+        self.pause.set(pause);
     }
 
     /// Makes polling frequent for a while, because a message is likely.

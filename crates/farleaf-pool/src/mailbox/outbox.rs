@@ -86,6 +86,9 @@ impl Mailbox {
 
     /// Writes queued bytes to their rings. Call it last before the driver sends frames.
     pub fn flush(&self) {
+        if self.is_paused.get() {
+            return;
+        }
         self.dirty_outboxes.borrow_mut().retain(|outbox| {
             if outbox.is_ending.get() {
                 return false;

@@ -4,6 +4,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, SeededBug, Timestamp};
 use farleaf_pool::Receiver;
@@ -17,12 +18,15 @@ use super::message::{
 };
 use super::operation::{Answer, Operation, Origin, needs_lock};
 use crate::key::Probe;
-use crate::pending::RequestId;
+use crate::pending::{Lane, RequestId};
 use crate::request::{Bytes, Cause, Response, Span};
 use crate::tree::Tree;
 
 /// An unused hint expires after this many linger times of a holder.
 const HINT_LINGERS: u32 = 8;
+/// Nearly every answer takes at most this long, unless the holder is overloaded.
+const USUAL_ROUND_TRIPS: u32 = 16;
+const MAX_MAILBOX_PAUSE: Duration = Duration::from_millis(8);
 
 /// An operation that awaits its answer.
 enum Sent {
@@ -62,6 +66,9 @@ pub(crate) struct Delegation {
     unanswered_count: Cell<usize>,
     /// Writes of this worker since the load was last balanced.
     own_count: Cell<u32>,
+    /// The time that the latest answer took.
+    latency: Cell<Duration>,
+    served_at: Cell<Timestamp>,
 }
 
 impl Delegation {
@@ -197,6 +204,20 @@ impl Tree {
             && matches!(peer.sent.front(), Some(Some(oldest)) if self.session.is_overdue(oldest.sent_at))
     }
 
+    /// Returns how long to rest between polls. When answers take far more round trips than usual, the
+    /// holder is short of CPU time, and frequent polls and small chunks take still more of it. A worker
+    /// that reads sends its frames anyway, and one that holds leaves must not keep their senders waiting.
+    fn choose_mailbox_pause(&self) -> Duration {
+        let delegation = &self.delegation;
+        if self.worker.pending.get_running_count(Lane::Read) > 0
+            || self.fabric.get_time() - delegation.served_at.get() < self.get_linger()
+        {
+            return Duration::ZERO;
+        }
+        let usual_latency = self.fabric.get_round_trip() * USUAL_ROUND_TRIPS;
+        (delegation.latency.get().saturating_sub(usual_latency) / 4).min(MAX_MAILBOX_PAUSE)
+    }
+
     fn send_deferred(&self, holder: LeaseId, peer: &mut Peer) {
         if !peer.deferred.is_empty() && !self.is_stalled(peer) {
             self.fabric.count_event("delegation_resumed");
@@ -238,6 +259,7 @@ impl Tree {
                 drop(peers);
                 self.delegation.unanswered_count.set(self.delegation.unanswered_count.get() + 1);
                 self.update_statistics(|statistics| statistics.delegated_served += 1);
+                self.delegation.served_at.set(self.fabric.get_time());
                 self.dispatch_operation(Operation::new(
                     action,
                     Origin::Remote {
@@ -266,6 +288,7 @@ impl Tree {
                 if index == 0 {
                     let now = self.fabric.get_time();
                     peer.expected_at = now + (now - sent_at);
+                    self.delegation.latency.set(now - sent_at);
                 }
                 while peer.sent.pop_front_if(|sent| sent.is_none()).is_some() {
                     peer.first_sequence = peer.first_sequence.wrapping_add(1);
@@ -298,6 +321,8 @@ impl Tree {
         let hint_lifetime = self.get_linger() * HINT_LINGERS;
         self.delegation.hints.borrow_mut().remove_unused(self.fabric.get_time(), hint_lifetime);
         self.decline_stale_operations();
+        // The pause ends unless further answers renew it.
+        self.mailbox.set_pause(Duration::ZERO);
         let mut senders = Vec::new();
         for (&lease, peer) in self.delegation.peers.borrow_mut().iter_mut() {
             // Drops the operations that have timed out.
@@ -336,6 +361,7 @@ impl Receiver for Tree {
         if let Some(peer) = self.delegation.peers.borrow_mut().get_mut(&sender) {
             self.send_deferred(sender, peer);
         }
+        self.mailbox.set_pause(self.choose_mailbox_pause());
         consumed_count
     }
 
