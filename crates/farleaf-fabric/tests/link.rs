@@ -107,3 +107,49 @@ fn full_frames_wait_once_the_window_is_in_flight() {
     link.deliver_reply(encode_reply(&vec![0; 256 << 10], false));
     assert!(link.is_frame_due());
 }
+
+#[test]
+fn a_frame_waits_only_while_it_can_grow() {
+    let link = Fabric::new(1).connect("unused:1");
+    assert!(!link.is_frame_due());
+    link.ping();
+    assert!(link.is_frame_due());
+    link.take_request();
+    link.ping();
+    assert!(!link.is_frame_due());
+    drop(link.call(&Call::Describe));
+    assert!(link.is_frame_due());
+}
+
+/// Returns a fabric with two links that have each sent `verb_count` writes. The first has its reply,
+/// and another frame to send.
+fn start_round(verb_count: usize) -> (Rc<Fabric>, [Rc<Link>; 2]) {
+    let fabric = Fabric::new(1);
+    let links = ["first:1", "second:1"].map(|address| fabric.connect(address));
+    for link in &links {
+        (0..verb_count).for_each(|_| _ = link.write_word(ADDRESS, 1));
+        link.take_request();
+    }
+    links[0].deliver_reply(encode_reply(&[], false));
+    links[0].ping();
+    fabric.update_round();
+    (fabric, links)
+}
+
+#[test]
+fn only_a_busy_round_waits_for_its_slowest_link() {
+    assert!(start_round(1).1[0].is_frame_due());
+    let ends: [fn(&Fabric, &Link); 3] = [
+        |_, slow| slow.deliver_reply(encode_reply(&[], false)),
+        |_, slow| slow.close(),
+        |fabric, _| fabric.advance_time(fabric.get_next_deadline().unwrap()),
+    ];
+    for end_round in ends {
+        let (fabric, [fast, slow]) = start_round(100);
+        assert!(!fast.is_frame_due());
+        end_round(&fabric, &slow);
+        fabric.update_round();
+        assert!(fast.is_frame_due());
+        assert_eq!(fabric.get_next_deadline(), None);
+    }
+}

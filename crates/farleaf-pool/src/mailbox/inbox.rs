@@ -21,7 +21,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const SOLITARY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The bytes that one poll may read ahead, over all rings, however rare their chunks are.
-const READ_AHEAD_ALLOWANCE: u64 = 512;
+const READ_AHEAD_ALLOWANCE: u64 = 1024;
 
 /// The stream from one peer.
 struct Inbox {

@@ -10,7 +10,9 @@ const GROWTH: f32 = 1.5;
 /// Weight of one poll in the mean.
 const MEAN_WEIGHT: f32 = 1.0 / 64.0;
 /// Beyond its allowance, a ring is read ahead by at most this many times its mean traffic.
-const MAX_WASTE_FACTOR: f32 = 12.0;
+const MAX_WASTE_FACTOR: f32 = 4.0;
+/// A length this many times the mean traffic is left from a burst.
+const BURST_FACTOR: f32 = 12.0;
 /// A ring is not read ahead after this many polls without a chunk.
 const MAX_IDLE_POLLS: u32 = 64;
 /// Lengths are rounded up to this.
@@ -35,7 +37,7 @@ impl ReadAhead {
         self.peak = match self.peak {
             // One burst must not inflate hundreds of polls.
             peak if sample > peak => (peak * GROWTH).max(sample.min(4.0 * GRANULE_BYTES as f32)),
-            peak if peak > MAX_WASTE_FACTOR * self.mean.max(GRANULE_BYTES as f32) => peak / GROWTH,
+            peak if peak > BURST_FACTOR * self.mean.max(GRANULE_BYTES as f32) => peak / GROWTH,
             peak => peak * (1.0 - DECAY),
         }
         .min(MAX_BYTES);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, HostId};
+use farleaf_sim::{Cluster, HostId, KeyOrder, Load};
 use farleaf_tree::{Request, Response};
 use fastrand::Rng;
 
@@ -93,5 +93,30 @@ fn a_scan_over_an_emptied_range_costs_about_a_lookup() {
         let verb_count = (count_verbs(&cluster) - initial_count) / 100;
         assert!(round_trips <= Some(3) && verb_count <= 4, "{round_trips:?}, {verb_count} verbs");
     }
+    cluster.finish();
+}
+
+/// Eight workers insert at four hot leaves, and send their frames as the TCP driver does.
+#[test]
+fn a_contended_insert_takes_few_round_trips_and_bytes() {
+    let mut options = create_options(None, 32);
+    (options.server_count, options.network.jitter_percent) = (6, 20);
+    options.network.batches_frames = true;
+    let mut cluster = Cluster::new(1, options);
+    let workers = cluster.connect_workers(8);
+    let count_bytes = |cluster: &Cluster| -> u64 {
+        let traffic = workers.iter().map(|&it| cluster.network.get_fabric(it).get_traffic());
+        traffic.map(|it| it.sent_bytes + it.received_bytes).sum()
+    };
+    let mut load = Load::from_inserts(KeyOrder::Ascending, 4, 32);
+    load.run_requests(&mut cluster, 10_000);
+    load.completions.clear();
+    let initial_bytes = count_bytes(&cluster);
+    load.run_requests(&mut cluster, 10_000);
+    let mut round_trips: Vec<_> = load.completions.iter().map(|it| it.round_trips).collect();
+    round_trips.sort_unstable();
+    let (median, p99) = (round_trips[5000], round_trips[9900]);
+    let wire_bytes = (count_bytes(&cluster) - initial_bytes) / 10_000;
+    assert!(median <= 8 && p99 <= 16 && wire_bytes <= 800, "{median}, {p99}, {wire_bytes} bytes");
     cluster.finish();
 }
