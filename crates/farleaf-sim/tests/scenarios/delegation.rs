@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};
+use farleaf_sim::requests::{ALL_KEYS, create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Crash, Cut, Direction, HostId, KeyOrder, Load};
-use farleaf_tree::{Cause, Error, Request, Response};
+use farleaf_tree::{Cause, Completion, Error, Request, Response};
 
 use crate::support::{create_options, get_value};
 
@@ -93,6 +93,39 @@ fn count_repeated_writes(loses_server: bool, seeded_bug: Option<SeededBug>) -> u
 fn a_write_whose_mark_was_lost_is_applied_once() {
     assert_eq!(count_repeated_writes(false, None), 0);
     assert!(count_repeated_writes(false, Some(SeededBug("publish-before-mark"))) > 0);
+}
+
+/// A delegated put and a delete by the holder cancel out, so their commit writes nothing.
+#[test]
+fn a_write_that_only_a_delete_has_seen_is_applied_once() {
+    for seed in 0..40 {
+        let mut options = create_options(None, 4);
+        options.server_count = 4;
+        let mut cluster = Cluster::new(seed, options);
+        let [holder, sender] = cluster.connect_workers(2)[..] else { unreachable!() };
+        let submit_delete = |cluster: &mut Cluster| {
+            cluster.submit(holder, create_delete(b"token"));
+            cluster.run_for(Duration::from_micros(10));
+        };
+        (0..500).for_each(|_| submit_delete(&mut cluster));
+        let tag = cluster.submit(sender, create_put(b"token", b"once"));
+        while cluster.get_statistics(holder).delegated_served == 0 {
+            submit_delete(&mut cluster);
+        }
+        let server = Some(cluster.get_servers()[seed as usize % 4]);
+        let direction = Some(Direction::Requests);
+        cluster.network.add_cut(Cut { host: Some(holder), server, direction });
+        (0..10).for_each(|_| submit_delete(&mut cluster));
+        cluster.run_for(Duration::from_millis(5));
+        cluster.kill_host(holder, Crash::Immediate);
+        cluster.wait_for_completion(tag);
+        let has_seen_put = |completion: Completion| {
+            matches!(completion.result, Ok(Response::Written { existed: true, .. }))
+        };
+        if cluster.take_completions().any(has_seen_put) {
+            assert_eq!(get_value(&mut cluster, sender, b"token"), None, "seed {seed}");
+        }
+    }
 }
 
 #[test]

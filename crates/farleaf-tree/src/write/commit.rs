@@ -7,7 +7,7 @@
 
 use std::rc::Rc;
 
-use farleaf_fabric::SeededBug;
+use farleaf_fabric::{SeededBug, Ticket};
 use farleaf_pool::table::NodeState;
 use farleaf_pool::{PoolFull, Priority, SpareNode, wait_for_reply};
 
@@ -89,22 +89,19 @@ impl Tree {
 
     /// Writes the part of `guard.image` that has changed, to the backup and then to the primary.
     pub(super) async fn write_difference(&self, guard: &mut Guard, difference: Option<Difference>) {
-        let pointer = guard.get_slot().pointer;
+        let (pointer, mark) = (guard.get_slot().pointer, self.mailbox.get_pending_mark());
         let Some(mut difference) = difference else {
-            return self.session.confirm_lock(&guard.lock).await;
+            self.session.confirm_lock(&guard.lock).await;
+            // Writes that cancel out change no block, but their answers show each other's effects.
+            return self.wait_for_mark(mark).await;
         };
         if self.fabric.has_bug(SeededBug("keep-moved-blocks")) {
             difference.forget_retirements();
         }
         self.session.wait_until_writable(pointer.node).await;
-        let mark = self.mailbox.get_pending_mark();
         wait_for_reply(self.session.replicate(&guard.lock, difference.list_patches(&guard.image)))
             .await;
-        // A sender runs an unmarked operation again if this worker fails.
-        if let Some(mark) = mark.filter(|_| !self.fabric.has_bug(SeededBug("publish-before-mark")))
-        {
-            wait_for_reply(mark).await;
-        }
+        self.wait_for_mark(mark).await;
         wait_for_reply(self.session.publish(&guard.lock, difference.list_patches(&guard.image)))
             .await;
         if guard.node.level > 0 {
@@ -115,6 +112,15 @@ impl Tree {
             guard.node.entries.compact();
         }
         self.update_statistics(|statistics| statistics.commits += 1);
+    }
+
+    /// Waits until `mark` is stored. Until then no effect of a delegated write may be visible, since
+    /// its sender runs it again if this worker fails.
+    async fn wait_for_mark(&self, mark: Option<Ticket>) {
+        if let Some(mark) = mark.filter(|_| !self.fabric.has_bug(SeededBug("publish-before-mark")))
+        {
+            wait_for_reply(mark).await;
+        }
     }
 
     /// Moves entries of `guard.node` to new nodes until it fits, and writes those. Returns its
