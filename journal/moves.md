@@ -13,7 +13,7 @@ real engines ran on it. A session cannot close gracefully while one of its write
 batch ended with the 300 ms timeout and a forced epoch change. The session took no new request
 during those 300 ms, and operations delegated to a waiting holder became unknown outcomes.
 
-**Run each batch between two sessions.** Chosen. `join` returns no lease in a configuration that has
+**Run each batch between two sessions.** Chosen first. `join` returns no lease in a configuration that has
 moves: the joiners copy the batch and advance. Every shard is writable in every session, so sessions
 close in a few round trips. A pause of eight stalls between batches bounds the lost time.
 
@@ -26,6 +26,10 @@ One add and one drain under load, simulated with 4 engines and 16 MiB servers, 8
 
 With real processes on a machine at load 48 on 32 cores, a 512 MiB server at 45% took its share back
 in 1.9 to 4.0 s and four batches. The longest request took 74 to 188 ms, and none failed.
+
+**Run each batch in sessions that only read.** This replaced the previous design, whose reads stopped for
+every batch. No write starts in such an epoch, so ending it costs no unknown outcome. The
+[failover entry](failover.md) has the figures.
 
 **Mirror writes to the target.** Not built. Commits would write the target, then the backup, then
 the primary, and a shard would take writes again as soon as its copy is complete. A whole drain

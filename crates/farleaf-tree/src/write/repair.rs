@@ -120,6 +120,9 @@ impl Tree {
             let end = parent.entries.len().min(start + SWEEP_CHILD_COUNT);
             if self.compact_children(&parent, start.saturating_sub(1)..end, |_| false).await {
                 backoff = Duration::ZERO;
+            } else if end - start >= SWEEP_CHILD_COUNT / 2 {
+                // Steps of this size are a third of the processor time of an idle worker.
+                backoff *= 4;
             }
             cursor = Bytes::from_slice(parent.get_child_high(end - 1));
             level += u8::from(cursor.is_empty());

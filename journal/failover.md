@@ -1,0 +1,72 @@
+# How long a lost memory server stops requests
+
+## Problem
+
+Reads should resume 200 ms after a memory server is killed and 1 s after it falls silent. They took 213 and
+950 ms in the median, and up to 3.1 s. All real figures here are from `farleaf chaos --rate 125k` on 8 cores,
+which that load keeps about 90% busy, while other work saturated the other 24. Each is the median / maximum
+of 3 to 7 faults, so small differences are noise.
+
+## Where the time went
+
+| Step after a kill | Before | After |
+| --- | --- | --- |
+| Until the next configuration is chosen | 80 to 110 ms: close the session, connect again, open a lease, wait 40 ms for the other voters, vote | 14 to 25 ms: vote under the lease that is already open |
+| Until the last worker has joined | Not logged | 20 to 70 ms more, on connections that were opened during the vote |
+| Until the backlog is gone | Reads waited behind stalled writes, and behind 200 MB of zeros | About 50 ms |
+
+## Changes, in order
+
+| Change | Reads after a kill, ms | After a pause |
+| --- | --- | --- |
+| Before | 296 / 336 | 1,170 / 1,393 |
+| Vote within the session, silence timeout of 500 ms, separate admission of reads and writes, and recovery reads only the used prefix of a lock list. These were not timed apart. | 213 / 274 | 865 / 1,008 |
+| Sessions keep reading through planned changes | 198 / 226 | |
+| Zero only the tables and lock words of a reused extent | 132 / 200 | |
+| FINAL |
+
+The simulator gives the longest read at larger sizes, with 12 servers and a light load. It models no bandwidth.
+
+| Workers | Round trip | Kill | Pause | Restart at once, with readmission |
+| --- | --- | --- | --- | --- |
+| 200 | 3 ms | 59 ms | 667 ms | 59 ms |
+| 200 | 11 ms | 228 ms | 788 ms | 226 ms |
+| 1,000 | 5 ms | 107 ms | 699 ms | Not run |
+
+A failover takes about 20 round trips, so 200 ms is out of reach at 11 ms.
+
+## The outliers
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| Reads blocked for 5 s in `successive-losses` | Writes that waited for a backup filled the one limit of running requests, until they timed out. Any stall of writes did that. | Reads and writes have a limit each: 5,287 to 388 ms. |
+| Failovers grew slower as a run went on | After a readmission most free extents had been used before, and each copy zeroed all of its extent. | See above. A checksum is bound to its pointer, so old nodes do no harm. |
+| Reads blocked for 1.2 to 1.6 s by a readmission, with 200 simulated workers | A worker closed its session and waited without one for the slowest worker, or for the takeover of a preempted proposer. | It reports that its writes are done, and keeps its session: 59 to 226 ms. |
+| A few reads waited for seconds | After 12 misses a read asks the holder, whose commits waited for a shard. | The request times out, and the reader follows the links for longer each time. |
+
+Commit `de7fcc5` was suspected, and was not tested alone. The first two causes existed before it.
+
+`chaos` saw none of the last kind, because its measures end at the first quiet 50 ms. It now also reports the
+longest read.
+
+## A slow server is not a lost one
+
+With the first version, 200 real workers evicted an overloaded server after 500 ms: it has one queue for all
+connections, so most of them saw the same gap. The timeout now follows the longest recent round trip, and an
+eviction for silence needs three quarters of the workers. That costs about 50 ms after a pause, and more when a
+compute server has failed too, since idle workers must then vote.
+
+## What failed
+
+- **Starting writes during a vote.** They were in flight when the epoch rose, and had unknown outcomes.
+- **A takeover after a random delay.** 200 workers preempted each other's ballots 74,000 times in 30 s. They now
+  take over in the order of their slots.
+- **Counting free scratch slots on any member.** A newly admitted member has none in use. Twelve epochs in 3 s
+  then took all 64 slots of the others in one simulated seed, and no worker could join to release them.
+- **A slow start for the writes of a new session**, from 128 and doubling every 100 ms. Reads after a pause went
+  from 753 / 805 to 692 / 725 ms, but tail inserts from 833 / 1,601 to 1,079 / 1,974. It was dropped.
+
+## Open
+
+After a second loss without a reserve, some shards have no backup. Their writes wait until a server returns, by
+design. Under load a few reads still wait as long, up to 3.8 s. The cause was not traced.
