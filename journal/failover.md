@@ -23,7 +23,7 @@ of 3 to 7 faults, so small differences are noise.
 | Vote within the session, silence timeout of 500 ms, separate admission of reads and writes, and recovery reads only the used prefix of a lock list. These were not timed apart. | 213 / 274 | 865 / 1,008 |
 | Sessions keep reading through planned changes | 198 / 226 | |
 | Zero only the tables and lock words of a reused extent | 132 / 200 | |
-| FINAL |
+| All changes below too, in a run of 7 minutes with every kind of fault | 92 / 106 | 800 / 875, and 891 / 992 after a cut |
 
 The simulator gives the longest read at larger sizes, with 12 servers and a light load. It models no bandwidth.
 
@@ -42,12 +42,16 @@ A failover takes about 20 round trips, so 200 ms is out of reach at 11 ms.
 | Reads blocked for 5 s in `successive-losses` | Writes that waited for a backup filled the one limit of running requests, until they timed out. Any stall of writes did that. | Reads and writes have a limit each: 5,287 to 388 ms. |
 | Failovers grew slower as a run went on | After a readmission most free extents had been used before, and each copy zeroed all of its extent. | See above. A checksum is bound to its pointer, so old nodes do no harm. |
 | Reads blocked for 1.2 to 1.6 s by a readmission, with 200 simulated workers | A worker closed its session and waited without one for the slowest worker, or for the takeover of a preempted proposer. | It reports that its writes are done, and keeps its session: 59 to 226 ms. |
-| A few reads waited for seconds | After 12 misses a read asks the holder, whose commits waited for a shard. | The request times out, and the reader follows the links for longer each time. |
+| A few reads waited for seconds | After 12 misses a read asks the holder, whose commits waited for a shard. | The request times out, and the reader follows the links for longer each time. That is only a partial fix. |
 
-Commit `de7fcc5` was suspected, and was not tested alone. The first two causes existed before it.
+Commit `de7fcc5` was suspected, and was not tested alone. None of these causes depends on it.
 
 `chaos` saw none of the last kind, because its measures end at the first quiet 50 ms. It now also reports the
 longest read.
+
+A readmission right after the re-replication stopped the writes again before their backlog had cleared, and tail
+inserts took up to 1.9 s to resume. It now waits 1.5 s unless a shard needs the server, and they took up to 0.5 s
+after a restart.
 
 ## A slow server is not a lost one
 
@@ -69,4 +73,8 @@ compute server has failed too, since idle workers must then vote.
 ## Open
 
 After a second loss without a reserve, some shards have no backup. Their writes wait until a server returns, by
-design. Under load a few reads still wait as long, up to 3.8 s. The cause was not traced.
+design. Under load a few reads still wait as long, up to 4 s. Letting them follow 1,024 links did not help, and the
+cause was not traced.
+
+A holder that is cut off for 540 ms keeps its lease. Some writes that waited for it finish only 0.4 to 1.4 s after
+the cut has healed (`--seed 12`, first fault). That cause was not traced either.

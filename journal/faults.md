@@ -51,11 +51,20 @@ of a killed compute server were free after 31 to 186 ms, and those of a paused o
 Ten processes on four cores were offered 1.5 million operations per second, and completed 367,000. No
 session was lost and the epoch stayed 1, at a p99 of 16 s.
 
+With the shorter silence timeout of the [failover entry](failover.md), 28 processes on 8 cores were offered 6 million
+operations per second of the parcel mix, and had completed 2.6 million at an offered 3.2. No session was lost and the
+epoch stayed 1.
+
 ## Idle workers
 
 An idle worker spends its time in the kernel, on frames and wake-ups. Heartbeats went from every 50 ms to
 every 150 ms, and share one wake-up with the other periodic tasks. One read per 50 ms remains, and its reply
 shows an ended lease. The sweep slows to one step per 800 ms while it finds nothing.
+
+A wake-up costs 0.3 to 0.9 ms on this virtual machine, whatever it does. So the tick later went from 50 to 100 ms,
+with a heartbeat every 200 ms, and the sweep backs off sooner after large steps. Three alternating runs of `bench
+idle --memory-servers 12` gave 2.03 to 2.32% of a core before and 1.16 to 1.33% after. The longer tick alone gave
+1.1 to 2.0% beside 1.5 to 2.4%. A busy worker looks for a planned change every 20 ms, so that it does not delay one.
 
 ## Retention
 
