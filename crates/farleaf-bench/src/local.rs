@@ -20,7 +20,7 @@ use crate::driver::Target;
 use crate::plan::Plan;
 use crate::report::Report;
 use crate::units::parse_count;
-use coordinator::Coordinator;
+use coordinator::{Coordinator, RAMP_DURATION, RAMP_SHARES};
 use deployment::{ClusterArguments, Deployment};
 use fleet::Fleet;
 
@@ -50,6 +50,11 @@ pub(crate) struct LocalArguments {
     /// highest rate within --p99
     #[arg(long, value_name = "N|max", default_value = "max", value_parser = parse_rates)]
     rate: Rates,
+    /// Before the first step, run 1 s each at 25%, 50% and 75% of its rate
+    // A start at the highest rate with cold caches can overload the cluster for the whole step
+    // (journal/rounds.md). It is off so that a run shows the cold start unless asked otherwise.
+    #[arg(long)]
+    ramp: bool,
     /// The number of generator processes [default: half the cores, at least 2]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=4096))]
     compute_servers: Option<u64>,
@@ -103,7 +108,10 @@ impl LocalArguments {
         let estimate_bytes = || match &self.rate {
             Rates::Max => sizing::estimate_search_bytes(plan),
             Rates::Steps(rates) => {
+                let ramp_seconds = RAMP_DURATION.as_secs_f64() * RAMP_SHARES.iter().sum::<f64>();
+                let ramp_count = if self.ramp { rates[0] as f64 * ramp_seconds } else { 0.0 };
                 sizing::estimate_pool_bytes(plan, rates.iter().sum::<u64>() as f64)
+                    + ramp_count * sizing::estimate_operation_bytes(plan)
             }
         };
         self.cluster.start_pool(estimate_bytes, token)
@@ -149,7 +157,12 @@ impl LocalArguments {
             Coordinator::new(&plan, &deployment, fleet, &mut report, self.output.timeline);
         match &self.rate {
             Rates::Max => coordinator.run_search()?,
-            Rates::Steps(rates) => coordinator.run_steps(rates)?,
+            Rates::Steps(rates) => {
+                if self.ramp {
+                    coordinator.run_ramp(rates[0])?;
+                }
+                coordinator.run_steps(rates)?;
+            }
         }
         let full_scan = coordinator.verify_entries()?;
         deployment.stop_resp_servers();

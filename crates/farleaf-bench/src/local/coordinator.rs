@@ -24,6 +24,10 @@ const START_DELAY_PER_PROCESS: Duration = Duration::from_micros(500);
 /// The share of the pool that a rate search fills at most.
 const MAX_FILL: f64 = 0.92;
 
+/// The probes of `--ramp`: their shares of the first rate, and the length of each.
+pub(super) const RAMP_SHARES: [f64; 3] = [0.25, 0.5, 0.75];
+pub(super) const RAMP_DURATION: Duration = Duration::from_secs(1);
+
 pub(super) struct Coordinator<'a> {
     plan: &'a Plan,
     deployment: &'a Deployment,
@@ -57,6 +61,15 @@ impl<'a> Coordinator<'a> {
             time: plan.start,
             trimmed_at: plan.start,
         }
+    }
+
+    pub(super) fn run_ramp(&mut self, rate: u64) -> Result<()> {
+        let timing = Timing { warmup: Duration::ZERO, duration: RAMP_DURATION };
+        for share in RAMP_SHARES {
+            let (_, record, summary) = self.run_step(rate as f64 * share, timing, None)?;
+            self.report.add_probe(&record, summary);
+        }
+        Ok(())
     }
 
     pub(super) fn run_steps(&mut self, rates: &[u64]) -> Result<()> {
