@@ -52,10 +52,35 @@ On the parcel mix, with 300 tails and 18 compute servers, the first version comp
 (1.18 to 1.31) with `handover` and 2.71 million (2.04 to 2.92) with `delegate`, in three alternating
 overloaded runs. The bytes per operation fell from 3,900 to 1,300.
 
+## A holder that falls behind
+
+On 64 machines, 2.2 million ops/s held, and 2.8 million fell to 1.0 million for good. The same chain explained
+inserts that failed for 90 s after a failover, when the first worker to rejoin had taken nearly all 300 tails.
+
+1. Senders took a slow holder for a stalled one, and then sent their backlogs one after another.
+2. Each backlog spanned hundreds of shed leaves, so a commit carried 1 to 3 inserts.
+3. The holder passed its lock budget and dropped even its tails. Its round trip grew, which forbade handoffs.
+
+| Change | Reason |
+| --- | --- |
+| A holder counts as stalled only if its oldest operation takes much longer than the one before | Removes step 1 |
+| A handoff names a successor, and redirects the senders there | Before, each sender read the 4 KiB leaf and tried its lock, so handoffs had to be rare. They now run at any round trip. |
+| A tail always stays locked, and requests restart in order of submission | A backlog arrives in key order, at a holder that has its leaf |
+
+They were measured together, with [those for large clusters](large-clusters.md): on 96 machines the backlog of a
+failover was gone after 7 s. Two mistakes on the way: handing off every busy leaf moved 11,000 leaves that a backlog was
+only passing through, and depots that began in one leaf shared one run, so they could not be separated.
+
+## Polling by 200 senders
+
+With one tail and more processes than cores, the holder competes with the polls of its senders. A sender whose answers
+take more than 16 round trips now pauses for a quarter of the excess. With 75 compute servers on 12 busy cores, at 50,000
+inserts/s, that cut the frames per insert from 2.3 and 2.4 to 0.9 and 1.6, and p99 from 254 and 114 ms to 121 and 59.
+The most completed fell slightly, from 182,000 and 186,000 to 169,000 and 148,000.
+
 ## What is left
 
-A run starts slowly. At 1.2 to 1.5 million ops/s, p99 in the first second was 82 to 721 ms, and three of
-eight starts at 1.5 million had writes later than 1 s. The likely cause is that the first workers to
-lock the tails keep them, and shed them only every 100 ms; cold caches add to it. This was not isolated.
-At 2 million ops/s, one start took 10 s to recover. On a single tail with 16 compute servers, two of three
-runs fell more than 1 s behind at 500,000 inserts/s, and the third held 1 million at p99 7.4 ms.
+One core commits everything for a depot. Inserts from many senders arrive out of order, so each leaf is committed
+several times. A reorder buffer at the holder would write each leaf once, for a round or two of latency. Reserving
+slots with `FAA` would remove the holder, but a lookup of a recent key would read the whole unsorted window, and
+reads already take most of the bytes. Neither is built.
