@@ -43,6 +43,7 @@ A failover takes about 20 round trips, so 200 ms is out of reach at 11 ms.
 | Failovers grew slower as a run went on | After a readmission most free extents had been used before, and each copy zeroed all of its extent. | See above. A checksum is bound to its pointer, so old nodes do no harm. |
 | Reads blocked for 1.2 to 1.6 s by a readmission, with 200 simulated workers | A worker closed its session and waited without one for the slowest worker, or for the takeover of a preempted proposer. | It reports that its writes are done, and keeps its session: 59 to 226 ms. |
 | A few reads waited for seconds | After 12 misses a read asks the holder, whose commits waited for a shard. | The request times out, and the reader follows the links for longer each time. That is only a partial fix. |
+| Writes took 0.9 to 1.9 s when their holder was cut off for 540 ms and kept its lease | Each delayed frame raised the holder's average round trip by a fifth, from 0.3 to 148 ms in all. Its waits and its admission follow that average. | A sample is bounded by the average at the time of sending: 0.67 to 0.95 s in six runs. |
 
 Commit `de7fcc5` was suspected, and was not tested alone. None of these causes depends on it.
 
@@ -75,6 +76,3 @@ compute server has failed too, since idle workers must then vote.
 After a second loss without a reserve, some shards have no backup. Their writes wait until a server returns, by
 design. Under load a few reads still wait as long, up to 4 s. Letting them follow 1,024 links did not help, and the
 cause was not traced.
-
-A holder that is cut off for 540 ms keeps its lease. Some writes that waited for it finish only 0.4 to 1.4 s after
-the cut has healed (`--seed 12`, first fault). That cause was not traced either.

@@ -96,6 +96,8 @@ struct PendingFrame {
     byte_count: usize,
     sent_at: Timestamp,
     round_number: u64,
+    /// The average round trip at `sent_at`.
+    expected_round_trip_ns: u64,
 }
 
 /// An ordered connection to one memory server.
@@ -194,6 +196,7 @@ impl Link {
             byte_count: 0,
             sent_at: Timestamp(0),
             round_number: 0,
+            expected_round_trip_ns: 0,
         }
     }
 
@@ -321,7 +324,8 @@ impl Link {
         traffic.sent_bytes += request.len() as u64;
         pending.byte_count = request.len().max(pending.reply_length.unwrap_or(0));
         pending.sent_at = self.shared.clock.now.get();
-        let round_trip = Duration::from_nanos(self.shared.round_trip_ns.get());
+        pending.expected_round_trip_ns = self.shared.round_trip_ns.get();
+        let round_trip = Duration::from_nanos(pending.expected_round_trip_ns);
         pending.round_number =
             self.shared.round.add_frame(pending.verb_count, pending.sent_at, round_trip);
         self.in_flight.borrow_mut().push_back(pending);
@@ -361,8 +365,9 @@ impl Link {
             let now = self.shared.clock.now.get();
             self.shared.peak_round_trip.add_sample(now - pending.sent_at, now);
             let average = self.shared.round_trip_ns.get();
-            // The bound keeps one pause from inflating every timeout that follows the average.
-            let sample = (now.0 - pending.sent_at.0).min(average * 8);
+            // The bound keeps one pause from inflating every timeout that follows the average,
+            // however many frames it has delayed.
+            let sample = (now.0 - pending.sent_at.0).min(pending.expected_round_trip_ns * 8);
             self.shared.round_trip_ns.set(((average * 31 + sample) / 32).max(1000));
         }
         self.reply_count.set(self.reply_count.get() + 1);
