@@ -70,7 +70,7 @@ Each round pays for 12 frames and for one commit per hot leaf, whatever its size
 
 | Change | Result | Kept |
 | --- | --- | --- |
-| Whole-program optimization: `lto = "fat"` and one codegen unit | At 6.5M ops/s with 20 unpinned compute servers, p99 24, 12 and 21 ms, against one overloaded run at 475, one at 1,262 and 106. The build takes 128 s instead of 40. | Yes |
+| Whole-program optimization: `lto = "fat"` and one codegen unit | At 6.5M ops/s with 20 unpinned compute servers, p99 24, 12 and 21 ms, against 1,262, 475 and 106. The build takes 128 s instead of 40. | Yes |
 | Reuse frame buffers, and delegate a write without copying it | Not timed alone. `Link::post` and `start_requests` had 3% and 5% of an overloaded profile. | Yes |
 | glibc's allocator or jemalloc, both on huge pages | 11.1 to 12.6 µs per operation, against 11.8 to 12.4 with mimalloc | No |
 
