@@ -71,6 +71,9 @@ They were measured together, with [those for large clusters](large-clusters.md):
 failover was gone after 7 s. Two mistakes on the way: handing off every busy leaf moved 11,000 leaves that a backlog was
 only passing through, and depots that began in one leaf shared one run, so they could not be separated.
 
+A random successor often held a hot leaf already, and had to hand one on. A holder's own writes are a sample of every
+other worker's load, so it now chooses among those that it delegates least to.
+
 ## Polling by 200 senders
 
 With one tail and more processes than cores, the holder competes with the polls of its senders. A sender whose answers

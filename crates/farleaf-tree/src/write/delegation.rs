@@ -53,6 +53,8 @@ struct Peer {
     expected_at: Timestamp,
     /// The peer has delegated something since the load was last balanced.
     is_sending: bool,
+    /// Operations sent to it since then, which are a sample of its load.
+    recent_count: u32,
     last_received_answer: u32,
     received_count: u32,
     last_sent_answer: u32,
@@ -179,6 +181,7 @@ impl Tree {
 
     #[inline]
     fn record_sent(&self, peer: &mut Peer, sent: Sent, stream_offset: u64) {
+        peer.recent_count = peer.recent_count.saturating_add(1);
         peer.sent.push_back(Some(SentOperation {
             sent,
             stream_offset,
@@ -316,8 +319,9 @@ impl Tree {
         }
     }
 
-    /// Expires hints and operations. Returns the workers that have delegated since the last call.
-    pub(super) fn tidy_delegation(self: &Rc<Self>) -> Vec<LeaseId> {
+    /// Expires hints and operations. Returns the workers that have delegated since the last call,
+    /// each with the number of operations that this one has delegated to it.
+    pub(super) fn tidy_delegation(self: &Rc<Self>) -> Vec<(LeaseId, u32)> {
         let hint_lifetime = self.get_linger() * HINT_LINGERS;
         self.delegation.hints.borrow_mut().remove_unused(self.fabric.get_time(), hint_lifetime);
         self.decline_stale_operations();
@@ -328,8 +332,9 @@ impl Tree {
             // Drops the operations that have timed out.
             peer.deferred.retain(|operation| self.set_may_apply(operation, false));
             self.send_deferred(lease, peer);
+            let recent_count = std::mem::take(&mut peer.recent_count);
             if std::mem::take(&mut peer.is_sending) && self.can_delegate_to(lease) {
-                senders.push(lease);
+                senders.push((lease, recent_count));
             }
         }
         senders
