@@ -115,8 +115,10 @@ fn a_contended_insert_takes_few_round_trips_and_bytes() {
     load.run_requests(&mut cluster, 10_000);
     let mut round_trips: Vec<_> = load.completions.iter().map(|it| it.round_trips).collect();
     round_trips.sort_unstable();
-    let (median, p99) = (round_trips[5000], round_trips[9900]);
+    // About 3% of the inserts meet a handoff, which costs up to 14 round trips more.
+    let [median, p95, p99] = [5000, 9500, 9900].map(|rank| round_trips[rank]);
     let wire_bytes = (count_bytes(&cluster) - initial_bytes) / 10_000;
-    assert!(median <= 8 && p99 <= 16 && wire_bytes <= 800, "{median}, {p99}, {wire_bytes} bytes");
+    assert!(median <= 7 && p95 <= 10 && p99 <= 24, "median {median}, p95 {p95}, p99 {p99}");
+    assert!(wire_bytes <= 800, "{wire_bytes} bytes per insert");
     cluster.finish();
 }
