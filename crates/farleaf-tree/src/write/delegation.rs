@@ -2,7 +2,6 @@
 //! them with everyone else's. No worker is assigned a range, and any worker can still take any lock.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,12 +10,12 @@ use farleaf_pool::Receiver;
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
-use super::dispatch::MAX_DETOUR_COUNT;
 use super::hints::Hints;
 use super::message::{
     Message, decode_message, encode_answer, encode_release, encode_request, encode_write,
 };
-use super::operation::{Answer, Operation, Origin, needs_lock};
+use super::operation::{Action, Answer, Operation, Origin, needs_lock};
+use super::peer::{Peer, Sent};
 use crate::key::Probe;
 use crate::pending::{Lane, RequestId};
 use crate::request::{Bytes, Cause, Response, Span};
@@ -27,38 +26,6 @@ const HINT_LINGERS: u32 = 8;
 /// Nearly every answer takes at most this long, unless the holder is overloaded.
 const USUAL_ROUND_TRIPS: u32 = 16;
 const MAX_MAILBOX_PAUSE: Duration = Duration::from_millis(8);
-
-/// An operation that awaits its answer.
-enum Sent {
-    /// The first attempt of a write, which the table of pending requests holds anyway.
-    Request(RequestId),
-    Operation(Box<Operation>),
-}
-
-struct SentOperation {
-    sent: Sent,
-    stream_offset: u64,
-    sent_at: Timestamp,
-}
-
-/// Both directions of the exchange with one other worker.
-#[derive(Default)]
-struct Peer {
-    /// Operations sent from `first_sequence` on. Answered ones are `None`, and the first is not.
-    sent: VecDeque<Option<SentOperation>>,
-    /// Writes that wait while the peer is stalled. If it fails, their outcome is still known.
-    deferred: Vec<Operation>,
-    first_sequence: u32,
-    /// The first of `sent` is not late before this time, given the latency of its predecessor.
-    expected_at: Timestamp,
-    /// The peer has delegated something since the load was last balanced.
-    is_sending: bool,
-    /// Operations sent to it since then, which are a sample of its load.
-    recent_count: u32,
-    last_received_answer: u32,
-    received_count: u32,
-    last_sent_answer: u32,
-}
 
 #[derive(Default)]
 pub(crate) struct Delegation {
@@ -108,35 +75,11 @@ impl Tree {
         }
     }
 
-    /// Sends an operation on a leaf that this worker does not hold to where a hint says, or else
-    /// returns it.
-    #[inline]
-    pub(super) fn delegate_by_hint(self: &Rc<Self>, operation: Operation) -> Option<Operation> {
-        let (now, probe) = (self.fabric.get_time(), operation.action.get_probe());
-        let mut hints = self.delegation.hints.borrow_mut();
-        let holder = match operation.origin {
-            _ if operation.is_direct || operation.detour_count >= MAX_DETOUR_COUNT => None,
-            Origin::Remote { sender, .. } => {
-                hints.find_successor(probe, now).filter(|&it| it != sender)
-            }
-            _ => hints.find_holder(probe, now),
-        };
-        drop(hints);
-        match holder {
-            Some(successor) if operation.is_remote() => {
-                return self.redirect_operation(successor, operation);
-            }
-            Some(holder) => self.delegate_operation(holder, operation),
-            None => return Some(operation),
-        }
-        None
-    }
-
     #[inline]
     pub(super) fn delegate_operation(&self, holder: LeaseId, operation: Operation) {
         let mut peers = self.delegation.peers.borrow_mut();
         let peer = peers.entry(holder).or_default();
-        if self.is_stalled(peer) && operation.is_write() {
+        if peer.is_stalled(&self.session) && operation.is_write() {
             peer.deferred.push(operation);
         } else {
             self.send_operation(holder, peer, operation);
@@ -167,7 +110,7 @@ impl Tree {
         drop(write);
         let mut peers = self.delegation.peers.borrow_mut();
         let peer = peers.entry(holder).or_default();
-        if self.is_stalled(peer) {
+        if peer.is_stalled(&self.session) {
             return false;
         }
         if pending.set_may_have_applied(id, true)
@@ -181,12 +124,7 @@ impl Tree {
 
     #[inline]
     fn record_sent(&self, peer: &mut Peer, sent: Sent, stream_offset: u64) {
-        peer.recent_count = peer.recent_count.saturating_add(1);
-        peer.sent.push_back(Some(SentOperation {
-            sent,
-            stream_offset,
-            sent_at: self.fabric.get_time(),
-        }));
+        peer.add_sent(sent, stream_offset, self.fabric.get_time());
         self.update_statistics(|statistics| statistics.delegated_sent += 1);
     }
 
@@ -196,15 +134,6 @@ impl Tree {
             Sent::Request(id) => self.create_operation(id),
             Sent::Operation(operation) => Some(*operation),
         }
-    }
-
-    /// Returns whether the answer to the oldest operation at `peer` is overdue. A holder that is only
-    /// slow does not count: its senders would resume one after another, each with a burst of keys that
-    /// are spread over the same leaves, and so with one commit per key.
-    #[inline]
-    fn is_stalled(&self, peer: &Peer) -> bool {
-        self.session.is_overdue(peer.expected_at)
-            && matches!(peer.sent.front(), Some(Some(oldest)) if self.session.is_overdue(oldest.sent_at))
     }
 
     /// Returns how long to rest between polls. When answers take far more round trips than usual, the
@@ -222,7 +151,7 @@ impl Tree {
     }
 
     fn send_deferred(&self, holder: LeaseId, peer: &mut Peer) {
-        if !peer.deferred.is_empty() && !self.is_stalled(peer) {
+        if !peer.deferred.is_empty() && !peer.is_stalled(&self.session) {
             self.fabric.count_event("delegation_resumed");
             for operation in std::mem::take(&mut peer.deferred) {
                 self.send_operation(holder, peer, operation);
@@ -242,86 +171,53 @@ impl Tree {
         was_held: bool,
         answer: &Answer,
     ) {
-        self.delegation.unanswered_count.set(self.delegation.unanswered_count.get() - 1);
+        self.delegation.unanswered_count.update(|count| count - 1);
         if let Some(peer) = self.delegation.peers.borrow_mut().get_mut(&sender) {
-            let step = sequence
-                .wrapping_sub(std::mem::replace(&mut peer.last_sent_answer, sequence))
-                as i32;
+            let step = peer.count_answer(sequence);
             self.mailbox.send(sender, |stream| encode_answer(stream, step, was_held, answer));
         }
     }
 
     #[inline]
-    fn handle_message(self: &Rc<Self>, sender: LeaseId, message: Message) {
-        let mut peers = self.delegation.peers.borrow_mut();
-        match message {
-            Message::Request(action) => {
-                let peer = peers.entry(sender).or_default();
-                let sequence = peer.received_count;
-                (peer.received_count, peer.is_sending) = (sequence.wrapping_add(1), true);
-                drop(peers);
-                self.delegation.unanswered_count.set(self.delegation.unanswered_count.get() + 1);
-                self.update_statistics(|statistics| statistics.delegated_served += 1);
-                self.delegation.served_at.set(self.fabric.get_time());
-                self.dispatch_operation(Operation::new(
-                    action,
-                    Origin::Remote {
-                        sender,
-                        sequence,
-                        was_held: false,
-                        received_at: self.fabric.get_time(),
-                    },
-                ));
-            }
-            // It has no answer, so no stream would end and remove an entry in `peers`.
-            Message::Release(pointer) => {
-                drop(peers);
-                self.request_release(pointer);
-            }
-            Message::Answer { sequence_step, was_held, answer } => {
-                let Some(peer) = peers.get_mut(&sender) else { return };
-                peer.last_received_answer =
-                    peer.last_received_answer.wrapping_add_signed(sequence_step);
-                let index = peer.last_received_answer.wrapping_sub(peer.first_sequence) as usize;
-                let Some(SentOperation { sent, sent_at, .. }) =
-                    peer.sent.get_mut(index).and_then(Option::take)
-                else {
-                    return;
-                };
-                if index == 0 {
-                    let now = self.fabric.get_time();
-                    peer.expected_at = now + (now - sent_at);
-                    self.delegation.latency.set(now - sent_at);
-                }
-                while peer.sent.pop_front_if(|sent| sent.is_none()).is_some() {
-                    peer.first_sequence = peer.first_sequence.wrapping_add(1);
-                }
-                drop(peers);
-                if let (
-                    &Sent::Request(id),
-                    true,
-                    &Answer::Written { applied, existed, previous: None },
-                ) = (&sent, was_held, &answer)
-                {
-                    let response = Response::Written { applied, existed, previous: None };
-                    return self.worker.pending.complete(id, Ok(response), None);
-                }
-                let Some(operation) = self.restore_operation(sent) else { return };
-                let (hints, probe) = (&self.delegation.hints, operation.action.get_probe());
-                if let Answer::Declined { successor } = answer {
-                    let successor = successor.filter(|&it| self.can_delegate_to(it));
-                    hints.borrow_mut().replace_holder(probe, sender, successor);
-                } else if !was_held {
-                    hints.borrow_mut().cut_hint(probe, sender);
-                }
-                self.deliver_answer(operation, answer);
-            }
+    fn handle_request(self: &Rc<Self>, sender: LeaseId, action: Action) {
+        let (delegation, received_at) = (&self.delegation, self.fabric.get_time());
+        let sequence = delegation.peers.borrow_mut().entry(sender).or_default().count_request();
+        delegation.unanswered_count.update(|count| count + 1);
+        delegation.served_at.set(received_at);
+        self.update_statistics(|statistics| statistics.delegated_served += 1);
+        let origin = Origin::Remote { sender, sequence, was_held: false, received_at };
+        self.dispatch_operation(Operation::new(action, origin));
+    }
+
+    #[inline]
+    fn handle_answer(self: &Rc<Self>, holder: LeaseId, step: i32, was_held: bool, answer: Answer) {
+        let (delegation, now) = (&self.delegation, self.fabric.get_time());
+        let take_answered = |peer: &mut Peer| peer.take_answered(step, now);
+        let answered = delegation.peers.borrow_mut().get_mut(&holder).and_then(take_answered);
+        let Some((sent, latency)) = answered else { return };
+        latency.inspect(|&latency| delegation.latency.set(latency));
+        // The usual answer changes no hint, so it needs no copy of the write.
+        if was_held
+            && let Sent::Request(id) = sent
+            && let Answer::Written { applied, existed, previous: None } = answer
+        {
+            let response = Response::Written { applied, existed, previous: None };
+            return self.worker.pending.complete(id, Ok(response), None);
         }
+        let Some(operation) = self.restore_operation(sent) else { return };
+        let probe = operation.action.get_probe();
+        if let Answer::Declined { successor } = answer {
+            let successor = successor.filter(|&it| self.can_delegate_to(it));
+            delegation.hints.borrow_mut().replace_holder(probe, holder, successor);
+        } else if !was_held {
+            delegation.hints.borrow_mut().cut_hint(probe, holder);
+        }
+        self.deliver_answer(operation, answer);
     }
 
     /// Expires hints and operations. Returns the workers that have delegated since the last call,
     /// each with the number of operations that this one has delegated to it.
-    pub(super) fn tidy_delegation(self: &Rc<Self>) -> Vec<(LeaseId, u32)> {
+    pub(super) fn expire_delegations(self: &Rc<Self>) -> Vec<(LeaseId, u32)> {
         let hint_lifetime = self.get_linger() * HINT_LINGERS;
         self.delegation.hints.borrow_mut().remove_unused(self.fabric.get_time(), hint_lifetime);
         self.decline_stale_operations();
@@ -345,7 +241,10 @@ impl Tree {
     /// given up on it, and overwrite a later write.
     fn decline_stale_operations(self: &Rc<Self>) {
         let (now, max_age) = (self.fabric.get_time(), self.worker.options.timeout / 2);
-        let is_stale = |operation: &mut Operation| matches!(operation.origin, Origin::Remote { received_at, .. } if now - received_at > max_age);
+        let is_stale = |operation: &mut Operation| match operation.origin {
+            Origin::Remote { received_at, .. } => now - received_at > max_age,
+            Origin::Request(_) | Origin::Reader(_) => false,
+        };
         for slot in self.held.slots.borrow().values() {
             for operation in slot.queue.borrow_mut().extract_if(.., is_stale) {
                 self.fabric.count_event("stale_operation_declined");
@@ -361,7 +260,14 @@ impl Receiver for Tree {
         let (mut rest, mut consumed_count) = (bytes, 0);
         while let Some(message) = decode_message(&mut rest) {
             consumed_count = bytes.len() - rest.len();
-            self.handle_message(sender, message);
+            match message {
+                Message::Request(action) => self.handle_request(sender, action),
+                // It has no answer, so no stream would end and remove an entry in `peers`.
+                Message::Release(pointer) => self.request_release(pointer),
+                Message::Answer { sequence_step, was_held, answer } => {
+                    self.handle_answer(sender, sequence_step, was_held, answer)
+                }
+            }
         }
         if let Some(peer) = self.delegation.peers.borrow_mut().get_mut(&sender) {
             self.send_deferred(sender, peer);
@@ -372,9 +278,8 @@ impl Receiver for Tree {
 
     fn handle_peer_end(self: Rc<Self>, peer: LeaseId, unmarked_offset: u64) {
         self.delegation.hints.borrow_mut().remove_holder(peer);
-        let Peer { sent, deferred, .. } =
-            self.delegation.peers.borrow_mut().remove(&peer).unwrap_or_default();
-        for SentOperation { sent, stream_offset, .. } in sent.into_iter().flatten() {
+        let mut ended = self.delegation.peers.borrow_mut().remove(&peer).unwrap_or_default();
+        for (sent, stream_offset) in ended.take_unanswered() {
             let Some(operation) = self.restore_operation(sent) else { continue };
             match operation.origin {
                 Origin::Request(id) if stream_offset < unmarked_offset => {
@@ -388,6 +293,6 @@ impl Receiver for Tree {
                 }
             }
         }
-        deferred.into_iter().for_each(|operation| self.retry_operation(operation));
+        ended.deferred.into_iter().for_each(|operation| self.retry_operation(operation));
     }
 }

@@ -16,7 +16,7 @@ use crate::tree::Tree;
 /// After this many detours an operation stops trusting the cache.
 const UNCACHED_DETOUR_COUNT: u8 = 3;
 /// After this many detours an operation is declined if it is remote, and otherwise ignores hints.
-pub(super) const MAX_DETOUR_COUNT: u8 = 12;
+const MAX_DETOUR_COUNT: u8 = 12;
 /// After this many detours an operation is not delegated. It then takes the leaf from its holder,
 /// which sends the operations of all other workers on a detour too.
 const DIRECT_DETOUR_COUNT: u8 = 48;
@@ -66,6 +66,30 @@ impl Tree {
         None
     }
 
+    /// Sends an operation on a leaf that this worker does not hold to where a hint says, or else
+    /// returns it.
+    #[inline]
+    fn delegate_by_hint(self: &Rc<Self>, operation: Operation) -> Option<Operation> {
+        let (now, probe) = (self.fabric.get_time(), operation.action.get_probe());
+        let mut hints = self.delegation.hints.borrow_mut();
+        let holder = match operation.origin {
+            _ if operation.is_direct || operation.detour_count >= MAX_DETOUR_COUNT => None,
+            Origin::Remote { sender, .. } => {
+                hints.find_successor(probe, now).filter(|&it| it != sender)
+            }
+            _ => hints.find_holder(probe, now),
+        };
+        drop(hints);
+        match holder {
+            Some(successor) if operation.is_remote() => {
+                return self.redirect_operation(successor, operation);
+            }
+            Some(holder) => self.delegate_operation(holder, operation),
+            None => return Some(operation),
+        }
+        None
+    }
+
     #[inline]
     fn enqueue_operation(self: &Rc<Self>, slot: &Rc<Slot>, mut operation: Operation) {
         // The sender of a write waits for an unwritable shard itself, and so knows the outcome.
@@ -92,7 +116,10 @@ impl Tree {
     /// written would keep every key and value that was ever sent to it.
     pub(crate) fn drop_timed_out_writes(&self) {
         self.drop_timed_out_range_deletes();
-        let is_timed_out = |operation: &mut Operation| matches!(operation.origin, Origin::Request(id) if !self.worker.pending.is_pending(id));
+        let is_timed_out = |operation: &mut Operation| match operation.origin {
+            Origin::Request(id) => !self.worker.pending.is_pending(id),
+            Origin::Reader(_) | Origin::Remote { .. } => false,
+        };
         for slot in self.held.slots.borrow().values() {
             for _ in slot.queue.borrow_mut().extract_if(.., is_timed_out) {
                 self.fabric.count_event("timed_out_write_dropped");

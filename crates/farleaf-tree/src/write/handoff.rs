@@ -28,11 +28,8 @@ impl Tree {
         loop {
             let started_at = self.fabric.get_time();
             self.session.sleep_coarsely(self.get_balance_interval() + MIN_INTERVAL).await;
-            let senders = self.tidy_delegation();
-            self.hand_off_surplus(
-                &select_less_loaded(senders),
-                self.fabric.get_time() - started_at,
-            );
+            let senders = select_less_loaded(self.expire_delegations());
+            self.hand_off_surplus(&senders, self.fabric.get_time() - started_at);
         }
     }
 
@@ -128,6 +125,6 @@ impl Tree {
 /// the least loaded worker alone would get too much.
 fn select_less_loaded(mut loads: Vec<(LeaseId, u32)>) -> Vec<LeaseId> {
     loads.sort_unstable_by_key(|&(lease, load)| (load, lease));
-    let median = loads.get(loads.len().saturating_sub(1) / 2).map_or(0, |it| it.1);
-    loads.into_iter().filter(|it| it.1 <= median).map(|it| it.0).collect()
+    let median = loads.get(loads.len().saturating_sub(1) / 2).map_or(0, |&(_, load)| load);
+    loads.into_iter().filter(|&(_, load)| load <= median).map(|(lease, _)| lease).collect()
 }

@@ -22,6 +22,7 @@ mod merge;
 mod message;
 mod operation;
 mod overflow;
+mod peer;
 pub(crate) mod post;
 mod range_delete;
 pub(crate) mod range_queue;
