@@ -57,11 +57,11 @@ impl PendingRequest {
         matches!(self.request, Request::Write(_))
     }
 
-    /// A write that is on its way is given a second timeout to arrive. Its caller then nearly always
+    /// A write in flight is given a second timeout to arrive. Its caller then nearly always
     /// learns the outcome, and cannot repeat a write that is still to take effect.
     fn get_deadline(&self, timeout: Duration) -> Timestamp {
-        let is_on_its_way = self.may_have_applied && self.is_single_write();
-        self.started_at + timeout.saturating_mul(1 + u32::from(is_on_its_way))
+        let is_in_flight = self.may_have_applied && self.is_single_write();
+        self.started_at + timeout.saturating_mul(1 + u32::from(is_in_flight))
     }
 }
 

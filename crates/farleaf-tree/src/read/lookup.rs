@@ -17,11 +17,11 @@ use crate::tree::Tree;
 
 pub(super) struct Lookup {
     pub(super) key: Bytes,
-    client: Client,
+    recipient: Recipient,
 }
 
 /// Who receives the result of a lookup.
-enum Client {
+enum Recipient {
     Request(RequestId),
     /// A caller of [`Tree::read_reference`], until it has its result.
     Repair(Box<Option<oneshot::Sender<Vec<u8>>>>),
@@ -29,7 +29,7 @@ enum Client {
 
 impl Lookup {
     pub(super) fn get_request_id(&self) -> Option<RequestId> {
-        if let Client::Request(id) = self.client { Some(id) } else { None }
+        if let Recipient::Request(id) = self.recipient { Some(id) } else { None }
     }
 }
 
@@ -39,15 +39,15 @@ impl Tree {
     pub(crate) fn start_lookup(self: &Rc<Self>, id: RequestId, key: &[u8]) {
         self.stage_reader(Job::Lookup(Lookup {
             key: copy_bytes(key),
-            client: Client::Request(id),
+            recipient: Recipient::Request(id),
         }));
     }
 
     /// Returns the stored form of the value of `key`, if it is a reference to overflow nodes.
     pub(crate) async fn read_reference(self: &Rc<Self>, key: &[u8]) -> Option<Vec<u8>> {
         let (sender, receiver) = oneshot::channel();
-        let client = Client::Repair(Box::new(Some(sender)));
-        self.stage_reader(Job::Lookup(Lookup { key: copy_bytes(key), client }));
+        let recipient = Recipient::Repair(Box::new(Some(sender)));
+        self.stage_reader(Job::Lookup(Lookup { key: copy_bytes(key), recipient }));
         self.route_reads();
         match receiver.await {
             Ok(reference) => Some(reference).filter(|reference| !reference.is_empty()),
@@ -92,14 +92,14 @@ impl Tree {
         value: Option<StoredValue<'_>>,
     ) -> Step {
         let reference = value.filter(|value| value.is_reference).map(|value| value.bytes);
-        match (&mut lookup.client, reference) {
-            (&mut Client::Request(id), None) => {
+        match (&mut lookup.recipient, reference) {
+            (&mut Recipient::Request(id), None) => {
                 self.complete_lookup(id, value.map(|value| copy_bytes(value.bytes)), progress)
             }
-            (&mut Client::Request(id), Some(reference)) => {
+            (&mut Recipient::Request(id), Some(reference)) => {
                 return Step::ReadValue(id, reference.to_vec());
             }
-            (Client::Repair(sender), _) => {
+            (Recipient::Repair(sender), _) => {
                 _ = sender.take().map(|sender| sender.send(reference.unwrap_or_default().to_vec()));
             }
         }

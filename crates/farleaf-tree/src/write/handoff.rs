@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::LeaseId;
+use farleaf_pool::layout::Pointer;
 
 use super::held::Slot;
 use super::operation::{Answer, Operation};
@@ -22,6 +23,13 @@ const MAX_INTERVAL: Duration = Duration::from_millis(250);
 const INTERVAL_ROUND_TRIPS: u32 = 16;
 /// A worker hands off runs only while it serves this many operations per second beyond its own.
 const MIN_SURPLUS_RATE: f32 = 15_000.0;
+
+/// A held leaf of a run that has a successor.
+struct HandedOffLeaf {
+    tail: Pointer,
+    successor: LeaseId,
+    span: Span,
+}
 
 impl Tree {
     pub(crate) async fn balance_delegation(self: Rc<Self>) {
@@ -41,14 +49,14 @@ impl Tree {
     fn hand_off_surplus(self: &Rc<Self>, senders: &[LeaseId], elapsed: Duration) {
         let runs = self.take_run_loads();
         let own_count = self.delegation.take_own_count();
-        let served_count: u32 = runs.iter().map(|run| run.1).sum();
+        let served_count: u32 = runs.iter().map(|(_, count)| count).sum();
         let mut surplus = served_count.saturating_sub(own_count + own_count / 4);
         let min_surplus = (MIN_SURPLUS_RATE * elapsed.as_secs_f32()) as u32;
         if surplus < min_surplus || runs.len() < 2 || senders.is_empty() {
             return;
         }
         let mut successors = senders.iter().cycle().skip(self.fabric.choose_index(senders.len()));
-        let busiest = runs.iter().max_by_key(|run| run.1).map(|run| run.0.tail);
+        let busiest = runs.iter().max_by_key(|(_, count)| count).map(|(run, _)| run.tail);
         let (low_runs, high_runs) = runs.split_at(self.fabric.choose_index(runs.len()));
         for (run, count) in high_runs.iter().chain(low_runs) {
             // Handing off a run that is larger than the surplus would only move the imbalance.
@@ -86,20 +94,19 @@ impl Tree {
 
     /// Adds one hint for the held leaves of each run that has a successor.
     fn add_successor_hints(&self, slots: &[Rc<Slot>]) {
-        let describe = |slot: &Rc<Slot>| {
-            Some((
-                slot.run.borrow().as_ref()?.tail,
-                slot.get_successor()?,
-                slot.span.borrow().clone()?,
-            ))
+        let describe_leaf = |slot: &Rc<Slot>| {
+            let (tail, successor) = (slot.run.borrow().as_ref()?.tail, slot.get_successor()?);
+            Some(HandedOffLeaf { tail, successor, span: slot.span.borrow().clone()? })
         };
-        let mut leaves: Vec<_> = slots.iter().filter_map(describe).collect();
-        leaves
-            .sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| compare_keys(&a.2.low, &b.2.low)));
+        let mut leaves: Vec<_> = slots.iter().filter_map(describe_leaf).collect();
+        leaves.sort_unstable_by(|left, right| {
+            left.tail.cmp(&right.tail).then_with(|| compare_keys(&left.span.low, &right.span.low))
+        });
         let (now, shared_for) = (self.fabric.get_time(), self.get_balance_interval());
-        for run in leaves.chunk_by(|a, b| a.0 == b.0) {
-            let span = Span { low: run[0].2.low.clone(), high: run[run.len() - 1].2.high.clone() };
-            self.delegation.hints.borrow_mut().add_hint(&span, run[0].1, now, shared_for);
+        for run in leaves.chunk_by(|left, right| left.tail == right.tail) {
+            let (first, last) = (&run[0], &run[run.len() - 1]);
+            let span = Span { low: first.span.low.clone(), high: last.span.high.clone() };
+            self.delegation.hints.borrow_mut().add_hint(&span, first.successor, now, shared_for);
         }
     }
 

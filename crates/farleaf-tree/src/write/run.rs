@@ -10,7 +10,6 @@ use farleaf_pool::layout::Pointer;
 use super::apply::Changes;
 use super::held::Guard;
 use crate::format::split::RunDensity;
-
 use crate::request::Bytes;
 use crate::tree::Tree;
 
