@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::key::compare_keys;
+use crate::key::{Probe, compare_keys};
 
 /// Byte strings up to this size are copied with one fixed-size move and a truncation, which is
 /// several times faster than a call of `memcpy`.
@@ -241,6 +241,11 @@ impl Entries {
         self.slots.partition_point(|slot| {
             is_left(&self.bytes[slot.offset as usize..][..slot.key_length as usize])
         })
+    }
+
+    /// Returns the number of ascending keys below the high fence `high`, which is empty for infinity.
+    pub(crate) fn count_below_fence(&self, high: &[u8]) -> usize {
+        self.partition_keys(|key| !Probe::at(key).is_after(high))
     }
 
     /// Searches ascending keys, as [`slice::binary_search`] does.

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use smallvec::SmallVec;
 
 use crate::entries::Entries;
-use crate::key::{compare_keys, copy_bytes, join_key};
+use crate::key::{Probe, compare_keys, copy_bytes, join_key};
 
 /// Largest key.
 pub const MAX_KEY_BYTES: usize = 256;
@@ -55,6 +55,16 @@ pub struct KeyRange {
 pub(crate) struct Span {
     pub(crate) low: Bytes,
     pub(crate) high: Bytes,
+}
+
+impl Span {
+    pub(crate) fn ends_after(&self, other: &Self) -> bool {
+        Probe::below(&self.high).is_after(&other.high)
+    }
+
+    pub(crate) fn overlaps(&self, other: &Self) -> bool {
+        !Probe::at(&self.low).is_after(&other.high) && !Probe::at(&other.low).is_after(&self.high)
+    }
 }
 
 impl KeyRange {

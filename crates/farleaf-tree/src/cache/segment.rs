@@ -9,8 +9,7 @@ use std::cmp::Ordering;
 
 use farleaf_fabric::prefetch;
 
-use super::Route;
-use crate::format::node::Child;
+use crate::format::node::{Child, Route};
 use crate::key::{
     Probe, compare_keys, copy_bytes, count_common_bytes, get_coordinate, join_key, load_word,
 };

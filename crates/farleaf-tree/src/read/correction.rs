@@ -9,9 +9,8 @@ use super::attempt::{Attempt, Reply, View};
 use super::guess::{Demand, ESTIMATE_MARGIN, Guess, GuessKind, UNKNOWN_BOTTOM};
 use super::reader::{Job, Reader, Step};
 use super::window::{ALL_UNITS, Search};
-use crate::cache::Route;
 use crate::format::block::Block;
-use crate::format::node::Child;
+use crate::format::node::{Child, Route};
 use crate::key::{Probe, interpolate};
 use crate::tree::Tree;
 

@@ -10,8 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::guess::align_extent;
 use super::window::{ALL_UNITS, Extent, Search, Window};
-use crate::cache::Route;
-use crate::format::node::{Child, ROOT};
+use crate::format::node::{Child, ROOT, Route};
 use crate::key::Probe;
 use crate::request::Bytes;
 use crate::tree::Tree;

@@ -5,9 +5,9 @@ use std::ops::Range;
 use farleaf_pool::layout::NodeId;
 
 use super::window::{ALL_UNITS, Extent};
-use crate::cache::{CachedChild, Route};
+use crate::cache::CachedChild;
 use crate::format::block::UNIT_COUNT;
-use crate::format::node::Child;
+use crate::format::node::{Child, Route};
 use crate::format::split::RUN_FILL;
 use crate::key::{OPEN_RANGE_POSITION, Probe, interpolate};
 use crate::tree::Tree;

@@ -11,7 +11,7 @@ use super::attempt::{Attempt, Reply};
 use super::guess::{Demand, Guess};
 use super::lookup::Lookup;
 use super::scan::Scan;
-use crate::cache::Route;
+use crate::format::node::Route;
 use crate::key::Probe;
 use crate::pending::RequestId;
 use crate::range_map::PREFETCH_GROUP;

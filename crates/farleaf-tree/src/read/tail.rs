@@ -12,9 +12,9 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::guess::{ESTIMATE_MARGIN, Guess, GuessKind, UNIT_SHARE, UNKNOWN_BOTTOM};
-use crate::cache::{Cache, Route};
+use crate::cache::Cache;
 use crate::format::block::{Block, UNIT_COUNT};
-use crate::format::node::Child;
+use crate::format::node::{Child, Route};
 use crate::format::split::RUN_FILL;
 use crate::key::{OPEN_RANGE_POSITION, Probe, compare_keys, count_common_bytes, get_coordinate};
 use crate::request::Bytes;

@@ -6,8 +6,7 @@ use futures::channel::oneshot;
 
 use super::held::Slot;
 use super::operation::{Action, Answer, Operation, Origin};
-use crate::cache::Route;
-use crate::format::node::Child;
+use crate::format::node::{Child, Route};
 use crate::key::Probe;
 use crate::pending::RequestId;
 use crate::request::Bytes;

@@ -9,7 +9,6 @@
 mod acquire;
 mod apply;
 mod budget;
-mod bulk;
 mod commit;
 pub(crate) mod compaction;
 pub(crate) mod delegation;
@@ -18,6 +17,7 @@ mod handoff;
 pub(crate) mod held;
 mod hints;
 mod leaf;
+mod load;
 mod merge;
 mod message;
 mod operation;

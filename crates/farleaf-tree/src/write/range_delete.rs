@@ -250,6 +250,5 @@ impl Tree {
 
 /// Returns the indexes of the keys in `[low, high)`.
 fn find_entries(entries: &Entries, low: &[u8], high: &[u8]) -> Range<usize> {
-    entries.partition_keys(|key| key < low)
-        ..entries.partition_keys(|key| !Probe::at(key).is_after(high))
+    entries.partition_keys(|key| key < low)..entries.count_below_fence(high)
 }

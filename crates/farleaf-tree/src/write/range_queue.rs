@@ -78,16 +78,6 @@ impl Pass {
     }
 }
 
-impl Span {
-    fn ends_after(&self, other: &Self) -> bool {
-        Probe::below(&self.high).is_after(&other.high)
-    }
-
-    fn overlaps(&self, other: &Self) -> bool {
-        !Probe::at(&self.low).is_after(&other.high) && !Probe::at(&other.low).is_after(&self.high)
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct RangeQueue {
     waiting: RefCell<VecDeque<RangeDelete>>,

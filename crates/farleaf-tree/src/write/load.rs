@@ -115,7 +115,7 @@ impl Load {
                 && parent.covers(probe)
             {
                 let high = parent.get_child_high(parent.find_child(probe));
-                let leaf_end = count_entries_below(input, high).min(end);
+                let leaf_end = input.count_below_fence(high).min(end);
                 ranges.push(std::mem::replace(&mut start, leaf_end)..leaf_end);
             }
             if ranges.is_empty() {
@@ -140,7 +140,7 @@ impl Load {
         let mut guard = tree.acquire_node(0, Probe::at(&key)).await;
         tree.session.wait_until_writable(guard.get_slot().pointer.node).await;
         let (merge, end, leaf_end) = self.with_input(|input| {
-            let leaf_end = count_entries_below(input, &guard.node.high);
+            let leaf_end = input.count_below_fence(&guard.node.high);
             let end = self.find_budget_end(input, indexes.start..leaf_end.min(indexes.end));
             (Merge::new(&guard.node, input, indexes.start..end), end, leaf_end)
         })?;
@@ -201,11 +201,6 @@ impl Merge {
         let hint = SplitHint { inserted: Some(first..=last), density: None, is_load: true };
         Self { entries, hint, changes }
     }
-}
-
-/// Returns the number of keys of `input` that are below the fence `high`.
-fn count_entries_below(input: &Entries, high: &[u8]) -> usize {
-    input.partition_keys(|key| !Probe::at(key).is_after(high))
 }
 
 /// Returns the first index from `start` on whose value belongs in overflow nodes.
