@@ -4,7 +4,6 @@
 //! lease is recovered like that of a crashed worker.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
@@ -16,13 +15,12 @@ use farleaf_pool::cluster::{JoinError, Joiner, Lease, SessionEnd, Supervisor};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, LocalBoxFuture, select};
-use smallvec::SmallVec;
 
 use crate::admission::{AdmissionLimit, MAX_CONGESTED_BYTES};
 use crate::cache::Cache;
 use crate::options::EngineOptions;
-use crate::pending::{Lane, PendingTable, RequestId};
-use crate::range_map::PREFETCH_GROUP;
+use crate::pending::{Lane, PendingTable};
+use crate::queues::RequestQueues;
 use crate::request::{Cause, Completion, Error, Request};
 use crate::statistics::Statistics;
 use crate::tree::{Tree, WorkerState};
@@ -67,6 +65,27 @@ struct SessionControl {
     changed: Notify,
 }
 
+impl RunningSession {
+    /// Starts the requests of `waiting` for which `admission` leaves room.
+    fn admit_requests(&self, waiting: &mut RequestQueues, admission: &mut AdmissionLimit) {
+        let (fabric, pending) = (&self.tree.fabric, &self.tree.worker.pending);
+        let (now, round_trip) = (fabric.get_time(), fabric.get_round_trip());
+        let limit = admission.update_limit(now, round_trip, pending.get_request_count());
+        let is_congested = admission.is_congested(round_trip);
+        let accepts_writes = self.supervisor.accepts_writes();
+        let count_awaited_bytes =
+            || self.lease.links.iter().map(|link| link.count_awaited_bytes()).sum::<usize>();
+        let can_start = |lane| {
+            (lane == Lane::Read || accepts_writes)
+                && pending.get_running_count(lane) < limit
+                && (!is_congested || count_awaited_bytes() < MAX_CONGESTED_BYTES)
+        };
+        while let Some(group) = waiting.pop_group(can_start) {
+            self.tree.start_requests(&group);
+        }
+    }
+}
+
 impl Drop for RunningSession {
     fn drop(&mut self) {
         // This precedes the drop of the tasks, so the unlock of an unfinished commit is never sent.
@@ -86,10 +105,7 @@ pub struct Engine {
     joiner: Rc<Joiner>,
     worker: Rc<WorkerState>,
     phase: Phase,
-    /// Indexed by [`Lane`].
-    waiting: [VecDeque<RequestId>; 2],
-    /// The lane that starts the next group of requests, if both can.
-    next_lane: Lane,
+    waiting: RequestQueues,
     admission: AdmissionLimit,
     timeout_check: Option<Sleep>,
     previous_lease: Option<LeaseId>,
@@ -113,8 +129,7 @@ impl Engine {
             joiner,
             worker,
             phase,
-            waiting: Default::default(),
-            next_lane: Lane::Read,
+            waiting: RequestQueues::default(),
             admission: AdmissionLimit::default(),
             timeout_check: None,
             previous_lease: None,
@@ -134,8 +149,8 @@ impl Engine {
         } else if pending.get_request_count() >= self.worker.options.max_pending {
             pending.refuse(tag, Error::NotApplied(Cause::Overloaded));
         } else {
-            let waiting = &mut self.waiting[Lane::for_request(&request) as usize];
-            waiting.push_back(pending.add_request(tag, request));
+            let lane = Lane::for_request(&request);
+            self.waiting.push_request(lane, pending.add_request(tag, request));
         }
     }
 
@@ -168,27 +183,7 @@ impl Engine {
                 // Replies are handled before new requests, which then see the freshest state.
                 session.tasks.poll_tasks(context);
                 pending.flush_results();
-                let (now, round_trip) = (self.fabric.get_time(), self.fabric.get_round_trip());
-                let limit =
-                    self.admission.update_limit(now, round_trip, pending.get_request_count());
-                let is_congested = self.admission.is_congested(round_trip);
-                let count_awaited_bytes = || {
-                    session.lease.links.iter().map(|link| link.count_awaited_bytes()).sum::<usize>()
-                };
-                let is_open = [true, session.supervisor.accepts_writes()];
-                while let Some(lane) =
-                    [self.next_lane, self.next_lane.get_other()].into_iter().find(|&lane| {
-                        is_open[lane as usize]
-                            && !self.waiting[lane as usize].is_empty()
-                            && pending.get_running_count(lane) < limit
-                    })
-                    && (!is_congested || count_awaited_bytes() < MAX_CONGESTED_BYTES)
-                {
-                    let waiting = &mut self.waiting[lane as usize];
-                    let group = waiting.drain(..waiting.len().min(PREFETCH_GROUP));
-                    tree.start_requests(&group.collect::<SmallVec<[_; PREFETCH_GROUP]>>());
-                    self.next_lane = lane.get_other();
-                }
+                session.admit_requests(&mut self.waiting, &mut self.admission);
                 if self.is_closing
                     && pending.get_request_count() == 0
                     && !session.control.is_finished.replace(true)
@@ -201,7 +196,7 @@ impl Engine {
                 pending.flush_results();
                 ready!(end);
                 self.phase = start_joining(&self.joiner);
-                self.waiting = self.worker.pending.reset_running().map(VecDeque::from);
+                self.waiting.replace_requests(self.worker.pending.reset_running());
                 self.worker.statistics.borrow_mut().sessions_lost += u64::from(!self.is_closing);
             }
         }
@@ -240,7 +235,7 @@ impl Engine {
             return;
         }
         if self.timeout_check.take().is_some() && pending.fail_timed_out() {
-            self.waiting.iter_mut().for_each(|ids| ids.retain(|&id| pending.is_pending(id)));
+            self.waiting.retain_requests(|id| pending.is_pending(id));
             if let Phase::Running(session) = &self.phase {
                 session.tree.drop_timed_out_writes();
             }

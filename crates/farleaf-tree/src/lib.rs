@@ -12,6 +12,7 @@ mod format;
 mod key;
 mod options;
 mod pending;
+mod queues;
 mod range_map;
 mod read;
 mod request;

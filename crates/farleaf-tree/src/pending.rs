@@ -19,8 +19,9 @@ pub(crate) struct RequestId {
 }
 
 /// Reads and writes are admitted separately, so that stalled writes block no read.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Lane {
+    #[default]
     Read,
     Write,
 }

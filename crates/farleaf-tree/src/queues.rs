@@ -1,0 +1,45 @@
+//! The requests that wait for admission, in one queue per [`Lane`].
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+
+use crate::pending::{Lane, RequestId};
+use crate::range_map::PREFETCH_GROUP;
+
+#[derive(Default)]
+pub(crate) struct RequestQueues {
+    /// Indexed by [`Lane`].
+    queues: [VecDeque<RequestId>; 2],
+    /// The lane that starts the next group, if both can.
+    next_lane: Lane,
+}
+
+impl RequestQueues {
+    #[inline]
+    pub(crate) fn push_request(&mut self, lane: Lane, id: RequestId) {
+        self.queues[lane as usize].push_back(id);
+    }
+
+    /// Removes the oldest requests of a lane for which `can_start` holds. The lanes alternate.
+    #[inline]
+    pub(crate) fn pop_group(
+        &mut self,
+        can_start: impl Fn(Lane) -> bool,
+    ) -> Option<SmallVec<[RequestId; PREFETCH_GROUP]>> {
+        let is_ready = |&lane: &Lane| !self.queues[lane as usize].is_empty() && can_start(lane);
+        let lane = [self.next_lane, self.next_lane.get_other()].into_iter().find(is_ready)?;
+        self.next_lane = lane.get_other();
+        let queue = &mut self.queues[lane as usize];
+        Some(queue.drain(..queue.len().min(PREFETCH_GROUP)).collect())
+    }
+
+    /// Replaces the queues with `ids`, which is indexed by [`Lane`].
+    pub(crate) fn replace_requests(&mut self, ids: [Vec<RequestId>; 2]) {
+        self.queues = ids.map(VecDeque::from);
+    }
+
+    pub(crate) fn retain_requests(&mut self, is_kept: impl Fn(RequestId) -> bool) {
+        self.queues.iter_mut().for_each(|queue| queue.retain(|&id| is_kept(id)));
+    }
+}
