@@ -11,10 +11,10 @@
 //!   operations. So the cost per operation is at most that bound, whatever the pipeline's length.
 
 mod combining;
+mod ranges;
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
-use std::ops::{Bound, RangeBounds};
 use std::time::Instant;
 
 use farleaf::{Bytes, Cause, Error, KeyRange, Request, Response};
@@ -23,6 +23,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
 use self::combining::{Replay, Run};
+use self::ranges::{OrderedKey, PendingRange};
 
 /// The table of chains is purged when it has this many entries and two per pending operation.
 const MIN_PURGED_CHAINS: usize = 256;
@@ -72,44 +73,6 @@ struct Operation {
     received_at: Instant,
     link: ChainLink,
     dependents: SmallVec<[Sequence; 4]>,
-}
-
-/// A key with the order of its bytes. Most comparisons end at the integer prefix.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct OrderedKey {
-    prefix: u128,
-    bytes: Bytes,
-}
-
-impl OrderedKey {
-    #[inline]
-    fn new(key: &Bytes) -> Self {
-        let prefix = key.first_chunk().copied().unwrap_or_else(|| {
-            let mut padded = [0; 16];
-            padded[..key.len()].copy_from_slice(key);
-            padded
-        });
-        Self { prefix: u128::from_be_bytes(prefix), bytes: Bytes::from_slice(key) }
-    }
-}
-
-struct PendingRange {
-    sequence: Sequence,
-    is_write: bool,
-    bounds: (Bound<OrderedKey>, Bound<OrderedKey>),
-}
-
-impl PendingRange {
-    fn starts_before_end_of(&self, other: &Self) -> bool {
-        match (&self.bounds.0, &other.bounds.1) {
-            (Bound::Unbounded, _) | (_, Bound::Unbounded) => true,
-            (Bound::Included(start), Bound::Included(end)) => start <= end,
-            (
-                Bound::Included(start) | Bound::Excluded(start),
-                Bound::Included(end) | Bound::Excluded(end),
-            ) => start < end,
-        }
-    }
 }
 
 #[derive(Default)]
@@ -309,7 +272,7 @@ impl Scheduler {
         if is_write || self.range_delete_count > 0 {
             let key = OrderedKey::new(key);
             let ranges = self.ranges.iter().filter(|range| is_write || range.is_write);
-            let overlapping = ranges.filter(|range| range.bounds.contains(&key));
+            let overlapping = ranges.filter(|range| range.contains_key(&key));
             self.scratch.extend(overlapping.map(|range| range.sequence));
             if is_write {
                 self.written_keys.push_back((sequence, key));
@@ -364,17 +327,11 @@ impl Scheduler {
 
     /// Indexes an operation on `range`, and collects its blockers in `scratch`.
     fn add_range(&mut self, sequence: Sequence, range: &KeyRange, is_write: bool) {
-        let bounds =
-            (range.start.as_ref().map(OrderedKey::new), range.end.as_ref().map(OrderedKey::new));
-        let new = PendingRange { sequence, is_write, bounds };
-        let writes = self.written_keys.iter().filter(|(_, key)| new.bounds.contains(key));
+        let new = PendingRange::new(sequence, range, is_write);
+        let writes = self.written_keys.iter().filter(|(_, key)| new.contains_key(key));
         self.scratch.extend(writes.map(|(write, _)| write));
         if is_write || self.range_delete_count > 0 {
-            let ranges = self.ranges.iter().filter(|old| {
-                (is_write || old.is_write)
-                    && old.starts_before_end_of(&new)
-                    && new.starts_before_end_of(old)
-            });
+            let ranges = self.ranges.iter().filter(|old| old.conflicts_with(&new));
             self.scratch.extend(ranges.map(|old| old.sequence));
         }
         self.range_delete_count += usize::from(is_write);

@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::ops::{Bound, RangeBounds};
 
 use farleaf::{Condition, Entries, Write};
 use fastrand::Rng;
