@@ -33,7 +33,7 @@ pub struct EngineOptions {
     /// (journal/large-clusters.md). It is off because it reads about 4 bytes per 25 entries, which
     /// a short-lived process never earns back. Turn it on in a server.
     pub preload_cache: bool,
-    /// Time after which an operation fails. A write that is already on its way by then has as long
+    /// Time after which an operation fails. A write that is in flight by then has as long
     /// again to report its outcome.
     pub timeout: Duration,
     /// Operations beyond this many pending ones are refused.

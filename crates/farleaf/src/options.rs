@@ -100,7 +100,7 @@ impl Options {
     }
 
     /// Sets the time after which an operation or a connection attempt fails. The default is 5 s.
-    /// A write that is already on its way by then has as long again to report its outcome.
+    /// A write that is in flight by then has as long again to report its outcome.
     #[must_use]
     pub fn with_timeout(mut self, timeout: Duration) -> Self {
         self.engine.timeout = timeout;

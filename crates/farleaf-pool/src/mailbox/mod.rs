@@ -15,12 +15,10 @@ mod read_ahead;
 mod ring;
 
 use std::cell::{Cell, RefCell};
-
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Notify, Ticket, Timestamp};
-
 use rustc_hash::FxHashMap;
 
 use self::outbox::Outbox;
@@ -92,6 +90,7 @@ impl Mailbox {
     }
 
     /// Returns the write of the mark that covers everything delivered so far, unless it is stored.
+    /// The receiver awaits it before a commit or an answer shows the effect of a message.
     #[inline]
     pub fn get_pending_mark(&self) -> Option<Ticket> {
         let mut mark = self.latest_mark.borrow_mut();
@@ -123,7 +122,7 @@ impl Mailbox {
         }
     }
 
-    /// Makes the mailbox rest for `pause` after each poll, and send only when it polls.
+    /// Makes the mailbox sleep for `pause` after each poll, and send only when it polls.
     pub fn set_pause(&self, pause: Duration) {
         self.pause.set(pause);
     }

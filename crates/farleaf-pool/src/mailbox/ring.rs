@@ -160,7 +160,6 @@ mod tests {
         assert_eq!(own.decode_doorbell(doorbell, position - 800), Some((ring, position)));
         assert_eq!(other.decode_doorbell(doorbell, position - 800), None);
         assert_eq!(own.decode_mark(own.encode_mark(position - 800), position), position - 800);
-
         assert_eq!(other.decode_mark(own.encode_mark(position), position), 0);
 
         let (mut chunk, mut stream) = (Vec::new(), Vec::new());

@@ -136,7 +136,7 @@ impl Tree {
         }
     }
 
-    /// Returns how long to rest between polls. When answers take far more round trips than usual, the
+    /// Returns how long to sleep between polls. When answers take far more round trips than usual, the
     /// holder is short of CPU time, and frequent polls and small chunks take still more of it. A worker
     /// that reads sends its frames anyway, and one that holds leaves must not keep their senders waiting.
     fn choose_mailbox_pause(&self) -> Duration {

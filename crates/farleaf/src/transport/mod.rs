@@ -5,7 +5,6 @@
 
 mod connection;
 mod framing;
-
 mod poller;
 mod resolver;
 mod signal;
@@ -24,7 +23,6 @@ use mio::event::Event;
 use slab::Slab;
 
 use self::connection::Connection;
-
 use self::poller::Poller;
 use self::resolver::Resolver;
 pub use self::signal::WorkerWaker;
@@ -54,7 +52,6 @@ pub struct Driver {
     spin_policy: SpinPolicy,
     /// Whether a caller waits for the replies in flight. Background traffic is not worth a busy poll.
     pub(crate) is_latency_sensitive: bool,
-
     received_at: Timestamp,
 }
 
@@ -71,7 +68,6 @@ impl Driver {
             connections: Slab::new(),
             spin_policy: SpinPolicy::default(),
             is_latency_sensitive: true,
-
             received_at: Timestamp(0),
         })
     }
