@@ -9,7 +9,7 @@ use crate::encoding::{ABSENT, Key, Namespace, decode_value, encode_value};
 use crate::history::{Clock, Condition, Operation, Outcome, Request};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Longer than the timeout of a server, so that its own verdict is recorded.
+/// Longer than twice the timeout of a server, so that its own verdict is recorded.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// A connection to one compute server. It must be dropped after an [`Outcome::NoReply`].
@@ -132,9 +132,8 @@ fn decode_reply(request: &Request, reply: Value) -> Outcome {
         (Set { condition, .. }, Value::Nil) if *condition != Condition::Always => {
             Outcome::Changed(false)
         }
-        (Delete(_), Value::Int(count @ 0..=1)) | (DeleteRange(_), Value::Int(count @ 0..)) => {
-            Outcome::Changed(count > 0)
-        }
+        (Delete(_), Value::Int(count @ 0..=1)) => Outcome::Changed(count > 0),
+        (DeleteRange(_), Value::Int(count @ 0..)) => Outcome::DeletedCount(count as u64),
         (_, reply) => Outcome::Invalid(format!("{reply:?}").chars().take(200).collect()),
     }
 }

@@ -21,6 +21,10 @@ pub const TAIL_COUNT: u8 = 4;
 pub const SHARED_PARTITION: u8 = TAIL_COUNT;
 /// The partition of keys that are used by one pipeline each.
 pub const PIPELINE_PARTITION: u8 = TAIL_COUNT + 1;
+/// The partition of keys that are inserted once, and removed only by overlapping range deletes.
+pub const RETENTION_PARTITION: u8 = TAIL_COUNT + 2;
+/// The size of a segment of that partition. Each range delete stays within one segment.
+pub const SEGMENT_KEYS: u64 = 1 << 32;
 
 const MAX_KEY_BYTES: usize = 256;
 const MAX_VALUE_BYTES: usize = 65_536;

@@ -65,8 +65,10 @@ pub enum Request {
 pub enum Outcome {
     /// The reply to `GET` or `SET ... GET`.
     Value(ValueId),
-    /// Whether a `SET` or a delete changed anything.
+    /// Whether a `SET` or a `DEL` changed anything.
     Changed(bool),
+    /// The reply to `DELRANGE`.
+    DeletedCount(u64),
     /// The entries of all pages of a scan, in the order received.
     Entries(Vec<(Key, ValueId)>),
     /// `TRYAGAIN` or `OOM`.
@@ -97,7 +99,8 @@ pub struct Operation {
 impl Operation {
     /// Returns whether the server replied without an error.
     pub fn is_acknowledged(&self) -> bool {
-        matches!(self.outcome, Outcome::Value(_) | Outcome::Changed(_) | Outcome::Entries(_))
+        use Outcome::{Changed, DeletedCount, Entries, Value};
+        matches!(self.outcome, Value(_) | Changed(_) | DeletedCount(_) | Entries(_))
     }
 
     /// Returns whether the request is a write to one key.

@@ -10,8 +10,8 @@ use fastrand::Rng;
 
 use crate::connection::Connection;
 use crate::encoding::{
-    ABSENT, Key, Namespace, PIPELINE_PARTITION, SHARED_PARTITION, TAIL_COUNT, get_partition,
-    make_key,
+    ABSENT, Key, Namespace, PIPELINE_PARTITION, RETENTION_PARTITION, SEGMENT_KEYS,
+    SHARED_PARTITION, TAIL_COUNT, get_partition, make_key,
 };
 use crate::history::{Clock, Condition, History, Operation, Outcome, Request};
 
@@ -21,6 +21,9 @@ const MAX_PIPELINE_LENGTH: usize = 8;
 /// of many keys, and the unresolved writes of each key stay few.
 const SHARED_WINDOW_KEYS: u64 = 256;
 const SHARED_WINDOW_STEP_NS: u64 = 20_000_000;
+const MAX_SINGLE_KEY_PIPELINE_LENGTH: usize = 16;
+/// The time for which all clients use one segment of the retention partition.
+const SEGMENT_STEP_NS: u64 = 100_000_000;
 
 /// The size and the seed of a workload.
 #[derive(Clone, Debug, clap::Args)]
@@ -139,7 +142,7 @@ impl Client<'_> {
     }
 
     fn generate_pipeline(&mut self) -> Vec<Request> {
-        match self.rng.u32(..100) {
+        match self.rng.u32(..120) {
             0..15 => vec![self.generate_scan()],
             15 => {
                 // Ranges this long empty whole leaves, and the nearest reach the contended one.
@@ -150,12 +153,48 @@ impl Client<'_> {
             16..20 => {
                 let sequence = self.recorder.next_value.fetch_add(1, Relaxed);
                 let key = make_key(PIPELINE_PARTITION, sequence);
-                (0..MAX_PIPELINE_LENGTH).map(|_| self.generate_access(key)).collect()
+                self.generate_accesses(key, MAX_SINGLE_KEY_PIPELINE_LENGTH)
             }
+            20..24 => {
+                // The server combines these writes while other clients change the key.
+                let key = self.choose_shared_key();
+                self.generate_accesses(key, MAX_PIPELINE_LENGTH)
+            }
+            24..40 => self.generate_retention_pipeline(),
             _ => (0..self.rng.usize(1..=MAX_PIPELINE_LENGTH))
                 .map(|_| self.generate_single_key_request())
                 .collect(),
         }
+    }
+
+    /// Returns 4 to `max_length` requests on `key`. Some expect a value that an earlier one sets.
+    fn generate_accesses(&mut self, key: Key, max_length: usize) -> Vec<Request> {
+        let mut requests = Vec::new();
+        for _ in 0..self.rng.usize(4..=max_length) {
+            let request = match self.rng.choice(requests.iter().rev().take(3)) {
+                Some(&Request::Set { value, .. }) if self.rng.bool() => {
+                    self.generate_set(key, Condition::Equals(value))
+                }
+                _ => self.generate_access(key),
+            };
+            requests.push(request);
+        }
+        requests
+    }
+
+    /// Returns inserts into the current segment, and then a range delete within it.
+    fn generate_retention_pipeline(&mut self) -> Vec<Request> {
+        let segment = self.recorder.clock.get_time_ns() / SEGMENT_STEP_NS;
+        let first = make_key(RETENTION_PARTITION, segment * SEGMENT_KEYS);
+        let mut requests = Vec::new();
+        for _ in 0..self.rng.usize(..MAX_PIPELINE_LENGTH) {
+            // Reversed bits keep the keys unique, and spread them over the segment.
+            let offset = (self.recorder.next_value.fetch_add(1, Relaxed) as u32).reverse_bits();
+            requests.push(self.generate_set(first + u64::from(offset), Condition::Always));
+        }
+        let start = first + self.rng.u64(..SEGMENT_KEYS / 2);
+        requests.push(Request::DeleteRange(start..start + self.rng.u64(..SEGMENT_KEYS / 2)));
+        requests
     }
 
     fn generate_single_key_request(&mut self) -> Request {

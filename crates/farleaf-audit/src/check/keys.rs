@@ -13,7 +13,8 @@ use crate::history::{Condition, History, Operation, Outcome, Request};
 
 /// The number of steps that a violation lists up to the contradiction.
 const CONTEXT_STEPS: usize = 12;
-/// A slower `UNKNOWN` may be the 5 s timeout of the server, after which the write can still run.
+/// A slower `UNKNOWN` may be the 5 s timeout of the server, after which a stuck commit can
+/// still finish.
 const NEAR_TIMEOUT_NS: u64 = 4_900_000_000;
 
 pub fn check_keys(history: &History, report: &mut Report) {
@@ -21,6 +22,7 @@ pub fn check_keys(history: &History, report: &mut Report) {
     report.add_count("keys", steps_by_key.len());
     for (&key, steps) in &mut steps_by_key {
         report.add_count("checked reads and writes of single keys", steps.len());
+        limit_timed_out_writes(history, steps);
         if get_partition(key) == PIPELINE_PARTITION {
             // One connection uses the key, so the request order replaces time.
             for step in steps.iter_mut() {
@@ -38,6 +40,24 @@ pub fn check_keys(history: &History, report: &mut Report) {
                 classify_contradiction(history, key, steps, &step),
                 describe_contradiction(history, key, steps, &step),
             ),
+        }
+    }
+}
+
+/// Ends each write that timed out no later than the first acknowledged write that began after it,
+/// which it must not overwrite. Its lease may have ended instead, so it keeps the 2 s of recovery.
+fn limit_timed_out_writes(history: &History, steps: &mut [Step]) {
+    for index in 0..steps.len() {
+        let operation = &history.operations[steps[index].operation_index];
+        if operation.outcome == Outcome::Unknown && steps[index].end == u64::MAX {
+            let later_writes = steps.iter().filter(|step| {
+                history.operations[step.operation_index].is_single_key_write()
+                    && !step.is_optional
+                    && step.new_value.is_some()
+                    && step.start > operation.end_ns
+            });
+            let first_end = later_writes.map(|step| step.end).min().unwrap_or(u64::MAX);
+            steps[index].end = first_end.max(operation.end_ns + LOCK_BOUND_NS);
         }
     }
 }

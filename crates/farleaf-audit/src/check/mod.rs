@@ -1,5 +1,6 @@
 //! Checks a history against each promise.
 
+mod deleted_counts;
 mod keys;
 mod register;
 #[cfg(test)]
@@ -32,6 +33,8 @@ pub enum Promise {
     ScanContents,
     /// The commands of a pipeline on one key take effect in order.
     PipelineOrder,
+    /// Overlapping range deletes together count each deleted key once.
+    DeletedCount,
     /// A failed compute server blocks the writes of the others for at most 2 s.
     LockBound,
     /// A compute server that is cut off acknowledges no write, and its writes do not apply late.
@@ -101,6 +104,7 @@ pub fn check_history(history: &History) -> Report {
         check_reply(operation, &mut report);
     }
     keys::check_keys(history, &mut report);
+    deleted_counts::check_deleted_counts(history, &mut report);
     for fault in &history.compute_faults {
         check_compute_fault(&history.operations[..history.read_back_index], fault, &mut report);
     }

@@ -2,7 +2,7 @@
 
 use super::Promise::*;
 use super::*;
-use crate::encoding::{ABSENT, Key, PIPELINE_PARTITION, ValueId, make_key};
+use crate::encoding::{ABSENT, Key, PIPELINE_PARTITION, RETENTION_PARTITION, ValueId, make_key};
 use crate::history::Condition;
 use Outcome::{Changed, Entries, NoReply, NotApplied, Unknown, Value};
 use Request::{Delete, DeleteRange, Get};
@@ -53,8 +53,10 @@ fn reports_stale_reads() {
     assert_violated(&[put.clone(), (21, 30, Get(1), Value(1))], &[Linearizability]);
     let reads = [(11, 12, Get(1), Value(3)), (13, 14, Get(1), Value(1))];
     assert_violated(&[&[put], &reads[..]].concat(), &[Linearizability]);
-    for delete in [Delete(1), DeleteRange(0..2)] {
-        let rows = [(10, 20, delete, Changed(true)), (21, 22, Get(1), Value(1))];
+    for (delete, outcome) in
+        [(Delete(1), Changed(true)), (DeleteRange(0..2), Outcome::DeletedCount(1))]
+    {
+        let rows = [(10, 20, delete, outcome), (21, 22, Get(1), Value(1))];
         assert_violated(&rows, &[Linearizability]);
     }
 }
@@ -124,6 +126,41 @@ fn reports_a_write_that_applies_after_its_lease() {
     };
     assert_violated(&make_rows(1000), &[]);
     assert_violated(&make_rows(3000), &[Fencing]);
+}
+
+#[test]
+fn reports_a_timed_out_write_that_overwrites_a_later_write() {
+    let make_rows = |final_value| {
+        [
+            (10, 10_010, make_put(1, 3), Unknown),
+            (13_000, 13_001, Get(1), Value(1)),
+            (14_000, 14_001, make_put(1, 4), Changed(true)),
+            (15_000, 15_001, Get(1), Value(4)),
+            (16_000, 16_001, Get(1), Value(final_value)),
+        ]
+    };
+    assert_violated(&make_rows(4), &[]);
+    assert_violated(&make_rows(3), &[Fencing]);
+}
+
+#[test]
+fn reports_range_deletes_that_count_a_key_twice_or_never() {
+    let key = make_key(RETENTION_PARTITION, 0);
+    let check_outcomes = |first, second, expected: &[_]| {
+        let mut history = make_history(&[
+            (10, 20, make_put(key, 3), Changed(true)),
+            (30, 40, DeleteRange(key..key + 2), first),
+            (30, 40, DeleteRange(key..key + 3), second),
+            (50, 60, make_scan(false), Entries(vec![(1, 1), (2, 2)])),
+        ]);
+        history.read_back_index -= 1;
+        assert_eq!(list_violated(&history), expected);
+    };
+    let make_count = Outcome::DeletedCount;
+    check_outcomes(make_count(0), make_count(1), &[]);
+    check_outcomes(make_count(0), Unknown, &[]);
+    check_outcomes(make_count(1), make_count(1), &[DeletedCount]);
+    check_outcomes(make_count(0), make_count(0), &[DeletedCount]);
 }
 
 #[test]

@@ -16,6 +16,8 @@ use crate::workload::Recorder;
 const LONG_FAULT: Duration = Duration::from_millis(3500);
 /// Long enough for operations to fail at the 5 s timeout of their server.
 const BEYOND_TIMEOUT: Duration = Duration::from_millis(5500);
+/// Long enough for writes that are on their way, which wait for twice the timeout, to fail too.
+const BEYOND_WRITE_TIMEOUT: Duration = Duration::from_millis(10_500);
 const FAULT_GAP: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug)]
@@ -56,7 +58,7 @@ fn generate_round(rng: &mut Rng) -> Vec<(Vec<Fault>, Duration)> {
             _ => Fault::Compute(compute, other_action),
         };
         round.push((vec![Fault::Compute(compute, action)], LONG_FAULT));
-        // These end near the timeouts for eviction (0.6 s) and for leases (1 s).
+        // These end near the timeouts for eviction (0.5 s) and for leases (1 s).
         for faults in [
             vec![Fault::Compute(compute, other_action)],
             vec![Fault::Memory(memory, action)],
@@ -68,7 +70,10 @@ fn generate_round(rng: &mut Rng) -> Vec<(Vec<Fault>, Duration)> {
     let (compute, memory) = (rng.usize(..COMPUTE_SERVER_COUNT), rng.usize(..MEMORY_SERVER_COUNT));
     round.push((vec![Fault::Link { compute, memory }], BEYOND_TIMEOUT));
     let pauses = [memory, (memory + 1) % MEMORY_SERVER_COUNT];
-    round.push((pauses.map(|index| Fault::Memory(index, Action::Pause)).into(), BEYOND_TIMEOUT));
+    round.push((
+        pauses.map(|index| Fault::Memory(index, Action::Pause)).into(),
+        BEYOND_WRITE_TIMEOUT,
+    ));
     round.push((vec![Fault::Memory(memory, Action::Kill)], Duration::ZERO));
     rng.shuffle(&mut round);
     round
