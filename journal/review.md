@@ -26,7 +26,7 @@ unwritable for a whole session, which is much longer than the waits for it were 
 
 - Reads of overflow values were in `write/`, so a lookup called into the write path. They are in
   `read/overflow.rs`. The read path now enters `write/` only when it needs a lock.
-- `write/leaf.rs` and `write/bulk.rs` each held half of the commit budget. It is in `write/budget.rs`.
+- `write/leaf.rs` and the loads each held half of the commit budget. It is in `write/budget.rs`.
 - A scan started through a function that only spawned another. Inline paths became imports, and
   `farleaf-pool` lost an unused dependency.
 - No file is above 500 lines, and no public function is without a caller. Each `unsafe` block is a
@@ -41,6 +41,34 @@ Left as it is:
 - `max_node_entries` is a public option that only tests need. With it a few hundred keys make a deep
   tree, so that splits and merges of inner nodes are common. It is off because it wastes memory.
 
+## Second review: the changes since 0.1.0
+
+It read the new read path and cache, delegation, handoff and mailboxes, rounds, suspicion, votes and planned
+changes, range deletes, loads, long scans and the RESP scheduler. Of the benchmark it read the page checks
+and the log of own writes only. It found one wrong answer.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A delegated put took effect twice: a delete found its key, and the key was present afterwards. | The put and the delete were in one batch and left an empty block unchanged. A commit without a difference only confirmed its lock, and did not wait for the mark. The holder then failed before the mark was stored, so the sender ran the put again. | That commit waits for the mark too. `a_write_that_only_a_delete_has_seen_is_applied_once` fails without it. |
+
+The wait costs a contended insert nothing measurable: over 40 simulator seeds, the mean p99 was 12.8 round
+trips with it and 12.7 without, at 710 bytes in both. The p99 of single seeds ranged from 9 to 18.
+
+- `write/delegation.rs` also kept the sequence numbers of each peer, and routed operations by hint. Those are
+  in `write/peer.rs` and `write/dispatch.rs`. Requests and answers each have a handler of their own.
+- The phase loop of the engine held the two admission queues and their alternation. They are in `queues.rs`.
+- The overlap of ranges left the RESP scheduler for `scheduler/ranges.rs`.
+- The file of loads is `write/load.rs`, since range deletes have their own. Both counted the keys below a
+  fence, which `Entries` now does.
+- The one new `unsafe` block sets an option of the allocator. No public function is without a caller.
+
+Left as it is:
+
+- A new write has two ways to its holder. `delegate_request` encodes it straight from the pending table, which
+  saves the copy above, and anything unusual falls back to `dispatch_operation`.
+- A read is a state machine over several files, which is harder to follow than one `async` function. It
+  saves a task per read ([read-path.md](read-path.md)).
+
 ## Open
 
 - **Inserts still stall a pool that has shards without a backup.** In the same pool, rounds of 12,000
@@ -49,9 +77,12 @@ Left as it is:
   once too many nodes are unposted. An allocation can also wait for such a shard, if all 16 tables
   that it probes first are in one. Abandoning those posts would keep writes going, at the price of
   ever longer chains of left links.
-- A load or a range delete that has timed out keeps its task until its shard is writable. The task
-  holds no entries, but nothing bounds the number of such tasks.
-- A read that is sent to the holder of a leaf waits behind the queued writes of that leaf, and so for
-  the backup of its shard.
-- Requests that run again after a lost session start in the order of their indexes in the pending
-  table, and not in the order of their arrival.
+- A load that has timed out keeps its task until its shard is writable. The task holds no entries, but
+  nothing bounds the number of such tasks.
+- A read that stops waiting for the holder of a leaf leaves its request behind. That request stays queued
+  while the shard is unwritable, and is still delegated and retried.
+- Compute servers of 0.1.0 and later ones share a pool without refusing each other. A later holder may write
+  an unmarked operation to the backup, and a sender of 0.1.0 takes that operation for not applied. The loss
+  of that holder and of the primary together would then apply it twice. This follows from the code, and was
+  not reproduced. Raising the wire or pool version would also refuse the running memory servers and their data.
+- One RESP connection can hold the results of 4,096 lookups, which is 256 MiB at the largest value size.
