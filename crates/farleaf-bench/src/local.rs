@@ -117,6 +117,25 @@ impl LocalArguments {
         self.cluster.start_pool(estimate_bytes, token)
     }
 
+    /// Applies `--pin` to the processes that are running.
+    fn pin_processes(&self, plan: &Plan, deployment: &Deployment, fleet: &Fleet) -> Result<()> {
+        if !self.pin {
+            return Ok(());
+        }
+        // A generator that is only a RESP client needs a fraction of a core.
+        let (clients, mut servers) = match deployment.list_process_ids("resp") {
+            resp_servers if resp_servers.is_empty() => (fleet.list_process_ids(), Vec::new()),
+            resp_servers => (resp_servers, fleet.list_process_ids()),
+        };
+        servers.extend(["memory", "valkey"].map(|role| deployment.list_process_ids(role)).concat());
+        let threads_per_generator = 1 + usize::from(self.run.driver == DriverName::Client);
+        affinity::pin_processes(
+            &clients,
+            plan.thread_count as usize * threads_per_generator,
+            &servers,
+        )
+    }
+
     pub(crate) fn run(self, token: Option<&[u8]>) -> Result<ExitCode> {
         let plan = self.create_plan().context(UsageError)?;
         let mut deployment = self.start_deployment(&plan, token)?;
@@ -129,6 +148,7 @@ impl LocalArguments {
         let mut report =
             Report::new(&plan, self.run.describe_environment(deployment.count_servers()?));
         let mut fleet = Fleet::start(deployment.get_launcher(), &plan, &target)?;
+        self.pin_processes(&plan, &deployment, &fleet)?;
         if !self.no_load {
             report.load = Some(fleet.load_entries(self.cluster.has_existing_pool())?);
         }
@@ -136,22 +156,7 @@ impl LocalArguments {
             fleet.close();
             let addresses = deployment.start_resp_servers(&plan, &pool)?;
             fleet = Fleet::start(deployment.get_launcher(), &plan, &Target::Resp(addresses))?;
-        }
-        if self.pin {
-            // A generator that is only a RESP client needs a fraction of a core.
-            let (clients, mut servers) = match self.run.driver {
-                DriverName::Resp => (deployment.list_process_ids("resp"), fleet.list_process_ids()),
-                _ => (fleet.list_process_ids(), Vec::new()),
-            };
-            servers.extend(
-                ["memory", "valkey"].map(|role| deployment.list_process_ids(role)).concat(),
-            );
-            let threads_per_generator = 1 + usize::from(self.run.driver == DriverName::Client);
-            affinity::pin_processes(
-                &clients,
-                plan.thread_count as usize * threads_per_generator,
-                &servers,
-            )?;
+            self.pin_processes(&plan, &deployment, &fleet)?;
         }
         let mut coordinator =
             Coordinator::new(&plan, &deployment, fleet, &mut report, self.output.timeline);
