@@ -1,38 +1,77 @@
-# 200 compute servers and 3 billion entries
+# 200 compute servers, 3 billion entries and 1,000 machines
 
-The [benchmarks](../docs/benchmarks.md#many-machines) describe the machines and the results. A rehearsal
-with 4 memory servers and 16 generators ran 1 million operations per second at p99 96 ms. The full
-cluster failed in ways that neither it nor the simulator had shown. No run gave a wrong answer.
+The [benchmarks](../docs/benchmarks.md#many-machines) describe the machines and the results. Clusters failed
+in ways that neither one machine nor the simulator had shown. Most changes were followed by one run, and only
+the one that has its own table was timed alone.
 
-Each fix was followed by another run of the full cluster, but none was timed alone or three times.
+## The stall after a failover
 
-## What failed
+At 1.2 million ops/s on 200 machines, some inserts failed for more than 90 s after a memory server was cut off, and
+34 generators gave up. The suspects were the shard copies: too slow, in the wrong order, or starved by retries.
+
+That was wrong. On 64 compute and 8 memory machines, counters for each second showed the 134 shards of the hot leaves
+copied within 2 s. What lasted was one holder with 16,000 leaves and 346,000 queued writes, and the same state
+appeared without any fault at 2.8 million ops/s. Senders deferred their writes once the oldest was overdue. They then
+resumed one after another, each with a burst of keys across hundreds of shed leaves, so the holder made one commit per
+one to three inserts and fell further behind. Its profile was flat.
+
+8 s at 2.8 million ops/s from a start, one run each:
+
+| Variant | Completed, ops/s | Failed attempts | Insert p99 |
+| --- | --- | --- | --- |
+| Deferral after the oldest write | 0.90M | 2.4 million | 17 s |
+| No deferral | 2.71M | 0 | 1.3 s |
+| No deferral, and at most 3,000 writes in flight per worker | 2.75M | 0 | 1.3 s |
+| No deferral, and at most 1,500 | 1.86M | 0 | 3.1 s |
+
+So a slow holder [no longer counts as stalled](hot-leaves.md), and there is no window on writes. The small
+window lets senders drift apart, which spreads their keys over more leaves: commits rose from 30,000 to 141,000 per second.
+
+## What else failed
 
 | Symptom | Cause | Change |
 | --- | --- | --- |
 | The first run collapsed. | Every cache was cold, so each lookup read 4 KiB parents. Longer frames meant more running requests, which made the frames longer still. | The round trip limits the number of running requests. A server preloads its cache. |
-| Hot leaves kept changing holders. | A holder handed off leaves by the size of its batches, which a long round trip makes large everywhere. Each new holder then did the same. | A handoff needs a rate, and senders take over one after another. |
+| Hot leaves kept changing holders. | A holder handed off leaves by the size of its batches, which a long round trip makes large everywhere. | A handoff needs a rate. |
 | 47 workers recovered the same lease. | The turns of the recoverers were shorter than one recovery at a round trip of 10 ms. | Turns scale with the round trip. |
-| After a memory server was destroyed at 2 to 2.5 million ops/s, the pool did not recover until the load stopped. This happened twice. | The links were at about 80% of their limit. The shard copies competed with the retried operations. | No request starts on a congested network while many bytes are awaited. |
+| 200 workers with cold caches evicted a memory server that was only busy. | Each had 3,600 reads outstanding, and the server answered a majority nothing for 500 ms. | A link has a window of bytes, and the silence timeout follows the peak round trip. |
+| The pool then stayed at 5 to 6 GB/s with up to 900,000 lock attempts per second. | After 12 detours an operation asked for the lock itself. That took the leaf from its holder, and sent everybody else on a detour. Each attempt read 4 KiB. | It delegates for 48 detours. A waiter polls the lock word. |
+| At 4 million ops/s, 281,000 inserts queued at one leaf. | A commit took 48 nodes, about 5,000 entries, in three or four cycles of 17 ms. | A commit takes 256 nodes. 24 memory servers then ran 6 million ops/s. |
+| 122 of 976 workers could not join within 5 s. | Probably the preloads: all ran in key order, and neighboring parents share a server. | Each starts at a random key. On 1,000 machines, whose starts were also spread over 5 s, all joined. |
+| With 1,024 workers, the last requests took 12 s while the other workers left. | Probably the listings: each change of a lease makes every worker list every member's table, 320 MB per round with 24 members. | Only the home table is followed closely. The others wait for up to 2 s, unless they are needed. |
+| Re-replication copied 6 shards per second. | A copy moves 2 MiB per two round trips, and four ran at a time. | One copy per member on a slow network: 9 per second beside 2.5 times the load. |
 
-The last change is unproven at that rate. The next fault run was at 1.2 million ops/s, and recovered
-under load.
+## Faults of the benchmark
+
+These reported wrong answers that were none:
+
+- A generator that was still in one step saw the writes of the next, and called them premature. A generator in the next
+  step missed the late writes of the others, and called them lost. Both are now judged by the whole schedule.
+- A generator gave up when one write had failed for 30 s, and its other writes could then not be verified. It now gives
+  up only when none succeeds, and names the event time up to which all are complete.
+- Three runs were misconfigured. In one, a time limit killed 8 of 100 loaders, and in one, 2 of 16 processes never
+  joined. On 1,000 machines, the final scan ran while overloaded generators were still writing, and was repeated.
 
 ## Wrong guesses
 
-- **That bytes would be the limit at every rate.** Below saturation it is frames. Each of 200 workers keeps
-  a frame in flight to each of 12 servers, and the network carries 210,000 frames per second. That makes
-  the round trip 11 ms at any rate. An insert takes 21 round trips at p99, so no rate met p99 150 ms.
-- **That the transport limit is a constant.** It was 0.32 GB/s per memory server before the load, and about
-  0.17 GB/s later on the same machines.
+- **That bytes would be the limit at every rate.** Below saturation it is frames, and the round trip is
+  `workers * members / frames per second` at any rate.
+- **That the transport limit is a constant.** For 12 memory machines it ranged from 2 to 3.85 GB/s. Two pools on separate
+  machines also slow each other: 100 workers had p99 2.4 s at 2.2 million ops/s beside a `check` of another pool.
+- **That fewer frames would help here.** With 200 workers at 2 million ops/s, insert p99 was 300 to 1,250 ms by default,
+  630 ms without [rounds](rounds.md), and 470 ms without reading rings ahead. The noise exceeds the differences.
+
+## Not built
+
+- **Writes to a shard before all of it is copied.** A marker per group would cut the urgent bytes 16 times. The
+  measurement above showed that the copies were not the first problem.
+- **Pacing the frames of workers that hold no hot leaf.** It would move the queue from the network into the worker,
+  where verbs can still join a frame. But 158 of 200 workers hold one, so by estimate only lookups would gain.
 
 ## Open
 
-- **Inserts after a failover.** In the last run, some inserts failed for more than 90 s after a memory
-  server was cut off, and 34 generators gave up. Writes to a shard wait for its new backup, and copying
-  all shards took 133 s, but a shard with waiting writers should be copied first. The cause is not known.
-  One suspect is that the backlog of late inserts takes locks directly instead of being delegated.
-- **The first 20 s** of a run at 2 million ops/s had 1.9 million failed operations, while the hot leaves
-  found their holders.
-- **Frame pacing.** Sending frames with writes first, and others less often, should shorten the round trip
-  of inserts. It is not built.
+- **A failover at 60% of the links' limit** leaves a backlog that outlasted 47 s of load: 15 million retried operations,
+  and 5.7 million that holders declined after half of the timeout. It was not traced.
+- **Overload on 1,000 machines ends sessions.** The lease of 1 s does not scale with a round trip of 60 to 250 ms.
+- **A leaf has one holder,** whose CPU time bounds the largest depot. Each poll also reads a doorbell per lease, 8 KB with 1,000.
+- **Reads at the newest keys** step left in 14% of all operations, which is the largest avoidable share of the bytes.
