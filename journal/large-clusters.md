@@ -73,5 +73,5 @@ These reported wrong answers that were none:
 - **A failover at 60% of the links' limit** leaves a backlog that outlasted 47 s of load: 15 million retried operations,
   and 5.7 million that holders declined after half of the timeout. It was not traced.
 - **Overload on 1,000 machines ends sessions.** The lease of 1 s does not scale with a round trip of 60 to 250 ms.
-- **A leaf has one holder,** whose CPU time bounds the largest depot. Each poll also reads a doorbell per lease, 8 KB with 1,000.
+- **A leaf has one holder,** which bounds the rate of the largest depot. Each poll also reads a doorbell per lease, 8 KB with 1,000.
 - **Reads at the newest keys** step left in 14% of all operations, which is the largest avoidable share of the bytes.
