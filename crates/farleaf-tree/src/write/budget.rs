@@ -26,7 +26,15 @@ impl CommitBudget {
 
 impl Tree {
     pub(super) fn get_commit_budget(&self) -> CommitBudget {
-        let node_count = MIN_NODES_PER_COMMIT.max(self.session.get_lock_budget() / 16);
+        self.create_budget(MIN_NODES_PER_COMMIT.max(self.session.get_lock_budget() / 16))
+    }
+
+    /// Loads start by contending for one leaf, so a long commit keeps the others waiting.
+    pub(super) fn get_load_budget(&self) -> CommitBudget {
+        self.create_budget(MIN_NODES_PER_COMMIT)
+    }
+
+    fn create_budget(&self, node_count: usize) -> CommitBudget {
         let entry_count = self
             .worker
             .options

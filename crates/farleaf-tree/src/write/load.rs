@@ -74,7 +74,7 @@ impl Load {
 
     /// Returns the end of the first of `indexes` that one commit may add.
     fn find_budget_end(&self, input: &Entries, indexes: Range<usize>) -> usize {
-        let mut budget = self.tree.get_commit_budget();
+        let mut budget = self.tree.get_load_budget();
         let entries = input.iterate_stored(indexes.clone());
         indexes.start
             + entries.take_while(|(key, value)| budget.admit_entry(key, value.bytes)).count()
