@@ -1,6 +1,7 @@
 //! Renews a lease on one member and detects its silence.
 
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, LeaseId, Link, Sleep};
@@ -18,6 +19,9 @@ const MIN_SILENT_ROUND_TRIPS: u32 = 20;
 const MIN_SILENT_PEAKS: u32 = 3;
 /// A longer round trip is probably a pause of this worker.
 const MAX_COUNTED_PEAK: Duration = Duration::from_secs(1);
+/// The requests of a worker that receives no replies still renew its lease, so only the worker can
+/// end it. That must happen within the 2 s bound on locks, so this timeout does not grow.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns how long a member must be silent to be suspected.
 pub(super) fn get_silence_timeout(fabric: &Fabric) -> Duration {
@@ -69,6 +73,24 @@ pub(super) async fn monitor_link(
             SessionEnd::Silent { address, duration }
         }
     }
+}
+
+/// Returns when none of `links`, which carry heartbeats, has had a reply for [`ISOLATION_TIMEOUT`]
+/// of this worker's running time.
+pub(super) async fn wait_for_isolation(
+    fabric: &Fabric,
+    lease: LeaseId,
+    links: &[Rc<Link>],
+) -> SessionEnd {
+    let count_replies = || links.iter().map(|link| link.get_reply_count()).sum::<u64>();
+    let mut duration = Duration::ZERO;
+    while duration < ISOLATION_TIMEOUT {
+        let earlier_count = count_replies();
+        wait_for_tick(fabric, lease).await;
+        duration = if count_replies() > earlier_count { Duration::ZERO } else { duration + TICK };
+    }
+    fabric.count_event("worker_isolated");
+    SessionEnd::Silent { address: links[0].get_address().to_owned(), duration }
 }
 
 /// Returns for how long frames have had no reply. It counts ticks instead of time, so that a pause

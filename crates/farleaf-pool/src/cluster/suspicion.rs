@@ -12,7 +12,7 @@ use futures::future::{Either, join_all, select};
 
 use super::contact::Contact;
 use super::error::{JoinError, SessionEnd};
-use super::heartbeat::{TICK, get_silence_timeout, sleep_in_steps};
+use super::heartbeat::{TICK, get_silence_timeout, sleep_in_steps, wait_for_isolation};
 use super::joiner::Joiner;
 use super::lease::{Lease, PartialLease};
 
@@ -30,6 +30,19 @@ enum Verdict {
 /// Sends the heartbeats of `lease`, votes against a lost member, and returns when the lease must
 /// end. It leaves the suspect, if there is one, with `joiner`.
 pub(super) async fn monitor_members(lease: &Lease, joiner: &Joiner) -> SessionEnd {
+    let isolation = pin!(wait_for_isolation(&lease.fabric, lease.id, &lease.links));
+    match select(pin!(resolve_alarms(lease, joiner)), isolation).await {
+        Either::Left((end, _)) => end,
+        Either::Right((end, _)) => {
+            joiner.record_session_end(&end);
+            joiner.clear_suspect();
+            end
+        }
+    }
+}
+
+/// Reaches a verdict on each member that fails or falls silent, until one of them ends the lease.
+async fn resolve_alarms(lease: &Lease, joiner: &Joiner) -> SessionEnd {
     // Silence is counted in whole ticks, so the alarm comes at about half of the timeout.
     let get_alarm_timeout = || (get_silence_timeout(&lease.fabric) - TICK) / 2;
     loop {

@@ -38,6 +38,36 @@ fn the_delayed_writes_of_a_fenced_worker_are_rejected() {
     assert!(unknown_count > 0, "no run held back a frame of the commit");
 }
 
+/// A stall lengthens the silence timeout of a worker, and its requests keep renewing its lease.
+#[test]
+fn a_worker_that_loses_its_replies_after_a_stall_frees_its_locks() {
+    for stall_ms in [700, 1500, 5000] {
+        let mut cluster = Cluster::new(1, ClusterOptions::default());
+        let (victim, other) = (cluster.connect_worker(), cluster.connect_worker());
+        cluster.submit(victim, create_get(b"parcel"));
+        cluster.run_verbs(victim, 1);
+        cluster.network.set_host_paused(victim, true);
+        cluster.run_for(Duration::from_millis(stall_ms));
+        cluster.network.set_host_paused(victim, false);
+        cluster.run_for(Duration::from_millis(100));
+        execute_all(&mut cluster, victim, [create_put(b"parcel", b"first")]);
+        let lease = cluster.get_lease(victim).unwrap();
+        cluster.submit(victim, create_put(b"parcel", b"second"));
+        cluster.run_verbs(victim, 1);
+
+        let cut = Cut { host: Some(victim), server: None, direction: Some(Direction::Replies) };
+        cluster.network.add_cut(cut);
+        cluster.run_for(Duration::from_millis(100));
+        assert!(cluster.list_lock_holders().contains(&lease), "no lock after {stall_ms} ms");
+        cluster.run_for(LOCK_RECOVERY_TIME - Duration::from_millis(200));
+        assert!(!cluster.list_lock_holders().contains(&lease), "a lock after {stall_ms} ms");
+        assert!(cluster.network.get_event_count("worker_isolated") > 0);
+        execute_all(&mut cluster, other, [create_put(b"parcel", b"third")]);
+        cluster.network.heal_cut(cut);
+        cluster.finish();
+    }
+}
+
 /// Returns the number of lookups that a stale worker answered from a deposed primary. With
 /// `keeps_lease` the worker notices nothing. Without, it tries to join again all the time.
 fn read_from_deposed_primaries(keeps_lease: bool, seeded_bug: Option<SeededBug>) -> usize {
