@@ -6,7 +6,7 @@ use std::time::Duration;
 use farleaf_pool::cluster::replace_server;
 use farleaf_pool::layout::{Geometry, NodeId};
 use farleaf_sim::requests::{create_delete, create_put};
-use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, Load};
+use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, Load, run_seed};
 use farleaf_tree::{Entries, Request};
 
 use crate::support::{create_key, create_options, execute_all, load_entries};
@@ -168,4 +168,9 @@ fn a_chain_of_unposted_leaves_does_not_cost_a_descent_per_leaf() {
         // A descent takes at least 6 round trips.
         assert!(round_trips <= 4 * unposted_count, "{round_trips} for {unposted_count} leaves");
     }
+}
+
+#[test]
+fn a_leaf_that_its_freeze_splits_is_frozen_before_it_is_absorbed() {
+    assert!(run_seed(1_293_826, None).event_counts.contains_key("freeze_split_node"));
 }

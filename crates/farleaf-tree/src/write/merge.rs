@@ -117,11 +117,18 @@ impl Tree {
         if self.fabric.has_bug(SeededBug("absorb-without-freeze")) {
             return Ok(Some((pointer, guard.node.clone())));
         }
-        guard.node.is_frozen = true;
-        guard.get_slot().is_frozen.set(true);
-        self.index_leaf(guard.get_slot(), &guard.node);
-        self.commit_shrunk(&mut guard).await?;
-        Ok(Some((pointer, guard.node.clone())))
+        loop {
+            guard.node.is_frozen = true;
+            guard.get_slot().is_frozen.set(true);
+            self.index_leaf(guard.get_slot(), &guard.node);
+            self.commit_shrunk(&mut guard).await?;
+            if guard.node.is_frozen {
+                return Ok(Some((pointer, guard.node.clone())));
+            }
+            // Splices can fill a leaf beyond what a new layout holds. The commit has then split
+            // it, and no part of a split is frozen.
+            self.fabric.count_event("freeze_split_node");
+        }
     }
 
     /// Runs step 3 for a frozen node that is in the way. The rest is left to its merger or the sweep.
