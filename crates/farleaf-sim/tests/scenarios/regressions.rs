@@ -174,3 +174,8 @@ fn a_chain_of_unposted_leaves_does_not_cost_a_descent_per_leaf() {
 fn a_leaf_that_its_freeze_splits_is_frozen_before_it_is_absorbed() {
     assert!(run_seed(1_293_826, None).event_counts.contains_key("freeze_split_node"));
 }
+
+#[test]
+fn a_holder_drops_the_rerouted_writes_of_a_crashed_sender() {
+    assert!(run_seed(1_191_179, None).event_counts.contains_key("stale_detour_declined"));
+}

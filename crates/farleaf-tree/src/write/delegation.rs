@@ -236,17 +236,20 @@ impl Tree {
         senders
     }
 
-    /// Returns the operations that have been queued for half of the timeout to their senders, which
-    /// send them again or fail them as not applied. Otherwise one could take effect after its sender has
-    /// given up on it, and overwrite a later write.
+    /// Returns whether `operation` is remote and must no longer be applied: its sender has ended, or
+    /// it has been here for half of the timeout. It could take effect after its sender has been
+    /// recovered or has given up on it, and overwrite a later write.
+    pub(super) fn is_stale(&self, operation: &Operation) -> bool {
+        let Origin::Remote { sender, received_at, .. } = operation.origin else { return false };
+        self.fabric.get_time() - received_at > self.worker.options.timeout / 2
+            || !self.delegation.peers.borrow().contains_key(&sender)
+    }
+
+    /// Returns the stale operations in the queues to their senders, which send them again or fail
+    /// them as not applied.
     fn decline_stale_operations(self: &Rc<Self>) {
-        let (now, max_age) = (self.fabric.get_time(), self.worker.options.timeout / 2);
-        let is_stale = |operation: &mut Operation| match operation.origin {
-            Origin::Remote { received_at, .. } => now - received_at > max_age,
-            Origin::Request(_) | Origin::Reader(_) => false,
-        };
         for slot in self.held.slots.borrow().values() {
-            for operation in slot.queue.borrow_mut().extract_if(.., is_stale) {
+            for operation in slot.queue.borrow_mut().extract_if(.., |it| self.is_stale(it)) {
                 self.fabric.count_event("stale_operation_declined");
                 let successor = slot.span.borrow().is_some().then(|| self.session.get_lease_id());
                 self.deliver_answer(operation, Answer::Declined { successor });
@@ -294,5 +297,6 @@ impl Receiver for Tree {
             }
         }
         ended.deferred.into_iter().for_each(|operation| self.retry_operation(operation));
+        self.decline_stale_operations();
     }
 }

@@ -91,6 +91,11 @@ impl Tree {
 
     #[inline]
     fn enqueue_operation(self: &Rc<Self>, slot: &Rc<Slot>, mut operation: Operation) {
+        // Rerouting a large batch through uncached parents can take seconds.
+        if operation.detour_count > 0 && self.is_stale(&operation) {
+            self.fabric.count_event("stale_detour_declined");
+            return self.deliver_answer(operation, Answer::Declined { successor: None });
+        }
         // The sender of a write waits for an unwritable shard itself, and so knows the outcome.
         if operation.is_remote()
             && (self.fabric.get_time() < slot.yield_until.get()
