@@ -54,3 +54,11 @@ buffers, and never returning memory to the kernel did not change that.
 
 `dump` took 1.0 to 4.0 s on the shared disk, with 0.5 to 0.9 s of user time. The rest is the kernel's page cache and
 the sync, so it was left alone.
+
+## Long commits
+
+Commits of up to 256 nodes, which hot leaves need on a slow network, first applied to loads too. On 32 cores, 24 pinned
+compute servers then loaded 15, 10 and 17 million entries/s, with a long tail in which most of them waited. With 48 nodes per
+commit of a load they reached 35, 25 and 17 million, on another machine of that type. All lanes start at one leaf, so the
+likely cause is the time for which each holds it. Without `--pin`, 20 compute servers load 39, 18 and 19 million, against 35,
+17 and 25 for version 0.1.0 in alternating runs: the lower CPU time above is no measured gain there.
