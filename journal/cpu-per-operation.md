@@ -58,6 +58,4 @@ scenario test bounds the round trips (38 before the fix, at most 12 after).
 
 ## Not tried
 
-- Reading the rings of busy peers speculatively, which would save 2 of an insert's 12 round trips. The
-  rate at a latency limit follows that count.
 - `io_uring`. System calls were 12 to 21% of the profile.
