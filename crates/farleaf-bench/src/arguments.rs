@@ -15,6 +15,7 @@ use crate::units::{parse_count, parse_duration, parse_event_time, parse_size};
 use crate::view::Victims;
 use crate::workload::{Mix, Workload};
 
+const DEFAULT_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Context of an error that is due to the command line. The exit status is 2.
@@ -74,9 +75,10 @@ pub(crate) struct RunArguments {
     /// Delete entries older than this many event seconds with range deletes
     #[arg(long, value_name = "SECONDS", value_parser = parse_event_time)]
     keep: Option<f64>,
-    /// A write that takes longer than this from its due time fails the run
-    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_duration)]
-    write_timeout: Duration,
+    /// A write that takes longer than this from its due time fails the run [default: 1s, or 20s
+    /// with --fault]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub(crate) write_timeout: Option<Duration>,
     /// The largest clock difference between processes [default: 1ms on one machine, else 100ms]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     clock_error: Option<Duration>,
@@ -107,11 +109,12 @@ impl RunArguments {
         clock_error: Duration,
     ) -> Result<Plan> {
         let clock_error = self.clock_error.unwrap_or(clock_error);
+        let write_timeout = self.write_timeout.unwrap_or(DEFAULT_WRITE_TIMEOUT);
         for (name, value, min) in [
             ("--duration", self.duration, Duration::from_millis(1)),
             ("--warmup", self.warmup, Duration::ZERO),
             ("--p99", self.p99, Duration::from_micros(1)),
-            ("--write-timeout", self.write_timeout, Duration::from_millis(1)),
+            ("--write-timeout", write_timeout, Duration::from_millis(1)),
             ("--clock-error", clock_error, Duration::ZERO),
         ] {
             ensure!(
@@ -144,7 +147,7 @@ impl RunArguments {
             start,
             process_count,
             thread_count: self.threads,
-            write_timeout: self.write_timeout,
+            write_timeout,
             clock_error,
             warmup: self.warmup,
             duration: self.duration,
@@ -152,6 +155,7 @@ impl RunArguments {
             retention,
             victims: Victims::default(),
             tolerates_faults: self.tolerate_faults,
+            records_intervals: false,
             max_outstanding: self.max_outstanding as usize,
             batch_interval: self.batch_interval,
         })

@@ -26,7 +26,6 @@ use crate::plan::Plan;
 use crate::record::Record;
 use crate::report::{Environment, PassReport, Report, ServerSamples};
 use crate::units::{parse_count, parse_event_time};
-use crate::view::Victims;
 
 const DEFAULT_CLOCK_ERROR: Duration = Duration::from_millis(100);
 const MAX_RESULT_BYTES: u64 = 256 << 20;
@@ -135,9 +134,7 @@ impl ProcessArguments {
             );
         }
         let mut plan = self.run.create_plan(self.entries, count, DEFAULT_CLOCK_ERROR)?;
-        let list_generators = |index| index * plan.thread_count..(index + 1) * plan.thread_count;
-        let generators = self.victims.iter().copied().flat_map(list_generators).collect();
-        plan.victims = Victims { generators, from_time: self.victims_from.unwrap_or(plan.start) };
+        plan.set_victims(&self.victims, self.victims_from.unwrap_or(plan.start));
         let mut pool = self.run.create_pool_settings(self.memory.clone());
         pool.preload_cache = matches!(self.phase, Phase::Run);
         let target = match self.run.driver {

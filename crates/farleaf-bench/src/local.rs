@@ -4,6 +4,7 @@ mod affinity;
 mod coordinator;
 pub(crate) mod deployment;
 pub(crate) mod fleet;
+mod injection;
 pub(crate) mod sizing;
 mod valkey;
 
@@ -17,7 +18,9 @@ use farleaf::WriteMode;
 
 use crate::arguments::{DriverName, OutputArguments, RunArguments, UsageError, count_cores};
 use crate::driver::Target;
+use crate::fault::{Fault, list_compute_faults, list_killed_processes, parse_fault};
 use crate::plan::Plan;
+use crate::recovery::BASELINE_PERIOD;
 use crate::report::Report;
 use crate::units::parse_count;
 use coordinator::{Coordinator, RAMP_DURATION, RAMP_SHARES};
@@ -26,6 +29,9 @@ use fleet::Fleet;
 
 /// The processes of one machine share its clock.
 pub(crate) const LOCAL_CLOCK_ERROR: Duration = Duration::from_millis(1);
+const FAULT_WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The generators keep a record for every 10 ms of a step with faults.
+const MAX_FAULT_STEP_LENGTH: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug)]
 enum Rates {
@@ -55,6 +61,10 @@ pub(crate) struct LocalArguments {
     // (journal/rounds.md). It is off so that a run shows the cold start unless asked otherwise.
     #[arg(long)]
     ramp: bool,
+    /// Inject a fault START after the warm-up and measure the recovery. KIND is compute-kill,
+    /// compute-pause, memory-kill, memory-restart or memory-pause. Repeatable
+    #[arg(long = "fault", value_name = "KIND@START[+HOLD]", value_parser = parse_fault)]
+    faults: Vec<Fault>,
     /// The number of generator processes [default: half the cores, at least 2]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=4096))]
     compute_servers: Option<u64>,
@@ -85,7 +95,10 @@ impl LocalArguments {
         let entry_count =
             self.entries.unwrap_or_else(|| sizing::choose_entry_count(&self.run.workload));
         let process_count = self.compute_servers.unwrap_or((count_cores() as u64 / 2).max(2));
-        let plan = self.run.create_plan(entry_count, process_count, LOCAL_CLOCK_ERROR)?;
+        let mut plan = self.run.create_plan(entry_count, process_count, LOCAL_CLOCK_ERROR)?;
+        if !self.faults.is_empty() {
+            self.plan_faults(&mut plan)?;
+        }
         if let Rates::Steps(rates) = &self.rate {
             plan.schedule_steps(rates, SystemTime::now())?;
         }
@@ -99,6 +112,42 @@ impl LocalArguments {
             "--driver resp allows only the default --write-mode"
         );
         Ok(plan)
+    }
+
+    fn plan_faults(&self, plan: &mut Plan) -> Result<()> {
+        ensure!(
+            matches!(&self.rate, Rates::Steps(rates) if rates.len() == 1),
+            "--fault needs a single --rate"
+        );
+        ensure!(
+            matches!(self.run.driver, DriverName::Library | DriverName::Client),
+            "--fault needs --driver library or client"
+        );
+        ensure!(
+            plan.warmup + plan.duration <= MAX_FAULT_STEP_LENGTH,
+            "--fault allows at most {MAX_FAULT_STEP_LENGTH:?} of --warmup and --duration"
+        );
+        for Fault { kind, start, .. } in &self.faults {
+            ensure!(*start < plan.duration, "{kind} starts at {start:?}, not within --duration");
+            ensure!(
+                plan.warmup + *start >= BASELINE_PERIOD,
+                "{kind} needs {BASELINE_PERIOD:?} of load before it: raise --warmup"
+            );
+        }
+        let compute_count = list_compute_faults(&self.faults).count();
+        ensure!(
+            (compute_count as u64) < plan.process_count,
+            "{compute_count} compute faults need more --compute-servers than that"
+        );
+        let memory_count = self.faults.len() - compute_count;
+        ensure!(
+            memory_count <= self.cluster.count_local_servers(),
+            "each memory fault needs a local memory server of its own"
+        );
+        (plan.tolerates_faults, plan.records_intervals) = (true, true);
+        plan.write_timeout = self.run.write_timeout.unwrap_or(FAULT_WRITE_TIMEOUT);
+        plan.set_victims(&list_killed_processes(&self.faults), plan.start);
+        Ok(())
     }
 
     fn start_deployment(&self, plan: &Plan, token: Option<&[u8]>) -> Result<Deployment> {
@@ -159,14 +208,17 @@ impl LocalArguments {
             self.pin_processes(&plan, &deployment, &fleet)?;
         }
         let mut coordinator =
-            Coordinator::new(&plan, &deployment, fleet, &mut report, self.output.timeline);
+            Coordinator::new(&plan, &mut deployment, fleet, &mut report, self.output.timeline);
         match &self.rate {
             Rates::Max => coordinator.run_search()?,
             Rates::Steps(rates) => {
                 if self.ramp {
                     coordinator.run_ramp(rates[0])?;
                 }
-                coordinator.run_steps(rates)?;
+                match &self.faults[..] {
+                    [] => coordinator.run_steps(rates)?,
+                    faults => coordinator.run_fault_step(rates[0], faults)?,
+                }
             }
         }
         let full_scan = coordinator.verify_entries()?;

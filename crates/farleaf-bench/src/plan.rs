@@ -30,6 +30,9 @@ pub(crate) struct Plan {
     pub(crate) victims: Victims,
     /// Whether an operation may fail without failing the run.
     pub(crate) tolerates_faults: bool,
+    /// Whether generators record the short intervals from which faults are measured.
+    #[serde(default)]
+    pub(crate) records_intervals: bool,
     /// Bound on the operations that one generator has started and not finished.
     pub(crate) max_outstanding: usize,
     /// A generator that gets no reply collects due operations for this long.
@@ -43,6 +46,13 @@ impl Plan {
 
     pub(crate) fn get_generator_count(&self) -> u64 {
         self.process_count * self.thread_count
+    }
+
+    /// Stops requiring the writes of the processes at `indexes` from the event time `from_time` on.
+    pub(crate) fn set_victims(&mut self, indexes: &[u64], from_time: f64) {
+        let list_generators = |index| index * self.thread_count..(index + 1) * self.thread_count;
+        let generators = indexes.iter().copied().flat_map(list_generators).collect();
+        self.victims = Victims { generators, from_time };
     }
 
     /// Returns the number of operations for which a generator prepares its tables.

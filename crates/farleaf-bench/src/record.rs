@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,8 @@ use crate::scenario::Kind;
 use crate::view::{Problem, Violation};
 
 const MAX_EXAMPLES: usize = 5;
+/// The time resolution of the measures of a fault.
+pub(crate) const INTERVAL: Duration = Duration::from_millis(10);
 
 /// Named totals of a driver, such as `frame_count`.
 pub(crate) type Counters = BTreeMap<String, u64>;
@@ -106,6 +109,33 @@ pub(crate) struct SecondRecord {
     pub(crate) failure_count: u64,
 }
 
+/// The reads or the writes that were due in one [`INTERVAL`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DueRecord {
+    pub(crate) last_end: Duration,
+    pub(crate) max_latency: Duration,
+    pub(crate) has_failure: bool,
+}
+
+impl DueRecord {
+    #[inline]
+    fn merge(&mut self, other: Self) {
+        self.last_end = self.last_end.max(other.last_end);
+        self.max_latency = self.max_latency.max(other.max_latency);
+        self.has_failure |= other.has_failure;
+    }
+}
+
+/// One [`INTERVAL`] of a step with faults, warm-up included.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct IntervalRecord {
+    /// Of the operations that ended in the interval.
+    pub(crate) latency_us: Histogram<3>,
+    pub(crate) failure_count: u64,
+    pub(crate) reads: DueRecord,
+    pub(crate) writes: DueRecord,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub(crate) findings: Findings,
@@ -116,6 +146,8 @@ pub(crate) struct Record {
     pub(crate) cpu_seconds: f64,
     pub(crate) kinds: [KindRecord; Kind::VARIANT_COUNT],
     pub(crate) timeline: Vec<SecondRecord>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) intervals: Vec<IntervalRecord>,
     pub(crate) counters: Counters,
     /// For each generator, the operations that it committed for others.
     pub(crate) served_counts: Vec<u64>,
@@ -137,6 +169,26 @@ impl Record {
         latencies.into_iter().max().unwrap_or(0) as f64 / 1e6
     }
 
+    /// Adds an attempt that was due at `due_at` and ended at `now`, in seconds of the step.
+    #[inline]
+    pub(crate) fn add_to_intervals(&mut self, is_read: bool, due_at: f64, now: f64, is_ok: bool) {
+        let [due_us, end_us] = [due_at.min(now), now].map(|seconds| (seconds * 1e6) as u64);
+        let [due_index, end_index] =
+            [due_us, end_us].map(|us| (us / INTERVAL.as_micros() as u64) as usize);
+        if self.intervals.len() <= end_index {
+            self.intervals.resize_with(end_index + 1, IntervalRecord::default);
+        }
+        if is_ok {
+            self.intervals[end_index].latency_us.record(end_us - due_us);
+        } else {
+            self.intervals[end_index].failure_count += 1;
+        }
+        let IntervalRecord { reads, writes, .. } = &mut self.intervals[due_index];
+        let [last_end, max_latency] = [end_us, end_us - due_us].map(Duration::from_micros);
+        let class = if is_read { reads } else { writes };
+        class.merge(DueRecord { last_end, max_latency, has_failure: !is_ok });
+    }
+
     pub(crate) fn merge(&mut self, other: Self) {
         self.findings.merge(other.findings);
         self.entry_count += other.entry_count;
@@ -151,6 +203,14 @@ impl Record {
         for (second, added) in self.timeline.iter_mut().zip(&other.timeline) {
             second.latency_us.merge(&added.latency_us);
             second.failure_count += added.failure_count;
+        }
+        let length = self.intervals.len().max(other.intervals.len());
+        self.intervals.resize_with(length, IntervalRecord::default);
+        for (interval, added) in self.intervals.iter_mut().zip(&other.intervals) {
+            interval.latency_us.merge(&added.latency_us);
+            interval.failure_count += added.failure_count;
+            interval.reads.merge(added.reads);
+            interval.writes.merge(added.writes);
         }
         for (name, count) in other.counters {
             *self.counters.entry(name).or_default() += count;

@@ -1,5 +1,6 @@
 //! The result of a benchmark, as JSON and as text. docs/workloads.md defines each field.
 
+mod fault;
 mod text;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use crate::plan::Plan;
 use crate::record::{KindRecord, Record};
 use crate::scenario::Kind;
 use crate::search::Verdict;
+pub(crate) use fault::{FaultReport, Injection, measure_faults};
 
 pub(crate) type ByKind = BTreeMap<Kind, f64>;
 /// CPU seconds by role.
@@ -150,6 +152,8 @@ pub(crate) struct Report {
     check: Option<CheckReport>,
     pub(crate) is_limited_by_capacity: bool,
     pub(crate) missing_processes: Vec<u64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) faults: Vec<FaultReport>,
     steps: Vec<StepReport>,
     probes: Vec<StepReport>,
     /// Descriptions of the first errors.
@@ -176,6 +180,7 @@ impl Report {
             check: None,
             is_limited_by_capacity: false,
             missing_processes: Vec::new(),
+            faults: Vec::new(),
             steps: Vec::new(),
             probes: Vec::new(),
             errors: Vec::new(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use farleaf::admin::{self, AdminError, MemberState, Status};
+use farleaf_bench::recovery::BASELINE_PERIOD;
 
 use crate::Settings;
 use crate::audit::{Auditor, MAX_VIOLATIONS};
@@ -13,7 +14,7 @@ use crate::cluster::Cluster;
 use crate::faults::{Fault, Schedule, Step};
 use crate::locks::LockSampler;
 use crate::recorder::Recorder;
-use crate::recovery::{BASELINE_PERIOD, measure_recovery};
+use crate::recovery::measure_recovery;
 use crate::report::FaultRecord;
 
 /// The cluster must recover from any fault within this time, without an operator.

@@ -2,16 +2,10 @@
 
 use std::time::Duration;
 
+use farleaf_bench::recovery::{BLOCKED_LATENCY, Span, Throughput, measure_blocked_time};
+
 use crate::workload::Class;
 
-/// An operation is *blocked* if it fails or takes longer than this.
-const BLOCKED_LATENCY: Duration = Duration::from_millis(50);
-/// Throughput is counted in intervals of this length.
-const RATE_INTERVAL: Duration = Duration::from_millis(100);
-/// The time before a fault in which the normal throughput is measured. Throughput has recovered
-/// when it stays at [`RECOVERED_RATE_RATIO`] for as long.
-pub(crate) const BASELINE_PERIOD: Duration = Duration::from_millis(500);
-const RECOVERED_RATE_RATIO: f64 = 0.8;
 const WRITE_CLASSES: &[Class] = &[Class::TailInsert, Class::OtherWrite];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +25,17 @@ pub(crate) struct Sample {
     pub(crate) outcome: Outcome,
 }
 
+impl Sample {
+    fn get_span(&self) -> Span {
+        let Self { start, end, outcome, .. } = *self;
+        Span {
+            start,
+            end,
+            is_blocked: outcome != Outcome::Succeeded || end - start > BLOCKED_LATENCY,
+        }
+    }
+}
+
 /// The effect of one fault on the survivors. Times run from the start of the fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Recovery {
@@ -47,7 +52,7 @@ pub(crate) struct Recovery {
 }
 
 /// `starts` holds the start of each part of a fault, and `samples` are the survivors' operations
-/// from [`BASELINE_PERIOD`] before the first. A blocked time is the longest after any part.
+/// from `BASELINE_PERIOD` before the first. A blocked time is the longest after any part.
 pub(crate) fn measure_recovery(mut samples: Vec<Sample>, starts: &[Duration]) -> Recovery {
     let fault_start = starts[0];
     samples.sort_unstable_by_key(|sample| sample.start);
@@ -56,58 +61,25 @@ pub(crate) fn measure_recovery(mut samples: Vec<Sample>, starts: &[Duration]) ->
         samples.iter().filter(is_selected).filter(|sample| sample.end >= fault_start)
     };
     let measure_longest = |classes| {
-        let times = starts.iter().map(|&start| measure_blocked_time(select(classes), start));
+        let times = starts
+            .iter()
+            .map(|&start| measure_blocked_time(select(classes).map(Sample::get_span), start));
         times.fold(Duration::ZERO, Duration::max)
     };
     let measure_stall =
         |classes| select(classes).map(|it| it.end - it.start).max().unwrap_or_default();
+    let successes = samples.iter().filter(|sample| sample.outcome == Outcome::Succeeded);
+    let completions = successes.map(|sample| (sample.end, 1));
     Recovery {
         writes_resume: measure_longest(WRITE_CLASSES),
         reads_resume: measure_longest(&[Class::Read]),
         tail_inserts_resume: measure_longest(&[Class::TailInsert]),
-        throughput_recovers: measure_throughput_recovery(&samples, fault_start),
+        throughput_recovers: Throughput::count_completions(completions, fault_start)
+            .measure_recovery_time(),
         max_write_stall: measure_stall(WRITE_CLASSES),
         max_read_stall: measure_stall(&[Class::Read]),
         unknown_outcome_count: samples.iter().filter(|s| s.outcome == Outcome::Unknown).count(),
     }
-}
-
-/// Returns the time until the operations that were pending at `fault_start` had finished, extended
-/// by every blocked operation that started less than [`BLOCKED_LATENCY`] after that, and so on.
-fn measure_blocked_time<'a>(
-    samples_by_start: impl Iterator<Item = &'a Sample>,
-    fault_start: Duration,
-) -> Duration {
-    let mut blocked_until = fault_start;
-    for sample in samples_by_start {
-        if sample.start > blocked_until + BLOCKED_LATENCY {
-            break;
-        }
-        let is_blocked =
-            sample.outcome != Outcome::Succeeded || sample.end - sample.start > BLOCKED_LATENCY;
-        if is_blocked || sample.start <= fault_start {
-            blocked_until = blocked_until.max(sample.end);
-        }
-    }
-    blocked_until - fault_start
-}
-
-fn measure_throughput_recovery(samples: &[Sample], fault_start: Duration) -> Duration {
-    let window_length = BASELINE_PERIOD.div_duration_f64(RATE_INTERVAL) as usize;
-    let origin = fault_start.saturating_sub(BASELINE_PERIOD);
-    let mut counts = vec![0_u32; window_length];
-    for sample in samples.iter().filter(|sample| sample.outcome == Outcome::Succeeded) {
-        if let Some(elapsed) = sample.end.checked_sub(origin) {
-            let index = (elapsed.as_nanos() / RATE_INTERVAL.as_nanos()) as usize;
-            counts.resize(counts.len().max(index + 1), 0);
-            counts[index] += 1;
-        }
-    }
-    let (before, after) = counts.split_at(window_length);
-    let baseline = f64::from(before.iter().sum::<u32>()) / window_length as f64;
-    let is_recovered = |count: &u32| f64::from(*count) >= baseline * RECOVERED_RATE_RATIO;
-    let index = after.windows(window_length).position(|window| window.iter().all(is_recovered));
-    RATE_INTERVAL * index.unwrap_or(after.len()) as u32
 }
 
 #[cfg(test)]

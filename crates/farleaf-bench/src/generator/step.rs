@@ -375,11 +375,20 @@ impl<'a> StepRunner<'a> {
         let latency_us = ((self.now - due_at) * 1e6) as u32;
         if kind != Kind::Trim {
             self.get_current_second().latency_us.record(latency_us.into());
+            self.record_attempt(kind, due_at, true);
         }
         if self.is_timed {
             let record = &mut self.record.kinds[kind as usize];
             record.latency_us.record(latency_us.into());
             record.round_trips.record(round_trips.into());
+        }
+    }
+
+    #[inline]
+    fn record_attempt(&mut self, kind: Kind, due_at: f64, is_ok: bool) {
+        if self.generator.plan.records_intervals {
+            let is_read = matches!(kind, Kind::Lookup | Kind::Scan);
+            self.record.add_to_intervals(is_read, due_at, self.now, is_ok);
         }
     }
 
@@ -392,8 +401,9 @@ impl<'a> StepRunner<'a> {
     #[cold]
     fn handle_failure(&mut self, tag: usize, error: &Error) -> Result<()> {
         self.get_current_second().failure_count += 1;
+        let kind = self.pending[tag].operation.get_kind();
+        self.record_attempt(kind, self.pending[tag].due_at, false);
         let pending = &mut self.pending[tag];
-        let kind = pending.operation.get_kind();
         self.record.findings.add_failure(kind, error);
         if pending.operation.is_read() {
             self.remove_pending(tag);

@@ -3,14 +3,15 @@
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
+use crate::launcher::Process;
+
 /// Gives each of `clients` `cores_per_client` cores of its own, and spreads `servers` over the rest.
 pub(super) fn pin_processes(
     clients: &[u32],
     cores_per_client: usize,
     servers: &[u32],
 ) -> Result<()> {
-    let allowed = sched_getaffinity(None)?;
-    let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    let cores = list_cores(None)?;
     let client_core_count = clients.len() * cores_per_client;
     let needed_count = client_core_count + usize::from(!servers.is_empty());
     ensure!(
@@ -25,6 +26,19 @@ pub(super) fn pin_processes(
     client_shares.chain(server_shares).try_for_each(|(&process_id, cores)| {
         pin_threads(process_id, cores).with_context(|| format!("cannot pin process {process_id}"))
     })
+}
+
+/// Returns a function that pins the successor of `process` to the cores that `process` has now.
+pub(super) fn preserve_cores(
+    process: &Process,
+) -> Result<impl FnOnce(&Process) -> Result<()> + use<>> {
+    let cores = list_cores(Pid::from_raw(process.get_id() as i32))?;
+    Ok(move |successor: &Process| pin_threads(successor.get_id(), &cores))
+}
+
+fn list_cores(process_id: Option<Pid>) -> Result<Vec<usize>> {
+    let allowed = sched_getaffinity(process_id)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
 }
 
 fn pin_threads(process_id: u32, cores: &[usize]) -> Result<()> {
@@ -46,7 +60,6 @@ mod tests {
     use std::process::Command;
 
     use super::*;
-    use crate::launcher::Process;
 
     #[test]
     fn a_client_and_a_server_get_disjoint_cores() {

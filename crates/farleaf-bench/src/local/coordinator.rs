@@ -7,13 +7,15 @@ use anyhow::{Result, ensure};
 
 use super::deployment::Deployment;
 use super::fleet::Fleet;
+use super::injection::inject_faults;
 use super::sizing::estimate_operation_bytes;
+use crate::fault::Fault;
 use crate::generator::Command;
 use crate::pace::{Pace, Step};
 use crate::plan::Plan;
 use crate::progress::Progress;
 use crate::record::Record;
-use crate::report::{Report, ServerSamples, StepReport};
+use crate::report::{Report, ServerSamples, StepReport, measure_faults};
 use crate::search::{Timing, Verdict, search_rate};
 use crate::units::format_count;
 use crate::workload::Mix;
@@ -30,7 +32,7 @@ pub(super) const RAMP_DURATION: Duration = Duration::from_secs(1);
 
 pub(super) struct Coordinator<'a> {
     plan: &'a Plan,
-    deployment: &'a Deployment,
+    deployment: &'a mut Deployment,
     fleet: Fleet,
     report: &'a mut Report,
     samples_usage: bool,
@@ -40,14 +42,14 @@ pub(super) struct Coordinator<'a> {
     trimmed_at: f64,
 }
 
-fn sleep_until(time: SystemTime) {
+pub(super) fn sleep_until(time: SystemTime) {
     thread::sleep(time.duration_since(SystemTime::now()).unwrap_or_default());
 }
 
 impl<'a> Coordinator<'a> {
     pub(super) fn new(
         plan: &'a Plan,
-        deployment: &'a Deployment,
+        deployment: &'a mut Deployment,
         fleet: Fleet,
         report: &'a mut Report,
         samples_usage: bool,
@@ -78,6 +80,22 @@ impl<'a> Coordinator<'a> {
             let (step, record, summary) = self.run_step(rate as f64, timing, None)?;
             self.report.add_step(self.plan, &step, &record, summary);
         }
+        Ok(())
+    }
+
+    /// Runs one step during which `faults` are injected. It samples no server.
+    pub(super) fn run_fault_step(&mut self, rate: u64, faults: &[Fault]) -> Result<()> {
+        let timing = Timing { warmup: self.plan.warmup, duration: self.plan.duration };
+        let (step, progress) = self.start_step(rate as f64, timing, None);
+        let options = self.deployment.get_options().clone();
+        let (processes, nodes) =
+            (self.fleet.list_processes(), self.deployment.get_memory_servers());
+        let injections = inject_faults(faults, &step, &options, processes, nodes)?;
+        let launcher = self.deployment.get_launcher();
+        let record = self.fleet.collect_fault_records(launcher, &step, faults)?;
+        let summary = self.finish_step(&step, &record, &ServerSamples::default(), progress);
+        self.report.add_step(self.plan, &step, &record, summary);
+        self.report.faults = measure_faults(&injections, &step, &record.intervals);
         Ok(())
     }
 
@@ -133,12 +151,12 @@ impl<'a> Coordinator<'a> {
         Ok(rate.min(possible_count / seconds))
     }
 
-    fn run_step(
+    fn start_step(
         &mut self,
         rate: f64,
         timing: Timing,
         max_lag: Option<Duration>,
-    ) -> Result<(Step, Record, StepReport)> {
+    ) -> (Step, Progress) {
         let Timing { warmup, duration } = timing;
         let delay = START_DELAY + START_DELAY_PER_PROCESS * self.plan.process_count as u32;
         let wall_start = SystemTime::now() + delay;
@@ -156,7 +174,31 @@ impl<'a> Coordinator<'a> {
             step.get_length(),
         );
         self.fleet.send_command(Command::Run(step));
-        let (deployment, mut samples) = (self.deployment, ServerSamples::default());
+        (step, progress)
+    }
+
+    fn finish_step(
+        &mut self,
+        step: &Step,
+        record: &Record,
+        samples: &ServerSamples,
+        progress: Progress,
+    ) -> StepReport {
+        self.time = Pace::new(&self.plan.workload, step).get_event_end();
+        let summary = self.report.summarize_step(self.plan, step, record, samples);
+        progress.finish_with(&summary);
+        summary
+    }
+
+    fn run_step(
+        &mut self,
+        rate: f64,
+        timing: Timing,
+        max_lag: Option<Duration>,
+    ) -> Result<(Step, Record, StepReport)> {
+        let (step, progress) = self.start_step(rate, timing, max_lag);
+        let Step { wall_start, warmup, .. } = step;
+        let (deployment, mut samples) = (&*self.deployment, ServerSamples::default());
         let initial_cpu_seconds = thread::scope(|scope| {
             let sampler = scope.spawn(|| {
                 sleep_until(wall_start + warmup);
@@ -179,9 +221,7 @@ impl<'a> Coordinator<'a> {
             .cpu_seconds
             .iter_mut()
             .for_each(|(role, seconds)| *seconds -= initial_cpu_seconds[role]);
-        self.time = Pace::new(&self.plan.workload, &step).get_event_end();
-        let summary = self.report.summarize_step(self.plan, &step, &record, &samples);
-        progress.finish_with(&summary);
+        let summary = self.finish_step(&step, &record, &samples, progress);
         Ok((step, record, summary))
     }
 

@@ -51,6 +51,12 @@ impl ClusterArguments {
             && self.capacity.is_none()
     }
 
+    /// Returns the number of memory servers that [`ClusterArguments::start_pool`] starts.
+    pub(super) fn count_local_servers(&self) -> usize {
+        let count = self.memory_servers.map_or((count_cores() * 3 / 8).clamp(3, 12), usize::from);
+        if self.has_existing_pool() { 0 } else { count }
+    }
+
     /// Joins the existing pool, or starts and formats one with room for `estimate_bytes`.
     pub(crate) fn start_pool(
         &self,
@@ -64,7 +70,7 @@ impl ClusterArguments {
             eprintln!("Using the pool at {}", deployment.get_addresses().join(","));
             return Ok(deployment);
         }
-        let count = self.memory_servers.map_or((count_cores() * 3 / 8).clamp(3, 12), usize::from);
+        let count = self.count_local_servers();
         if count < 3 {
             let error = anyhow!("--memory-servers is {count}, and a pool needs at least 3");
             return Err(error.context(UsageError));
@@ -139,6 +145,10 @@ impl Deployment {
     /// Returns the addresses of the memory servers, or of the Valkey primaries.
     pub(crate) fn get_addresses(&self) -> &[String] {
         self.options.get_memory_servers()
+    }
+
+    pub(super) fn get_memory_servers(&mut self) -> &mut [Node] {
+        &mut self.memory_servers
     }
 
     pub(super) fn count_servers(&self) -> Result<usize> {

@@ -8,8 +8,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 
 use crate::driver::Target;
+use crate::fault::{Fault, FaultKind, list_compute_faults};
 use crate::generator::{Command, GeneratorGroup, Setup};
 use crate::launcher::{Launcher, Process};
+use crate::pace::Step;
 use crate::plan::Plan;
 use crate::progress::Progress;
 use crate::record::Record;
@@ -42,12 +44,31 @@ pub(crate) fn serve_coordinator(token: Option<&[u8]>) -> Result<ExitCode> {
 }
 
 struct Member {
+    setup: Setup,
     process: Process,
     input: ChildStdin,
     output: BufReader<ChildStdout>,
 }
 
 impl Member {
+    fn start(launcher: &Launcher, setup: Setup) -> Result<Self> {
+        let mut command = launcher.create_command();
+        command.args(["bench", "generator"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut process = Process::spawn(command)?;
+        let mut input = process.take_input().expect("standard input is piped");
+        let output = BufReader::new(process.take_output().expect("standard output is piped"));
+        write_line(&mut input, &setup)?;
+        Ok(Self { setup, process, input, output })
+    }
+
+    /// Replaces a process that was killed during `step` by one that continues after it.
+    fn replace_process(&mut self, launcher: &Launcher, step: &Step) -> Result<Record> {
+        *self = Self::start(launcher, self.setup.clone())?;
+        self.read_record()?;
+        write_line(&mut self.input, &Command::Skip(*step))?;
+        self.read_record()
+    }
+
     fn read_record(&mut self) -> Result<Record> {
         let mut line = String::new();
         if self.output.read_line(&mut line)? == 0 {
@@ -67,16 +88,8 @@ impl Fleet {
         let _progress = Progress::start(format!("Starting {} compute servers", plan.process_count));
         let mut fleet = Self { members: Vec::new() };
         for process_index in 0..plan.process_count {
-            let mut command = launcher.create_command();
-            command.args(["bench", "generator"]).stdin(Stdio::piped()).stdout(Stdio::piped());
-            let mut process = Process::spawn(command)?;
-            let mut input = process.take_input().expect("standard input is piped");
-            let output = BufReader::new(process.take_output().expect("standard output is piped"));
-            write_line(
-                &mut input,
-                &Setup { plan: plan.clone(), target: target.clone(), process_index },
-            )?;
-            fleet.members.push(Member { process, input, output });
+            let setup = Setup { plan: plan.clone(), target: target.clone(), process_index };
+            fleet.members.push(Member::start(launcher, setup)?);
         }
         fleet.collect_records()?;
         Ok(fleet)
@@ -91,6 +104,31 @@ impl Fleet {
 
     pub(super) fn list_process_ids(&self) -> Vec<u32> {
         self.members.iter().map(|member| member.process.get_id()).collect()
+    }
+
+    pub(super) fn list_processes(&mut self) -> impl Iterator<Item = &mut Process> {
+        self.members.iter_mut().map(|member| &mut member.process)
+    }
+
+    /// Collects the records of `step`, with the intervals of only those processes that `faults` did
+    /// not hit, and replaces the killed processes.
+    pub(super) fn collect_fault_records(
+        &mut self,
+        launcher: &Launcher,
+        step: &Step,
+        faults: &[Fault],
+    ) -> Result<Record> {
+        let kinds: Vec<_> = list_compute_faults(faults).map(|fault| fault.kind).collect();
+        let read_record = |(index, member): (usize, &mut Member)| {
+            let result = match kinds.get(index) {
+                None => member.read_record(),
+                Some(FaultKind::ComputeKill) => member.replace_process(launcher, step),
+                Some(_) => member.read_record().map(|it| Record { intervals: Vec::new(), ..it }),
+            };
+            result.context(format!("compute server {index}"))
+        };
+        // The survivors are last in `members`, and finish before a new process joins the pool.
+        self.members.iter_mut().enumerate().rev().map(read_record).collect()
     }
 
     pub(super) fn has_failed(&mut self) -> bool {

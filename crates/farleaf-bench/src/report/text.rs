@@ -4,7 +4,8 @@ use std::fmt::{Display, Formatter, Result};
 
 use bytesize::ByteSize;
 
-use super::{PassReport, Report, StepReport};
+use super::{FaultReport, PassReport, Report, StepReport};
+use crate::fault::FaultKind;
 use crate::units::format_count;
 
 impl Display for PassReport {
@@ -117,6 +118,54 @@ impl StepReport {
     }
 }
 
+impl Display for FaultReport {
+    fn fmt(&self, output: &mut Formatter<'_>) -> Result {
+        write_field(output, "Fault", format_args!("{} at {:.1} s", self.kind, self.start_seconds))?;
+        for (name, resume, stall, backlog) in [
+            ("  Reads", self.reads_resume_ms, self.max_read_stall_ms, self.read_backlog_clears_ms),
+            (
+                "  Writes",
+                self.writes_resume_ms,
+                self.max_write_stall_ms,
+                self.write_backlog_clears_ms,
+            ),
+        ] {
+            let times = format_args!(
+                "resume after {resume:.0} ms, longest {stall:.0} ms, no backlog after {backlog:.0} ms"
+            );
+            write_field(output, name, times)?;
+        }
+        let throughput = match self.min_throughput_ratio {
+            Some(ratio) => format!(
+                "80% after {:.0} ms, then at least {:.0}% in every second",
+                self.throughput_recovers_ms,
+                ratio * 100.0
+            ),
+            None => "not back to 80% for a whole second".to_owned(),
+        };
+        write_field(output, "  Throughput", throughput)?;
+        let Self { p99_before_ms, p999_before_ms, p99_across_ms, p999_across_ms, .. } = self;
+        let latencies = format_args!(
+            "p99 / p99.9 {p99_before_ms:.1} / {p999_before_ms:.1} ms before, \
+             {p99_across_ms:.1} / {p999_across_ms:.1} ms across; {} failed attempts",
+            self.failed_operations
+        );
+        write_field(output, "  Latency", latencies)?;
+        if self.kind.is_compute_fault() {
+            return Ok(());
+        }
+        let format_time = |name, time: Option<f64>| match time {
+            Some(time) => format!("{name} after {time:.0} ms"),
+            None => format!("not {name} within the step"),
+        };
+        let mut pool = format_time("redundant", self.redundancy_returns_ms);
+        if self.kind != FaultKind::MemoryKill {
+            pool = format!("{pool}, {}", format_time("rebalanced", self.rebalancing_ends_ms));
+        }
+        write_field(output, "  Pool", pool)
+    }
+}
+
 impl Report {
     fn write_headline(&self, output: &mut Formatter<'_>) -> Result {
         let step = &self.headline;
@@ -165,6 +214,7 @@ impl Display for Report {
         if !self.steps.is_empty() {
             self.write_headline(output)?;
         }
+        self.faults.iter().try_for_each(|fault| fault.fmt(output))?;
         if let Some(bytes) = self.pool_bytes_per_entry {
             write_field(output, "Memory", format_args!("{bytes:.1} bytes per entry, both copies"))?;
         }

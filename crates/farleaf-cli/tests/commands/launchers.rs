@@ -88,6 +88,20 @@ fn bench_reports_checked_answers_as_json() {
 }
 
 #[test]
+fn bench_measures_faults_and_checks_every_answer() {
+    let mut command = create_command(&["bench", "--entries=20000", "--rate=2000", "--check"]);
+    command.args(["--memory-servers=3", "--compute-servers=3", "--write-timeout=2min"]);
+    command.args(["--duration=3s", "--fault=compute-kill@0s", "--fault=memory-kill@1s"]);
+    let report = command.expect_json();
+    assert!(report["wrong_answers"] == 0 && report["epoch"].as_u64() > Some(1), "{report}");
+    let faults = report["faults"].as_array().unwrap();
+    assert!(faults.iter().map(|fault| &fault["kind"]).eq(["compute-kill", "memory-kill"]));
+    for field in ["reads_resume_ms", "writes_resume_ms", "max_write_stall_ms", "p99_before_ms"] {
+        assert!(faults[1][field].as_f64().unwrap() > 0.0, "{field}");
+    }
+}
+
+#[test]
 fn overload_evicts_no_server_and_fences_no_worker() {
     let mut command = create_command(&["bench", "--json", "--entries=200k", "--rate=5M"]);
     command.args(["--memory-servers=3", "--compute-servers=2", "--warmup=0s", "--duration=300ms"]);
