@@ -105,7 +105,7 @@ only the third, and the lost write took 294,000.
 | 1191179 | A write took effect 2.7 s after its compute server had crashed. | Its holder rerouted a batch through uncached parents, one operation after another, and never looked at the sender again. The check for half of the timeout missed operations in that state too. | A delegated operation is declined if its sender has ended, in the queues and after each detour. Declining in the queues alone did not fix the seed. |
 | 1041985, 1130353 | A worker whose replies were cut held locks for more than 2 s. | Its requests still renewed the lease, so only its own silence timeout could end it. That timeout follows the peak round trip, and is up to 3 s after a pause of the worker. | A session ends after 1 s without a reply from any member. |
 
-The first two seeds are tests in `regressions.rs`, and the third fault is a script in `fencing.rs`.
+The first two faults are scripts in `regressions.rs`, and the third is one in `fencing.rs`.
 
 ### Open
 

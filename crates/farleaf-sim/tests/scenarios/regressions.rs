@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use farleaf_pool::cluster::replace_server;
 use farleaf_pool::layout::{Geometry, NodeId};
-use farleaf_sim::requests::{create_delete, create_put};
-use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, Load, run_seed};
+use farleaf_sim::requests::{create_delete, create_get, create_put};
+use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load};
 use farleaf_tree::{Entries, Request};
 
-use crate::support::{create_key, create_options, execute_all, load_entries};
+use crate::support::{crash_after_mark, create_key, create_options, execute_all, load_entries};
 
 fn insert_keys(cluster: &mut Cluster, worker: HostId, indexes: std::ops::Range<u64>) {
     for index in indexes {
@@ -172,10 +172,58 @@ fn a_chain_of_unposted_leaves_does_not_cost_a_descent_per_leaf() {
 
 #[test]
 fn a_leaf_that_its_freeze_splits_is_frozen_before_it_is_absorbed() {
-    assert!(run_seed(1_293_826, None).event_counts.contains_key("freeze_split_node"));
+    // Each group of six keys shares a long prefix, so a leaf holds them only in its smallest blocks.
+    let create_grouped_key = |index: u8| [&[index / 6][..], &[0; 60], &[index]].concat();
+    let store_keys = |cluster: &mut Cluster, worker, key_count, value: &[u8]| {
+        for key in (0..key_count).map(create_grouped_key) {
+            execute_all(cluster, worker, [create_put(&key, value)]);
+        }
+    };
+    let mut options = create_options(None, 4);
+    // The stores must end before the sweep of `writer` finds the mark.
+    options.network.round_trip = Duration::from_micros(10);
+    let mut cluster = Cluster::new(1, options);
+    let [writer, reader, merger] = cluster.connect_workers(3)[..] else { unreachable!() };
+    store_keys(&mut cluster, writer, 120, &[1; 8]);
+    cluster.scan_all(reader);
+    // While it is paused, its cache keeps naming the leaf that is merged away.
+    cluster.network.set_host_paused(reader, true);
+    let deletes = (0..120).map(|index| create_delete(&create_grouped_key(index)));
+    crash_after_mark(&mut cluster, merger, deletes);
+    store_keys(&mut cluster, writer, 72, &[2; 8]);
+    // Splices keep the block size, although a new layout would choose larger blocks for these values.
+    store_keys(&mut cluster, writer, 72, &[3; 16]);
+    cluster.run_for(Duration::from_secs(2));
+    store_keys(&mut cluster, writer, 72, &[4; 16]);
+    cluster.network.set_host_paused(reader, false);
+    execute_all(&mut cluster, reader, (0..72).map(|index| create_get(&create_grouped_key(index))));
+    cluster.finish();
+    assert!(cluster.network.get_event_count("freeze_split_node") > 0);
 }
 
 #[test]
 fn a_holder_drops_the_rerouted_writes_of_a_crashed_sender() {
-    assert!(run_seed(1_191_179, None).event_counts.contains_key("stale_detour_declined"));
+    let mut declined_count = 0;
+    for seed in 0..8 {
+        let mut options = create_options(Some(4), 8);
+        options.network.round_trip = Duration::from_millis(5);
+        options.network.late_permille = 30;
+        options.engine.cache_bytes = 0;
+        let mut cluster = Cluster::new(seed, options);
+        let workers = cluster.connect_workers(4);
+        let mut load = Load::from_inserts(KeyOrder::Ascending, 1, 400);
+        load.budget = 6000;
+        load.run_for(&mut cluster, Duration::from_millis(200 + 50 * seed));
+        let holder = cluster.find_busiest_holder();
+        for sender in workers.into_iter().filter(|&worker| worker != holder) {
+            cluster.kill_host(sender, Crash::Immediate);
+        }
+        cluster.run_for(LOCK_RECOVERY_TIME);
+        cluster.settle_killed_requests();
+        cluster.scan_all(holder);
+        cluster.run_for(Duration::from_secs(10));
+        cluster.finish();
+        declined_count += cluster.network.get_event_count("stale_detour_declined");
+    }
+    assert!(declined_count > 0);
 }

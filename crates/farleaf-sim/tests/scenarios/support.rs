@@ -3,7 +3,7 @@
 use std::ops::{Bound, Range};
 
 use farleaf_sim::requests::create_get;
-use farleaf_sim::{Cluster, ClusterOptions, HostId};
+use farleaf_sim::{Cluster, ClusterOptions, Crash, HostId};
 use farleaf_tree::{Bytes, Completion, Entries, KeyRange, Request, Response};
 use fastrand::Rng;
 
@@ -55,4 +55,17 @@ pub fn execute_all(
     let completions: Vec<_> = tags.iter().map(|&tag| cluster.wait_for_completion(tag)).collect();
     assert_eq!(completions.iter().find_map(|completion| completion.result.as_ref().err()), None);
     completions
+}
+
+/// Runs `deletes` on `worker`, and kills its machine once it has marked nodes for a merge.
+pub fn crash_after_mark(
+    cluster: &mut Cluster,
+    worker: HostId,
+    deletes: impl IntoIterator<Item = Request>,
+) {
+    let get_mark_count = |cluster: &Cluster| cluster.network.get_event_count("merge_marked");
+    let initial_count = get_mark_count(cluster);
+    deletes.into_iter().for_each(|request| _ = cluster.submit(worker, request));
+    cluster.wait_until(|cluster| get_mark_count(cluster) > initial_count);
+    cluster.kill_host(worker, Crash::Machine);
 }

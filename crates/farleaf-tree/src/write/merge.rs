@@ -75,6 +75,7 @@ impl Tree {
             return false;
         }
         drop(parent);
+        self.fabric.count_event("merge_marked");
         self.finish_merges(level, &marked).await.is_ok()
     }
 
