@@ -14,7 +14,7 @@ use crate::key::Probe;
 use crate::request::Bytes;
 use crate::tree::Tree;
 
-/// All workers together inspect about one parent per interval.
+/// All workers together take about one step per interval.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Each step without work lengthens the shortest interval of one worker by this, up to the maximum.
 const SWEEP_BACKOFF_STEP: Duration = Duration::from_millis(50);
@@ -23,6 +23,19 @@ const MAX_SWEEP_BACKOFF: Duration = Duration::from_millis(800);
 const SWEEP_CHILD_COUNT: usize = 64;
 /// The allocation tables that one step of the sweep reads.
 const SWEEP_TABLE_COUNT: usize = 4;
+
+/// The level of the parent that the sweep reads next, and a key in its range.
+struct SweepPosition {
+    level: u8,
+    key: Bytes,
+}
+
+enum SweepStep {
+    /// It has merged nodes.
+    Repaired,
+    /// It has found no work among this many children.
+    Inspected(usize),
+}
 
 impl Repairer for Tree {
     fn repair_node(self: Rc<Self>, pointer: Pointer) -> LocalBoxFuture<'static, bool> {
@@ -85,8 +98,7 @@ impl Tree {
     /// finishes marked merges, posts unposted nodes and merges underfull ones. It also walks the
     /// allocation tables, for claims that no recovery knows of.
     pub(crate) async fn sweep_periodically(self: Rc<Self>) {
-        let (mut level, mut cursor) = (1, Bytes::new());
-        let mut is_first_step = true;
+        let mut position = None;
         let mut group_index = self.fabric.choose_index(1 << 24);
         let mut backoff = Duration::ZERO;
         loop {
@@ -102,30 +114,46 @@ impl Tree {
             let settle = |index| self.session.settle_orphaned_claims(index, self.clone());
             join_all((group_index..group_index + SWEEP_TABLE_COUNT).map(settle)).await;
             group_index += SWEEP_TABLE_COUNT;
-            if std::mem::take(&mut is_first_step) {
-                cursor = self.worker.cache.borrow().choose_key(self.fabric.generate_random());
+            let position = position.get_or_insert_with(|| SweepPosition {
+                level: 1,
+                key: self.worker.cache.borrow().choose_key(self.fabric.generate_random()),
+            });
+            match self.sweep_children(position).await {
+                SweepStep::Repaired => backoff = Duration::ZERO,
+                // Steps of this size are a third of the processor time of an idle worker.
+                SweepStep::Inspected(count) if count >= SWEEP_CHILD_COUNT / 2 => backoff *= 4,
+                SweepStep::Inspected(_) => {}
             }
-            let Some(parent) = self.read_covering_node(level, Probe::at(&cursor)).await else {
-                level = 1;
-                continue;
+        }
+    }
+
+    /// Inspects the children from `position` on, and advances it. A step passes over several small
+    /// parents, so that a tree of long keys is not swept more slowly than one of short keys.
+    async fn sweep_children(self: &Rc<Self>, position: &mut SweepPosition) -> SweepStep {
+        let mut inspected_count = 0;
+        loop {
+            let SweepPosition { level, key } = position;
+            let Some(parent) = self.read_covering_node(*level, Probe::at(key)).await else {
+                *level = 1;
+                return SweepStep::Inspected(inspected_count);
             };
             let marked = list_marked_children(&parent);
-            if !marked.is_empty() {
+            // A merge that fails must not keep the sweep from the other nodes.
+            if !marked.is_empty() && self.finish_merges(*level - 1, &marked).await.is_ok() {
                 self.fabric.count_event("merge_swept");
-                backoff = Duration::ZERO;
-                _ = self.finish_merges(level - 1, &marked).await;
-                continue;
+                return SweepStep::Repaired;
             }
-            let start = parent.find_child(Probe::at(&cursor));
-            let end = parent.entries.len().min(start + SWEEP_CHILD_COUNT);
+            let start = parent.find_child(Probe::at(key));
+            let end = parent.entries.len().min(start + SWEEP_CHILD_COUNT - inspected_count);
+            *key = Bytes::from_slice(parent.get_child_high(end - 1));
+            *level += u8::from(key.is_empty());
             if self.compact_children(&parent, start.saturating_sub(1)..end, |_| false).await {
-                backoff = Duration::ZERO;
-            } else if end - start >= SWEEP_CHILD_COUNT / 2 {
-                // Steps of this size are a third of the processor time of an idle worker.
-                backoff *= 4;
+                return SweepStep::Repaired;
             }
-            cursor = Bytes::from_slice(parent.get_child_high(end - 1));
-            level += u8::from(cursor.is_empty());
+            inspected_count += end - start;
+            if key.is_empty() || inspected_count + parent.entries.len() > SWEEP_CHILD_COUNT {
+                return SweepStep::Inspected(inspected_count);
+            }
         }
     }
 }
