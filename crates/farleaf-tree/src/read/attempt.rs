@@ -14,6 +14,7 @@ use crate::format::block::Block;
 use crate::key::Probe;
 use crate::tree::Tree;
 
+#[derive(Clone)]
 pub(super) struct Attempt {
     pub(super) guess: Guess,
     units: Range<u8>,

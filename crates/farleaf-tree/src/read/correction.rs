@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use farleaf_pool::wait_for_reply;
+
 use super::attempt::{Attempt, Reply, View};
 use super::guess::{Demand, ESTIMATE_MARGIN, Guess, GuessKind, UNKNOWN_BOTTOM};
 use super::reader::{Job, Reader, Step};
@@ -12,6 +14,7 @@ use super::window::{ALL_UNITS, Search};
 use crate::format::block::Block;
 use crate::format::node::{Child, Route};
 use crate::key::{Probe, interpolate};
+use crate::request::Bytes;
 use crate::tree::Tree;
 
 /// A reader asks the holder of the lock when its misses add up to this. That ends the chase of a leaf
@@ -41,7 +44,10 @@ impl Tree {
         let leaf_miss_count = std::mem::take(&mut progress.leaf_miss_count) + 1;
         // After a request to the holder has timed out, the reader follows the links for longer.
         if progress.miss_weight >= (progress.round_trips / 4).max(MAX_MISS_WEIGHT) {
-            return Step::AskHolder;
+            return Step::AskHolder(match reply.search(probe).0 {
+                Search::Left(first, left) => Some(Box::new((first.get_low(), left))),
+                _ => None,
+            });
         }
         match reply.search(probe).0 {
             Search::Left(first, left) => {
@@ -166,7 +172,25 @@ impl Tree {
         )
     }
 
-    pub(super) async fn ask_holder(self: Rc<Self>, mut reader: Reader) {
+    /// Returns whether `leaf`, whose high fence is `high`, is neither locked nor posted. Its chain then
+    /// does not grow, and a request to a holder would only follow the same links more slowly.
+    async fn check_abandoned(
+        self: &Rc<Self>,
+        high: &[u8],
+        leaf: Child,
+        round_trips: &mut u32,
+    ) -> bool {
+        *round_trips += 1;
+        wait_for_reply(self.session.read_lock_word(leaf.pointer.node)).await.get_word(0) == 0
+            && !Probe::at(high)
+                .is_after(&self.refresh_route(Probe::below(high), round_trips).await.high)
+    }
+
+    pub(super) async fn ask_holder(
+        self: Rc<Self>,
+        mut reader: Reader,
+        link: Option<Box<(Bytes, Child)>>,
+    ) {
         self.fabric.count_event("read_sent_to_holder");
         let started_at = self.fabric.get_time();
         // The holder may be waiting for a shard copy or have failed. Its leaves then stand still, and
@@ -174,6 +198,16 @@ impl Tree {
         let timeout =
             MIN_HOLDER_TIMEOUT + self.fabric.get_round_trip() * reader.progress.round_trips;
         let request = self.read_from_holder(reader.job.get_probe());
+        let mut round_trips = 0;
+        if let Some((low, left)) = link.as_deref()
+            && self.check_abandoned(low, *left, &mut round_trips).await
+        {
+            self.fabric.count_event("read_followed_abandoned_chain");
+            reader.progress.round_trips += round_trips;
+            reader.progress.miss_weight = 0;
+            let attempt = self.post_attempt(Guess::for_whole_leaf(*left), Demand::One, false);
+            return self.take_step(reader, Step::Wait(attempt));
+        }
         let bytes = self.fabric.run_with_timeout(timeout, request).await;
         let elapsed = self.fabric.get_time() - started_at;
         reader.progress.round_trips +=

@@ -11,10 +11,11 @@ use super::attempt::{Attempt, Reply};
 use super::guess::{Demand, Guess};
 use super::lookup::Lookup;
 use super::scan::Scan;
-use crate::format::node::Route;
+use crate::format::node::{Child, Route};
 use crate::key::Probe;
 use crate::pending::RequestId;
 use crate::range_map::PREFETCH_GROUP;
+use crate::request::Bytes;
 use crate::tree::Tree;
 
 const PREFETCH_DISTANCE: usize = 4;
@@ -47,8 +48,9 @@ pub(super) enum Step {
     Resume(Attempt),
     /// It reads the parent, and then the leaf that the parent names.
     ReadParent,
-    /// It asks the holder of the lock for the block.
-    AskHolder,
+    /// It asks the holder of the lock for the block. It has the low fence and the left link of the
+    /// leaf that it read last, if the probe is left of that.
+    AskHolder(Option<Box<(Bytes, Child)>>),
     /// It reads the value behind this reference, and completes this request.
     ReadValue(RequestId, Vec<u8>),
     /// It reads the values behind the references in its page, and completes.
@@ -208,7 +210,7 @@ impl Tree {
         match step {
             Step::Wait(attempt) => self.wait_for_attempt(reader, attempt),
             Step::ReadParent => self.spawner.spawn(self.clone().route_by_fresh_parent(reader)),
-            Step::AskHolder => self.spawner.spawn(self.clone().ask_holder(reader)),
+            Step::AskHolder(link) => self.spawner.spawn(self.clone().ask_holder(reader, link)),
             Step::ReadValue(id, reference) => {
                 self.spawner.spawn(self.clone().finish_large_lookup(reader, id, reference))
             }

@@ -35,6 +35,24 @@ pub(super) struct Scan {
     planned: VecDeque<(Bytes, Attempt)>,
 }
 
+impl Scan {
+    /// Keeps the read of a leaf that an ascending scan passes on its way left. The parent does not
+    /// name the leaves of such a chain, so each would cost another walk from its right end.
+    fn keep_passed_leaf(&mut self, reply: &Reply<'_>) {
+        if !self.page.is_reverse
+            && let (Search::Left(first, _), _) = reply.search(self.page.get_probe())
+            && let low = first.get_low()
+            && self.planned.front().is_none_or(|(fence, _)| low < *fence)
+        {
+            let mut attempt = reply.attempt.clone();
+            // The hint of a tail has been updated from this read already.
+            attempt.guess.tail = None;
+            self.planned.truncate(MAX_PARALLEL_LEAVES - 1);
+            self.planned.push_front((low, attempt));
+        }
+    }
+}
+
 /// Where a scan continues after a block.
 #[derive(Clone, Copy)]
 enum Continuation {
@@ -127,7 +145,10 @@ impl Tree {
     ) -> Option<Step> {
         let (page, attempt) = (&mut scan.page, reply.attempt);
         scan.planned.front().inspect(|(_, next)| next.prefetch_reply());
-        let mut continuation = self.emit_reply(page, reply)?;
+        let Some(mut continuation) = self.emit_reply(page, reply) else {
+            scan.keep_passed_leaf(reply);
+            return None;
+        };
         if matches!(continuation, Continuation::Within)
             && reply.link.is_some()
             && !page.is_finished()

@@ -246,9 +246,10 @@ impl Tree {
     }
 
     /// Returns the stale operations in the queues to their senders, which send them again or fail
-    /// them as not applied.
+    /// them as not applied. Drops the reads that nobody waits for.
     fn decline_stale_operations(self: &Rc<Self>) {
         for slot in self.held.slots.borrow().values() {
+            slot.queue.borrow_mut().retain(|it| it.is_write() || self.set_may_apply(it, false));
             for operation in slot.queue.borrow_mut().extract_if(.., |it| self.is_stale(it)) {
                 self.fabric.count_event("stale_operation_declined");
                 let successor = slot.span.borrow().is_some().then(|| self.session.get_lease_id());

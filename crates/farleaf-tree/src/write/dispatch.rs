@@ -31,14 +31,20 @@ impl Tree {
         }
     }
 
-    /// Returns the block that covers `probe`, from the worker that holds its lock or under the lock.
-    pub(crate) async fn read_from_holder(self: &Rc<Self>, probe: Probe<'_>) -> Vec<u8> {
+    /// Requests the block that covers `probe`, from the worker that holds its lock or under the lock.
+    /// Dropping the future withdraws the request.
+    pub(crate) fn read_from_holder(
+        self: &Rc<Self>,
+        probe: Probe<'_>,
+    ) -> impl Future<Output = Vec<u8>> + use<> {
         let (sender, receiver) = oneshot::channel();
         let action = Action::Read { key: Bytes::from_slice(probe.key), is_below: probe.is_below };
         self.dispatch_operation(Operation::new(action, Origin::Reader(sender)));
-        match receiver.await {
-            Ok(block) => block,
-            Err(_) => std::future::pending().await,
+        async {
+            match receiver.await {
+                Ok(block) => block,
+                Err(_) => std::future::pending().await,
+            }
         }
     }
 

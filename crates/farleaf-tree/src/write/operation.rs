@@ -106,13 +106,17 @@ impl Tree {
     }
 
     /// Records whether `operation` may take effect. Returns `false` if its caller has been told
-    /// that it will not.
+    /// that it will not, or has stopped waiting for a read.
     #[inline]
     #[must_use]
     pub(super) fn set_may_apply(&self, operation: &Operation, may_apply: bool) -> bool {
         match operation.origin {
             Origin::Request(id) => {
                 self.worker.pending.set_may_have_applied(id, may_apply || operation.is_suspect)
+            }
+            Origin::Reader(ref reader) if reader.is_canceled() => {
+                self.fabric.count_event("abandoned_read_dropped");
+                false
             }
             Origin::Reader(_) | Origin::Remote { .. } => true,
         }
