@@ -107,19 +107,15 @@ only the third, and the lost write took 294,000.
 
 The first two faults are scripts in `regressions.rs`, and the third is one in `fencing.rs`.
 
-### Open
+### Faults of progress
 
-None gives a wrong answer.
+None gave a wrong answer. [progress.md](progress.md) has their causes and fixes.
 
-- **The idle sweep is slower than the simulator allows** (seeds 1183790 and 3304218). In a tree of more than 300
-  inner nodes, one marked merge remained after 200 s. With a longer limit, as a diagnosis only, the first seed
-  finished after 520 s. The likely cause is the sweep's backoff to 800 ms per parent.
-- **A forward scan can time out in a full pool** (seed 2234507, which also fails on c35ecae). With 4 entries per node
-  and a 5 ms round trip, its pages took 3 to 4 s for a few keys, and then more than 5 s. It probably follows a long chain of
-  leaves that the full pool could not post. This was not traced further.
+- In seeds 1183790 and 3304218, one marked merge remained after 200 s of the idle sweep.
+- In seed 2234507, a forward scan of a full pool timed out.
 - **One pipeline took 2,003 ms** while another compute server was paused, on ten machines and c35ecae. The log
-  shows that the lease was rolled back after 1.1 s, so the locks were free in time. The other 0.9 s were not traced, and
-  none of the fixes addresses them. Two later runs of the same schedule had at most 1,450 and 1,569 ms.
+  shows that the lease was rolled back after 1.1 s, so the locks were free in time. Two later runs of the same
+  schedule had at most 1,450 and 1,569 ms.
 
 ### In the manual of 0.1.0
 

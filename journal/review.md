@@ -71,16 +71,8 @@ Left as it is:
 
 ## Open
 
-- **Inserts still stall a pool that has shards without a backup.** In the same pool, rounds of 12,000
-  inserts had 4,427, 4,427, 717 and then 0 successes. The probable cause is that a new node stays
-  locked until it is posted, that its parent may be in an unwritable shard, and that all writes wait
-  once too many nodes are unposted. An allocation can also wait for such a shard, if all 16 tables
-  that it probes first are in one. Abandoning those posts would keep writes going, at the price of
-  ever longer chains of left links.
-- A load that has timed out keeps its task until its shard is writable. The task holds no entries, but
-  nothing bounds the number of such tasks.
-- A read that stops waiting for the holder of a leaf leaves its request behind. That request stays queued
-  while the shard is unwritable, and is still delegated and retried.
+The stalls and the unbounded waits that were listed here are in [progress.md](progress.md).
+
 - Compute servers of 0.1.0 and later ones share a pool without refusing each other. A later holder may write
   an unmarked operation to the backup, and a sender of 0.1.0 takes that operation for not applied. The loss
   of that holder and of the primary together would then apply it twice. This follows from the code, and was

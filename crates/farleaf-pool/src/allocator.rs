@@ -271,7 +271,8 @@ impl Allocator {
         None
     }
 
-    /// Reads the used counts of ever more tables, from a random start, until one has room.
+    /// Reads the used counts of ever more tables, from a random start, until one has room. A
+    /// table whose shard is being copied or moved is the last choice, since a claim waits for it.
     async fn find_table(&self, count: usize, reserve: u32) -> Option<NodeId> {
         let configuration = &self.session.lease.configuration;
         let groups_per_shard = (configuration.geometry.get_shard_nodes() / GROUP_NODES) as usize;
@@ -282,27 +283,27 @@ impl Allocator {
             let index = (first as u64 + step as u64 * 2_147_483_647) % table_count as u64;
             NodeId(index as u32 * GROUP_NODES)
         };
-        let mut probed_count = 0;
+        let (mut probed_count, mut best) = (0, None);
         while probed_count < table_count {
             let end = (probed_count * 4 + PROBE_COUNT).min(table_count);
             let probe = |table| (table, self.session.read(table, 0, 8));
-            let probes: Vec<_> = (probed_count..end).map(get_table).map(probe).collect();
-            let mut best = None;
+            let tables = (probed_count..end).map(get_table);
+            let probes: Vec<_> =
+                tables.filter(|&table| self.session.has_backup(table)).map(probe).collect();
             for (table, read) in probes {
                 let used_count = read.wait().await.get_word(0) as u32;
                 let available = GROUP_CAPACITY.saturating_sub(used_count + reserve) as usize;
-                // A claim in a shard that is being copied would wait for the copy.
                 let score = (self.session.is_writable(table), available.min(count));
                 if available > 0 && best.is_none_or(|(best_score, _)| score > best_score) {
                     best = Some((score, table));
                 }
             }
-            if let Some((_, table)) = best {
+            if let Some(((true, _), table)) = best {
                 return Some(table);
             }
             probed_count = end;
         }
-        None
+        best.map(|(_, table)| table)
     }
 
     async fn open_claims(&self, table: NodeId, count: usize) {

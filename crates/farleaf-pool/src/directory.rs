@@ -80,7 +80,7 @@ impl Directory {
     }
 
     /// Returns whether `id` is listed, and has ended on no member.
-    pub(crate) fn is_live(&self, id: LeaseId) -> bool {
+    pub fn is_live(&self, id: LeaseId) -> bool {
         self.get_slot(self.get_home(id), id).is_some() && !self.has_ended(id)
     }
 

@@ -179,6 +179,13 @@ impl Session {
         self.supervisor.is_writable(self.lease.configuration.geometry.get_shard(node))
     }
 
+    /// Returns whether the shard of `node` has a second replica, which may be incomplete. Otherwise
+    /// it does not become writable in this session.
+    #[inline]
+    pub fn has_backup(&self, node: NodeId) -> bool {
+        self.get_shard(node).has_backup()
+    }
+
     /// Returns whether the reply to something that was sent at `sent_at` is overdue. No further
     /// write should then be sent that way, since a failure would make its outcome unknown.
     #[inline]

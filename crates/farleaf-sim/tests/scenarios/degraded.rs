@@ -5,25 +5,35 @@ use std::time::Duration;
 use farleaf_pool::cluster::drain_server;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, HostId};
+use farleaf_tree::{Entries, Request};
 
-use crate::support::{create_key, create_options, create_value, load_entries};
+use crate::support::{create_key, create_options, create_range, create_value, load_entries};
 
 const KEY_COUNT: u64 = 24_000;
 
-/// Uses up the reserve by a drain, and then loses a server.
-fn create_degraded_cluster() -> (Cluster, HostId) {
+fn create_cluster() -> (Cluster, HostId) {
     let mut options = create_options(Some(8), 32);
     options.server_count = 4;
     options.network.memory.scratch_slot_bytes = 256 << 10;
     let mut cluster = Cluster::new(1, options);
     let worker = cluster.connect_worker();
     load_entries(&mut cluster, worker, 0..KEY_COUNT);
+    (cluster, worker)
+}
+
+/// Uses up the reserve by a drain, and then loses a server.
+fn remove_backups(cluster: &mut Cluster) {
     let addresses = cluster.engine_options.memory_servers.clone();
     let drain = async move |fabric| drain_server(&fabric, &addresses, &addresses[0]).await;
     cluster.run_task(drain).unwrap();
     let server = cluster.get_servers()[1];
     cluster.network.kill_server(server);
     cluster.run_for(Duration::from_secs(5));
+}
+
+fn create_degraded_cluster() -> (Cluster, HostId) {
+    let (mut cluster, worker) = create_cluster();
+    remove_backups(&mut cluster);
     (cluster, worker)
 }
 
@@ -54,4 +64,79 @@ fn writes_that_have_timed_out_leave_their_queues() {
     let (_, failure_count) = overwrite_each_leaf(&mut cluster, worker);
     assert!(failure_count > 0);
     assert_eq!(cluster.network.get_event_count("timed_out_write_dropped"), failure_count);
+}
+
+/// Runs `requests` at once, and returns how many succeeded.
+fn count_successes(
+    cluster: &mut Cluster,
+    worker: HostId,
+    requests: impl Iterator<Item = Request>,
+) -> u64 {
+    let initial_count = cluster.get_counts().acknowledged;
+    requests.for_each(|request| _ = cluster.submit(worker, request));
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    cluster.get_counts().acknowledged - initial_count
+}
+
+#[test]
+fn splits_below_a_parent_without_a_backup_block_no_other_write() {
+    let (mut cluster, worker) = create_degraded_cluster();
+    let (overwrite_count, _) = overwrite_each_leaf(&mut cluster, worker);
+    for round in 0..5 {
+        let create_insert = |index| create_put(&[&create_key(index)[..], &[round]].concat(), b"");
+        let inserts = (0..KEY_COUNT).step_by(4).map(create_insert);
+        let insert_count = count_successes(&mut cluster, worker, inserts);
+        assert!(insert_count > 0, "no insert succeeded in round {round}");
+    }
+    assert!(overwrite_each_leaf(&mut cluster, worker).0 >= overwrite_count);
+    for event in ["commit_refused_without_backup", "split_refused"] {
+        assert!(cluster.network.get_event_count(event) > 0, "{event}");
+    }
+    cluster.check_history();
+}
+
+#[test]
+fn loads_that_have_timed_out_end_and_keep_no_lock() {
+    let (mut cluster, worker) = create_degraded_cluster();
+    let create_load = |index| {
+        let mut entries = Entries::default();
+        entries.push(&create_key(index), &create_value(index + 1));
+        Request::Load(entries)
+    };
+    let success_count =
+        count_successes(&mut cluster, worker, (0..300).map(|index| create_load(index * 80)));
+    assert!((1..300).contains(&success_count), "{success_count}");
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(cluster.list_lock_holders(), []);
+    assert_eq!(cluster.network.get_event_count("shard_wait_timed_out"), 300 - success_count);
+    cluster.check_history();
+}
+
+#[test]
+fn range_deletes_that_have_timed_out_block_no_later_one() {
+    let (mut cluster, worker) = create_degraded_cluster();
+    let mut success_counts = [0; 3];
+    for (round, success_count) in (0..).zip(&mut success_counts) {
+        let indexes = (0..60).map(|position| position * 400 + round * 100);
+        let deletes = indexes.map(|index| Request::DeleteRange(create_range(index..index + 1)));
+        *success_count = count_successes(&mut cluster, worker, deletes);
+        cluster.run_for(Duration::from_secs(2));
+    }
+    assert!(success_counts.iter().all(|count| (1..60).contains(count)), "{success_counts:?}");
+    assert_eq!(cluster.list_lock_holders(), []);
+    cluster.check_history();
+}
+
+#[test]
+fn large_values_in_a_shard_without_a_backup_keep_no_leaf_locked() {
+    let create_puts =
+        |byte| (0..100).map(move |index| create_put(&create_key(index * 240), &[byte; 2000]));
+    let (mut cluster, worker) = create_cluster();
+    assert_eq!(count_successes(&mut cluster, worker, create_puts(1)), 100);
+    remove_backups(&mut cluster);
+    count_successes(&mut cluster, worker, create_puts(2));
+    assert!(cluster.get_counts().pool_full > 0);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.list_lock_holders(), []);
+    cluster.check_history();
 }

@@ -3,13 +3,14 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use farleaf_pool::cluster::replace_server;
 use farleaf_pool::layout::{Geometry, NodeId};
 use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load};
 use farleaf_tree::{Entries, Request};
 
-use crate::support::{crash_after_mark, create_key, create_options, execute_all, load_entries};
+use crate::support::{
+    crash_after_mark, create_key, create_options, execute_all, load_entries, replace_every_server,
+};
 
 fn insert_keys(cluster: &mut Cluster, worker: HostId, indexes: std::ops::Range<u64>) {
     for index in indexes {
@@ -101,14 +102,7 @@ fn claims_are_freed_after_every_server_that_knew_their_lease_has_left() {
     insert_keys(&mut cluster, victim, 0..20);
     cluster.kill_host(victim, Crash::Immediate);
     assert!(cluster.check_pool().leaked_nodes > 0);
-    for old in cluster.get_servers() {
-        let addresses = cluster.engine_options.memory_servers.clone();
-        let (old, new) = (old.get_address(), cluster.network.add_server().get_address());
-        let result = cluster
-            .run_task(async move |fabric| replace_server(&fabric, &addresses, &old, &new).await);
-        result.unwrap();
-        cluster.wait_for_recovery();
-    }
+    replace_every_server(&mut cluster);
     assert_eq!(cluster.finish().entries, 20);
     assert!(cluster.network.get_event_count("orphaned_claims_found") > 0);
 }

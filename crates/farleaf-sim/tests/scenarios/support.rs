@@ -2,6 +2,7 @@
 
 use std::ops::{Bound, Range};
 
+use farleaf_pool::cluster::replace_server;
 use farleaf_sim::requests::create_get;
 use farleaf_sim::{Cluster, ClusterOptions, Crash, HostId};
 use farleaf_tree::{Bytes, Completion, Entries, KeyRange, Request, Response};
@@ -68,4 +69,15 @@ pub fn crash_after_mark(
     deletes.into_iter().for_each(|request| _ = cluster.submit(worker, request));
     cluster.wait_until(|cluster| get_mark_count(cluster) > initial_count);
     cluster.kill_host(worker, Crash::Machine);
+}
+
+/// Moves the pool to new servers, which have no record of an earlier lease.
+pub fn replace_every_server(cluster: &mut Cluster) {
+    for old in cluster.get_servers() {
+        let addresses = cluster.engine_options.memory_servers.clone();
+        let (old, new) = (old.get_address(), cluster.network.add_server().get_address());
+        let replace = async move |fabric| replace_server(&fabric, &addresses, &old, &new).await;
+        cluster.run_task(replace).unwrap();
+        cluster.wait_for_recovery();
+    }
 }

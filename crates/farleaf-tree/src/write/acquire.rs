@@ -1,10 +1,11 @@
 //! Locking a node, by pointer or by level and key.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, ReplyData};
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
-use farleaf_pool::{LockAttempt, wait_for_reply};
+use farleaf_pool::{LockAttempt, get_lock_holder, wait_for_reply};
 
 use super::held::{Guard, LockedNode, Turn};
 use crate::format::image::Image;
@@ -14,8 +15,13 @@ use crate::tree::Tree;
 
 /// An attempt reads the whole node, so after this many a waiter polls the lock word in between.
 const EAGER_ATTEMPT_COUNT: u32 = 4;
-/// A waiter repeats its request for the lock after this many polls.
-const POLL_COUNT: u32 = 10;
+/// The polls that follow a request for the lock without a backoff. A holder that grants the request
+/// leaves the node to others for only a few round trips.
+const PROMPT_POLL_COUNT: u32 = 6;
+/// A waiter repeats its request after a time that doubles with each attempt, up to this.
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// A request that waits for a shard checks this often per timeout whether it is still pending.
+const PENDING_CHECKS_PER_TIMEOUT: u32 = 4;
 
 pub(super) enum LockOutcome {
     Locked(Guard),
@@ -70,18 +76,48 @@ impl Tree {
             self.send_release(holder, pointer);
         }
         if !is_eager {
-            for _ in 0..POLL_COUNT {
-                if wait_for_reply(self.session.read_lock_word(pointer.node)).await.get_word(0) == 0
-                {
-                    return true;
-                }
-                self.session.back_off((attempt - EAGER_ATTEMPT_COUNT) / 2).await;
+            if self.poll_lock_word(pointer, holder, attempt).await {
+                return true;
             }
         } else if attempt != 2 {
             self.session.back_off(0).await;
             return true;
         }
         self.allocator.check_allocated(pointer).await
+    }
+
+    /// Returns `true` once the node is unlocked or `holder` has ended, and `false` if the node has a
+    /// new holder or the request for its lock must be repeated.
+    async fn poll_lock_word(&self, pointer: Pointer, holder: LeaseId, attempt: u32) -> bool {
+        let round_trip = self.fabric.get_round_trip();
+        let interval = (round_trip * (1 << attempt.min(16))).min(MAX_REQUEST_INTERVAL);
+        let (deadline, mut poll_count) = (self.fabric.get_time() + interval, 0);
+        while poll_count < PROMPT_POLL_COUNT || self.fabric.get_time() < deadline {
+            let word = wait_for_reply(self.session.read_lock_word(pointer.node)).await.get_word(0);
+            match get_lock_holder(word) {
+                Some(current) if current != holder => return false,
+                Some(_) if self.session.directory.is_live(holder) => {}
+                _ => return true,
+            }
+            self.session.back_off(poll_count.saturating_sub(PROMPT_POLL_COUNT)).await;
+            poll_count += 1;
+        }
+        false
+    }
+
+    /// Unlocks a node whose shard is not writable, and waits until it is or `is_pending` no longer
+    /// holds. A shard without a backup stays unwritable for the whole session.
+    pub(super) async fn unlock_until_writable(&self, guard: Guard, is_pending: impl Fn() -> bool) {
+        let node = guard.get_slot().pointer.node;
+        let interval = self.worker.options.timeout / PENDING_CHECKS_PER_TIMEOUT;
+        guard.unlock();
+        while is_pending() {
+            let wait = self.session.wait_until_writable(node);
+            if self.fabric.run_with_timeout(interval, wait).await.is_some() {
+                return;
+            }
+        }
+        self.fabric.count_event("shard_wait_timed_out");
     }
 
     /// Locks the node at `pointer`, unless it has been freed. It may be frozen.

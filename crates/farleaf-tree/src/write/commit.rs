@@ -41,6 +41,9 @@ impl Tree {
     ) -> Result<(), PoolFull> {
         let (pointer, max_entries) =
             (guard.get_slot().pointer, self.worker.options.max_node_entries);
+        if !self.session.has_backup(pointer.node) {
+            return Box::pin(self.commit_without_backup(guard)).await;
+        }
         guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
         farleaf_fabric::prefetch(&guard.image.bytes[..]);
         let mut layout = Layout::plan(&guard.node, max_entries);
@@ -50,10 +53,9 @@ impl Tree {
         }
         let (layout, shed) = match layout {
             Some(layout) => (layout, Vec::new()),
-            None => Box::pin(self.shed_nodes(guard, hint, priority)).await.inspect_err(|_| {
-                let restored = Image::decode_locked(pointer, &guard.image.bytes);
-                guard.node = restored.expect("the image was decoded before").0;
-            })?,
+            None => Box::pin(self.shed_nodes(guard, hint, priority))
+                .await
+                .inspect_err(|_| _ = guard.restore_node())?,
         };
         let mut adoptions = Vec::new();
         for new in shed.iter().filter(|new| new.node.level > 0) {
@@ -71,6 +73,16 @@ impl Tree {
         } else {
             self.start_posting(&shed, true);
         }
+        Ok(())
+    }
+
+    /// Refuses any change. A wait for the shard would keep the lock for the rest of the session.
+    async fn commit_without_backup(&self, guard: &mut Guard) -> Result<(), PoolFull> {
+        if guard.restore_node() != guard.node {
+            self.fabric.count_event("commit_refused_without_backup");
+            return Err(PoolFull);
+        }
+        self.write_difference(guard, None).await;
         Ok(())
     }
 
@@ -131,6 +143,11 @@ impl Tree {
         hint: &SplitHint,
         priority: Priority,
     ) -> Result<(Layout, Vec<Guard>), PoolFull> {
+        let has_grown = priority == Priority::Growth || hint.inserted.is_some();
+        if has_grown && self.is_post_blocked(&guard.node) {
+            self.fabric.count_event("split_refused");
+            return Err(PoolFull);
+        }
         let mut new_nodes = Vec::new();
         let result = match guard.get_slot().pointer {
             ROOT => self.grow_root(&guard.node, hint, &mut new_nodes).await,

@@ -134,6 +134,7 @@ impl Tree {
         is_emptied: impl Fn(usize) -> bool,
     ) -> bool {
         let inspect = async |index: usize| match is_emptied(index) {
+            _ if !self.session.has_backup(parent.get_child(index).pointer.node) => (index, None),
             true => (index, Some(0.0)),
             false => (index, self.measure_child(parent, index).await),
         };
@@ -185,8 +186,12 @@ impl Tree {
         (wait_for_reply(lock_word).await.get_word(0) == 0).then_some(())?;
         if &node.low[..] > parent.entries.get_key(index) {
             self.fabric.count_event("unposted_node_found");
+            let abandoned_count = self.get_abandoned_post_count();
             Box::pin(self.repair_tree_node(node.left?.pointer)).await;
-            self.schedule_compaction(node.level, node.low);
+            // After an abandoned post, the next pass would find the same node and fail again.
+            if self.get_abandoned_post_count() == abandoned_count {
+                self.schedule_compaction(node.level, node.low);
+            }
             return None;
         }
         Some(node.estimate_fill(self.worker.options.max_node_entries))

@@ -117,6 +117,12 @@ impl Guard {
         &self.0.slot
     }
 
+    /// Discards the changes since the last commit, and returns the node that had them.
+    pub(super) fn restore_node(&mut self) -> Node {
+        let restored = Image::decode_locked(self.0.slot.pointer, &self.image.bytes);
+        std::mem::replace(&mut self.node, restored.expect("the image was decoded before").0)
+    }
+
     /// Ends the turn and gives up the remote lock, unless the node is pinned.
     pub(super) fn unlock(mut self) {
         if !self.0.slot.is_pinned() {

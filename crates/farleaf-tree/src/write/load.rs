@@ -138,7 +138,12 @@ impl Load {
         let (tree, key) = (&self.tree, self.copy_key(indexes.start)?);
         tree.wait_for_post_backlog().await;
         let mut guard = tree.acquire_node(0, Probe::at(&key)).await;
-        tree.session.wait_until_writable(guard.get_slot().pointer.node).await;
+        let node = guard.get_slot().pointer.node;
+        if !tree.session.is_writable(node) {
+            tree.unlock_until_writable(guard, || tree.worker.pending.is_pending(self.id)).await;
+            return Ok((indexes.start, false));
+        }
+        tree.session.wait_until_writable(node).await;
         let (merge, end, leaf_end) = self.with_input(|input| {
             let leaf_end = input.count_below_fence(&guard.node.high);
             let end = self.find_budget_end(input, indexes.start..leaf_end.min(indexes.end));

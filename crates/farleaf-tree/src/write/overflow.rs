@@ -84,6 +84,12 @@ impl Tree {
         priority: Priority,
         changes: OverflowChanges,
     ) -> Result<(), PoolFull> {
+        // The claim of such a node would wait for its table, under the lock of the leaf.
+        if !changes.unlinked.iter().all(|pointer| self.session.has_backup(pointer.node)) {
+            self.abandon_overflow(changes);
+            guard.restore_node();
+            return Err(PoolFull);
+        }
         let OverflowChanges { mut linked, unlinked } = changes;
         let (transient, unlinked): (Vec<_>, Vec<_>) =
             unlinked.into_iter().partition(|pointer| linked.contains(pointer));

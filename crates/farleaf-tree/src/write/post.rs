@@ -2,19 +2,24 @@
 //!
 //! A node stays locked until it is posted. It can therefore not be frozen by another worker, and a
 //! post never revives a node that a merge has removed.
+//!
+//! A post is *abandoned* if the pool is full or the shard of the parent has no backup. The node is
+//! then reached by left links until the sweep posts it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use farleaf_fabric::Notify;
 use farleaf_pool::Priority;
 use farleaf_pool::table::NodeState;
+use rustc_hash::FxHashMap;
 
 use super::held::{Guard, Pin};
 use crate::entries::StoredValue;
-use crate::format::node::Child;
+use crate::format::node::{Child, Node};
 use crate::format::split::SplitHint;
 use crate::key::Probe;
+use crate::range_map::RangeMap;
 use crate::request::Bytes;
 use crate::tree::Tree;
 
@@ -35,6 +40,10 @@ struct Post {
 pub(crate) struct PostQueue {
     posts: RefCell<Vec<Post>>,
     finished: Notify,
+    abandoned_count: Cell<u64>,
+    /// By level, the low fences of the parents that take no further child in this session: their shard
+    /// has no backup, or they are full and their own parent is one of these.
+    blocked_parents: RefCell<FxHashMap<u8, RangeMap<Bytes>>>,
 }
 
 impl Tree {
@@ -57,6 +66,15 @@ impl Tree {
     pub(super) async fn wait_for_post_backlog(&self) {
         let limit = self.session.get_lock_budget() / 4;
         self.posts.finished.wait_until(|| self.posts.posts.borrow().len() <= limit).await;
+    }
+
+    /// Returns whether the nodes that `node` sheds could not be posted in this session. It must then
+    /// not grow, since each split would lengthen the chain of left links that readers follow.
+    pub(super) fn is_post_blocked(&self, node: &Node) -> bool {
+        let (blocked_parents, probe) =
+            (self.posts.blocked_parents.borrow(), Probe::below(&node.high));
+        let low = blocked_parents.get(&(node.level + 1)).and_then(|parents| parents.find(probe));
+        low.is_some_and(|low| !probe.is_before(low))
     }
 
     async fn post_nodes(self: Rc<Self>, level: u8, highs: Vec<Bytes>) {
@@ -111,15 +129,30 @@ impl Tree {
         if !replaced.is_empty() {
             self.allocator.free_nodes(&replaced).await;
         }
-        // Without a free node the children stay unposted, which is valid, until the sweep posts them.
         if !posts.is_empty() && self.commit_node(parent, &hint, Priority::Structure).await.is_err()
         {
-            self.fabric.count_event("post_abandoned");
+            self.abandon_posts(parent);
         }
         for post in posts.iter().filter(|post| post.is_claimed) {
             self.allocator.settle(post.child.pointer, NodeState::InUse);
         }
         self.posts.finished.notify_all();
+    }
+
+    fn abandon_posts(&self, parent: &Guard) {
+        self.fabric.count_event("post_abandoned");
+        self.posts.abandoned_count.update(|count| count + 1);
+        let (node, has_backup) =
+            (&parent.node, self.session.has_backup(parent.get_slot().pointer.node));
+        if !has_backup || self.is_post_blocked(node) {
+            let mut blocked_parents = self.posts.blocked_parents.borrow_mut();
+            blocked_parents.entry(node.level).or_default().insert(&node.high, node.low.clone());
+        }
+    }
+
+    /// Returns how many commits of posts have failed in this session.
+    pub(super) fn get_abandoned_post_count(&self) -> u64 {
+        self.posts.abandoned_count.get()
     }
 
     /// Posts a linked, live node if its parent does not name it, and waits for that.

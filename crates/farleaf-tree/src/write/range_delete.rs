@@ -196,6 +196,10 @@ impl Tree {
             };
             let (leaf_low, indexes) =
                 (guard.node.low.clone(), find_entries(&guard.node.entries, low, &cursor));
+            if !indexes.is_empty() && !self.session.is_writable(guard.get_slot().pointer.node) {
+                self.unlock_until_writable(guard, || self.is_pass_needed(pass)).await;
+                continue;
+            }
             self.delete_entries(pass, &mut guard, indexes).await?;
             self.record_pass_progress(pass);
             let is_emptied = leaf_low[..] == *low

@@ -1,0 +1,73 @@
+//! Work that was left unfinished: unposted leaves in a full pool, and merges that no record names.
+
+use std::time::Duration;
+
+use farleaf_sim::Cluster;
+use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
+use farleaf_tree::{Request, Response};
+
+use crate::support::{
+    crash_after_mark, create_key, create_options, load_entries, replace_every_server,
+};
+
+/// Returns a full pool with a chain of at least 100 unposted leaves, and the length of that chain.
+fn create_long_chain() -> (Cluster, u64) {
+    let find_chain = |batch_size: u64| {
+        let mut options = create_options(Some(4), 3);
+        options.network.memory.scratch_slot_bytes = 2 << 20;
+        let mut cluster = Cluster::new(1, options);
+        let (worker, mut key_count) = (cluster.connect_worker(), 0);
+        while cluster.network.get_event_count("pool_full") == 0 {
+            let indexes = key_count..key_count + batch_size;
+            let tags: Vec<_> = indexes
+                .map(|index| cluster.submit(worker, create_put(&create_key(index), b"")))
+                .collect();
+            tags.into_iter().for_each(|tag| _ = cluster.wait_for_completion(tag));
+            key_count += batch_size;
+        }
+        cluster.run_for(Duration::from_secs(1));
+        let unposted_count = cluster.check_pool().unfinished_splits;
+        (unposted_count >= 100).then_some((cluster, unposted_count))
+    };
+    (400..1000).step_by(10).find_map(find_chain).expect("some batch_size leaves a chain")
+}
+
+#[test]
+fn an_ascending_scan_follows_a_chain_of_unposted_leaves_in_linear_time() {
+    let (mut cluster, unposted_count) = create_long_chain();
+    let worker = cluster.get_workers()[0];
+    let tag =
+        cluster.submit(worker, Request::Scan { range: ALL_KEYS, reverse: false, limit: 10_000 });
+    let completion = cluster.wait_for_completion(tag);
+    let round_trips = u64::from(completion.round_trips);
+    assert!(matches!(completion.result, Ok(Response::Page { is_last: true, .. })));
+    assert!(round_trips <= 4 * unposted_count, "{round_trips} for {unposted_count} leaves");
+    assert!(cluster.network.get_event_count("read_followed_abandoned_chain") > 0);
+    cluster.finish();
+}
+
+#[test]
+fn a_post_that_a_full_pool_refuses_is_repeated_only_by_the_sweep() {
+    let (mut cluster, _) = create_long_chain();
+    cluster.run_for(Duration::from_secs(60));
+    let abandoned_count = cluster.network.get_event_count("post_abandoned");
+    // The sweep of one worker takes at most 20 steps per second.
+    assert!((2..=1200).contains(&abandoned_count), "{abandoned_count}");
+}
+
+#[test]
+fn the_sweep_of_a_deep_tree_finishes_a_merge_whose_records_have_left_the_pool() {
+    for first_index in [0, 2000, 4000] {
+        let mut cluster = Cluster::new(1, create_options(Some(4), 12));
+        let victim = cluster.connect_worker();
+        load_entries(&mut cluster, victim, 0..6000);
+        let deletes = (first_index..first_index + 8).map(|index| create_delete(&create_key(index)));
+        crash_after_mark(&mut cluster, victim, deletes);
+        replace_every_server(&mut cluster);
+        assert!(cluster.check_pool().unfinished_merges > 0);
+        cluster.connect_worker();
+        cluster.run_for(Duration::from_secs(50));
+        assert_eq!(cluster.check_pool().unfinished_merges, 0, "first_index is {first_index}");
+        cluster.finish();
+    }
+}

@@ -1,0 +1,80 @@
+# Progress: waits without an end, and waits without a reason
+
+## Problem
+
+No answer was wrong, but three of 830,000 seeds failed a check of progress, the [review](review.md) had left
+three unbounded waits open, and one write of the [audit](audit.md) took 2,003 ms although the locks were free
+after 1.1 s. All figures below are from the simulator, so they are exact. Each fix has a test that fails without it.
+
+## A merge that nobody finished (seeds 1183790 and 3304218)
+
+In both, a drain and an eviction removed both records of the merge before its recovery had reached them: every
+new epoch restarted that recovery. That leaves the merge to the sweep, as designed. The sweep took one *parent* per
+step, and up to 64 of its children. With 4 children per node it was 16 times slower than intended, and long keys
+have the same effect on full-sized nodes. The suspected backoff to 800 ms was not the cause.
+
+A step now passes over further parents until it has read 64 children. A parent of more than 32 children is
+still one step, so the idle cost of a usual tree is unchanged. `repairs.rs` sweeps 6,000 keys within 50 s.
+
+Not built: a recoverer could copy the records into its own lock lists, which are on the current members. Several
+ended leases could then fill those lists, and the sweep would still be needed when no worker is alive.
+
+## A scan that timed out in a full pool (seed 2234507)
+
+The pool had 159 unposted leaves, and there were three causes.
+
+| Cause | Fix | Effect |
+| --- | --- | --- |
+| The compaction found an unposted leaf, failed to post it, and queued itself again at once. Up to 16 such loops ran for good, and kept the leaves of the chain locked. | It continues only if the post succeeded. | 12,206 failed posts in 60 s fell to 8. |
+| An ascending scan reached each leaf from the right end of the chain, which is quadratic. | It keeps its reads of the nearest 64 leaves that it has passed. | With 128 unposted leaves, 1,624 keys take 415 RT. Without this fix, 1,113 of them took 2,570 RT. |
+| After 32 links a reader asked the holder. There was none, so the request walked the same links under locks, timed out, and the reader began again at the parent. | A reader that finds the next leaf neither locked nor posted keeps following the links. | 850 RT without this fix. |
+
+Checking for such a leaf *before* the request to the holder raised the reads at a moving end to 101 round trips,
+above their bound of 100. The two now run side by side.
+
+## Shards without a backup
+
+Such a shard stays unwritable for a whole session. Every wait for it that held a lock or a bounded position spread
+the stall to other shards. `degraded.rs` has a pool in which about 60% of the shards are in that state.
+
+| Wait | Effect | Now |
+| --- | --- | --- |
+| A post waited for its parent, and all writes wait once too many nodes are unposted. | The third round of 6,000 inserts had no success. | A commit of a node without a backup fails at once, so the post is abandoned. Five rounds have 2,157, 2,013, 2,013, 2,013 and 1,575 successes. |
+| The allocator took an unwritable table if its first 16 probes found no other. | By the code, one such claim stopped every allocation. | It skips tables without a backup, and probes all tables before it takes one that is being copied. |
+| A load or a range delete waited under the lock of the leaf, also after its timeout. | Tasks without a bound. The 32 passes of range deletes were used up: rounds of 60 had 23, 0 and 0 successes. | They wait without the lock, and end with their requests. |
+| The overwrite of a large value waited for the table of the old one, under the lock of its leaf. | By the code, each kept one of the bounded runners. | It fails with `PoolFull`. |
+| A read that had stopped waiting for the holder stayed queued, and was delegated and retried. | Work and memory for nobody. | It is dropped wherever a timed-out write is. |
+
+Abandoned posts alone would let the chain of left links under a tail grow for as long as the inserts last, until
+its reads time out. So a worker remembers each parent that can take no child, and refuses splits below it. A parent
+that is full and may not split becomes such a parent too. Each worker thus adds only its commits in flight to a chain.
+
+## After the lease of a paused holder has expired
+
+| Step | Time |
+| --- | --- |
+| The memory server notices the expiry | up to 62 ms, a sixteenth of the lease timeout |
+| A worker sees the new table version | its next frame. One that only waits for answers polls every 62 ms by then. |
+| A sender revokes the lease, reads its mark and drains its inbox | about 8 RT, by the code |
+| The first writer takes the lock and rolls back | 3 RT |
+| The backlog of one second is committed | depends on the load |
+| **A waiter for a lock notices that it is free** | **up to 500 ms per lock** |
+
+The last was needless. A waiter polled the lock word ten times between two requests to the holder, with a backoff
+that had reached 50 ms during the pause, and stopped only at a word of 0. When another worker took over the leaf first, the waiter
+polled that worker's lock without asking for it. When it did ask, the holder left the leaf unlocked for 6 RT, and
+the backoff slept through that. Large values, range deletes, loads, posts and merges all wait this way.
+
+A waiter now stops polling when the holder changes or ends, polls without a backoff after each request, and repeats the
+request at least every 100 ms. The longest write during a pause of the busiest holder, over 12 seeds:
+
+| Workers | Round trip | Writes per ms | Large values | Before | After |
+| --- | --- | --- | --- | --- | --- |
+| 8 | 0.5 ms | 4 | 1% | 1,392 ms | 1,088 ms |
+| 8 | 3 ms | 2 | 1% | 1,340 ms | 1,268 ms |
+| 8 | 0.5 ms | 10 | none | 1,105 ms | 1,105 ms |
+| 24 | 0.5 ms | 30 | none | 1,063 ms | 1,065 ms |
+| 8 | 3 ms | 10 | none | 1,234 ms | 1,234 ms |
+| 24 | 3 ms | 10 | none | 1,373 ms | 1,434 ms |
+
+The write of 2,003 ms was not reproduced. Its workload has large values and range deletes, so this wait probably explains it.
