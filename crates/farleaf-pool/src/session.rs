@@ -190,9 +190,13 @@ impl Session {
     /// write should then be sent that way, since a failure would make its outcome unknown.
     #[inline]
     pub fn is_overdue(&self, sent_at: Timestamp) -> bool {
-        let now = self.fabric.get_time();
-        now > sent_at + MIN_OVERDUE_TIME
-            && now > sent_at + self.fabric.get_round_trip() * OVERDUE_ROUND_TRIPS
+        self.fabric.get_time() > sent_at + self.get_overdue_time()
+    }
+
+    /// Returns the time after which a reply is overdue.
+    #[inline]
+    pub fn get_overdue_time(&self) -> Duration {
+        MIN_OVERDUE_TIME.max(self.fabric.get_round_trip() * OVERDUE_ROUND_TRIPS)
     }
 
     /// Waits until the shard of `node` has two complete replicas and is not being moved, and for

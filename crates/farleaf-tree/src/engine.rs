@@ -17,6 +17,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, LocalBoxFuture, select};
 
 use crate::admission::{AdmissionLimit, MAX_CONGESTED_BYTES};
+use crate::backlog::report_backlog;
 use crate::cache::Cache;
 use crate::options::EngineOptions;
 use crate::pending::{Lane, PendingTable};
@@ -211,6 +212,9 @@ impl Engine {
         let tree = Tree::start(self.worker.clone(), session, previous_lease);
         let control = Rc::<SessionControl>::default();
         tasks.get_spawner().spawn(drain_writes(tree.clone(), supervisor.clone()));
+        if supervisor.expects_planned_change() {
+            tasks.get_spawner().spawn(report_backlog(tree.clone(), supervisor.clone()));
+        }
         // A task of its own is polled only when it is woken.
         let (sender, receiver) = oneshot::channel();
         let supervision = supervise_session(tree.clone(), supervisor.clone(), control.clone());

@@ -4,6 +4,7 @@
 //! and a driver, which is the TCP event loop or the simulator, moves its frames.
 
 mod admission;
+mod backlog;
 mod cache;
 mod check;
 mod engine;

@@ -133,6 +133,11 @@ impl PendingTable {
         state.requests.len() - state.free_indexes.len()
     }
 
+    /// Returns the number of requests that were ever added. It wraps around.
+    pub(crate) fn get_arrival_count(&self) -> u32 {
+        self.state.borrow().next_serial
+    }
+
     pub(crate) fn get_running_count(&self, lane: Lane) -> usize {
         self.state.borrow().running_counts[lane as usize]
     }

@@ -21,6 +21,8 @@ pub(super) enum Report {
     Suspect(Incarnation),
     /// The worker is ready for a planned change.
     Drained,
+    /// The requests of the worker queue up, so a planned change that is not urgent should wait.
+    Backlog,
 }
 
 impl Report {
@@ -31,6 +33,7 @@ impl Report {
             Self::Abstention => lease.0,
             Self::Suspect(incarnation) => lease.0 ^ (incarnation.0 | 1 << 63),
             Self::Drained => lease.0 ^ 1,
+            Self::Backlog => lease.0 ^ 2,
         }
     }
 

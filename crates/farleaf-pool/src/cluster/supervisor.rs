@@ -44,6 +44,17 @@ impl Supervisor {
         self.upkeep.is_steady() && !self.joiner.has_suspect()
     }
 
+    /// Returns whether a readmission or a batch of moves may follow this epoch. The caller should then
+    /// use [`Supervisor::report_backlog`].
+    pub fn expects_planned_change(&self) -> bool {
+        self.upkeep.expects_planned_change()
+    }
+
+    /// Asks the other workers to defer such a change for some seconds, or withdraws that request.
+    pub fn report_backlog(&self, has_backlog: bool) {
+        self.upkeep.report_backlog(has_backlog);
+    }
+
     /// Lets a planned change end the lease. The caller has no write in flight, and starts none.
     pub fn report_drained(&self) {
         self.upkeep.report_drained();

@@ -19,6 +19,7 @@ use super::heartbeat::{TICK, wait_for_tick};
 use super::joiner::Joiner;
 use super::lease::Lease;
 use super::metadata::{ACCEPTOR_WORD, read_word};
+use super::report::{Report, read_reports};
 use super::suspicion::monitor_members;
 use super::transfers::Transfers;
 
@@ -31,9 +32,14 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// that has posted [`MIN_BUSY_VERB_COUNT`] verbs since its last look does not wait for a tick.
 const BUSY_WATCH_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_BUSY_VERB_COUNT: u64 = 16;
-/// A readmission stops the writes again. Unless some shard needs the server, the backlog of the
-/// eviction gets this long to clear first.
+/// A readmission stops the writes again. Unless some shard needs the server, it starts no sooner than
+/// this after the re-replication.
 const READMISSION_DELAY: Duration = Duration::from_millis(1500);
+/// A readmission or a batch of moves waits at most this long for the workers to clear their backlogs,
+/// so that it also finishes under a lasting overload.
+const MAX_BACKLOG_WAIT: Duration = Duration::from_secs(8);
+/// The mean time between two looks at the reports of backlogs, by any workers.
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Between two batches of moves, sessions run this many times as long as a batch stopped them.
 const SESSION_TO_STALL_RATIO: u32 = 8;
 const MAX_COUNTED_STALL: Duration = Duration::from_secs(2);
@@ -104,6 +110,19 @@ impl Upkeep {
 
     pub(super) fn report_drained(&self) {
         self.lease.to_partial().report_drained();
+    }
+
+    pub(super) fn expects_planned_change(&self) -> bool {
+        let configuration = &self.lease.configuration;
+        configuration.has_unfinished_plan() || !configuration.evicted_addresses.is_empty()
+    }
+
+    pub(super) fn report_backlog(&self, has_backlog: bool) {
+        // Once a change is pending, the same word reports the drain.
+        if self.is_steady() {
+            let report = if has_backlog { Report::Backlog } else { Report::None };
+            report.post(self.lease.id, self.lease.to_partial().get_drain_witness());
+        }
     }
 
     pub(super) async fn wait_for_accepted_change(&self) {
@@ -192,11 +211,15 @@ impl Upkeep {
             }
             self.propose_unless_proposing(Change::Advance);
         }
-        if configuration.shards.iter().all(Shard::has_backup) {
+        let is_urgent = !configuration.shards.iter().all(Shard::has_backup);
+        if !is_urgent {
             fabric.sleep(READMISSION_DELAY).await;
         }
         while !configuration.evicted_addresses.is_empty() && self.proposal.borrow().is_none() {
             self.wait_for_turn(PROBE_INTERVAL, Duration::MAX).await?;
+            if !is_urgent {
+                self.wait_for_backlogs().await?;
+            }
             let probe =
                 async |address: &String| match prepare_admission(&self.lease, address, false).await
                 {
@@ -218,7 +241,23 @@ impl Upkeep {
                 fabric.sleep(stall * (SESSION_TO_STALL_RATIO - 1)).await;
             }
         }
-        self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await
+        self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
+        self.wait_for_backlogs().await
+    }
+
+    /// Waits until no worker reports a backlog, for at most [`MAX_BACKLOG_WAIT`]. Each change adds to
+    /// the backlogs, and near the peak rate they would never clear (journal/moves.md).
+    async fn wait_for_backlogs(&self) -> Result<(), JoinError> {
+        let (fabric, lease) = (&self.lease.fabric, self.lease.to_partial());
+        let witness = &lease.get_drain_witness().link;
+        let poll_reports = async {
+            while read_reports(witness).await?.iter().any(|it| it.has_posted(Report::Backlog)) {
+                fabric.count_event("change_awaits_backlog");
+                self.wait_for_turn(BACKLOG_POLL_INTERVAL, Duration::MAX).await?;
+            }
+            Ok(())
+        };
+        fabric.run_with_timeout(MAX_BACKLOG_WAIT, poll_reports).await.unwrap_or(Ok(()))
     }
 
     async fn count_live_leases(&self) -> Result<usize, JoinError> {
