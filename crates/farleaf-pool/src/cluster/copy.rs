@@ -4,10 +4,12 @@
 //! and the leases of earlier epochs have ended on every member. A rollback may write to the backup
 //! concurrently, but it writes the same bytes as the copy.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Address, Link, ReplyData, SeededBug};
+use farleaf_fabric::{Address, Link, Notify, ReplyData, SeededBug};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::configuration::{Purpose, Replica, Role, Transfer};
@@ -19,10 +21,38 @@ use crate::table::Table;
 
 const CHUNK_NODES: usize = 64;
 const CHUNK_BYTES: usize = CHUNK_NODES * NODE_BYTES;
-/// The worker's other requests queue behind at most this many chunks.
-const CHUNKS_IN_FLIGHT: usize = 8;
+/// The bounds of a [`CopyWindow`]. Within them it has one chunk per [`ROUND_TRIP_PER_CHUNK`].
+const MIN_WINDOW_CHUNKS: usize = 4;
+const MAX_WINDOW_CHUNKS: usize = 32;
+const ROUND_TRIP_PER_CHUNK: Duration = Duration::from_micros(500);
 
 static ZEROS: [u8; CHUNK_BYTES] = [0; CHUNK_BYTES];
+
+/// Bounds the chunks that all copies of one worker have in flight. Reads queue behind them on the
+/// links and in the servers, and a larger window completes no copy sooner (journal/failover.md).
+pub(super) struct CopyWindow {
+    free_count: Cell<usize>,
+    released: Notify,
+}
+
+impl CopyWindow {
+    /// `round_trip` is the average before any copy has lengthened it.
+    pub(super) fn new(round_trip: Duration) -> Self {
+        let chunk_count = round_trip.div_duration_f64(ROUND_TRIP_PER_CHUNK) as usize;
+        let free_count = Cell::new(chunk_count.clamp(MIN_WINDOW_CHUNKS, MAX_WINDOW_CHUNKS));
+        Self { free_count, released: Notify::default() }
+    }
+
+    /// Runs `copy` once there is room. It is cancelled only when the lease ends.
+    async fn run_chunk<T>(&self, copy: impl Future<Output = T>) -> T {
+        self.released.wait_until(|| self.free_count.get() > 0).await;
+        self.free_count.update(|count| count - 1);
+        let output = copy.await;
+        self.free_count.update(|count| count + 1);
+        self.released.notify_all();
+        output
+    }
+}
 
 /// Consecutive nodes that are all copied or all zeroed.
 struct Run {
@@ -43,15 +73,21 @@ fn list_runs(first: NodeId, is_used: &[bool]) -> impl Iterator<Item = Run> {
 struct ShardCopy<'a> {
     lease: &'a Lease,
     transfer: &'a Transfer,
+    window: &'a CopyWindow,
     nodes: Range<u32>,
 }
 
 /// Makes the target of `transfer` equal to the shard's primary in its tables and used nodes, or
 /// empty for a staged shard, with zero lock words. The caller holds the copy lock.
-pub(super) async fn fill_target(lease: &Lease, transfer: &Transfer) -> Result<(), JoinError> {
+pub(super) async fn fill_target(
+    lease: &Lease,
+    transfer: &Transfer,
+    window: &CopyWindow,
+) -> Result<(), JoinError> {
     let geometry = lease.configuration.geometry;
     let first = geometry.get_first_node(transfer.shard).0;
-    let copy = ShardCopy { lease, transfer, nodes: first..first + geometry.get_shard_nodes() };
+    let copy =
+        ShardCopy { lease, transfer, window, nodes: first..first + geometry.get_shard_nodes() };
     let is_used = match transfer.purpose {
         Purpose::Clear => vec![false; copy.nodes.len()],
         Purpose::Replicate | Purpose::Move(_) => copy.find_used_nodes().await?,
@@ -127,7 +163,8 @@ impl ShardCopy<'_> {
             };
             wait_for_verb(link, ticket).await.map(drop)
         };
-        stream::iter(runs).map(Ok).try_for_each_concurrent(CHUNKS_IN_FLIGHT, write_run).await
+        let write_in_window = |run| self.window.run_chunk(write_run(run));
+        stream::iter(runs).map(Ok).try_for_each_concurrent(MAX_WINDOW_CHUNKS, write_in_window).await
     }
 
     fn list_lock_chunks(&self, replica: Replica) -> impl Iterator<Item = (Address, usize)> {

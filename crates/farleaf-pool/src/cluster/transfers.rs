@@ -16,7 +16,7 @@ use futures::future::{select_all, try_join_all};
 
 use super::configuration::{Purpose, Transfer};
 use super::contact::{list_leases, send_call};
-use super::copy::fill_target;
+use super::copy::{CopyWindow, fill_target};
 use super::error::JoinError;
 use super::heartbeat::TICK;
 use super::lease::{Lease, PartialLease};
@@ -82,6 +82,7 @@ pub(super) struct Transfers {
     running: RefCell<BTreeSet<usize>>,
     /// By member, with the time of the listing.
     lease_tables: RefCell<BTreeMap<usize, (Timestamp, Rc<LeaseTable>)>>,
+    window: CopyWindow,
     work_added: Notify,
     pub(super) completed: Notify,
 }
@@ -100,6 +101,7 @@ impl Transfers {
             urgent: RefCell::default(),
             running: RefCell::default(),
             lease_tables: RefCell::default(),
+            window: CopyWindow::new(lease.fabric.get_round_trip()),
             work_added: Notify::default(),
             completed: Notify::default(),
             lease,
@@ -243,7 +245,7 @@ impl Transfers {
             try_join_all(lease.links.iter().map(|link| send_call(link, &revoke))).await?;
             expected_holder = holder;
         }
-        fill_target(lease, transfer).await?;
+        fill_target(lease, transfer, &self.window).await?;
         link.write_word(marker, transfer.get_marker());
         wait_for_verb(link, link.compare_and_swap(lock, lease.id.0, 0)).await?;
         lease.fabric.count_event(match transfer.purpose {
