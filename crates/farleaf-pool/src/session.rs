@@ -186,6 +186,12 @@ impl Session {
         self.get_shard(node).has_backup()
     }
 
+    /// Returns whether [`Session::is_writable`] holds for every node.
+    #[inline]
+    pub fn is_fully_writable(&self) -> bool {
+        self.supervisor.is_fully_writable()
+    }
+
     /// Returns whether the reply to something that was sent at `sent_at` is overdue. No further
     /// write should then be sent that way, since a failure would make its outcome unknown.
     #[inline]

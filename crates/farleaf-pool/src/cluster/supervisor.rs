@@ -31,6 +31,12 @@ impl Supervisor {
         self.upkeep.transfers.is_writable(shard)
     }
 
+    /// Returns whether [`Supervisor::is_writable`] holds for every shard.
+    #[inline]
+    pub fn is_fully_writable(&self) -> bool {
+        self.upkeep.transfers.is_fully_writable()
+    }
+
     /// Has [`Supervisor::run`] copy `shard` at once, and waits until it is writable. A shard
     /// without a backup becomes writable only in a later session.
     pub async fn wait_until_writable(self: Rc<Self>, shard: usize) {

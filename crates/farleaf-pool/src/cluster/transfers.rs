@@ -74,6 +74,7 @@ impl PartialLease {
 pub(super) struct Transfers {
     lease: Rc<Lease>,
     is_writable: Vec<Cell<bool>>,
+    unwritable_count: Cell<usize>,
     /// The transfer that fills a replica of each shard.
     by_shard: BTreeMap<usize, usize>,
     incomplete: RefCell<BTreeSet<usize>>,
@@ -96,6 +97,7 @@ impl Transfers {
             |shard: usize| shards[shard].has_backup() && !by_shard.contains_key(&shard);
         Self {
             is_writable: (0..shards.len()).map(is_writable).map(Cell::new).collect(),
+            unwritable_count: Cell::new((0..shards.len()).filter(|&it| !is_writable(it)).count()),
             by_shard,
             incomplete: RefCell::new((0..transfers.len()).collect()),
             urgent: RefCell::default(),
@@ -111,6 +113,11 @@ impl Transfers {
     #[inline]
     pub(super) fn is_writable(&self, shard: usize) -> bool {
         self.is_writable[shard].get()
+    }
+
+    #[inline]
+    pub(super) fn is_fully_writable(&self) -> bool {
+        self.unwritable_count.get() == 0
     }
 
     pub(super) fn are_complete(&self) -> bool {
@@ -136,8 +143,9 @@ impl Transfers {
         self.incomplete.borrow_mut().remove(&index);
         self.urgent.borrow_mut().remove(&index);
         let transfer = self.get_transfer(index);
-        if transfer.purpose == Purpose::Replicate {
-            self.is_writable[transfer.shard].set(true);
+        if transfer.purpose == Purpose::Replicate && !self.is_writable[transfer.shard].replace(true)
+        {
+            self.unwritable_count.update(|count| count - 1);
         }
         self.completed.notify_all();
     }

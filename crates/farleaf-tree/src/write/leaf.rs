@@ -43,6 +43,10 @@ impl Tree {
 
         while !slot.queue.borrow().is_empty() {
             self.wait_for_post_backlog().await;
+            if let Some(parent) = self.find_stalled_parent(&slot) {
+                self.fabric.count_event("leaf_awaits_parent");
+                Box::pin(self.session.wait_until_writable(parent)).await;
+            }
             self.fabric.wait_for_next_round().await;
             if slot.queue.borrow().is_empty() {
                 break;

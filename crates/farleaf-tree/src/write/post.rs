@@ -11,10 +11,11 @@ use std::rc::Rc;
 
 use farleaf_fabric::Notify;
 use farleaf_pool::Priority;
+use farleaf_pool::layout::NodeId;
 use farleaf_pool::table::NodeState;
 use rustc_hash::FxHashMap;
 
-use super::held::{Guard, Pin};
+use super::held::{Guard, Pin, Slot};
 use crate::entries::StoredValue;
 use crate::format::node::{Child, Node};
 use crate::format::split::SplitHint;
@@ -26,6 +27,10 @@ use crate::tree::Tree;
 /// Bound on the children that one commit adds to a parent, and so on the nodes that it sheds.
 /// It is an eighth of the lock budget if that is more.
 const MIN_POSTS_PER_COMMIT: usize = 160;
+/// While its parent is being copied, a leaf stops before about this many nodes are unposted.
+const MAX_STALLED_POSTS: usize = 8;
+/// The number of queued operations that are expected to shed one leaf.
+const OPERATIONS_PER_LEAF: usize = 64;
 
 struct Post {
     pin: Pin,
@@ -75,6 +80,22 @@ impl Tree {
             (self.posts.blocked_parents.borrow(), Probe::below(&node.high));
         let low = blocked_parents.get(&(node.level + 1)).and_then(|parents| parents.find(probe));
         low.is_some_and(|low| !probe.is_before(low))
+    }
+
+    /// Returns the parent of the leaf of `slot`, if it is being copied and the queue of `slot` should
+    /// wait for that. Readers pass each unposted leaf by a round trip, so a tail that went on shedding
+    /// would block the reads of its newest keys.
+    #[inline]
+    pub(super) fn find_stalled_parent(&self, slot: &Slot) -> Option<NodeId> {
+        let queue = slot.queue.borrow();
+        let post_count = self.posts.posts.borrow().len() + queue.len() / OPERATIONS_PER_LEAF;
+        if post_count <= MAX_STALLED_POSTS || self.session.is_fully_writable() {
+            return None;
+        }
+        let probe = queue.iter().find(|operation| operation.is_write())?.action.get_probe();
+        let (parent, _) = self.worker.cache.borrow().find_child(0, probe)?.get_source();
+        let node = parent.pointer.node;
+        (!self.session.is_writable(node) && self.session.has_backup(node)).then_some(node)
     }
 
     async fn post_nodes(self: Rc<Self>, level: u8, highs: Vec<Bytes>) {
