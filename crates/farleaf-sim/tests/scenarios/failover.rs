@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Network, ServerId};
+use farleaf_tree::WriteMode;
 
-use crate::support::{create_key, create_options, create_value, load_entries};
+use crate::support::{create_key, create_options, create_value, execute_all, load_entries};
 
 const ENTRY_COUNT: u64 = 10_000;
 const LOST: ServerId = ServerId(3);
@@ -114,6 +115,48 @@ fn reads_continue_through_a_readmission_and_its_moves() {
         assert!(latencies.read < Duration::from_millis(200), "{latencies:?}");
         assert!(latencies.insert < Duration::from_secs(1), "{latencies:?}");
     }
+}
+
+#[test]
+fn a_readmission_waits_for_a_backlog_for_a_bounded_time() {
+    let mut scenario = Scenario::start(2, Duration::from_micros(500));
+    let cluster = &mut scenario.cluster;
+    // This mode commits one write at a time, so a queue at the tail is a backlog.
+    cluster.engine_options.write_mode = WriteMode::Spin;
+    let (worker, mut key_indexes) = (cluster.connect_worker(), 1 << 32..);
+    cluster.network.restart_server(LOST);
+    let mut run_backlog = |cluster: &mut Cluster, duration| {
+        let end = cluster.network.get_time() + duration;
+        while cluster.network.get_time() < end {
+            for index in key_indexes.by_ref().take(400 - cluster.get_pending_count(None)) {
+                cluster.submit(worker, create_put(&create_key(index), &create_value(index)));
+            }
+            cluster.run_for(20 * STEP);
+        }
+        cluster.network.get_event_count("admission_chosen")
+    };
+    assert_eq!(run_backlog(cluster, Duration::from_secs(6)), 0);
+    assert!(cluster.network.get_event_count("change_awaits_backlog") > 0);
+    assert_eq!(run_backlog(cluster, Duration::from_secs(6)), 1);
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    scenario.finish();
+}
+
+#[test]
+fn a_backlog_at_a_tail_waits_for_the_copy_of_its_parent() {
+    let count_waits = |server| {
+        let Scenario { mut cluster, .. } = Scenario::start(1, Duration::from_micros(500));
+        cluster.network.kill_server(ServerId(server));
+        cluster.wait_until(|cluster| cluster.network.get_event_count("suspect_reported") > 0);
+        let worker = cluster.get_workers()[0];
+        let create_insert = |index| create_put(&create_key(index), &create_value(index));
+        execute_all(&mut cluster, worker, (1 << 32..).take(3000).map(create_insert));
+        cluster.network.restart_server(ServerId(server));
+        let wait_count = cluster.network.get_event_count("leaf_awaits_parent");
+        cluster.finish();
+        wait_count
+    };
+    assert!((0..5).map(count_waits).sum::<u64>() > 0);
 }
 
 #[test]
