@@ -77,4 +77,3 @@ The stalls and the unbounded waits that were listed here are in [progress.md](pr
   an unmarked operation to the backup, and a sender of 0.1.0 takes that operation for not applied. The loss
   of that holder and of the primary together would then apply it twice. This follows from the code, and was
   not reproduced. Raising the wire or pool version would also refuse the running memory servers and their data.
-- One RESP connection can hold the results of 4,096 lookups, which is 256 MiB at the largest value size.

@@ -17,7 +17,7 @@ use crate::session::Session;
 
 /// A range operation counts as this many point operations, since its result can be far larger.
 const RANGE_WEIGHT: usize = 32;
-/// No command starts while the pending writes hold values of this size.
+/// No command starts while the pending ones hold, or can return, values of this size.
 const MAX_PENDING_VALUE_BYTES: usize = 64 << 20;
 
 /// The bounds on the buffers of a connection.

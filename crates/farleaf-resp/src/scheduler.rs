@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::Instant;
 
-use farleaf::{Bytes, Cause, Error, KeyRange, Request, Response};
+use farleaf::{Bytes, Cause, Condition, Error, KeyRange, MAX_VALUE_BYTES, Request, Response};
 use farleaf_fabric::prefetch;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
@@ -67,7 +67,7 @@ struct Operation {
     kind: OperationKind,
     /// It conflicts with an earlier range operation, and so cannot join a combined write.
     follows_range: bool,
-    /// The size of the value that it writes.
+    /// Its share of `Scheduler::value_length`.
     value_length: u32,
     state: State,
     received_at: Instant,
@@ -87,11 +87,30 @@ pub(crate) struct Scheduler {
     /// write is pending.
     unlinked_count: usize,
     written_keys: VecDeque<(Sequence, OrderedKey)>,
-    written_value_length: usize,
+    value_length: usize,
     ranges: VecDeque<PendingRange>,
     range_delete_count: usize,
     /// Reused for the blockers of a new operation, and for cancelled operations.
     scratch: Vec<Sequence>,
+}
+
+/// Returns the size of the values in `request`, and of the largest value that it can return. Pages
+/// have a bound of their own.
+#[inline]
+fn get_max_value_length(request: &Request) -> usize {
+    match request {
+        Request::Get(_) => MAX_VALUE_BYTES,
+        Request::Write(write) => {
+            let expected_length = match &write.condition {
+                Condition::Equals(expected) => expected.len(),
+                _ => 0,
+            };
+            write.value.as_ref().map_or(0, Bytes::len)
+                + expected_length
+                + usize::from(write.return_previous) * MAX_VALUE_BYTES
+        }
+        _ => 0,
+    }
 }
 
 impl Scheduler {
@@ -105,9 +124,10 @@ impl Scheduler {
         self.ranges.len()
     }
 
-    /// Returns the size of the values that those write.
+    /// Returns a bound on the size of the values that the lookups and writes among those hold. It
+    /// covers the largest possible result of each unfinished one, so no result raises it.
     pub(crate) fn get_value_length(&self) -> usize {
-        self.written_value_length
+        self.value_length
     }
 
     /// Adds an operation, and passes it to `submit` now or after the ones that it conflicts with.
@@ -119,7 +139,7 @@ impl Scheduler {
         submit: &mut impl FnMut(Sequence, Request),
     ) {
         let sequence = self.get_sequence(self.operations.len());
-        let (mut key_hash, mut value_length) = (0, 0);
+        let (mut key_hash, value_length) = (0, get_max_value_length(&request));
         let kind = match &request {
             Request::Get(key) => {
                 key_hash = self.add_key(sequence, key, false);
@@ -127,7 +147,6 @@ impl Scheduler {
             }
             Request::Write(write) => {
                 key_hash = self.add_key(sequence, &write.key, true);
-                value_length = write.value.as_ref().map_or(0, Bytes::len);
                 OperationKind::Write
             }
             Request::Scan { range, .. } => {
@@ -140,7 +159,7 @@ impl Scheduler {
             }
             Request::Load(_) => unreachable!("no command loads entries"),
         };
-        self.written_value_length += value_length;
+        self.value_length += value_length;
         self.operations.push_back(Operation {
             kind,
             follows_range: self.scratch.iter().any(|&blocker| self.is_unfinished(blocker)),
@@ -216,13 +235,21 @@ impl Scheduler {
                 | Error::OutcomeUnknown(Cause::Timeout)
                 | Error::Incomplete(Cause::Timeout))
         );
+        let value_length = match &result {
+            Ok(Response::Value(Some(value)) | Response::Written { previous: Some(value), .. }) => {
+                value.len()
+            }
+            _ => 0,
+        };
         let operation = self.get_operation_mut(sequence);
         operation.state = State::Finished(result);
+        let max_value_length = std::mem::replace(&mut operation.value_length, value_length as u32);
         if !operation.dependents.is_empty() {
             for dependent in std::mem::take(&mut operation.dependents) {
                 self.remove_blocker(dependent, has_timed_out, submit);
             }
         }
+        self.value_length = self.value_length - max_value_length as usize + value_length;
     }
 
     /// Finishes each operation of the combined write that starts at `first`.
@@ -254,7 +281,7 @@ impl Scheduler {
         let operation = self.operations.pop_front_if(is_finished)?;
         self.first_sequence = self.first_sequence.wrapping_add(1);
         self.unlinked_count = self.unlinked_count.min(self.operations.len());
-        self.written_value_length -= operation.value_length as usize;
+        self.value_length -= operation.value_length as usize;
         self.range_delete_count -= usize::from(operation.kind == OperationKind::DeleteRange);
         match operation.kind {
             OperationKind::Get => {}

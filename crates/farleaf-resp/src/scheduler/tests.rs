@@ -196,3 +196,19 @@ fn a_timeout_cancels_the_operations_that_wait_for_it_and_no_other() {
     assert_eq!(results, [unknown, cancelled.clone(), cancelled, Err(Error::PoolFull)]);
     assert_eq!(submitted, [0, 3, 4]);
 }
+
+#[test]
+fn a_lookup_counts_as_the_largest_value_until_its_result_arrives() {
+    let mut scheduler = Scheduler::default();
+    for key in [b"a", b"b"] {
+        scheduler.push_request(Request::Get(key[..].into()), Instant::now(), &mut |_, _| {});
+    }
+    assert_eq!(scheduler.get_value_length(), 2 * MAX_VALUE_BYTES);
+    let result = Ok(Response::Value(Some(Bytes::from_elem(0, 100))));
+    scheduler.finish_operation(1, result, &mut |_, _| {});
+    assert_eq!(scheduler.get_value_length(), MAX_VALUE_BYTES + 100);
+    scheduler.finish_operation(0, Ok(Response::Value(None)), &mut |_, _| {});
+    assert_eq!(scheduler.get_value_length(), 100);
+    assert_eq!(std::iter::from_fn(|| scheduler.pop_result()).count(), 2);
+    assert_eq!(scheduler.get_value_length(), 0);
+}

@@ -110,6 +110,22 @@ fn a_client_that_reads_late_gets_every_reply() {
 }
 
 #[test]
+fn commands_wait_behind_unread_lookups_of_large_values() {
+    // Their values take 128 MiB, which exceeds the pending, the unsent and the kernel's buffers.
+    const LOOKUP_COUNT: usize = 2048;
+    let fixture = Fixture::start();
+    let [mut client, mut observer] = [0; 2].map(|_| fixture.connect());
+    let value = "v".repeat(farleaf::MAX_VALUE_BYTES);
+    client.run_command(&format!("SET large {value}"));
+    client.send("GET large\r\n".repeat(LOOKUP_COUNT) + "SET marker 1\r\n");
+    let expected = format!("{value:?}");
+    assert!(client.receive_reply() == expected);
+    observer.check_script(&[("SET other 1", "+OK"), ("GET marker", "$-1")]);
+    assert!((1..LOOKUP_COUNT).all(|_| client.receive_reply() == expected));
+    assert_eq!(client.receive_reply(), "+OK");
+}
+
+#[test]
 fn the_completions_of_a_closed_connection_reach_no_other() {
     let fixture = Fixture::start();
     for _ in 0..50 {
