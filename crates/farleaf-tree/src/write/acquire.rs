@@ -166,7 +166,7 @@ impl Tree {
                 .find_unmarked_route(level, probe)
                 .map(|route| route.child.pointer),
         };
-        let mut descent_count = 0;
+        let (mut descent_count, mut link_count) = (0, 0_u64);
         loop {
             let pointer = match next.take() {
                 Some(pointer) => pointer,
@@ -194,8 +194,11 @@ impl Tree {
                 Some(guard) if guard.node.covers(probe) => return guard,
                 _ => {}
             }
-            // A cached parent can be many splits behind, so it is read again before links are used.
-            next = left.filter(|_| descent_count > 0).map(|left| left.pointer);
+            // A cached parent can be many splits behind, and so can one that was read before a long
+            // wait for a lock. The links per descent double, since a node may never be posted.
+            link_count += 1;
+            let may_follow_link = descent_count > 0 && link_count.ilog2() <= descent_count;
+            next = left.filter(|_| may_follow_link).map(|left| left.pointer);
         }
     }
 }
