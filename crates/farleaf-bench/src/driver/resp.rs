@@ -12,12 +12,16 @@ use farleaf::{Bytes, Cause, Completion, Condition, Entries, Error, Request, Resp
 
 use super::pipeline::{DecodeError, Dialect, Element, PipelineDriver, Queue, Reader};
 
-/// A connection runs at most this many scans at a time (docs/resp.md), so a generator has several.
+/// A connection runs at most this many lookups at a time (docs/resp.md), so a generator has several.
+const LOOKUPS_PER_CONNECTION: usize = 1024;
+const LOOKUP_CONNECTION_COUNT: usize = 4;
+/// The same for scans.
 const SCANS_PER_CONNECTION: usize = 128;
 const SCAN_CONNECTION_COUNT: usize = 8;
 
 pub(super) fn connect(address: &str) -> Result<PipelineDriver<FarleafDialect>> {
-    PipelineDriver::connect(FarleafDialect, iter::repeat_n(address, 3 + SCAN_CONNECTION_COUNT))
+    let addresses = iter::repeat_n(address, 2 + LOOKUP_CONNECTION_COUNT + SCAN_CONNECTION_COUNT);
+    PipelineDriver::connect(FarleafDialect, addresses)
 }
 
 pub(super) struct FarleafDialect;
@@ -30,6 +34,13 @@ pub(super) enum Reply {
     Delete,
     Page,
     Count,
+}
+
+/// Returns the first of `queues` with the fewest full windows of pending commands.
+#[inline(always)]
+fn choose_queue<E>(queues: &mut [Queue<E>], window: usize) -> &mut Queue<E> {
+    let count_windows = |queue: &&mut Queue<E>| queue.get_pending_count() / window;
+    queues.iter_mut().min_by_key(count_windows).expect("queues is not empty")
 }
 
 fn encode_bound<'a>(bound: &'a Bound<Bytes>, unbounded: &'a [u8]) -> [&'a [u8]; 2] {
@@ -66,11 +77,13 @@ impl Dialect for FarleafDialect {
     const MAX_BATCHES: usize = 4;
 
     fn encode_request(&mut self, tag: u64, request: Request, queues: &mut [Queue<(u64, Reply)>]) {
-        let [lookups, writes, trims, scans @ ..] = queues else {
+        let [writes, trims, reads @ ..] = queues else {
             unreachable!("each type of request has a connection")
         };
+        let (lookups, scans) = reads.split_at_mut(LOOKUP_CONNECTION_COUNT);
         match request {
-            Request::Get(key) => lookups.push_command(&[&[b"GET"], &[&key]], (tag, Reply::Value)),
+            Request::Get(key) => choose_queue(lookups, LOOKUPS_PER_CONNECTION)
+                .push_command(&[&[b"GET"], &[&key]], (tag, Reply::Value)),
             Request::Write(Write { key, value: None, .. }) => {
                 writes.push_command(&[&[b"DEL"], &[&key]], (tag, Reply::Delete));
             }
@@ -85,9 +98,7 @@ impl Dialect for FarleafDialect {
                 let mut digits = itoa::Buffer::new();
                 let limit = [digits.format(limit).as_bytes()];
                 let expected = (tag, Reply::Page);
-                let count_windows =
-                    |queue: &&mut Queue<_>| queue.get_pending_count() / SCANS_PER_CONNECTION;
-                let scans = scans.iter_mut().min_by_key(count_windows).expect("there is one");
+                let scans = choose_queue(scans, SCANS_PER_CONNECTION);
                 if reverse {
                     scans.push_command(
                         &[&[b"RANGE"], &min, &max, &[b"REV"], &[b"LIMIT"], &limit],
