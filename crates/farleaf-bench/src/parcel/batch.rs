@@ -26,14 +26,14 @@ pub(super) struct Batch {
     indexes: [i64; BATCH_LENGTH],
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl"))]
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2+bmi2"))]
 fn identify_heads(batch: &mut Batch, depot: &Depot, length: usize) {
     for position in 0..length.next_multiple_of(LANE_COUNT).min(BATCH_LENGTH) {
         batch.indexes[position] = depot.identify_head(batch.get_head(position));
     }
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl"))]
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2+bmi2"))]
 fn create_heads(batch: &mut Batch, depot: &Depot, first_index: u64) {
     for position in 0..BATCH_LENGTH {
         batch.set_head(position, depot.create_head(first_index + position as u64));
