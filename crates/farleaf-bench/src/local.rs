@@ -78,7 +78,8 @@ pub(crate) struct LocalArguments {
     /// Verify the tree, both replicas and the allocator afterwards
     #[arg(long)]
     check: bool,
-    /// Give each compute server cores of its own, and spread the other processes over the rest
+    /// Give each compute server and its RESP client cores of their own, and spread the other
+    /// processes over the rest
     // It lowers p99 where the scheduler stacks busy processes (journal/rounds.md). It is off because it
     // hurts on a machine with other work or with fewer cores than processes.
     #[arg(long)]
@@ -171,15 +172,11 @@ impl LocalArguments {
         if !self.pin {
             return Ok(());
         }
-        // A generator that is only a RESP client needs a fraction of a core.
-        let (clients, mut servers) = match deployment.list_process_ids("resp") {
-            resp_servers if resp_servers.is_empty() => (fleet.list_process_ids(), Vec::new()),
-            resp_servers => (resp_servers, fleet.list_process_ids()),
-        };
-        servers.extend(["memory", "valkey"].map(|role| deployment.list_process_ids(role)).concat());
+        let servers = ["memory", "valkey"].map(|role| deployment.list_process_ids(role)).concat();
         let threads_per_generator = 1 + usize::from(self.run.driver == DriverName::Client);
         affinity::pin_processes(
-            &clients,
+            &fleet.list_process_ids(),
+            &deployment.list_process_ids("resp"),
             plan.thread_count as usize * threads_per_generator,
             &servers,
         )

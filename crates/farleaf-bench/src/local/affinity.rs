@@ -5,9 +5,11 @@ use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 use crate::launcher::Process;
 
-/// Gives each of `clients` `cores_per_client` cores of its own, and spreads `servers` over the rest.
+/// Gives each of `clients` `cores_per_client` cores, which it shares only with the process at the same
+/// index of `resp_servers`. Spreads `servers` over the rest.
 pub(super) fn pin_processes(
     clients: &[u32],
+    resp_servers: &[u32],
     cores_per_client: usize,
     servers: &[u32],
 ) -> Result<()> {
@@ -21,7 +23,9 @@ pub(super) fn pin_processes(
     );
     let (client_cores, server_cores) = cores.split_at(client_core_count);
     let cores_per_server = (server_cores.len() / servers.len().max(1)).max(1);
-    let client_shares = clients.iter().zip(client_cores.chunks(cores_per_client));
+    let client_shares = [clients, resp_servers]
+        .into_iter()
+        .flat_map(|processes| processes.iter().zip(client_cores.chunks(cores_per_client)));
     let server_shares = servers.iter().zip(server_cores.chunks_exact(cores_per_server).cycle());
     client_shares.chain(server_shares).try_for_each(|(&process_id, cores)| {
         pin_threads(process_id, cores).with_context(|| format!("cannot pin process {process_id}"))
@@ -62,21 +66,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_client_and_a_server_get_disjoint_cores() {
-        let processes = [(); 2].map(|()| {
+    fn a_client_shares_its_core_with_its_resp_server_alone() {
+        let processes = [(); 3].map(|()| {
             let mut command = Command::new("sleep");
             command.arg("60");
             Process::spawn(command).unwrap()
         });
-        let [client, server] = processes.each_ref().map(Process::get_id);
-        pin_processes(&[client], 1, &[server]).unwrap();
+        let [client, resp_server, server] = processes.each_ref().map(Process::get_id);
+        pin_processes(&[client], &[resp_server], 1, &[server]).unwrap();
         let get_cores = |id: u32| sched_getaffinity(Pid::from_raw(id as i32)).unwrap();
         let (client_cores, server_cores) = (get_cores(client), get_cores(server));
         assert_eq!(client_cores.count(), 1);
+        assert!(get_cores(resp_server) == client_cores);
         assert!(
             (0..CpuSet::MAX_CPU)
                 .all(|core| !(client_cores.is_set(core) && server_cores.is_set(core)))
         );
-        assert!(pin_processes(&[client], CpuSet::MAX_CPU, &[server]).is_err());
+        assert!(pin_processes(&[client], &[], CpuSet::MAX_CPU, &[server]).is_err());
     }
 }
