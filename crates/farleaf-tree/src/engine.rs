@@ -69,7 +69,8 @@ struct SessionControl {
 impl RunningSession {
     /// Starts the requests of `waiting` for which `admission` leaves room.
     fn admit_requests(&self, waiting: &mut RequestQueues, admission: &mut AdmissionLimit) {
-        let (fabric, pending) = (&self.tree.fabric, &self.tree.worker.pending);
+        let Tree { fabric, slice, worker, .. } = &*self.tree;
+        let pending = &worker.pending;
         let (now, round_trip) = (fabric.get_time(), fabric.get_round_trip());
         let limit = admission.update_limit(now, round_trip, pending.get_request_count());
         let is_congested = admission.is_congested(round_trip);
@@ -77,11 +78,14 @@ impl RunningSession {
         let count_awaited_bytes =
             || self.lease.links.iter().map(|link| link.count_awaited_bytes()).sum::<usize>();
         let can_start = |lane| {
-            (lane == Lane::Read || accepts_writes)
+            (if lane == Lane::Read { slice.admits_reads() } else { accepts_writes })
                 && pending.get_running_count(lane) < limit
                 && (!is_congested || count_awaited_bytes() < MAX_CONGESTED_BYTES)
         };
-        while let Some(group) = waiting.pop_group(can_start) {
+        while let Some((lane, group)) = waiting.pop_group(can_start) {
+            if lane == Lane::Read {
+                slice.count_reads(group.len());
+            }
             self.tree.start_requests(&group);
         }
     }
@@ -180,6 +184,7 @@ impl Engine {
             }
             Phase::Running(session) => {
                 let (tree, pending) = (&session.tree, &self.worker.pending);
+                tree.slice.start_next(context);
                 tree.poll_reads(context);
                 // Replies are handled before new requests, which then see the freshest state.
                 session.tasks.poll_tasks(context);
@@ -193,6 +198,7 @@ impl Engine {
                 }
                 let end = session.end.poll_unpin(context);
                 session.tasks.poll_tasks(context);
+                tree.slice.pause_if_exhausted(context);
                 tree.mailbox.flush();
                 pending.flush_results();
                 ready!(end);

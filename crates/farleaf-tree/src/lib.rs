@@ -18,6 +18,7 @@ mod range_map;
 mod read;
 mod request;
 mod setup;
+mod slice;
 mod statistics;
 mod tree;
 mod write;

@@ -26,12 +26,12 @@ impl RequestQueues {
     pub(crate) fn pop_group(
         &mut self,
         can_start: impl Fn(Lane) -> bool,
-    ) -> Option<SmallVec<[RequestId; PREFETCH_GROUP]>> {
+    ) -> Option<(Lane, SmallVec<[RequestId; PREFETCH_GROUP]>)> {
         let is_ready = |&lane: &Lane| !self.queues[lane as usize].is_empty() && can_start(lane);
         let lane = [self.next_lane, self.next_lane.get_other()].into_iter().find(is_ready)?;
         self.next_lane = lane.get_other();
         let queue = &mut self.queues[lane as usize];
-        Some(queue.drain(..queue.len().min(PREFETCH_GROUP)).collect())
+        Some((lane, queue.drain(..queue.len().min(PREFETCH_GROUP)).collect()))
     }
 
     /// Replaces the queues with `ids`, which is indexed by [`Lane`].

@@ -14,6 +14,7 @@ use crate::options::EngineOptions;
 use crate::pending::{PendingTable, RequestId};
 use crate::read::ReadState;
 use crate::request::Request;
+use crate::slice::Slice;
 use crate::statistics::Statistics;
 use crate::write::compaction::CompactionQueue;
 use crate::write::delegation::Delegation;
@@ -40,6 +41,7 @@ pub(crate) struct Tree {
     pub(crate) session: Rc<Session>,
     pub(crate) allocator: Rc<Allocator>,
     pub(crate) mailbox: Rc<Mailbox>,
+    pub(crate) slice: Slice,
     pub(crate) reads: ReadState,
     pub(crate) held: HeldNodes,
     pub(crate) posts: PostQueue,
@@ -63,8 +65,10 @@ impl Tree {
             spawner: session.spawner.clone(),
             allocator: Allocator::start(session.clone()),
             mailbox: Mailbox::new(session.clone()),
+            slice: Slice::new(session.fabric.clone()),
             reads: ReadState::new(session.get_member_count()),
             session,
+
             held: HeldNodes::default(),
             posts: PostQueue::default(),
             delegation: Delegation::default(),

@@ -47,6 +47,7 @@ impl Tree {
                 self.fabric.count_event("leaf_awaits_parent");
                 Box::pin(self.session.wait_until_writable(parent)).await;
             }
+            self.slice.admit_commit().await;
             self.fabric.wait_for_next_round().await;
             if slot.queue.borrow().is_empty() {
                 break;
