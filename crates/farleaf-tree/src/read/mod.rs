@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `reader` | The queues in which readers wait for their reads, without tasks |
+//! | `reader`, `queues` | The queues in which readers wait for their reads, without tasks |
 //! | `guess`, `tail` | Which units of which leaf to read |
 //! | `attempt` | A posted read of a leaf, and what it says about a probe |
 //! | `lookup`, `scan`, `page` | Answering from a block that covers the probe |
@@ -16,16 +16,16 @@ mod lookup;
 mod overflow;
 mod page;
 mod preload;
+mod queues;
 mod reader;
 mod scan;
 mod tail;
 pub(crate) mod window;
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 
-use self::attempt::Attempt;
 use self::descent::InnerReads;
+use self::queues::ReaderQueues;
 use self::reader::Reader;
 use self::tail::TailHints;
 
@@ -34,7 +34,7 @@ pub(crate) struct ReadState {
     /// The readers that have yet to post their first read.
     unrouted: RefCell<Vec<Reader>>,
     /// The readers that wait for a read, by the member that it went to.
-    posted: Vec<RefCell<VecDeque<(Reader, Attempt)>>>,
+    posted: RefCell<ReaderQueues>,
     inner_reads: InnerReads,
     tails: RefCell<TailHints>,
     /// How far a read extends on each side of an interpolated position, as a share of the leaf.
@@ -47,7 +47,7 @@ impl ReadState {
     pub(crate) fn new(member_count: usize) -> Self {
         Self {
             unrouted: RefCell::default(),
-            posted: (0..member_count).map(|_| RefCell::default()).collect(),
+            posted: RefCell::new(ReaderQueues::new(member_count)),
             inner_reads: InnerReads::default(),
             tails: RefCell::default(),
             margin: Cell::new(0.0),

@@ -10,6 +10,7 @@ use farleaf_fabric::{SeededBug, prefetch};
 use super::attempt::{Attempt, Reply};
 use super::guess::{Demand, Guess};
 use super::lookup::Lookup;
+use super::queues::Waiter;
 use super::scan::Scan;
 use crate::format::node::{Child, Route};
 use crate::key::Probe;
@@ -102,6 +103,7 @@ impl Tree {
         if unrouted.is_empty() {
             return;
         }
+        self.reads.posted.borrow().prefetch_free_slots(unrouted.len());
         let (mut probes, mut guesses) = ([Probe::at(&[]); PREFETCH_GROUP], [None; PREFETCH_GROUP]);
         let probes = &mut probes[..unrouted.len()];
         probes
@@ -146,42 +148,60 @@ impl Tree {
             return self.spawner.spawn(self.clone().wait_with_parent(reader, attempt));
         }
         let member = self.session.get_primary_index(attempt.guess.child.pointer.node);
-        let mut queue = self.reads.posted[member].borrow_mut();
+        let mut posted = self.reads.posted.borrow_mut();
         if self.fabric.has_bug(SeededBug("share-earlier-read"))
-            && let Some((_, earlier)) =
-                queue.iter().find(|(_, it)| it.get_extent() == attempt.get_extent())
+            && let Some((_, earlier)) = (0..)
+                .map_while(|position| posted.get_waiter(member, position))
+                .find(|(_, it)| it.get_extent() == attempt.get_extent())
         {
             attempt.read = earlier.read.clone();
         }
-        queue.push_back((reader, attempt));
+        posted.push_back(member, (reader, attempt));
     }
 
     /// Advances the readers whose reads have returned.
     pub(crate) fn poll_reads(self: &Rc<Self>, context: &mut Context<'_>) {
-        for queue in &self.reads.posted {
-            loop {
-                let mut queue = queue.borrow_mut();
-                if let Some((reader, attempt)) = queue.get(PREFETCH_DISTANCE) {
-                    attempt.prefetch_reply();
-                    attempt
-                        .guess
-                        .tail
-                        .inspect(|&tail| self.reads.tails.borrow().prefetch_hint(tail));
-                    if let Job::Scan(scan) = &reader.job {
-                        prefetch(&**scan);
-                    }
-                    queue.get(2 * PREFETCH_DISTANCE).inspect(|later| prefetch(*later));
-                }
-                let Some((reader, attempt)) = queue.front_mut() else { break };
-                let Some(reply) = attempt.poll_reply(context) else { break };
-                let step = self.handle_reply(reader, &reply, None);
-                if let Some((reader, _)) =
-                    queue.pop_front().filter(|_| !matches!(step, Step::Finish))
-                {
-                    drop(queue);
-                    self.take_step(reader, step);
-                }
+        for member in 0..self.session.get_member_count() {
+            let posted = self.reads.posted.borrow();
+            if posted.get_waiter(member, 0).is_none_or(|(_, it)| it.poll_reply(context).is_none()) {
+                continue;
             }
+            // A frame answers few readers, so the start of the pipeline counts.
+            (1..2 * PREFETCH_DISTANCE).for_each(|index| posted.prefetch_waiter(member, index));
+            (0..PREFETCH_DISTANCE)
+                .map_while(|position| posted.get_waiter(member, position))
+                .for_each(|waiter| self.prefetch_for_reply(waiter));
+            drop(posted);
+            while self.advance_first_reader(member, context) {}
+        }
+    }
+
+    /// Returns `false` if `member` has no reader whose read has returned.
+    #[inline(always)]
+    fn advance_first_reader(self: &Rc<Self>, member: usize, context: &mut Context<'_>) -> bool {
+        let mut posted = self.reads.posted.borrow_mut();
+        posted.prefetch_waiter(member, 2 * PREFETCH_DISTANCE);
+        posted.get_waiter(member, PREFETCH_DISTANCE).inspect(|it| self.prefetch_for_reply(it));
+        let Some((reader, attempt)) = posted.get_front_mut(member) else { return false };
+        let Some(reply) = attempt.poll_reply(context) else { return false };
+        let step = self.handle_reply(reader, &reply, None);
+        let slot = posted.pop_front(member);
+        if matches!(step, Step::Finish) {
+            *slot = None;
+        } else if let Some((reader, _)) = slot.take() {
+            drop(posted);
+            self.take_step(reader, step);
+        }
+        true
+    }
+
+    /// Prefetches what [`Tree::handle_reply`] needs for a waiter.
+    #[inline(always)]
+    fn prefetch_for_reply(&self, (reader, attempt): &Waiter) {
+        attempt.prefetch_reply();
+        attempt.guess.tail.inspect(|&tail| self.reads.tails.borrow().prefetch_hint(tail));
+        if let Job::Scan(scan) = &reader.job {
+            prefetch(&**scan);
         }
     }
 
@@ -203,7 +223,7 @@ impl Tree {
             let Some(reply) = attempt.poll_reply(&mut Context::from_waker(Waker::noop())) else {
                 // The read is older than those at the back of the queue.
                 let member = self.session.get_primary_index(attempt.guess.child.pointer.node);
-                return self.reads.posted[member].borrow_mut().push_front((reader, attempt));
+                return self.reads.posted.borrow_mut().push_front(member, (reader, attempt));
             };
             step = self.handle_reply(&mut reader, &reply, None);
         }
