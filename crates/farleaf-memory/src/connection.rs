@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call};
 use farleaf_fabric::wire::{MAX_BODY_BYTES, MalformedFrame, ReplyHeader, RequestHeader, Verb};
-use farleaf_fabric::{LeaseId, Timestamp};
+use farleaf_fabric::{LeaseId, Region, Timestamp};
 
 use crate::leases::Lease;
 use crate::memory::Memory;
@@ -16,6 +16,8 @@ use crate::words::prefetch_words;
 pub struct Request {
     length: usize,
     pub(crate) call: Option<Call>,
+    /// Whether a verb accesses [`Region::Data`].
+    pub(crate) has_data_access: bool,
 }
 
 impl Request {
@@ -30,22 +32,23 @@ impl Request {
         let length = RequestHeader::BYTES + body.len();
         if header.is_control {
             return match postcard::take_from_bytes(body) {
-                Ok((call, [])) => Ok(Some(Self { length, call: Some(call) })),
+                Ok((call, [])) => Ok(Some(Self { length, call: Some(call), has_data_access: false })),
                 _ => Err(MalformedFrame("invalid control call")),
             };
         }
-        let mut reply_length = 0;
+        let (mut reply_length, mut has_data_access) = (0, false);
         while !body.is_empty() {
             let verb = Verb::decode(&mut body)?;
             let (address, byte_count) = verb.get_extent();
             let words = memory.get_words(address, byte_count);
             prefetch_words(words.ok_or(MalformedFrame("address is outside its region"))?);
+            has_data_access |= address.region == Region::Data;
             reply_length += verb.get_reply_length();
             if reply_length > MAX_BODY_BYTES {
                 return Err(MalformedFrame("reply exceeds 2 MiB"));
             }
         }
-        Ok(Some(Self { length, call: None }))
+        Ok(Some(Self { length, call: None, has_data_access }))
     }
 
     /// Validates `frame`, which must be exactly one request.

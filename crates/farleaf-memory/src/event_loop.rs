@@ -29,7 +29,10 @@ const MIN_SLEEP: Duration = Duration::from_micros(30);
 const MAX_SPIN: Duration = Duration::from_micros(5);
 /// The longest busy poll for the next frame.
 const MAX_BUSY_POLL: Duration = Duration::from_micros(100);
-/// After a longer poll, the core is shared with a thread that does not yield, and sleeping is faster.
+/// The longest busy poll after a verb on the data region. A client that spreads sequential requests
+/// over a dozen servers returns within this time. Idle clients send no such verbs.
+const MAX_DATA_BUSY_POLL: Duration = Duration::from_millis(1);
+/// After a longer yield, the core is shared with a thread that does not yield, and sleeping is faster.
 const MAX_YIELD_TIME: Duration = Duration::from_millis(1);
 const CHECKS_PER_LEASE_TIMEOUT: u32 = 16;
 
@@ -49,6 +52,8 @@ pub(crate) struct EventLoop {
     next_check_at: Timestamp,
     output: Vec<u8>,
     spin_policy: SpinPolicy,
+    /// When the latest frame with a verb on the data region was due.
+    data_accessed_at: Timestamp,
 }
 
 impl EventLoop {
@@ -74,6 +79,7 @@ impl EventLoop {
             next_check_at: Timestamp(0),
             output: Vec::new(),
             spin_policy: SpinPolicy::default(),
+            data_accessed_at: Timestamp(0),
         };
         Ok((sender, event_loop))
     }
@@ -117,17 +123,18 @@ impl EventLoop {
         if !self.spin_policy.should_spin() {
             return Ok(false);
         }
-        let started_at = self.shared.read_clock();
-        let elapsed = loop {
+        let mut polled_at = self.shared.read_clock();
+        let deadline = (polled_at + MAX_BUSY_POLL).max(self.data_accessed_at + MAX_DATA_BUSY_POLL);
+        let is_core_contended = loop {
             // Otherwise a busy server would keep a shared core from its neighbor for a whole time slice.
             std::thread::yield_now();
             self.poll_events(events, Some(Duration::ZERO))?;
-            let elapsed = self.shared.read_clock() - started_at;
-            if !events.is_empty() || elapsed >= MAX_BUSY_POLL {
-                break elapsed;
+            let previous = std::mem::replace(&mut polled_at, self.shared.read_clock());
+            if !events.is_empty() || polled_at >= deadline {
+                break polled_at - previous >= MAX_YIELD_TIME;
             }
         };
-        if events.is_empty() || elapsed >= MAX_YIELD_TIME {
+        if events.is_empty() || is_core_contended {
             self.spin_policy.record_failure();
         } else {
             self.spin_policy.record_success();
@@ -197,6 +204,9 @@ impl EventLoop {
                 break;
             }
             self.timers.pop();
+            if self.peers.get(index).is_some_and(Peer::has_data_access) {
+                self.data_accessed_at = now;
+            }
             self.update_peer(index, |peer, shared, output| {
                 peer.has_timer = false;
                 peer.execute_frames(shared, now, output)

@@ -68,6 +68,11 @@ impl Peer {
         (self.socket.get_unsent_length() < MAX_UNSENT_BYTES).then_some(*due_at)
     }
 
+    /// Returns whether the next frame has a verb on the data region.
+    pub(crate) fn has_data_access(&self) -> bool {
+        self.delayed.front().is_some_and(|(_, request)| request.has_data_access)
+    }
+
     /// Returns whether the client has closed the connection and no frame can execute.
     pub(crate) fn is_finished(&self) -> bool {
         self.socket.is_at_end() && self.get_due_time().is_none()
