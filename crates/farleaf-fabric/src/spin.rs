@@ -3,8 +3,12 @@
 //! Waking a sleeping thread costs the sender an interrupt and the receiver its latency: in a virtual
 //! machine, about as much as the rest of a frame (journal/rounds.md).
 
+use std::time::Duration;
+
 /// The most waits that one unsuccessful busy poll can suspend polling for.
 const MAX_SKIP_COUNT: u32 = 1024;
+/// After a longer yield, the core is shared with a thread that does not yield, and sleeping is faster.
+const MAX_YIELD_TIME: Duration = Duration::from_millis(1);
 
 /// Decides whether the next wait is a busy poll.
 ///
@@ -14,6 +18,8 @@ const MAX_SKIP_COUNT: u32 = 1024;
 pub struct SpinPolicy {
     skip_count: u32,
     remaining_skip_count: u32,
+    /// The waits that the latest long yield suspended polling for, less the successes since.
+    contention_skip_count: u32,
 }
 
 impl SpinPolicy {
@@ -27,12 +33,22 @@ impl SpinPolicy {
     /// Records that an event arrived during the poll.
     pub fn record_success(&mut self) {
         self.skip_count /= 2;
+        self.contention_skip_count = self.contention_skip_count.saturating_sub(1);
     }
 
     /// Records that the poll timed out.
     pub fn record_failure(&mut self) {
-        self.remaining_skip_count = self.skip_count;
+        self.remaining_skip_count = self.remaining_skip_count.max(self.skip_count);
         self.skip_count = (self.skip_count * 2).clamp(1, MAX_SKIP_COUNT);
+    }
+
+    /// Records the `duration` of one iteration of a poll, which yields the core. A yield that loses a
+    /// time slice costs as much as a hundred successes gain, so those offset it only slowly.
+    pub fn record_yield(&mut self, duration: Duration) {
+        if duration >= MAX_YIELD_TIME {
+            self.contention_skip_count = (self.contention_skip_count * 4).clamp(16, MAX_SKIP_COUNT);
+            self.remaining_skip_count = self.contention_skip_count;
+        }
     }
 }
 
@@ -40,16 +56,38 @@ impl SpinPolicy {
 mod tests {
     use super::*;
 
-    #[test]
-    fn seldom_spins_when_replies_are_late() {
-        let mut policy = SpinPolicy::default();
-        let mut spin_count = 0;
+    /// Returns how many of 100,000 waits poll. `record_outcome` gets the number of each poll.
+    fn count_polls(record_outcome: impl Fn(&mut SpinPolicy, u32)) -> u32 {
+        let (mut policy, mut poll_count) = (SpinPolicy::default(), 0);
         for _ in 0..100_000 {
             if policy.should_spin() {
-                policy.record_failure();
-                spin_count += 1;
+                poll_count += 1;
+                record_outcome(&mut policy, poll_count);
             }
         }
-        assert!((90..120).contains(&spin_count), "spin_count is {spin_count}");
+        poll_count
+    }
+
+    fn count_polls_with_long_yields(interval: u32) -> u32 {
+        count_polls(|policy, number| {
+            policy.record_yield(MAX_YIELD_TIME * u32::from(number % interval == 0));
+            policy.record_success();
+        })
+    }
+
+    #[test]
+    fn seldom_spins_when_replies_are_late() {
+        let poll_count = count_polls(|policy, _| policy.record_failure());
+        assert!((90..120).contains(&poll_count), "poll_count is {poll_count}");
+    }
+
+    #[test]
+    fn seldom_spins_when_every_fourth_yield_loses_a_time_slice() {
+        assert!(count_polls_with_long_yields(4) < 500);
+    }
+
+    #[test]
+    fn keeps_spinning_after_rare_stalls() {
+        assert!(count_polls_with_long_yields(1000) > 98_000);
     }
 }

@@ -32,7 +32,9 @@ impl Request {
         let length = RequestHeader::BYTES + body.len();
         if header.is_control {
             return match postcard::take_from_bytes(body) {
-                Ok((call, [])) => Ok(Some(Self { length, call: Some(call), has_data_access: false })),
+                Ok((call, [])) => {
+                    Ok(Some(Self { length, call: Some(call), has_data_access: false }))
+                }
                 _ => Err(MalformedFrame("invalid control call")),
             };
         }

@@ -32,8 +32,6 @@ const MAX_BUSY_POLL: Duration = Duration::from_micros(100);
 /// The longest busy poll after a verb on the data region. A client that spreads sequential requests
 /// over a dozen servers returns within this time. Idle clients send no such verbs.
 const MAX_DATA_BUSY_POLL: Duration = Duration::from_millis(1);
-/// After a longer yield, the core is shared with a thread that does not yield, and sleeping is faster.
-const MAX_YIELD_TIME: Duration = Duration::from_millis(1);
 const CHECKS_PER_LEASE_TIMEOUT: u32 = 16;
 
 pub(crate) struct EventLoop {
@@ -125,21 +123,20 @@ impl EventLoop {
         }
         let mut polled_at = self.shared.read_clock();
         let deadline = (polled_at + MAX_BUSY_POLL).max(self.data_accessed_at + MAX_DATA_BUSY_POLL);
-        let is_core_contended = loop {
+        loop {
             // Otherwise a busy server would keep a shared core from its neighbor for a whole time slice.
             std::thread::yield_now();
             self.poll_events(events, Some(Duration::ZERO))?;
             let previous = std::mem::replace(&mut polled_at, self.shared.read_clock());
-            if !events.is_empty() || polled_at >= deadline {
-                break polled_at - previous >= MAX_YIELD_TIME;
+            self.spin_policy.record_yield(polled_at - previous);
+            if !events.is_empty() {
+                self.spin_policy.record_success();
+                return Ok(true);
+            } else if polled_at >= deadline {
+                self.spin_policy.record_failure();
+                return Ok(false);
             }
-        };
-        if events.is_empty() || is_core_contended {
-            self.spin_policy.record_failure();
-        } else {
-            self.spin_policy.record_success();
         }
-        Ok(!events.is_empty())
     }
 
     fn poll_events(&mut self, events: &mut Events, timeout: Option<Duration>) -> io::Result<()> {

@@ -182,7 +182,10 @@ impl Driver {
         {
             let spin_deadline = now + SPIN_DURATION;
             let earlier_deadline = deadline.filter(|&deadline| deadline < spin_deadline);
-            if self.poller.spin_until(earlier_deadline.unwrap_or(spin_deadline))? {
+            if self
+                .poller
+                .spin_until(earlier_deadline.unwrap_or(spin_deadline), &mut self.spin_policy)?
+            {
                 self.spin_policy.record_success();
                 return Ok(());
             }

@@ -9,7 +9,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use farleaf_fabric::Timestamp;
+use farleaf_fabric::{SpinPolicy, Timestamp};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use rustix::time::{
@@ -58,10 +58,17 @@ impl Poller {
     }
 
     /// Polls without sleeping. Returns whether an event or the signal arrived before `deadline`.
-    pub(super) fn spin_until(&mut self, deadline: Timestamp) -> io::Result<bool> {
+    pub(super) fn spin_until(
+        &mut self,
+        deadline: Timestamp,
+        policy: &mut SpinPolicy,
+    ) -> io::Result<bool> {
+        let mut polled_at = self.read_clock();
         loop {
             self.collect_events()?;
-            if self.read_clock() >= deadline {
+            let previous = std::mem::replace(&mut polled_at, self.read_clock());
+            policy.record_yield(polled_at - previous);
+            if polled_at >= deadline {
                 return Ok(false);
             }
             if !self.events.is_empty() || self.signal.is_raised() {
