@@ -16,38 +16,57 @@ const MAX_YIELD_TIME: Duration = Duration::from_millis(1);
 /// that ends without one suspends polling for twice as many waits.
 #[derive(Default)]
 pub struct SpinPolicy {
+    after_timeout: Suspension,
+    after_long_yield: Suspension,
+}
+
+/// A number of waits without polling.
+#[derive(Default)]
+struct Suspension {
     skip_count: u32,
-    remaining_skip_count: u32,
-    /// The waits that the latest long yield suspended polling for, less the successes since.
-    contention_skip_count: u32,
+    remaining_count: u32,
+}
+
+impl Suspension {
+    /// Counts a wait, and returns whether the suspension covers it.
+    fn count_wait(&mut self) -> bool {
+        let is_active = self.remaining_count > 0;
+        self.remaining_count -= u32::from(is_active);
+        is_active
+    }
 }
 
 impl SpinPolicy {
     /// Counts a wait, and returns whether to poll during it.
     pub fn should_spin(&mut self) -> bool {
-        let is_suspended = self.remaining_skip_count > 0;
-        self.remaining_skip_count -= u32::from(is_suspended);
-        !is_suspended
+        !(self.after_timeout.count_wait() | self.after_long_yield.count_wait())
     }
 
     /// Records that an event arrived during the poll.
     pub fn record_success(&mut self) {
-        self.skip_count /= 2;
-        self.contention_skip_count = self.contention_skip_count.saturating_sub(1);
+        self.after_timeout.skip_count /= 2;
+        self.after_long_yield.skip_count = self.after_long_yield.skip_count.saturating_sub(1);
     }
 
     /// Records that the poll timed out.
     pub fn record_failure(&mut self) {
-        self.remaining_skip_count = self.remaining_skip_count.max(self.skip_count);
-        self.skip_count = (self.skip_count * 2).clamp(1, MAX_SKIP_COUNT);
+        let Suspension { skip_count, remaining_count } = &mut self.after_timeout;
+        *remaining_count = *skip_count;
+        *skip_count = (*skip_count * 2).clamp(1, MAX_SKIP_COUNT);
+    }
+
+    /// Records that an event ended a sleep before a poll would have timed out.
+    pub fn record_short_sleep(&mut self) {
+        self.after_timeout.remaining_count = 0;
     }
 
     /// Records the `duration` of one iteration of a poll, which yields the core. A yield that loses a
     /// time slice costs as much as a hundred successes gain, so those offset it only slowly.
     pub fn record_yield(&mut self, duration: Duration) {
         if duration >= MAX_YIELD_TIME {
-            self.contention_skip_count = (self.contention_skip_count * 4).clamp(16, MAX_SKIP_COUNT);
-            self.remaining_skip_count = self.contention_skip_count;
+            let Suspension { skip_count, remaining_count } = &mut self.after_long_yield;
+            *skip_count = (*skip_count * 4).clamp(16, MAX_SKIP_COUNT);
+            *remaining_count = *skip_count;
         }
     }
 }
@@ -84,6 +103,18 @@ mod tests {
     #[test]
     fn seldom_spins_when_every_fourth_yield_loses_a_time_slice() {
         assert!(count_polls_with_long_yields(4) < 500);
+    }
+
+    #[test]
+    fn a_short_sleep_ends_only_the_suspension_after_timeouts() {
+        let mut policy = SpinPolicy::default();
+        (0..10).for_each(|_| policy.record_failure());
+        assert!(!policy.should_spin());
+        policy.record_short_sleep();
+        assert!(policy.should_spin());
+        policy.record_yield(MAX_YIELD_TIME);
+        policy.record_short_sleep();
+        assert!(!policy.should_spin());
     }
 
     #[test]

@@ -116,13 +116,9 @@ impl EventLoop {
         Ok(())
     }
 
-    /// Polls for a while without sleeping, if that has paid lately. Returns whether an event arrived.
-    fn spin_for_events(&mut self, events: &mut Events) -> io::Result<bool> {
-        if !self.spin_policy.should_spin() {
-            return Ok(false);
-        }
+    /// Polls without sleeping until `deadline`. Returns whether an event arrived.
+    fn spin_for_events(&mut self, events: &mut Events, deadline: Timestamp) -> io::Result<bool> {
         let mut polled_at = self.shared.read_clock();
-        let deadline = (polled_at + MAX_BUSY_POLL).max(self.data_accessed_at + MAX_DATA_BUSY_POLL);
         loop {
             // Otherwise a busy server would keep a shared core from its neighbor for a whole time slice.
             std::thread::yield_now();
@@ -150,12 +146,22 @@ impl EventLoop {
     }
 
     fn wait_for_events(&mut self, events: &mut Events) -> io::Result<()> {
-        if self.timers.is_empty()
-            && self.receive_queue.is_empty()
-            && self.spin_for_events(events)?
-        {
-            return Ok(());
+        if !self.timers.is_empty() || !self.receive_queue.is_empty() {
+            return self.wait_until_due(events);
         }
+        let deadline = (self.shared.read_clock() + MAX_BUSY_POLL)
+            .max(self.data_accessed_at + MAX_DATA_BUSY_POLL);
+        if !(self.spin_policy.should_spin() && self.spin_for_events(events, deadline)?) {
+            self.wait_until_due(events)?;
+            if !events.is_empty() && self.shared.read_clock() < deadline {
+                self.spin_policy.record_short_sleep();
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for an event, until a frame or the check of the timeouts is due.
+    fn wait_until_due(&mut self, events: &mut Events) -> io::Result<()> {
         let now = self.shared.read_clock();
         let due_at = self.timers.peek().map(|Reverse((due_at, _))| *due_at);
         let spin_until = due_at.filter(|&due_at| due_at - now < MIN_SLEEP);
