@@ -103,9 +103,16 @@ impl Tree {
         };
         let guess = self.guess_from_route(route, probe);
         let is_left_of_link = Probe::at(low).is_after(&route.high);
+        // A hint may name a leaf that the reader has passed, if it cannot tell their fences apart.
+        let is_hint_ahead = |tail| {
+            guess.child.pointer == left.pointer
+                || self.reads.tails.borrow().has_link_between(tail, probe, low)
+        };
         if is_left_of_link && &route.high[..] == low {
             Guess { child: left, needs_parent: false, ..guess }
-        } else if is_left_of_link || (guess.tail.is_some() && guess.child != route.child) {
+        } else if is_left_of_link
+            || (guess.child != route.child && guess.tail.is_some_and(is_hint_ahead))
+        {
             guess
         } else {
             // One split is likelier than several.

@@ -319,6 +319,14 @@ impl TailHints {
         hint.add_sample(Sample { top, time });
     }
 
+    /// Returns whether the hint of `tail` has a link that is right of `probe` and left of `fence`.
+    pub(super) fn has_link_between(&self, tail: NodeId, probe: Probe<'_>, fence: &[u8]) -> bool {
+        self.0.get(&tail).is_some_and(|hint| {
+            let (start, end) = (hint.get_coordinate(probe), hint.get_coordinate(Probe::at(fence)));
+            hint.links.iter().any(|link| start < link.fence && link.fence < end)
+        })
+    }
+
     pub(super) fn prefetch_hint(&self, tail: NodeId) {
         self.0.get(&tail).inspect(|hint| prefetch(&***hint));
     }
