@@ -78,3 +78,26 @@ request at least every 100 ms. The longest write during a pause of the busiest h
 | 24 | 3 ms | 10 | none | 1,373 ms | 1,434 ms |
 
 The write of 2,003 ms was not reproduced. Its workload has large values and range deletes, so this wait probably explains it.
+
+## What the next million seeds found
+
+1,089,000 seeds from 10,000,000 on f67125d had five failures, all of progress.
+
+| Seed | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 13121181 | Four lookups timed out. | **My fix above.** The hint of a tail led them in a cycle, from which the request to the holder used to rescue them. The stale link in that cycle looked like an abandoned chain. | A reader stays on a chain only while nearly all of its misses are one unbroken run of links. The cycle has been fixed too, so this bound has no scripted test. |
+| 10603442 | A scan timed out after 5 s of empty leaves. | A page without an entry cannot end, since its caller resumes after the last key. | Its timeout starts again while its cursor advances. |
+| 11606243 | Range deletes took more than 60 s, with 5 entries per node and no cache. | A pass emptied four parents at a time, however small, and each cost a descent. | Up to 64 children at a time: 125 parents took 649 RT instead of 1,011. Left links between the parents: 366 RT. |
+| 14001854 | One range delete took 70 s beside descending inserts. | It followed the leaves of one child leftward, one at a time, and the inserts added them faster. | It takes leaves from both ends in turn, and asks the holder for the first key. See below. |
+| 10102454 | A write lost its lease "after the last fault". | The simulator's. An eviction was chosen after `status` had reported a healthy pool, so the readmission fell into the final requests. | None. The write reported its unknown outcome correctly. |
+
+The time at which a delete of all keys ended, over four seeds. It began at about 0.1 s, beside 20,000 descending inserts
+from three workers with 16 requests each:
+
+| Design | Time |
+| --- | --- |
+| From the right | 9.5 to 22 s, always after the last insert |
+| From both ends in turn | 0.3 to 24 s. The leftmost leaf moved faster than its lock could be taken. |
+| The same, from the first key that the holder reports | 0.3 to 0.7 s |
+
+With 64 requests per worker, the inserts are faster than the delete, which then ends after them, at 0.8 to 2.8 s instead of 6.7 to 19 s.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, HostId};
+use farleaf_sim::requests::{ALL_KEYS, create_put};
+use farleaf_sim::{Cluster, HostId, KeyOrder, Load};
 use farleaf_tree::{Request, Response};
 
 use crate::support::{
@@ -80,4 +80,21 @@ fn a_stale_cache_leads_through_no_chain_of_merged_leaves() {
     let help_count = cluster.network.get_event_count("merge_helped") - initial_count;
     assert!(help_count <= 1 && completions[0].round_trips < 20, "{help_count}, {completions:?}");
     cluster.finish();
+}
+
+#[test]
+fn a_range_delete_ends_while_inserts_add_leaves_at_its_low_end() {
+    for seed in 0..4 {
+        let mut options = create_options(Some(4), 64);
+        options.engine.cache_bytes = 0;
+        let mut cluster = Cluster::new(seed, options);
+        let deleter = cluster.connect_workers(3)[0];
+        let mut load = Load::from_inserts(KeyOrder::Descending, 1, 16);
+        load.budget = 20_000;
+        load.run_for(&mut cluster, Duration::from_millis(100));
+        let tag = cluster.submit(deleter, Request::DeleteRange(ALL_KEYS));
+        assert!(load.run_until(&mut cluster, Duration::from_secs(60), |it| !it.is_pending(tag)));
+        assert!(load.budget > 0, "seed {seed}: the delete ended only after the inserts");
+        cluster.finish();
+    }
 }

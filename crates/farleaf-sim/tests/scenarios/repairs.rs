@@ -1,13 +1,13 @@
-//! Work that was left unfinished: unposted leaves in a full pool, and merges that no record names.
+//! Work that was left unfinished: unposted leaves in a full pool, and merges that nobody runs.
 
 use std::time::Duration;
 
-use farleaf_sim::Cluster;
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
+use farleaf_sim::{Cluster, Crash, HostId};
 use farleaf_tree::{Request, Response};
 
 use crate::support::{
-    crash_after_mark, create_key, create_options, load_entries, replace_every_server,
+    crash_after_mark, create_key, create_options, execute_all, load_entries, replace_every_server,
 };
 
 /// Returns a full pool with a chain of at least 100 unposted leaves, and the length of that chain.
@@ -70,4 +70,45 @@ fn the_sweep_of_a_deep_tree_finishes_a_merge_whose_records_have_left_the_pool() 
         assert_eq!(cluster.check_pool().unfinished_merges, 0, "first_index is {first_index}");
         cluster.finish();
     }
+}
+
+/// Returns a deep tree of 2,000 keys on a slow network, and a worker without a cache.
+fn create_slow_cluster() -> (Cluster, HostId) {
+    let mut options = create_options(Some(4), 8);
+    options.network.round_trip = Duration::from_millis(5);
+    options.engine.cache_bytes = 0;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    load_entries(&mut cluster, worker, 0..2000);
+    cluster.run_for(Duration::from_secs(1));
+    (cluster, worker)
+}
+
+#[test]
+fn a_range_delete_empties_many_small_parents_at_once() {
+    let (mut cluster, worker) = create_slow_cluster();
+    let (parent_count, start) =
+        (cluster.check_pool().nodes_by_level[1], cluster.network.get_time());
+    assert_eq!(
+        cluster.execute(worker, Request::DeleteRange(ALL_KEYS)),
+        Ok(Response::Deleted(2000))
+    );
+    let round_trips = (cluster.network.get_time() - start).as_millis() as u64 / 5;
+    assert!(round_trips <= 4 * parent_count, "{round_trips} for {parent_count} parents");
+    cluster.finish();
+}
+
+#[test]
+fn a_scan_over_many_empty_leaves_does_not_time_out() {
+    let (mut cluster, worker) = create_slow_cluster();
+    let deletes = (0..1999).map(|index| create_delete(&create_key(index)));
+    execute_all(&mut cluster, worker, deletes);
+    // The merges of the empty leaves are left to the sweep.
+    cluster.kill_host(worker, Crash::Immediate);
+    cluster.engine_options.timeout = Duration::from_millis(400);
+    let reader = cluster.connect_worker();
+    let start = cluster.network.get_time();
+    assert_eq!(cluster.scan_all(reader).len(), 1);
+    assert!(cluster.network.get_time() - start > cluster.engine_options.timeout);
+    cluster.finish();
 }

@@ -24,6 +24,9 @@ const MAX_MISS_WEIGHT: u32 = 32;
 const LINK_WEIGHT: u32 = 1;
 const WIDENING_WEIGHT: u32 = 2;
 const REROUTING_WEIGHT: u32 = 6;
+/// A reader stays on a chain of abandoned leaves only while its other misses weigh less than this. They
+/// add up over the whole chain, so one that is misled in a cycle still asks the holder.
+const MAX_DETOUR_WEIGHT: u32 = 16;
 const MIN_HOLDER_TIMEOUT: Duration = Duration::from_millis(10);
 /// After this many partial reads of one leaf, a reader reads all of it.
 const MAX_LEAF_MISS_COUNT: u32 = 2;
@@ -45,14 +48,20 @@ impl Tree {
         // After a request to the holder has timed out, the reader follows the links for longer.
         if progress.miss_weight >= (progress.round_trips / 4).max(MAX_MISS_WEIGHT) {
             return Step::AskHolder(match reply.search(probe).0 {
-                Search::Left(first, left) => Some(Box::new((first.get_low(), left))),
+                Search::Left(first, left)
+                    if progress.miss_weight - progress.link_weight < MAX_DETOUR_WEIGHT =>
+                {
+                    Some(Box::new((first.get_low(), left)))
+                }
                 _ => None,
             });
         }
+        let link_weight = std::mem::take(&mut progress.link_weight);
         match reply.search(probe).0 {
             Search::Left(first, left) => {
                 self.fabric.count_event("read_stepped_left");
                 progress.miss_weight += LINK_WEIGHT;
+                progress.link_weight = LINK_WEIGHT + link_weight * u32::from(attempt.is_via_link);
                 let is_link_current = self.is_current(&first, attempt.is_via_link);
                 let mut guess = self.guess_left(probe, &first.get_low(), left, route);
                 // An uncached parent costs a descent, so it is not read again between two links.
@@ -211,7 +220,7 @@ impl Tree {
         {
             self.fabric.count_event("read_followed_abandoned_chain");
             reader.progress.round_trips += round_trips;
-            reader.progress.miss_weight = 0;
+            reader.progress.miss_weight -= std::mem::take(&mut reader.progress.link_weight);
             let attempt = self.post_attempt(Guess::for_whole_leaf(*left), Demand::One, false);
             return self.take_step(reader, Step::Wait(attempt));
         }
@@ -221,7 +230,7 @@ impl Tree {
             elapsed.div_duration_f32(self.fabric.get_round_trip()) as u32;
         let Some(bytes) = bytes else {
             self.fabric.count_event("holder_read_timed_out");
-            reader.progress.miss_weight = 0;
+            (reader.progress.miss_weight, reader.progress.link_weight) = (0, 0);
             let is_pending =
                 reader.job.get_request_id().is_none_or(|id| self.worker.pending.is_pending(id));
             return self

@@ -39,6 +39,8 @@ pub(super) struct Progress {
     pub(super) miss_weight: u32,
     /// The number of those reads that went to the current leaf.
     pub(super) leaf_miss_count: u32,
+    /// The part of `miss_weight` that is due to the latest unbroken run of left links.
+    pub(super) link_weight: u32,
 }
 
 /// What a reader does next.

@@ -281,6 +281,9 @@ impl Tree {
             if self.fabric.get_time() < deadline {
                 return None;
             } else if page.entries.is_empty() {
+                // An empty page cannot tell its caller how far it has come, so a repetition would
+                // time out on the same empty leaves.
+                self.worker.pending.record_progress(scan.id);
                 return (!self.worker.pending.is_pending(scan.id)).then_some(Step::Finish);
             }
         }

@@ -112,11 +112,19 @@ impl Tree {
             Some(route) => route,
             None => self.descend(level, probe, true, &mut 0).await?,
         };
-        match self.read_node(route.child.pointer).await {
-            Some(node) if node.level == level && !node.is_frozen && node.covers(probe) => {
-                Some(node)
-            }
-            _ => Some(self.acquire_node(level, probe).await.node.clone()),
+        Some(self.read_covering_node_at(route.child.pointer, level, probe).await)
+    }
+
+    /// As [`Tree::read_covering_node`], for a node that is probably at `pointer`.
+    pub(super) async fn read_covering_node_at(
+        self: &Rc<Self>,
+        pointer: Pointer,
+        level: u8,
+        probe: Probe<'_>,
+    ) -> Node {
+        match self.read_node(pointer).await {
+            Some(node) if node.level == level && !node.is_frozen && node.covers(probe) => node,
+            _ => self.acquire_node(level, probe).await.node.clone(),
         }
     }
 

@@ -1,9 +1,10 @@
 //! One pass of range deletes, which removes many entries of a leaf in one commit.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
+use farleaf_fabric::Notify;
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::{PoolFull, Priority};
 use futures::{StreamExt, stream};
@@ -13,6 +14,7 @@ use super::held::{Guard, Slot};
 use super::overflow::OverflowChanges;
 use super::range_queue::Pass;
 use crate::entries::Entries;
+use crate::format::block::Block;
 use crate::format::node::Node;
 use crate::format::split::SplitHint;
 use crate::key::Probe;
@@ -21,9 +23,15 @@ use crate::tree::Tree;
 
 /// Parents whose children one pass empties at the same time.
 const MAX_PARALLEL_PARENTS: usize = 4;
+/// Further parents start while those in progress have fewer children than this. With long keys a
+/// parent has few children, and its merge takes as many round trips as that of a large one.
+const MIN_PARALLEL_CHILDREN: usize = 64;
 /// Leaves that all passes of a worker lock and read at the same time. Many make large frames, which
 /// cost less per leaf, but the other requests of the worker queue behind those frames.
 const MAX_PARALLEL_LEAVES: usize = 256;
+
+/// A holder may be waiting for a shard, so a read of it may take only this fraction of the timeout.
+const HOLDER_READS_PER_TIMEOUT: u32 = 8;
 
 const MAX_WALKS: u32 = 3;
 const MAX_SKIPPED_LEAVES: usize = 4096;
@@ -36,9 +44,34 @@ struct Walk<'a> {
     may_skip: bool,
     /// Only these are walked again, since a request deletes each key at one moment.
     skipped: RefCell<Vec<Span>>,
+    /// The parents in progress, and their children.
+    parent_count: Cell<usize>,
+    child_count: Cell<usize>,
+    parent_finished: Notify,
 }
 
-impl Walk<'_> {
+impl<'a> Walk<'a> {
+    fn new(pass: &'a Pass, may_skip: bool) -> Self {
+        let (skipped, parent_count, child_count, parent_finished) = Default::default();
+        Self { pass, may_skip, skipped, parent_count, child_count, parent_finished }
+    }
+
+    fn can_start_parent(&self) -> bool {
+        self.parent_count.get() < MAX_PARALLEL_PARENTS
+            || self.child_count.get() < MIN_PARALLEL_CHILDREN
+    }
+
+    fn start_parent(&self, parent: &Node) {
+        self.parent_count.update(|count| count + 1);
+        self.child_count.update(|count| count + parent.entries.len());
+    }
+
+    fn finish_parent(&self, parent: &Node) {
+        self.parent_count.update(|count| count - 1);
+        self.child_count.update(|count| count - parent.entries.len());
+        self.parent_finished.notify_all();
+    }
+
     fn can_skip(&self) -> bool {
         self.may_skip && self.skipped.borrow().len() < MAX_SKIPPED_LEAVES
     }
@@ -58,6 +91,14 @@ impl Walk<'_> {
     }
 }
 
+/// The order in which a walk reads the parents of a range. Both ends come first, since inserts can add
+/// parents there faster than a walk empties them. Left links then save the descents to the others.
+enum NextParent {
+    Leftmost,
+    Rightmost,
+    Linked(Pointer),
+}
+
 /// What a pass has done to the range of one child.
 #[derive(Default)]
 struct Deletion {
@@ -73,7 +114,7 @@ impl Tree {
     pub(super) async fn delete_pass(self: &Rc<Self>, pass: &Pass) -> Result<(), PoolFull> {
         let mut spans = vec![pass.span.clone()];
         for attempt in 1..=MAX_WALKS {
-            let walk = Walk { pass, may_skip: attempt < MAX_WALKS, skipped: RefCell::default() };
+            let walk = Walk::new(pass, attempt < MAX_WALKS);
             self.walk_parents(&walk, spans).await?;
             spans = walk.take_skipped();
             if spans.is_empty() {
@@ -91,18 +132,36 @@ impl Tree {
         spans: Vec<Span>,
     ) -> Result<(), PoolFull> {
         let pass = walk.pass;
-        let next_parent = async |span: Option<Span>| {
-            let span = span.filter(|_| self.is_pass_needed(pass))?;
-            let parent = self.read_covering_node(1, Probe::at(&span.low)).await?;
-            let rest = Probe::below(&span.high)
-                .is_after(&parent.high)
-                .then(|| Span { low: parent.high.clone(), high: span.high.clone() });
-            Some(((parent, span), rest))
+        let next_parent = async |state: Option<(Span, NextParent)>| {
+            let (span, next) = state.filter(|_| self.is_pass_needed(pass))?;
+            walk.parent_finished.wait_until(|| walk.can_start_parent()).await;
+            let (first, last) = (Probe::at(&span.low), Probe::below(&span.high));
+            let parent = match next {
+                NextParent::Leftmost => self.read_covering_node(1, first).await?,
+                NextParent::Rightmost => self.read_covering_node(1, last).await?,
+                NextParent::Linked(pointer) => self.read_covering_node_at(pointer, 1, last).await,
+            };
+            walk.start_parent(&parent);
+            let state = if last.is_after(&parent.high) {
+                Some((Span { low: parent.high.clone(), ..span.clone() }, NextParent::Rightmost))
+            } else {
+                parent.left.filter(|_| first.is_before(&parent.low)).map(|left| {
+                    (
+                        Span { high: parent.low.clone(), ..span.clone() },
+                        NextParent::Linked(left.pointer),
+                    )
+                })
+            };
+            Some(((parent, span), state))
         };
         let results: Vec<_> = stream::iter(spans)
-            .flat_map(|span| stream::unfold(Some(span), next_parent))
-            .map(|(parent, span)| self.delete_children(walk, parent, span))
-            .buffer_unordered(MAX_PARALLEL_PARENTS)
+            .flat_map(|span| stream::unfold(Some((span, NextParent::Leftmost)), next_parent))
+            .map(async |(parent, span)| {
+                let result = self.delete_children(walk, &parent, span).await;
+                walk.finish_parent(&parent);
+                result
+            })
+            .buffer_unordered(MIN_PARALLEL_CHILDREN)
             .collect()
             .await;
         results.into_iter().collect()
@@ -112,7 +171,7 @@ impl Tree {
     async fn delete_children(
         self: &Rc<Self>,
         walk: &Walk<'_>,
-        parent: Node,
+        parent: &Node,
         span: Span,
     ) -> Result<(), PoolFull> {
         let indexes = parent.find_child(Probe::at(&span.low))
@@ -148,8 +207,7 @@ impl Tree {
         if deletions.iter().flatten().any(|deletion| deletion.was_locked) {
             let neighborhood =
                 indexes.start.saturating_sub(1)..parent.entries.len().min(indexes.end + 1);
-            self.compact_children(&parent, neighborhood, |index| get_emptied(index).is_some())
-                .await;
+            self.compact_children(parent, neighborhood, |index| get_emptied(index).is_some()).await;
         }
         for slot in indexes.clone().filter_map(get_emptied) {
             slot.linger_until.take();
@@ -180,7 +238,8 @@ impl Tree {
         }
     }
 
-    /// Deletes `[low, high)` leaf by leaf, from the right. `first` is the first of them, if it is locked.
+    /// Deletes `[low, high)` leaf by leaf. `first` is the rightmost of them, if it is locked. It takes
+    /// leaves from both ends in turn, since inserts can add them at either end faster than that.
     async fn delete_span(
         self: &Rc<Self>,
         pass: &Pass,
@@ -188,23 +247,24 @@ impl Tree {
         high: &[u8],
         mut first: Option<Guard>,
     ) -> Result<Deletion, PoolFull> {
-        let mut cursor = Bytes::from_slice(high);
+        let mut rest = Span { low: Bytes::from_slice(low), high: Bytes::from_slice(high) };
+        let mut is_from_right = true;
         while self.is_pass_needed(pass) {
+            let probe = if is_from_right { Probe::below(&rest.high) } else { Probe::at(&rest.low) };
             let mut guard = match first.take() {
                 Some(guard) => guard,
-                None => self.acquire_node(0, Probe::below(&cursor)).await,
+                None => self.acquire_node(0, probe).await,
             };
-            let (leaf_low, indexes) =
-                (guard.node.low.clone(), find_entries(&guard.node.entries, low, &cursor));
+            let leaf = Span { low: guard.node.low.clone(), high: guard.node.high.clone() };
+            let indexes = find_entries(&guard.node.entries, &rest.low, &rest.high);
             if !indexes.is_empty() && !self.session.is_writable(guard.get_slot().pointer.node) {
                 self.unlock_until_writable(guard, || self.is_pass_needed(pass)).await;
                 continue;
             }
             self.delete_entries(pass, &mut guard, indexes).await?;
             self.record_pass_progress(pass);
-            let is_emptied = leaf_low[..] == *low
-                && guard.node.high[..] == *high
-                && guard.node.entries.is_empty();
+            let is_emptied =
+                leaf.low[..] == *low && leaf.high[..] == *high && guard.node.entries.is_empty();
             let emptied = is_emptied.then(|| guard.get_slot().clone());
             // Keeping the lock saves the merge a read of the leaf. Half of the locks that may
             // linger are left to hot leaves. The compaction skips other nodes that are locked.
@@ -213,12 +273,41 @@ impl Tree {
             } else {
                 guard.unlock();
             }
-            if leaf_low[..] <= *low {
+            if leaf.low <= rest.low && !rest.ends_after(&leaf) {
                 return Ok(Deletion { was_locked: true, emptied });
             }
-            cursor = leaf_low;
+            match is_from_right {
+                true => {
+                    rest.high = leaf.low;
+                    match self.find_first_key(&rest.low).await {
+                        Some(key) if !Probe::at(&key).is_after(&rest.high) => rest.low = key,
+                        _ => return Ok(Deletion { was_locked: true, emptied }),
+                    }
+                }
+                false => rest.low = leaf.high,
+            }
+            is_from_right = !is_from_right;
         }
         Ok(Deletion::default())
+    }
+
+    /// Returns a key up to which the range from `low` on was empty at one moment, or `None` if all of it
+    /// was. The leaf at the low end of a descending run moves faster than its lock can be taken, but
+    /// its holder answers a read.
+    async fn find_first_key(self: &Rc<Self>, low: &Bytes) -> Option<Bytes> {
+        let timeout = self.worker.options.timeout / HOLDER_READS_PER_TIMEOUT;
+        let Some(bytes) =
+            self.fabric.run_with_timeout(timeout, self.read_from_holder(Probe::at(low))).await
+        else {
+            return Some(low.clone());
+        };
+        let block = Block::parse(&bytes).expect("the holder sends a valid block");
+        let (start, mut entries) = (block.count_entries_below(low), Entries::default());
+        if start == block.get_entry_count() {
+            return Some(block.get_high()).filter(|high| !high.is_empty());
+        }
+        block.copy_entries(start..start + 1, false, &mut entries);
+        Some(Bytes::from_slice(entries.get_key(0)))
     }
 
     /// Removes the entries at `indexes` in one commit, each on behalf of the request of its part.
