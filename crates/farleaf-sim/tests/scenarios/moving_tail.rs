@@ -3,8 +3,8 @@
 use std::ops::{Bound, Range};
 use std::time::Duration;
 
-use farleaf_sim::Cluster;
 use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{Cluster, HostId};
 use farleaf_tree::{Bytes, KeyRange, Request};
 use fastrand::Rng;
 
@@ -19,21 +19,31 @@ const WARMUP_STEP_COUNT: u32 = 50;
 const STEP_COUNT: u32 = 200;
 const READS_PER_STEP: u32 = 16;
 
-/// Appends `insert_count` keys in each step of 10 round trips, and meanwhile runs the reads that
-/// `create_read` returns for the number of keys that have been submitted.
-fn measure_cost(insert_count: u64, mut create_read: impl FnMut(u64) -> Request) -> Cost {
-    let mut options = create_options(None, 8);
+/// Returns a loaded cluster, its writer and its reader.
+fn create_cluster() -> (Cluster, HostId, HostId) {
+    let mut options = create_options(None, 16);
     options.network.round_trip = ROUND_TRIP;
     let mut cluster = Cluster::new(1, options);
     let [writer, reader] = cluster.connect_workers(2)[..] else { unreachable!() };
     load_entries(&mut cluster, writer, 0..LOADED_COUNT);
+    (cluster, writer, reader)
+}
+
+fn submit_inserts(cluster: &mut Cluster, writer: HostId, indexes: Range<u64>) {
+    for index in indexes {
+        cluster.submit(writer, create_put(&create_key(index), &create_value(index)));
+    }
+}
+
+/// Appends `insert_count` keys in each step of 10 round trips, and meanwhile runs the reads that
+/// `create_read` returns for the number of keys that have been submitted.
+fn measure_cost(insert_count: u64, mut create_read: impl FnMut(u64) -> Request) -> Cost {
+    let (mut cluster, writer, reader) = create_cluster();
     let (mut key_count, mut round_trips, mut wire_bytes) = (LOADED_COUNT, 0, 0);
     for step in 0..WARMUP_STEP_COUNT + STEP_COUNT {
         let (deadline, initial_bytes) =
             (cluster.network.get_time() + ROUND_TRIP * 10, count_wire_bytes(&cluster, reader));
-        for index in key_count..key_count + insert_count {
-            cluster.submit(writer, create_put(&create_key(index), &create_value(index)));
-        }
+        submit_inserts(&mut cluster, writer, key_count..key_count + insert_count);
         key_count += insert_count;
         let reads: Vec<_> = (0..READS_PER_STEP).map(|_| create_read(key_count)).collect();
         let completions = execute_all(&mut cluster, reader, reads);
@@ -67,6 +77,38 @@ fn a_lookup_in_a_slow_tail_reads_a_few_blocks() {
 #[test]
 fn a_lookup_behind_a_fast_tail_follows_no_chain_of_links() {
     assert_cost(measure_lookups(300, -1000..0), 1.5, 750.0);
+}
+
+/// Keys arrive in irregular batches in every round trip, and a reader comes by in one of eight.
+fn measure_sparse_lookups(mean_insert_count: u64) -> Cost {
+    let (mut cluster, writer, reader) = create_cluster();
+    let (mut random, mut key_count, mut tags) = (Rng::with_seed(1), LOADED_COUNT, Vec::new());
+    let initial_bytes = count_wire_bytes(&cluster, reader);
+    for _ in 0..4000 {
+        let start = key_count;
+        key_count += random.u64(..=2 * mean_insert_count);
+        submit_inserts(&mut cluster, writer, start..key_count);
+        if random.u8(..8) == 0 {
+            let index = key_count - random.u64(..400);
+            tags.push(cluster.submit(reader, create_get(&create_key(index))));
+        }
+        cluster.run_for(ROUND_TRIP);
+    }
+    let round_trips: u32 =
+        tags.iter().map(|&tag| cluster.wait_for_completion(tag).round_trips).sum();
+    let wire_bytes = count_wire_bytes(&cluster, reader) - initial_bytes;
+    cluster.finish();
+    let read_count = tags.len() as f64;
+    Cost {
+        round_trips: f64::from(round_trips) / read_count,
+        wire_bytes: wire_bytes as f64 / read_count,
+    }
+}
+
+#[test]
+fn a_lookup_that_misses_in_an_erratic_tail_reads_all_of_it() {
+    // Most of the bytes are the periodic verbs of the reader.
+    assert_cost(measure_sparse_lookups(80), 1.6, 5500.0);
 }
 
 #[test]

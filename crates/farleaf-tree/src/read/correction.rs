@@ -142,6 +142,14 @@ impl Tree {
         let attempt = reply.attempt;
         let (old, old_units) = (attempt.guess, attempt.get_extent().units);
         let distance = measure_distance(&reply.main, old.child, probe, side);
+        // A second prediction would probably miss too, and the key would leave for an unposted leaf.
+        let is_in_erratic_tail = matches!(demand, Demand::One)
+            && old.tail == Some(old.child.pointer.node)
+            && self.reads.tails.borrow().is_erratic(old.child.pointer.node);
+        if is_in_erratic_tail {
+            let guess = Guess { kind: GuessKind::Tail, needs_parent: false, ..old };
+            return self.post_units(guess, (ALL_UNITS, false), attempt.is_via_link);
+        }
         // The read, or that of the parent, has usually improved on an estimate.
         if old.kind != GuessKind::Interpolated
             && leaf_miss_count <= MAX_LEAF_MISS_COUNT

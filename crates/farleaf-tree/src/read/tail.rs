@@ -33,6 +33,8 @@ const MAX_PREDICTED_SHEDS: f32 = 2.0;
 /// Two fences that are closer than this many spans belong to one leaf.
 const MAX_LEAF_SPANS: f32 = 1.5;
 const MAX_TAIL_MARGIN: f32 = 2.0 * UNIT_SHARE;
+/// A tail is erratic if the error of its predictions exceeds this many spans.
+const MAX_STEADY_ERROR: f32 = 1.5 * UNIT_SHARE;
 /// The velocity is measured over one to two intervals of at least this time and this many samples.
 const VELOCITY_INTERVAL: Duration = Duration::from_millis(250);
 const VELOCITY_SAMPLE_COUNT: u32 = 8;
@@ -151,6 +153,11 @@ impl TailHint {
         ))
     }
 
+    /// Returns whether predictions are usually off by more than a read allows for.
+    fn is_erratic(&self) -> bool {
+        self.error > MAX_STEADY_ERROR
+    }
+
     fn add_sample(&mut self, sample: Sample) {
         let [first, next, last] = self.samples.get_or_insert([sample; 3]);
         self.sample_count = self.sample_count.saturating_add(u32::from(sample.time > last.time));
@@ -219,7 +226,7 @@ impl TailHint {
             if shed_count <= MAX_PREDICTED_SHEDS { height - shed_count } else { MEAN_TAIL_FILL };
         let depth = height - key_height;
         if depth > fill {
-            return Guess::for_link(tail, depth > fill + MEAN_TAIL_FILL);
+            return Guess::for_link(tail, depth > fill + MEAN_TAIL_FILL || self.is_erratic());
         }
         let get_position = |depth: f32| 1.0 - depth * RUN_FILL;
         let fill_error = self.error * 1.5 + UNIT_SHARE * (1.0 + shed_count) / 2.0;
@@ -325,6 +332,10 @@ impl TailHints {
             let (start, end) = (hint.get_coordinate(probe), hint.get_coordinate(Probe::at(fence)));
             hint.links.iter().any(|link| start < link.fence && link.fence < end)
         })
+    }
+
+    pub(super) fn is_erratic(&self, tail: NodeId) -> bool {
+        self.0.get(&tail).is_some_and(|hint| hint.is_erratic())
     }
 
     pub(super) fn prefetch_hint(&self, tail: NodeId) {
