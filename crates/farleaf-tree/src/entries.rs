@@ -104,6 +104,14 @@ impl Entries {
         Self { bytes: Vec::with_capacity(byte_count), slots: Vec::with_capacity(entry_count) }
     }
 
+    /// Starts loading the unused capacity into the processor's cache, up to `max_bytes` of each
+    /// buffer.
+    pub(crate) fn prefetch_capacity(&mut self, max_bytes: usize) {
+        let (bytes, slots) = (self.bytes.spare_capacity_mut(), self.slots.spare_capacity_mut());
+        farleaf_fabric::prefetch(&bytes[..bytes.len().min(max_bytes)]);
+        farleaf_fabric::prefetch(&slots[..slots.len().min(max_bytes / size_of::<Slot>())]);
+    }
+
     /// Returns the number of entries.
     #[inline]
     pub fn len(&self) -> usize {

@@ -14,6 +14,8 @@ use crate::request::Span;
 pub(super) const MAX_PAGE_BYTES: usize = 1 << 20;
 /// Bound on the entries for which a page allocates in advance.
 const MAX_RESERVED_ENTRIES: usize = 1 << 15;
+/// The hardware prefetcher covers the rest of a longer page.
+const MAX_PREFETCH_BYTES: usize = 2048;
 
 pub(super) struct Page {
     /// The keys that have not been read yet.
@@ -100,6 +102,7 @@ impl Page {
             let byte_count =
                 (capacity * block.estimate_entry_bytes()).min(MAX_PAGE_BYTES * 17 / 16);
             self.entries = Entries::with_capacity(capacity, byte_count);
+            self.entries.prefetch_capacity(MAX_PREFETCH_BYTES);
         }
         let indexes = if self.is_reverse { end - count..end } else { start..start + count };
         if block.copy_entries(indexes, self.is_reverse, &mut self.entries) {
