@@ -93,7 +93,7 @@ impl<V> RangeMap<V> {
             }
             length -= step;
         }
-        searches.iter().for_each(|(_, cursor)| prefetch(&self.chunks[cursor.0].items));
+        searches.iter().for_each(|(_, cursor)| prefetch(&*self.chunks[cursor.0]));
         for step in list_steps() {
             for (head, Cursor(chunk_index, index)) in &mut *searches {
                 *index = self.chunks[*chunk_index].advance_search(*index, step, *head);
