@@ -220,6 +220,10 @@ impl Link {
         let length = verb.map_or(0, |verb| {
             verb.encode(&mut pending.request);
             pending.verb_count += 1;
+            // A store that misses the cache would stall the caller's next store forwarding.
+            let length = if matches!(verb, Verb::Write { .. }) { 512 } else { 64 };
+            let spare = pending.request.spare_capacity_mut();
+            crate::prefetch(&spare[..spare.len().min(length)]);
             verb.get_reply_length()
         });
         pending.reply_length = Some(start + length);
