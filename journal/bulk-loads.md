@@ -21,6 +21,10 @@ from one profile before and one after, in ns per entry, so differences under 20%
 | Generate the benchmark's entries in vectorized batches | 71 | 7 |
 | Commit up to 64 existing leaves concurrently. Seconds for a `restore` of 10 million entries over themselves. | 4.7 | 1.6 |
 
+The rows with two changes were later [switched off alone](ablations.md), in a load of 137 ns per entry on an idle machine. Measuring one
+leaf in 16 saves 16 ns, comparing 16 bytes at once 11, and copying adjacent entries with one move 5, with errors of 1 to 3 ns. The merge
+through a batch no longer exists.
+
 | The released version against all changes, alternating | Before | After |
 | --- | --- | --- |
 | User time of the workers, ns per entry | 325, 384, 356 | 248, 213, 218 |
@@ -49,7 +53,8 @@ save about 50 ns, and a new node must exist in decoded form anyway, for the task
 
 Each worker of a restore loaded one range, and was idle during every commit. With two ranges per worker, and room
 for a block's entries reserved at once, `restore --threads 2` of 10 million entries took 2.1, 2.1 and 2.8 s instead of
-3.8, 3.3 and 4.3 s. It still verifies the file on one thread first. A fifth of its CPU time is the first touch of its
+3.8, 3.3 and 4.3 s. On an idle machine it took 1.3, 1.0 and 1.1 s, against 1.4, 1.3 and 1.5 with one range, and 1.3, 1.3 and 1.1
+without the reservation, which thus has no measurable gain. It still verifies the file on one thread first. A fifth of its CPU time is the first touch of its
 buffers, and never returning memory to the kernel did not change that.
 
 `dump` took 1.0 to 4.0 s on the shared disk, with 0.5 to 0.9 s of user time. The rest is the kernel's page cache and

@@ -16,7 +16,7 @@ new alternating. The machine drifted by up to 2 times between groups, so compare
 
 | Change | Before | After | Kept |
 | --- | --- | --- | --- |
-| Prefetch routes in groups of 16, replies and pending requests; route by 8-byte words; copy short entries with fixed-size moves; validate only the deciding block. These were timed together. | 6,453 and 5,447 ns/op | 5,688 and 4,460 | Yes |
+| Prefetch routes in groups of 16, replies and pending requests; route by 8-byte words; copy short entries with fixed-size moves; validate only the deciding block. [Each alone](#each-of-the-first-row-alone) is below. | 6,453 and 5,447 ns/op | 5,688 and 4,460 | Yes |
 | Start at most 256 requests per turn, so that replies stay in L2 | 1.14 and 1.24 M ops/s | 0.78 and 0.83 | No |
 | Commit by splicing the changed blocks instead of encoding the leaf | 624, 652, 717 k ops/s | 752, 754, 789 | Yes |
 | Pin each process to a core | p99 5.6 and 6.1 ms | 9.5, 40.5, 4.7 | No |
@@ -24,6 +24,21 @@ new alternating. The machine drifted by up to 2 times between groups, so compare
 
 The second row was the instructive failure. Shorter turns meant more commits with fewer inserts each,
 and a commit cost about 30 µs, mostly cache misses on 11 KB of leaf. That led to the third row.
+
+### Each of the first row alone
+
+Two [rotations](ablations.md) of the parcel mix, with 20 compute servers at 4 million ops/s and 2,800 ns per operation:
+
+| Change | Saves, ns per operation |
+| --- | --- |
+| Route and prefetch in groups of 16 | 111 and 124 |
+| Prefetch replies | 3 and -7: no measurable gain |
+| Prefetch pending requests | 18 and 22 |
+| Search a block by 8-byte words. Routes have since moved to [decoded segments](read-path.md), so this is the search of leaves. | 26 and 9: within the error |
+| Copy short entries with fixed-size moves | 45 and 49 |
+| Validate only the deciding block | 41 and 33 |
+
+A reply is probably still in the processor's cache at this rate, since the kernel has just copied it.
 
 ## Bulk loads and build options
 

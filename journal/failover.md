@@ -20,10 +20,20 @@ of 3 to 7 faults, so small differences are noise.
 | Change | Reads after a kill, ms | After a pause |
 | --- | --- | --- |
 | Before | 296 / 336 | 1,170 / 1,393 |
-| Vote within the session, silence timeout of 500 ms, separate admission of reads and writes, and recovery reads only the used prefix of a lock list. These were not timed apart. | 213 / 274 | 865 / 1,008 |
+| Vote within the session, silence timeout of 500 ms, separate admission of reads and writes, and recovery reads only the used prefix of a lock list. Each alone is below. | 213 / 274 | 865 / 1,008 |
 | Sessions keep reading through planned changes | 198 / 226 | |
 | Zero only the tables and lock words of a reused extent | 132 / 200 | |
 | All changes below too, in a run of 7 minutes with every kind of fault | 92 / 106 | 800 / 875, and 891 / 992 after a cut |
+
+The changes of the second row, [switched off alone](ablations.md) in the simulator, with 60 workers, 12 servers and a round trip
+of 3 ms. Separate admission has its figure under [the outliers](#the-outliers).
+
+| Variant | Longest read after a kill, ms | After a pause | MB sent and received in the 1.5 s after a kill |
+| --- | --- | --- | --- |
+| All changes | 73 | 650 | 53 |
+| Vote only after joining again | 154 | 766 | 53 |
+| Silence timeout of 600 ms | 73 | 806 | 53 |
+| Read whole lock lists | 73 | 650 | 234 |
 
 The simulator gives the longest read at larger sizes, with 12 servers and a light load. It models no bandwidth.
 

@@ -16,9 +16,8 @@ All three modes share the commit path, and stay selectable.
 | `handover` | Queue locally, and back off against other workers | All of one worker's |
 | `delegate` (chosen) | Send the operations to the holder through a [mailbox](mailboxes.md) | All of every worker's |
 
-Not built: routing each depot to one server, which the job rules out; direct connections between compute
-servers, which cost about a frame per insert; and reserving slots in an unsorted ring with `FAA`, which
-makes each recent read fetch the whole unsorted window.
+Reserving slots in an unsorted [ring with `FAA`](faa-ring.md) gave faster inserts and costlier reads. Not built: routing each
+depot to one server, which the job rules out, and direct connections between compute servers, which cost about a frame per insert.
 
 ## Results
 
@@ -67,12 +66,29 @@ inserts that failed for 90 s after a failover, when the first worker to rejoin h
 | A handoff names a successor, and redirects the senders there | Before, each sender read the 4 KiB leaf and tried its lock, so handoffs had to be rare. They now run at any round trip. |
 | A tail always stays locked, and requests restart in order of submission | A backlog arrives in key order, at a holder that has its leaf |
 
-They were measured together, with [those for large clusters](large-clusters.md): on 96 machines the backlog of a
-failover was gone after 7 s. Two mistakes on the way: handing off every busy leaf moved 11,000 leaves that a backlog was
+With all of them and [those for large clusters](large-clusters.md), the backlog of a failover on 96 machines was gone
+after 7 s. Two mistakes on the way: handing off every busy leaf moved 11,000 leaves that a backlog was
 only passing through, and depots that began in one leaf shared one run, so they could not be separated.
 
 A random successor often held a hot leaf already, and had to hand one on. A holder's own writes are a sample of every
 other worker's load, so it now chooses among those that it delegates least to.
+
+Each was later [switched off alone](ablations.md) in the simulator, at a round trip of 5 ms. In a *cold start*, 32 workers
+that are short of CPU time begin with 100 depots in one leaf. In a *backlog*, a memory server pauses under load.
+
+| Change | Scenario | With it | Without it |
+| --- | --- | --- | --- |
+| A slow holder is not stalled | Cold start, insert p99 | 249 ms (238 to 265) | 408 (284 to 1,544) |
+| | Backlog at one tail, p99 and bytes per insert | 734 ms and 821 | 992 and 1,277 |
+| | The same, failed inserts of 120,000: **its price** | 30,000 | 12,000 |
+| A named successor, against only unlocking the run | Cold start, p99 and the longest insert | 249 and 833 ms | **209 and 348** |
+| | The same with 150 workers | 250 and 1,702 | **210 and 387** |
+| | Parcel mix over TCP at 5M ops/s, insert p99 | 7.4, 9.0 and one overloaded run | 17, 7.9 and 12 |
+| A less loaded successor | Cold start, p99 | 249 | 251: no measurable gain |
+| A tail always stays locked | Backlog at one tail, p99 | 734 | 734: no measurable gain |
+| Requests restart in order | Backlog at 100 tails, p99 | 746 (667 to 793) | 809 (663 to 831): no measurable gain |
+
+So only the first has a gain of its own in these scenarios, and the named successor lengthens the slowest inserts.
 
 ## Polling by 200 senders
 
@@ -84,6 +100,5 @@ The most completed fell slightly, from 182,000 and 186,000 to 169,000 and 148,00
 ## What is left
 
 One core commits everything for a depot. Inserts from many senders arrive out of order, so each leaf is committed
-several times. A reorder buffer at the holder would write each leaf once, for a round or two of latency. Reserving
-slots with `FAA` would remove the holder, but a lookup of a recent key would read the whole unsorted window, and
-reads already take most of the bytes. Neither is built.
+several times. A reorder buffer at the holder would write each leaf once, for a round or two of latency. It is not built.
+The [`FAA` ring](faa-ring.md) has the same limit in its drainer.

@@ -1,8 +1,8 @@
 # 200 compute servers, 3 billion entries and 1,000 machines
 
 The [benchmarks](../docs/benchmarks.md#many-machines) describe the machines and the results. Clusters failed
-in ways that neither one machine nor the simulator had shown. Most changes were followed by one run, and only
-the one that has its own table was timed alone.
+in ways that neither one machine nor the simulator had shown. Most changes were followed by one run there, and
+were [measured alone](#each-change-alone) in the simulator later.
 
 ## The stall after a failover
 
@@ -40,6 +40,26 @@ window lets senders drift apart, which spreads their keys over more leaves: comm
 | 122 of 976 workers could not join within 5 s. | Probably the preloads: all ran in key order, and neighboring parents share a server. | Each starts at a random key. On 1,000 machines, whose starts were also spread over 5 s, all joined. |
 | With 1,024 workers, the last requests took 12 s while the other workers left. | Probably the listings: each change of a lease makes every worker list every member's table, 320 MB per round with 24 members. | Only the home table is followed closely. The others wait for up to 2 s, unless they are needed. |
 | Re-replication copied 6 shards per second. | A copy moves 2 MiB per two round trips, and four ran at a time. | One copy per member on a slow network: 9 per second beside 2.5 times the load. |
+
+## Each change alone
+
+These are [ablations](ablations.md) in the simulator, with the median of three seeds and the range where it matters.
+
+| Change | Scenario and measure | With it | Without it |
+| --- | --- | --- | --- |
+| The link window | 100 workers with cold caches get 3,600 lookups each, and 3 servers send 125 MB/s each. Sessions lost. | 48 (21 to 52) | 97 (94 to 99) |
+| The silence timeout follows the peak | The same. Without both changes it is 136, and no variant evicted a server. | 48 | 92 (87 to 93) |
+| The round trip limits the running requests | The same | 48 | 48: no gain |
+| | 32 workers overload servers of 20 MB/s for 3 s. Failed operations of 120,000. | 39,000 (11,000 to 53,000) | 6,000 (3,000 to 39,000): no measurable gain |
+| Preloading | Round trips and bytes of the first 100 lookups of 100 workers | 1.0 and 292 | 3.9 and 7,965 |
+| Preloads start at random keys | Round trips and p99 of those lookups, 2 s after the start | 1.0 and 10 ms | 1.2 and 41: the preloads are still running |
+| A handoff needs a rate | 48 workers at a round trip of 15 ms. Handoffs in 2 s, and the longest insert. | 0, and 465 ms | 3 (0 to 16), and 3,896 |
+| Recovery turns scale | 200 workers at 10 ms lose a holder. Workers that roll it back. | 1 | 4 |
+| 48 detours instead of 12 | 100 workers start with 100 depots in a few leaves. The longest insert; p99 is 289 ms in both. | 1,140 ms (976 to 3,158) | 2,296 (2,153 to 3,514): the ranges overlap |
+| Polling the lock word | The same. Bytes per insert. | 1,810 (1,561 to 2,693) | 1,836 (1,602 to 1,950): no measurable gain |
+| Commits of 256 nodes | 200,000 inserts/s at one tail and a round trip of 17 ms. p99. | 458 ms | 2,946, with a growing queue |
+| Lazy listings | 100 of 200 workers leave within 2 s, with 12 members. KB/s of each other worker. | 116 | 160 |
+| One copy per member | 3 million entries, 12 members, 10 ms. Time from a kill until two copies exist. | 1.04 s | 1.19 |
 
 ## Faults of the benchmark
 

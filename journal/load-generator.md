@@ -33,7 +33,9 @@ over 1.5 million operations. The two versions ran alternately on a busy 32-core 
 | Pages are compared with blocks of 32 expected entries | 285, 262, 275 |
 
 The second version also checks a settled lookup by its index, without computing its tick, and has wider wheel
-buckets. These were not timed apart. In the profile, which inflates everything by about half, page checks
+buckets. [Alone](ablations.md), beside the engine, the check by index saves 125 ns per operation against the general check of write times.
+The wider buckets have no measurable gain: 2,749 to 2,796 ns per operation against 2,731 to 2,805. The blocks of expected
+entries no longer exist. In the profile, which inflates everything by about half, page checks
 went from 295 to 171 ns per operation and lookup checks from 36 to 19.
 
 ## Beside the real engine

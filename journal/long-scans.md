@@ -32,7 +32,7 @@ time. Asking the tree for its separators would give exact pieces. That was not b
 Each returned page now cuts one more piece from the rest of the range. The first profile of
 `farleaf bench idle` then showed that its 8.5 million entries/s had never measured the scan alone: the
 check of the benchmark took about 100 ns per entry on the thread that received the pages, because several
-keys of its depot share a timestamp. Other threads now check the pages. The two changes were timed together,
+keys of its depot share a timestamp. Other threads now check the pages. This is both changes, in
 one run each on 6 shared cores with 3 memory servers and 30 million entries:
 
 | Variant | Ascending, million entries/s | Descending |
@@ -45,6 +45,14 @@ one run each on 6 shared cores with 3 memory servers and 30 million entries:
 Version 0.1.0 gave 8.6 and 7.3 in one run with 10 million entries. With 3 threads the 6 cores are full, and half of their time is the check. A third of a worker's time is the
 kernel waking the memory servers. More than 64 leaves in flight would amortize that, and delay other
 operations by more, so it was not tried.
+
+[Switched off alone](ablations.md), with 8 threads and 12 memory servers on 32 idle cores, in three runs:
+
+| Variant | Ascending, million entries/s | Descending |
+| --- | --- | --- |
+| Both changes | 48, 57, 44 | 49, 69, 67 |
+| Pieces requested in batches | 43, 43, 41 | 46, 42, 40 |
+| One thread checks all pages | 16, 18, 17 | 17, 16, 14 |
 
 ## Descending scans with a cold cache
 

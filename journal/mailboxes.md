@@ -14,8 +14,25 @@ Delegation needs messages between workers that have no connection to each other.
 | Loss | A stalled sender leaves holes and can overwrite later messages | None | None |
 | Needs | Retransmission, deduplication, a record of published operations | A slot size that fits every batch | Flow control |
 
-These figures are derived. The first design has the same total of round trips as the third, and its losses are
-what made the starting design's recovery argument the one part with no check at all, so it was not built.
+Those figures are derived. The first design was later built behind the same interface, as `shared-ring` in the
+[experiments](ablations.md). Its receiver reads the tail word, and in the same frame what the previous poll has shown as
+reserved; it skips holes and reads them again. Answers travel the same way. It has no retransmission, and one word for all
+marks, so a sender that dies after its `FAA` stops the ring. Both omissions favor it.
+
+Each cell has the mean and the p99 latency in round trips, the bytes and the frames of one insert in the simulator.
+
+| Senders | Inserts/s | Ring per pair | The same without reading ahead | Shared ring |
+| --- | --- | --- | --- | --- |
+| 8 | 10,000 | 6.8, 10.2, 1,148, 2.8 | 9.1, 12.8, 907, 2.8 | 9.8, 13.4, 813, 3.3 |
+| 8 | 100,000 | 8.7, 12.6, 341, 0.34 | 10.6, 14.9, 269, 0.34 | 12.4, 17.2, 246, 0.36 |
+| 200 | 100,000 | 10.0, 12.2, 1,807, 1.7 | 10.6, 12.8, 1,742, 1.7 | 11.8, 15.4, 282, 1.9 |
+| 200 | 500,000 | 9.5, 11.6, 556, 0.39 | 10.8, 12.7, 482, 0.39 | 10.9, 12.8, 194, 0.39 |
+| 200, at 300 tails | 100,000 | 10.8, 27, 5,453, 4.1 | 10.8, 27, 5,453, 4.1 | 11.2, 26, 3,874, 5.1 |
+
+The round trip is 0.5 ms with 8 senders, and 2 ms with 200. At one tail the shared ring costs 1.4 to 3.7 round trips more. With 200
+senders it takes a third to a sixth of the bytes, which we had not expected: we had counted the holder's poll, but each sender
+also reads all doorbells while it waits for its answers. The rings per pair stay, for their latency, and because they lose
+nothing, which keeps the recovery argument short.
 
 ## Reading ahead
 

@@ -16,7 +16,9 @@ The simulator deletes 8,000 entries in 1,000 leaves, by one request or by 200 ev
 | And skip the leaves that another worker holds, for two walks | 44,520 | 44,782 | 130,063 |
 
 A pass also reads the leaf at each end of its range before it locks it. The low end usually lies in the hot tail
-of the previous depot, and each request used to take that leaf from its holder. This was not timed alone.
+of the previous depot, and each request used to take that leaf from its holder. [Alone](ablations.md), that has no measurable gain:
+with 30 depots, 50,000 inserts and 400 range deletes per second in the simulator, holders gave up 398 locks on request (357 to 436), and 378
+without the read. Insert p99 was 6 ms in both.
 
 `bench --workload single-tail --keep 1` at 500,000 inserts per second, with 3 memory and 5 compute servers on 8
 cores, used to stop after one request had failed for 31 s. The longest request now takes 29 to 46 ms. With 300

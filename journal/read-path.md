@@ -14,12 +14,21 @@ overloads them, in three alternating runs of 3 to 4 s. CPU time includes the wri
 
 | Change | Before | After | Kept |
 | --- | --- | --- | --- |
-| Readers as state machines, fences compared as 128-bit heads, fixed-size copies, and predicted tails. These were timed together. ns/op | 6,536, 6,554, 6,177 | 4,764, 4,985, 4,917 | Yes |
+| Readers as state machines, fences compared as 128-bit heads, fixed-size copies, and predicted tails, each of which is below. ns/op | 6,536, 6,554, 6,177 | 4,764, 4,985, 4,917 | Yes |
 | The same, bytes/op | 757, 754, 773 | 700, 726, 718 | |
 | The same, round trips of a scan | 1.90, 1.78, 1.86 | 1.51, 1.53, 1.57 | |
 | Decoded segments in the cache, ns/op | 4,879, 4,325, 4,656 | 4,692, 4,865, 4,894 | Yes, see below |
 | Never return freed memory to the kernel, ns/op at `--rate 1.2M` | 4,682, 4,501, 5,340 | 4,342, 4,364, 4,286 | Yes |
 | Return it only in units of 2 MiB (one run) | | 4,415, with 58% of the heap on huge pages | No |
+
+Switched off one at a time, in two [rotations](ablations.md) at 4 million ops/s and 2,800 ns per operation:
+
+| Change | Saves, ns per operation |
+| --- | --- |
+| State machines, against a task for each scan and each second read. The old boxed futures no longer exist, and are not counted. | 46 and 33 |
+| Fences compared as heads | 33 and 34 |
+| Fixed-size copies of keys | 1 and 18: within the error |
+| Extrapolating a tail by its velocity | -12 and 0: none. The gain of the prediction is in [round trips and bytes](#the-moving-tail). |
 
 **The decoded cache shows no gain end to end** at this size. A route through raw blocks touched about 13
 cache lines, and we counted about 7 for a segment. In one profile each, the routing functions fell from 4,360

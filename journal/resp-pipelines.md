@@ -71,6 +71,9 @@ One profile each, in ns per completed operation, on 6 cores of a busy machine an
 | Decode short lengths without a search, in the driver | 247 | 105 |
 | Encode pages with fixed-size moves, after a prefetch | About 240 | About 180 |
 
+The two changes of the first row and the two of the last were later [switched off alone](ablations.md), at 1.2 million ops/s on 8 servers.
+None has a measurable gain there: they differed by 27 to 58 ns of 3,700, with an error of 23, and a variant that changes nothing by 42.
+
 The code of this crate is now about 10% of a server's time, the kernel 18%, and the engine the rest.
 
 Windows limited the rate before the CPU did. At 480,000 ops/s on two servers, scans had p99 868 ms and the

@@ -71,7 +71,8 @@ Each round pays for 12 frames and for one commit per hot leaf, whatever its size
 | Change | Result | Kept |
 | --- | --- | --- |
 | Whole-program optimization: `lto = "fat"` and one codegen unit | At 6.5M ops/s with 20 unpinned compute servers, p99 24, 12 and 21 ms, against 1,262, 475 and 106. The build takes 128 s instead of 40. | Yes |
-| Reuse frame buffers, and delegate a write without copying it | Not timed alone. `Link::post` and `start_requests` had 3% and 5% of an overloaded profile. | Yes |
+| Reuse frame buffers | It saves 69 and 56 ns of 2,800 per operation, in two [rotations](ablations.md) at 4M ops/s | Yes |
+| Delegate a write without copying it | It saves 39 and 35 ns in the same runs | Yes |
 | glibc's allocator or jemalloc, both on huge pages | 11.1 to 12.6 µs per operation, against 11.8 to 12.4 with mimalloc | No |
 
 Not built: pipelined commits, which would save up to 2 round trips and double the commits, and `io_uring`, since
