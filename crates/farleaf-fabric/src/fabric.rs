@@ -41,6 +41,7 @@ pub struct Fabric {
 impl Fabric {
     /// Creates a fabric at time 0. Lease ids derive from `seed`, so it must be unique.
     pub fn new(seed: u64) -> Rc<Self> {
+        crate::Experiment::read_environment();
         Rc::new(Self {
             shared: Rc::new(LinkShared::new(Rc::new(Clock::default()))),
             random: RefCell::new(fastrand::Rng::with_seed(seed)),

@@ -5,6 +5,7 @@
 
 mod buffers;
 pub mod control;
+mod experiment;
 mod fabric;
 pub mod handshake;
 mod link;
@@ -17,6 +18,7 @@ mod time;
 pub mod wire;
 
 pub use control::{Epoch, Incarnation, LeaseId};
+pub use experiment::Experiment;
 pub use fabric::{Fabric, SeededBug, Traffic};
 pub use handshake::Token;
 pub use link::{Link, LinkError, ReplyData, Ticket};

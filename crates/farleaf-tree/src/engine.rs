@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use farleaf_fabric::{Epoch, Fabric, LeaseId, Notify, Sleep, TaskSet};
+use farleaf_fabric::{Epoch, Experiment, Fabric, LeaseId, Notify, Sleep, TaskSet};
 use farleaf_pool::Session;
 use farleaf_pool::cluster::{JoinError, Joiner, Lease, SessionEnd, Supervisor};
 use futures::FutureExt;
@@ -18,6 +18,7 @@ use futures::future::{Either, LocalBoxFuture, select};
 
 use crate::admission::{AdmissionLimit, MAX_CONGESTED_BYTES};
 use crate::cache::Cache;
+use crate::faa_ring::FaaRing;
 use crate::options::EngineOptions;
 use crate::pending::{Lane, PendingTable};
 use crate::queues::RequestQueues;
@@ -110,6 +111,7 @@ pub struct Engine {
     timeout_check: Option<Sleep>,
     previous_lease: Option<LeaseId>,
     is_closing: bool,
+    ring: Option<Box<FaaRing>>,
 }
 
 impl Engine {
@@ -134,6 +136,7 @@ impl Engine {
             timeout_check: None,
             previous_lease: None,
             is_closing: false,
+            ring: None,
         }
     }
 
@@ -141,6 +144,14 @@ impl Engine {
     /// effect in any order.
     #[inline]
     pub fn submit(&mut self, tag: u64, request: Request) {
+        match &mut self.ring {
+            Some(ring) => ring.submit_request(tag, request),
+            None => self.submit_to_tree(tag, request),
+        }
+    }
+
+    #[inline]
+    fn submit_to_tree(&mut self, tag: u64, request: Request) {
         let pending = &self.worker.pending;
         if let Err(error) = request.validate() {
             pending.refuse(tag, error);
@@ -157,7 +168,8 @@ impl Engine {
     /// Returns the next finished request.
     #[inline]
     pub fn pop_completion(&mut self) -> Option<Completion> {
-        self.worker.pending.pop_completion()
+        let Some(ring) = &mut self.ring else { return self.worker.pending.pop_completion() };
+        ring.completions.pop_front().inspect(|_| ring.pending_count -= 1)
     }
 
     /// Runs everything that is ready. Call it after [`Engine::submit`], after the driver has moved
@@ -165,6 +177,22 @@ impl Engine {
     pub fn poll(&mut self, context: &mut Context<'_>) {
         self.check_timeouts(context);
         while self.poll_phase(context).is_ready() {}
+        while !self.is_closing && self.poll_ring(context) {
+            while self.poll_phase(context).is_ready() {}
+        }
+    }
+
+    /// Returns whether the ring has submitted requests to the tree.
+    fn poll_ring(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(ring) = &mut self.ring else { return false };
+        while let Some(completion) = self.worker.pending.pop_completion() {
+            ring.handle_tree_completion(completion);
+        }
+        ring.advance_requests(context);
+        let requests = std::mem::take(&mut ring.tree_requests);
+        let has_requests = !requests.is_empty();
+        requests.into_iter().for_each(|(tag, request)| self.submit_to_tree(tag, request));
+        has_requests
     }
 
     /// Returns `Ready` after a change of the phase.
@@ -205,6 +233,10 @@ impl Engine {
 
     fn start_session(&mut self, lease: Rc<Lease>) -> RunningSession {
         let previous_lease = self.previous_lease.replace(lease.id);
+        if Experiment::FaaRing.is_enabled() {
+            assert!(previous_lease.is_none(), "the FAA ring does not survive a lost session");
+            self.ring = Some(Box::new(FaaRing::new(lease.clone())));
+        }
         let tasks = TaskSet::default();
         let supervisor = Supervisor::new(self.joiner.clone(), lease.clone());
         let session = Session::start(lease.clone(), supervisor.clone(), tasks.get_spawner());
@@ -265,7 +297,8 @@ impl Engine {
 
     /// Returns the number of requests without a result.
     pub fn get_pending_count(&self) -> usize {
-        self.worker.pending.get_request_count()
+        let ring_count = self.ring.as_ref().map_or(0, |ring| ring.pending_count);
+        self.worker.pending.get_request_count().max(ring_count)
     }
 
     /// Returns the counters.

@@ -8,6 +8,7 @@ mod cache;
 mod check;
 mod engine;
 mod entries;
+mod faa_ring;
 mod format;
 mod key;
 mod options;
