@@ -20,6 +20,8 @@ macro_rules! define_experiments {
 
 define_experiments! {
     FaaRing "faa-ring",
+    SharedRing "shared-ring",
+    NoReadAhead "no-read-ahead",
 }
 
 impl Experiment {

@@ -146,7 +146,7 @@ impl Mailbox {
         }
     }
 
-    async fn wait_for_next_poll(&self) {
+    pub(super) async fn wait_for_next_poll(&self) {
         let fabric = &self.session.fabric;
         let mut interval = (fabric.get_time() - self.active_at.get()) / IDLE_DIVISOR;
         if self.session.directory.get_lease_count() == 1 {

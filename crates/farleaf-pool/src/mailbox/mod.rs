@@ -13,12 +13,13 @@ mod inbox;
 mod outbox;
 mod read_ahead;
 mod ring;
+mod shared_ring;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Notify, Ticket, Timestamp};
+use farleaf_fabric::{Experiment, LeaseId, Notify, Ticket, Timestamp};
 use rustc_hash::FxHashMap;
 
 use self::outbox::Outbox;
@@ -85,7 +86,10 @@ impl Mailbox {
 
     /// Starts delivering to `receiver`.
     pub fn start(self: &Rc<Self>, receiver: Rc<dyn Receiver>) {
-        self.session.spawner.spawn(self.clone().poll_doorbells(receiver.clone()));
+        match Experiment::SharedRing.is_enabled() {
+            true => self.session.spawner.spawn(self.clone().poll_shared_ring(receiver.clone())),
+            false => self.session.spawner.spawn(self.clone().poll_doorbells(receiver.clone())),
+        }
         self.session.spawner.spawn(self.clone().watch_peers(receiver));
     }
 

@@ -4,9 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use farleaf_fabric::{LeaseId, Link, SeededBug, Ticket};
+use farleaf_fabric::{Experiment, LeaseId, Link, SeededBug, Ticket};
 
 use super::ring::{CHUNK_HEADER_BYTES, MAX_CHUNK_BYTES, Ring, StreamId};
+use super::shared_ring::Reservations;
 use super::{Mailbox, Receiver};
 use crate::session::wait_for_reply;
 
@@ -36,6 +37,7 @@ struct OutboxState {
     /// The ring position and the stream offset at which each chunk past `free_position` starts.
     chunks: VecDeque<(u64, u64)>,
     mark_read: Option<Ticket>,
+    reservations: Reservations,
 }
 
 impl Mailbox {
@@ -48,7 +50,9 @@ impl Mailbox {
         let mut state = outbox.state.borrow_mut();
         if state.unsent.is_empty() {
             state.reply_count_when_queued = self.get_home_link(outbox).get_reply_count();
-            self.dirty_outboxes.borrow_mut().push(outbox.clone());
+            if state.reservations.is_empty() {
+                self.dirty_outboxes.borrow_mut().push(outbox.clone());
+            }
             self.expect_messages();
         }
         let offset = state.unsent_offset + state.unsent.len() as u64;
@@ -86,6 +90,9 @@ impl Mailbox {
 
     /// Writes queued bytes to their rings. Call it last before the driver sends frames.
     pub fn flush(&self) {
+        if Experiment::SharedRing.is_enabled() {
+            return self.flush_to_shared_rings();
+        }
         if self.is_paused.get() {
             return;
         }
@@ -102,6 +109,28 @@ impl Mailbox {
                 self.write_chunks(outbox, state);
             }
             !state.unsent.is_empty()
+        });
+    }
+
+    /// A pause delays reservations, but not their writes, which would leave holes.
+    fn flush_to_shared_rings(&self) {
+        self.dirty_outboxes.borrow_mut().retain(|outbox| {
+            if outbox.is_ending.get() {
+                return false;
+            }
+            let (link, state) = (self.get_home_link(outbox), &mut *outbox.state.borrow_mut());
+            let Some(slot) = self.session.directory.get_slot(outbox.home, outbox.peer) else {
+                return true;
+            };
+            self.write_reserved(link, slot, &mut state.reservations);
+            let is_due = link.is_free()
+                || (link.get_in_flight_count() > 0
+                    && link.get_reply_count() != state.reply_count_when_queued);
+            if is_due && !self.is_paused.get() {
+                self.reserve_chunks(link, slot, &state.unsent, &mut state.reservations);
+                state.unsent_offset += state.unsent.drain(..).len() as u64;
+            }
+            !state.unsent.is_empty() || !state.reservations.is_empty()
         });
     }
 

@@ -47,6 +47,7 @@ impl ReadAhead {
     pub(super) fn get_length(&self, allowance: u64) -> u64 {
         let length = (self.peak as u64).next_multiple_of(GRANULE_BYTES);
         let is_worthwhile = length <= (MAX_WASTE_FACTOR * self.mean) as u64 + allowance;
+        let is_worthwhile = is_worthwhile && !farleaf_fabric::Experiment::NoReadAhead.is_enabled();
         if is_worthwhile && self.idle_poll_count < MAX_IDLE_POLLS { length } else { 0 }
     }
 }
