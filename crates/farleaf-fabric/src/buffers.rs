@@ -14,7 +14,7 @@ pub(crate) struct BufferPool(RefCell<Vec<Vec<u8>>>);
 impl BufferPool {
     /// Returns an empty buffer with room for at least `length` bytes.
     pub(crate) fn take_buffer(&self, length: usize) -> Vec<u8> {
-        if length > MAX_BUFFER_BYTES {
+        if length > MAX_BUFFER_BYTES || crate::Experiment::NoBufferReuse.is_enabled() {
             return Vec::with_capacity(length);
         }
         let reused = self.0.borrow_mut().pop().filter(|buffer| buffer.capacity() >= length);
@@ -25,6 +25,7 @@ impl BufferPool {
     pub(crate) fn return_buffer(&self, mut buffer: Vec<u8>) {
         let mut buffers = self.0.borrow_mut();
         if (MIN_BUFFER_BYTES..=MAX_BUFFER_BYTES).contains(&buffer.capacity())
+            && !crate::Experiment::NoBufferReuse.is_enabled()
             && buffers.len() < MAX_BUFFER_COUNT
         {
             buffer.clear();

@@ -296,7 +296,8 @@ impl Link {
     /// batch size follows the load. A frame with another queued behind it cannot grow any more.
     pub fn is_frame_due(&self) -> bool {
         let unsent_count = self.get_unsent_count();
-        (unsent_count > 1 && self.has_window()) || (unsent_count == 1 && self.is_free())
+        (unsent_count > 1 && (crate::Experiment::NoLinkWindow.is_enabled() || self.has_window()))
+            || (unsent_count == 1 && self.is_free())
     }
 
     /// Returns whether the bytes in flight allow another frame. The backlogs of all workers would

@@ -177,7 +177,7 @@ impl Directory {
             if let Some(version) = version {
                 self.lease.links[member].wait_for_lease_table_change(version).await;
             }
-            if !is_home {
+            if !is_home && !farleaf_fabric::Experiment::EagerListings.is_enabled() {
                 let row_count = self.get_lease_count() * self.tables.len();
                 sleep_randomly(fabric, (DELAY_PER_ROW * row_count as u32).min(MAX_DELAY)).await;
             }

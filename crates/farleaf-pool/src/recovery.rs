@@ -69,8 +69,14 @@ impl Session {
             live.retain(|id| !ended.contains_key(id));
             let own_position = live.partition_point(|&id| id < own_id);
             let now = self.fabric.get_time();
-            let turn_length = (self.fabric.get_round_trip() * TURN_ROUND_TRIPS)
-                .clamp(ROLLBACK_TURN, MAX_ROLLBACK_TURN);
+            let turn_length = (self.fabric.get_round_trip() * TURN_ROUND_TRIPS).clamp(
+                ROLLBACK_TURN,
+                if farleaf_fabric::Experiment::FixedRecoveryTurns.is_enabled() {
+                    ROLLBACK_TURN
+                } else {
+                    MAX_ROLLBACK_TURN
+                },
+            );
             for (&id, &age) in ended.iter().filter(|(id, _)| **id != own_id) {
                 let new = EndedLease { detected_at: now, age_at_detection: age, is_started: false };
                 let state = known.entry(id).or_insert(new);
@@ -183,7 +189,11 @@ impl Session {
     async fn read_lock_list(&self, member: usize, slot: u32) -> ReplyData {
         let (address, capacity) =
             (self.scratch.locate_lock_list(slot, 0), self.scratch.get_lock_list_capacity());
-        let mut word_count = FIRST_LIST_READ_WORDS.min(capacity);
+        let mut word_count = if farleaf_fabric::Experiment::WholeLockLists.is_enabled() {
+            capacity
+        } else {
+            FIRST_LIST_READ_WORDS.min(capacity)
+        };
         loop {
             let words =
                 wait_for_reply(self.lease.links[member].read(address, word_count * 8)).await;

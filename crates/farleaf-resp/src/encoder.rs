@@ -42,7 +42,9 @@ impl Encoder<'_> {
 
     /// Writes each key and each value of `entries` as a bulk string.
     pub(crate) fn write_entries(&mut self, entries: &Entries) {
-        entries.prefetch();
+        if !farleaf_fabric::Experiment::NoPagePrefetch.is_enabled() {
+            entries.prefetch();
+        }
         for (key, value) in entries.iter() {
             self.write_short_bulk(key);
             self.write_short_bulk(value);
@@ -55,7 +57,9 @@ impl Encoder<'_> {
     fn write_short_bulk(&mut self, value: &[u8]) {
         const HEADER_BYTES: usize = b"$10\r\n".len();
         let (start, length) = (self.bytes.len(), value.len());
-        if !(10..=32).contains(&length) {
+        if !(10..=32).contains(&length)
+            || farleaf_fabric::Experiment::NoFixedBulkCopies.is_enabled()
+        {
             return self.write_bulk(value);
         }
         self.bytes.extend_from_slice(&[0; 48]);

@@ -151,7 +151,8 @@ impl Scheduler {
             dependents: SmallVec::new(),
         });
         self.unlinked_count += 1;
-        if !self.written_keys.is_empty() {
+        if !self.written_keys.is_empty() || farleaf_fabric::Experiment::LinkEveryLookup.is_enabled()
+        {
             self.link_operations();
         }
         let mut blocker_count = 0;
@@ -252,6 +253,11 @@ impl Scheduler {
     pub(crate) fn pop_result(&mut self) -> Option<OperationResult> {
         let is_finished = |operation: &mut Operation| matches!(operation.state, State::Finished(_));
         let operation = self.operations.pop_front_if(is_finished)?;
+        if farleaf_fabric::Experiment::NoBulkPurge.is_enabled()
+            && self.chain_ends.get(&operation.link.key_hash) == Some(&self.first_sequence)
+        {
+            self.chain_ends.remove(&operation.link.key_hash);
+        }
         self.first_sequence = self.first_sequence.wrapping_add(1);
         self.unlinked_count = self.unlinked_count.min(self.operations.len());
         self.written_value_length -= operation.value_length as usize;

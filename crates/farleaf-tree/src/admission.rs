@@ -32,7 +32,9 @@ impl Default for AdmissionLimit {
 
 impl AdmissionLimit {
     pub(crate) fn is_congested(&self, round_trip: Duration) -> bool {
-        round_trip > LONG_ROUND_TRIP.max(self.shortest_round_trip.saturating_mul(SLOWDOWN_FACTOR))
+        !farleaf_fabric::Experiment::NoCongestionLimit.is_enabled()
+            && round_trip
+                > LONG_ROUND_TRIP.max(self.shortest_round_trip.saturating_mul(SLOWDOWN_FACTOR))
     }
 
     /// Adjusts the limit, at most once in two round trips, and returns it.

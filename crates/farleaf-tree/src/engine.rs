@@ -79,6 +79,10 @@ impl RunningSession {
         let can_start = |lane| {
             (lane == Lane::Read || accepts_writes)
                 && pending.get_running_count(lane) < limit
+                && (!farleaf_fabric::Experiment::SharedAdmission.is_enabled()
+                    || pending.get_running_count(lane)
+                        + pending.get_running_count(lane.get_other())
+                        < limit)
                 && (!is_congested || count_awaited_bytes() < MAX_CONGESTED_BYTES)
         };
         while let Some(group) = waiting.pop_group(can_start) {

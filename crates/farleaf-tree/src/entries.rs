@@ -14,7 +14,10 @@ const NEWEST_COUNT: usize = 16;
 #[inline(always)]
 fn append_leading(target: &mut Vec<u8>, source: &[u8], length: usize) {
     match source.first_chunk::<SHORT_BYTES>() {
-        Some(chunk) if length <= SHORT_BYTES => {
+        Some(chunk)
+            if length <= SHORT_BYTES
+                && !farleaf_fabric::Experiment::NoFixedEntryCopies.is_enabled() =>
+        {
             let end = target.len() + length;
             target.extend_from_slice(chunk);
             target.truncate(end);
@@ -65,7 +68,9 @@ impl UniformEntries<'_> {
     #[inline(always)]
     fn expand_short<const N: usize>(&self, target: &mut [u8]) -> bool {
         let (prefix_length, stride) = (self.prefix_length, self.suffix_length + self.value_length);
-        let is_suitable = prefix_length <= N && (N..=2 * N).contains(&stride);
+        let is_suitable = !farleaf_fabric::Experiment::NoFixedEntryCopies.is_enabled()
+            && prefix_length <= N
+            && (N..=2 * N).contains(&stride);
         let Some(prefix) = self.padded_prefix.first_chunk::<N>().filter(|_| is_suitable) else {
             return false;
         };
@@ -298,6 +303,7 @@ impl Entries {
         let slots = &other.slots[indexes.clone()];
         let get_end = |slot: &Slot| slot.offset + slot.key_length + slot.value_length;
         if let [first, .., last] = slots
+            && !farleaf_fabric::Experiment::NoAdjacentCopies.is_enabled()
             && slots.is_sorted_by(|left, right| get_end(left) == right.offset)
         {
             let shift = (self.bytes.len() as u32).wrapping_sub(first.offset);

@@ -120,6 +120,7 @@ pub(crate) fn get_head_mask(byte_count: usize) -> u128 {
 #[inline(always)]
 pub(crate) fn count_common_bytes(left: &[u8], right: &[u8]) -> usize {
     if let (Some(left), Some(right)) = (left.first_chunk(), right.first_chunk())
+        && !farleaf_fabric::Experiment::NoWidePrefixComparison.is_enabled()
         && let difference @ 1.. = u128::from_le_bytes(*left) ^ u128::from_le_bytes(*right)
     {
         return difference.trailing_zeros() as usize / 8;
@@ -191,6 +192,13 @@ pub(crate) fn join_key(prefix: &[u8], suffix: &[u8]) -> Bytes {
     let length = prefix.len() + suffix.len();
     if length > INLINE_BYTES {
         return Bytes::from_vec([prefix, suffix].concat());
+    }
+    if farleaf_fabric::Experiment::NoFixedKeyCopies.is_enabled() {
+        let mut key = Bytes::from_slice(prefix);
+        if !suffix.is_empty() {
+            key.insert_from_slice(prefix.len(), suffix);
+        }
+        return key;
     }
     let mut buffer = [0; INLINE_BYTES];
     copy_short(&mut buffer[..prefix.len()], prefix);

@@ -95,6 +95,9 @@ impl State {
 
     #[inline]
     fn prefetch_request(&self, id: RequestId) {
+        if farleaf_fabric::Experiment::NoRequestPrefetch.is_enabled() {
+            return;
+        }
         self.requests.get(id.index as usize).inspect(|pending| farleaf_fabric::prefetch(*pending));
     }
 
@@ -316,6 +319,9 @@ impl PendingTable {
         state.requests.iter_mut().flatten().for_each(|pending| pending.running_lane = None);
         [Lane::Read, Lane::Write].map(|lane| {
             let mut ids = state.list_ids(|pending| Lane::for_request(&pending.request) == lane);
+            if farleaf_fabric::Experiment::UnorderedRestart.is_enabled() {
+                return ids;
+            }
             ids.sort_unstable_by_key(|id| {
                 id.serial.wrapping_sub(state.next_serial).wrapping_sub(1)
             });

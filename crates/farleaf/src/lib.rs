@@ -36,6 +36,7 @@ mod client;
 pub mod keys;
 mod options;
 mod range;
+mod rotation;
 #[cfg(feature = "testing")]
 pub mod testing;
 pub mod transport;

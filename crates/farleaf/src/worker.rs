@@ -14,6 +14,7 @@ use mio::{Registry, Token};
 use serde::Serialize;
 
 use crate::options::{Options, OptionsError};
+use crate::rotation::Rotation;
 use crate::transport::{self, Driver, WorkerWaker};
 
 /// Why a client cannot join a pool.
@@ -86,6 +87,7 @@ pub struct Worker {
     /// Whether a request has read the clock since the last poll.
     is_time_current: bool,
     timeout: Duration,
+    rotation: Option<Rotation>,
 }
 
 impl Worker {
@@ -104,8 +106,14 @@ impl Worker {
         let fabric = driver.get_fabric();
         let engine = Engine::new(fabric.clone(), engine_options);
         let timeout = options.get_timeout();
-        let mut worker =
-            Self { engine, driver, next_completion: None, is_time_current: false, timeout };
+        let mut worker = Self {
+            engine,
+            driver,
+            next_completion: None,
+            is_time_current: false,
+            timeout,
+            rotation: Rotation::from_environment(),
+        };
         let is_permanent = |error: &JoinError| match error {
             // If any server has answered, the pool may be about to evict the unreachable one.
             JoinError::Unreachable { .. } => fabric.get_traffic().received_bytes == 0,
@@ -139,6 +147,12 @@ impl Worker {
             self.driver.update_time();
             self.is_time_current = true;
         }
+        if let Some(rotation) = &mut self.rotation {
+            match &request {
+                Request::Load(entries) => rotation.loaded_count += entries.len() as u64,
+                _ => rotation.request_count += 1,
+            }
+        }
         self.engine.submit(tag, request);
     }
 
@@ -148,6 +162,9 @@ impl Worker {
     /// completion is ready. It may return early with no completion.
     pub fn poll(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.is_time_current = false;
+        if let Some(rotation) = &mut self.rotation {
+            rotation.advance_slice(&mut self.driver.times);
+        }
         self.driver.is_latency_sensitive = self.engine.get_pending_count() > 0;
         self.driver.run_turn(timeout, |context| {
             self.engine.poll(context);

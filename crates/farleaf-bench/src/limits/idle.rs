@@ -96,13 +96,17 @@ fn measure_scan(
     let first_page = pages.next_page()?.unwrap_or_default();
     dataset.scenario.check_page(&mut scan, &first_page, false, &dataset.view)?;
     let mut entry_count = first_page.len();
+    let checker_count = if farleaf_fabric::Experiment::OnePageChecker.is_enabled() {
+        1
+    } else {
+        options.get_thread_count()
+    };
     thread::scope(|scope| {
         let start_checker = |_| {
             let (sender, receiver) = sync_channel(1);
             (sender, scope.spawn(|| check_pages(plan, receiver)))
         };
-        let (senders, checkers): (Vec<_>, Vec<_>) =
-            (0..options.get_thread_count()).map(start_checker).unzip();
+        let (senders, checkers): (Vec<_>, Vec<_>) = (0..checker_count).map(start_checker).unzip();
         for sender in senders.iter().cycle() {
             let Some(page) = pages.next_page()? else { break };
             // The loaded entries have no gap, so the length of a page determines its entries.

@@ -70,7 +70,10 @@ impl<'a> Checker<'a> {
     /// Checks that entry `index` may be present with `version`.
     #[inline(always)]
     pub(super) fn check_version(&self, index: u64, version: u8) -> Result<(), Violation> {
-        if version == 0 && self.settled.contains(&(index as i64)) {
+        if !farleaf_fabric::Experiment::NoSettledRange.is_enabled()
+            && version == 0
+            && self.settled.contains(&(index as i64))
+        {
             return Ok(());
         }
         self.check_write_times(index, version.into())

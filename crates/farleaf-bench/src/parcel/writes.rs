@@ -64,7 +64,8 @@ impl WriteSchedule {
         let mix = &history.mix;
         let write_ratio = mix.insert_ratio + mix.update_ratio + mix.delete_ratio;
         let write_rate = mix.event_rate * write_ratio / mix.insert_ratio / share.count as f64;
-        let wheel = Wheel::new(start, write_rate / WRITES_PER_BUCKET);
+        let is_narrow = std::env::var_os("FARLEAF_NARROW_BUCKETS").is_some();
+        let wheel = Wheel::new(start, write_rate / if is_narrow { 8.0 } else { WRITES_PER_BUCKET });
         let mut schedule = Self { wheel, share, start, retention };
         for (is_late, is_delete) in [(false, false), (true, false), (false, true), (true, true)] {
             if (!is_late || mix.late_ratio > 0.0) && (!is_delete || mix.delete_ratio > 0.0) {

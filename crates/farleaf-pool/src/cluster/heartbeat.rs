@@ -26,7 +26,14 @@ const ISOLATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Returns how long a member must be silent to be suspected.
 pub(super) fn get_silence_timeout(fabric: &Fabric) -> Duration {
     let peak = fabric.get_peak_round_trip().min(MAX_COUNTED_PEAK);
-    MIN_SILENCE.max(MIN_SILENT_ROUND_TRIPS * fabric.get_round_trip()).max(MIN_SILENT_PEAKS * peak)
+    let peak =
+        if farleaf_fabric::Experiment::NoPeakTimeout.is_enabled() { Duration::ZERO } else { peak };
+    let min_silence = if farleaf_fabric::Experiment::Silence600Ms.is_enabled() {
+        Duration::from_millis(600)
+    } else {
+        MIN_SILENCE
+    };
+    min_silence.max(MIN_SILENT_ROUND_TRIPS * fabric.get_round_trip()).max(MIN_SILENT_PEAKS * peak)
 }
 
 /// Sleeps until the next tick of `lease`. All periodic work of one worker shares a wake-up, and

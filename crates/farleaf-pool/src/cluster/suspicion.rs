@@ -45,6 +45,11 @@ pub(super) async fn monitor_members(lease: &Lease, joiner: &Joiner) -> SessionEn
 async fn resolve_alarms(lease: &Lease, joiner: &Joiner) -> SessionEnd {
     // Silence is counted in whole ticks, so the alarm comes at about half of the timeout.
     let get_alarm_timeout = || (get_silence_timeout(&lease.fabric) - TICK) / 2;
+    if farleaf_fabric::Experiment::VoteAfterRejoin.is_enabled() {
+        let end = lease.to_partial().monitor_links(|| get_silence_timeout(&lease.fabric)).await;
+        joiner.record_session_end(&end);
+        return end;
+    }
     loop {
         let mut others = lease.to_partial();
         let alarm = others.monitor_links(get_alarm_timeout).await;

@@ -194,7 +194,9 @@ impl Transfers {
 
     fn get_background_copy_limit(&self) -> usize {
         let member_count = self.lease.links.len();
-        match self.lease.fabric.get_round_trip() < LONG_ROUND_TRIP {
+        match self.lease.fabric.get_round_trip() < LONG_ROUND_TRIP
+            || farleaf_fabric::Experiment::FewCopies.is_enabled()
+        {
             true => member_count.div_ceil(MEMBERS_PER_BACKGROUND_COPY),
             false => member_count,
         }

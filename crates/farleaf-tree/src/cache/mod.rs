@@ -66,6 +66,14 @@ impl Cache {
         mut visit: impl FnMut(usize, CachedChild<'_>),
     ) {
         let Some(segments) = self.levels.first() else { return };
+        if farleaf_fabric::Experiment::NoRouteGroups.is_enabled() {
+            for (index, &probe) in probes.iter().enumerate() {
+                if let Some(leaf) = segments.find(probe).and_then(|it| it.find_child(probe)) {
+                    visit(index, leaf);
+                }
+            }
+            return;
+        }
         let (cursors, mut searches) = (segments.seek_group(probes), [None; PREFETCH_GROUP]);
         for ((search, cursor), &probe) in searches.iter_mut().zip(&cursors).zip(probes) {
             *search = cursor.and_then(|cursor| segments.get(cursor).start_search(probe));

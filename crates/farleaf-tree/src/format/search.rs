@@ -35,6 +35,7 @@ impl<'a> Block<'a> {
     fn skip_entries_below(&self, key: &[u8]) -> EntryIterator<'a> {
         let mut entries = self.entries;
         if let (Some(suffix_length), Some(tag)) = (entries.suffix_length, entries.value_tag)
+            && !farleaf_fabric::Experiment::NoWordSearch.is_enabled()
             && let stride @ 8.. = suffix_length.saturating_add(tag / 2)
             && let Some(bytes) = entries.rest.get(..stride.saturating_mul(entries.remaining_count))
         {

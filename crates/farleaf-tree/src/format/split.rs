@@ -234,7 +234,9 @@ impl<'a> Splitter<'a> {
     /// Leaves of entries of one size have nearly the same capacity, so few of them are measured. A
     /// part that does not fit after all is cut again.
     fn list_load_cuts(&self) -> Vec<usize> {
-        if !self.node.entries.is_uniform() {
+        if farleaf_fabric::Experiment::MeasureEveryLeaf.is_enabled()
+            || !self.node.entries.is_uniform()
+        {
             return self.list_ascending_cuts(|start| self.get_capacity(start));
         }
         let (mut leaf_count, mut capacity) = (0, 0);

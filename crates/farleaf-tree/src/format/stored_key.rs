@@ -85,9 +85,10 @@ impl<'a> StoredKey<'a> {
 
     #[inline]
     pub(crate) fn to_bytes(self) -> Bytes {
-        let Some((prefix, suffix)) =
-            self.load_chunks::<INLINE_BYTES>().filter(|_| self.length <= INLINE_BYTES)
-        else {
+        let Some((prefix, suffix)) = self.load_chunks::<INLINE_BYTES>().filter(|_| {
+            self.length <= INLINE_BYTES
+                && !farleaf_fabric::Experiment::NoFixedKeyCopies.is_enabled()
+        }) else {
             let (shared, suffix) = self.get_parts();
             return join_key(shared, suffix);
         };
@@ -110,6 +111,9 @@ impl<'a> StoredKey<'a> {
     /// As [`Probe::is_before`].
     #[inline(always)]
     pub(crate) fn is_right_of(&self, probe: Probe<'_>) -> bool {
+        if farleaf_fabric::Experiment::NoFenceHeads.is_enabled() {
+            return !probe.is_infinite() && probe.is_before_ordering(self.compare_bytes(probe.key));
+        }
         let (probe_head, head) = (probe.get_head(), self.get_head());
         if probe_head != head {
             probe_head < head

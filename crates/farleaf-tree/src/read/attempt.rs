@@ -60,6 +60,9 @@ impl Attempt {
 
     #[inline]
     pub(super) fn prefetch_reply(&self) {
+        if farleaf_fabric::Experiment::NoReplyPrefetch.is_enabled() {
+            return;
+        }
         self.read.prefetch_data();
         self.link_read.as_ref().inspect(|read| read.prefetch_data());
     }
@@ -74,6 +77,9 @@ impl<'a> Reply<'a> {
     /// Returns the block at the guessed position, if it covers `probe`.
     #[inline(always)]
     pub(super) fn get_guessed_block(&self, probe: Probe<'_>) -> Option<(usize, Block<'a>)> {
+        if farleaf_fabric::Experiment::ValidateEveryBlock.is_enabled() {
+            return None;
+        }
         let Guess { position, child, .. } = self.attempt.guess;
         let unit = get_unit(position) >> child.size_shift << child.size_shift;
         Some((unit, self.main.extent.get_covering_block(self.main.bytes, unit, probe)?))

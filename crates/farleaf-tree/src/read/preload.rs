@@ -19,7 +19,11 @@ impl Tree {
     /// Neighboring parents share a memory server. Workers that start together therefore begin at
     /// different keys, or all of them would queue at one server after another.
     pub(crate) async fn preload_cache(self: Rc<Self>) {
-        let start = self.choose_start_key().await;
+        let start = if farleaf_fabric::Experiment::OrderedPreload.is_enabled() {
+            Bytes::new()
+        } else {
+            self.choose_start_key().await
+        };
         self.preload_range(start.clone(), None).await;
         self.preload_range(Bytes::new(), Some(&start)).await;
         self.worker.is_preloaded.set(true);

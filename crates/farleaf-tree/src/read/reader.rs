@@ -143,6 +143,11 @@ impl Tree {
         if attempt.guess.needs_parent {
             return self.spawner.spawn(self.clone().wait_with_parent(reader, attempt));
         }
+        if farleaf_fabric::Experiment::ReaderTasks.is_enabled()
+            && (matches!(reader.job, Job::Scan(_)) || reader.progress.round_trips > 1)
+        {
+            return self.spawner.spawn(self.clone().wait_in_task(reader, attempt));
+        }
         let member = self.session.get_primary_index(attempt.guess.child.pointer.node);
         let mut queue = self.reads.posted[member].borrow_mut();
         if self.fabric.has_bug(SeededBug("share-earlier-read"))
@@ -159,7 +164,9 @@ impl Tree {
         for queue in &self.reads.posted {
             loop {
                 let mut queue = queue.borrow_mut();
-                if let Some((reader, attempt)) = queue.get(PREFETCH_DISTANCE) {
+                if let Some((reader, attempt)) = queue.get(PREFETCH_DISTANCE)
+                    && !farleaf_fabric::Experiment::NoReplyPrefetch.is_enabled()
+                {
                     attempt.prefetch_reply();
                     attempt
                         .guess
@@ -226,6 +233,19 @@ impl Tree {
             false => Guess { needs_parent: false, ..self.guess_from_route(&route, probe) },
         };
         self.start_reader(reader, Some(guess));
+    }
+
+    async fn wait_in_task(self: Rc<Self>, mut reader: Reader, mut attempt: Attempt) {
+        loop {
+            let poll_step = |context: &mut Context<'_>| match attempt.poll_reply(context) {
+                Some(reply) => Poll::Ready(self.handle_reply(&mut reader, &reply, None)),
+                None => Poll::Pending,
+            };
+            match poll_fn(poll_step).await {
+                Step::Resume(next) => attempt = next,
+                step => return self.take_step(reader, step),
+            }
+        }
     }
 
     async fn wait_with_parent(self: Rc<Self>, mut reader: Reader, attempt: Attempt) {

@@ -144,7 +144,11 @@ impl TailHint {
         let [first, _, last] = self.samples?;
         let (interval, age) = (last.time.0 - first.time.0, time.0.saturating_sub(last.time.0));
         let is_trusted = age <= interval * MAX_EXTRAPOLATION_FACTOR;
-        let factor = if is_trusted { age as f32 / interval.max(1) as f32 } else { 0.0 };
+        let factor = if is_trusted && !farleaf_fabric::Experiment::NoTailVelocity.is_enabled() {
+            age as f32 / interval.max(1) as f32
+        } else {
+            0.0
+        };
         Some((
             self.add_spans(last.top, self.count_spans(first.top, last.top).max(0.0) * factor),
             is_trusted,

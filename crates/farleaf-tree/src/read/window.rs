@@ -89,6 +89,11 @@ impl Extent {
         for (unit, offset) in self.units.clone().zip((0..bytes.len()).step_by(UNIT_BYTES)) {
             // Only the block that decides is validated. A wrong direction just costs another read.
             let Some(block) = Block::parse(&bytes[offset..]) else { continue };
+            if farleaf_fabric::Experiment::ValidateEveryBlock.is_enabled()
+                && !block.is_valid(self.pointer, unit)
+            {
+                continue;
+            }
             let ordering = block.locate_probe(probe);
             if ordering.is_gt() {
                 result = if block.is_last() { result } else { Search::Outside(ordering) };

@@ -66,10 +66,18 @@ impl Tree {
     ) -> bool {
         self.fabric.count_event("lock_retried");
         let is_eager = attempt < EAGER_ATTEMPT_COUNT;
-        if (attempt == 0 || !is_eager) && holder != self.session.get_lease_id() {
+        let is_repeated = !is_eager
+            && (!farleaf_fabric::Experiment::NoLockPolling.is_enabled()
+                || attempt % POLL_COUNT == EAGER_ATTEMPT_COUNT);
+        if (attempt == 0 || is_repeated) && holder != self.session.get_lease_id() {
             self.send_release(holder, pointer);
         }
         if !is_eager {
+            if farleaf_fabric::Experiment::NoLockPolling.is_enabled() {
+                self.session.back_off((attempt - EAGER_ATTEMPT_COUNT) / 2 / POLL_COUNT).await;
+                return !attempt.is_multiple_of(POLL_COUNT)
+                    || self.allocator.check_allocated(pointer).await;
+            }
             for _ in 0..POLL_COUNT {
                 if wait_for_reply(self.session.read_lock_word(pointer.node)).await.get_word(0) == 0
                 {

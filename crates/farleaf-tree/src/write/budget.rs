@@ -26,6 +26,9 @@ impl CommitBudget {
 
 impl Tree {
     pub(super) fn get_commit_budget(&self) -> CommitBudget {
+        if farleaf_fabric::Experiment::ShortCommits.is_enabled() {
+            return self.get_load_budget();
+        }
         self.create_budget(MIN_NODES_PER_COMMIT.max(self.session.get_lock_budget() / 16))
     }
 

@@ -24,7 +24,8 @@ impl Tree {
     #[inline]
     pub(crate) fn start_write(self: &Rc<Self>, id: RequestId) {
         self.delegation.count_own_operation();
-        if !self.delegate_request(id)
+        if (farleaf_fabric::Experiment::CopyDelegatedWrites.is_enabled()
+            || !self.delegate_request(id))
             && let Some(operation) = self.create_operation(id)
         {
             self.dispatch_operation(operation);
@@ -136,7 +137,12 @@ impl Tree {
         if self.set_may_apply(&operation, false) {
             self.fabric.count_event("operation_retried");
             operation.detour_count = operation.detour_count.saturating_add(1);
-            operation.is_direct |= operation.detour_count >= DIRECT_DETOUR_COUNT;
+            let max_count = if farleaf_fabric::Experiment::DirectAfter12Detours.is_enabled() {
+                MAX_DETOUR_COUNT
+            } else {
+                DIRECT_DETOUR_COUNT
+            };
+            operation.is_direct |= operation.detour_count >= max_count;
             self.dispatch_operation(operation);
         }
     }

@@ -51,7 +51,11 @@ impl Tree {
         let own_count = self.delegation.take_own_count();
         let served_count: u32 = runs.iter().map(|(_, count)| count).sum();
         let mut surplus = served_count.saturating_sub(own_count + own_count / 4);
-        let min_surplus = (MIN_SURPLUS_RATE * elapsed.as_secs_f32()) as u32;
+        let min_surplus = if farleaf_fabric::Experiment::HandoffByCount.is_enabled() {
+            1000
+        } else {
+            (MIN_SURPLUS_RATE * elapsed.as_secs_f32()) as u32
+        };
         if surplus < min_surplus || runs.len() < 2 || senders.is_empty() {
             return;
         }
@@ -67,6 +71,9 @@ impl Tree {
             }
         }
         let slots: Vec<_> = self.held.slots.borrow().values().cloned().collect();
+        if farleaf_fabric::Experiment::NoSuccessor.is_enabled() {
+            return self.release_handed_off_runs(&slots);
+        }
         self.add_successor_hints(&slots);
         for slot in &slots {
             if let Some(successor) = slot.get_successor() {
@@ -76,6 +83,16 @@ impl Tree {
                 *slot.queue.borrow_mut() = direct.collect();
                 self.settle_slot(slot);
             }
+        }
+    }
+
+    /// Unlocks the leaves of the runs that have a successor, and leaves them to any sender.
+    fn release_handed_off_runs(self: &Rc<Self>, slots: &[Rc<Slot>]) {
+        let released: Vec<_> = slots.iter().filter(|slot| slot.get_successor().is_some()).collect();
+        for slot in released {
+            slot.run.take();
+            slot.linger_until.take();
+            self.request_release(slot.pointer);
         }
     }
 
@@ -131,6 +148,9 @@ impl Tree {
 /// Returns the workers whose load is at most the median. Several holders may hand off at once, so
 /// the least loaded worker alone would get too much.
 fn select_less_loaded(mut loads: Vec<(LeaseId, u32)>) -> Vec<LeaseId> {
+    if farleaf_fabric::Experiment::RandomSuccessor.is_enabled() {
+        loads.iter_mut().for_each(|(_, load)| *load = 0);
+    }
     loads.sort_unstable_by_key(|&(lease, load)| (load, lease));
     let median = loads.get(loads.len().saturating_sub(1) / 2).map_or(0, |&(_, load)| load);
     loads.into_iter().filter(|&(_, load)| load <= median).map(|(lease, _)| lease).collect()

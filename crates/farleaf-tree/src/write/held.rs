@@ -280,7 +280,8 @@ impl Tree {
             return;
         }
         // A backlog over many shed leaves must not cost a run its last one.
-        let is_shedding = slot.is_tail()
+        let is_shedding = !farleaf_fabric::Experiment::UnlockTails.is_enabled()
+            && slot.is_tail()
             && slot.run.borrow().as_ref().is_some_and(|run| Rc::strong_count(run) > 1);
         let may_linger = !self.is_closing.get()
             && (is_shedding || self.held.slots.borrow().len() < self.session.get_lock_budget() / 2);

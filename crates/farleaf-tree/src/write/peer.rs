@@ -78,7 +78,8 @@ impl Peer {
     /// are spread over the same leaves, and so with one commit per key.
     #[inline]
     pub(super) fn is_stalled(&self, session: &Session) -> bool {
-        session.is_overdue(self.expected_at)
+        (farleaf_fabric::Experiment::SlowIsStalled.is_enabled()
+            || session.is_overdue(self.expected_at))
             && matches!(self.sent.front(), Some(Some(oldest)) if session.is_overdue(oldest.sent_at))
     }
 

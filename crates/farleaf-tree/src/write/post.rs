@@ -84,7 +84,11 @@ impl Tree {
             .posts
             .borrow_mut()
             .extract_if(.., is_covered)
-            .take(MIN_POSTS_PER_COMMIT.max(self.session.get_lock_budget() / 8))
+            .take(if farleaf_fabric::Experiment::ShortCommits.is_enabled() {
+                MIN_POSTS_PER_COMMIT
+            } else {
+                MIN_POSTS_PER_COMMIT.max(self.session.get_lock_budget() / 8)
+            })
             .collect();
         let (mut hint, mut replaced) = (SplitHint::default(), Vec::new());
         for post in posts.iter().filter(|post| !post.pin.slot.is_frozen.get()) {

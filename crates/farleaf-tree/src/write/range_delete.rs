@@ -124,7 +124,10 @@ impl Tree {
             let (low, high) = (low.max(&span.low), if is_cut_above { &span.high } else { high });
             let (pointer, mut guard) = (parent.get_child(index).pointer, None);
             // A leaf at an end of the range can be the hot tail of the adjacent keys.
-            if is_partial && self.check_keys_absent(pointer, low, high).await {
+            if is_partial
+                && !farleaf_fabric::Experiment::LockBoundaryLeaves.is_enabled()
+                && self.check_keys_absent(pointer, low, high).await
+            {
                 return Ok(Deletion::default());
             }
             if !is_partial && walk.can_skip() {

@@ -122,7 +122,12 @@ pub fn restore(
         .map_err(|error| describe_file_error(path, error))?;
 
     let has_failed = &AtomicBool::new(false);
-    let range_count = RANGES_PER_THREAD * options.thread_count;
+    let ranges_per_thread = if farleaf_fabric::Experiment::OneRestoreRange.is_enabled() {
+        1
+    } else {
+        RANGES_PER_THREAD
+    };
+    let range_count = ranges_per_thread * options.thread_count;
     let (sender, receiver) = mpsc::sync_channel(range_count);
     thread::scope(|scope| {
         for range in blocks.chunks(blocks.len().div_ceil(range_count).max(1)) {

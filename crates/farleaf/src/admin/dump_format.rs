@@ -138,7 +138,9 @@ impl<R: Read> DumpReader<R> {
     pub(super) fn read_entries(&mut self) -> Result<Option<Entries>, DumpFileError> {
         let mut entries = Entries::with_capacity(self.entry_capacity, TARGET_BLOCK_BYTES);
         let is_data = self.visit_block(|key, value| entries.push(key, value))?;
-        self.entry_capacity = entries.len() + entries.len() / 8;
+        if !farleaf_fabric::Experiment::NoRestoreReservation.is_enabled() {
+            self.entry_capacity = entries.len() + entries.len() / 8;
+        }
         Ok(is_data.then_some(entries))
     }
 

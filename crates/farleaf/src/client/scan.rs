@@ -195,6 +195,9 @@ impl Scan {
         }
         let max_read_count = (READS_PER_THREAD * self.client.0.threads.len()).min(MAX_READS);
         let part_count = self.part_entry_count;
+        if farleaf_fabric::Experiment::BatchedScanParts.is_enabled() && !self.reads.is_empty() {
+            return;
+        }
         while self.reads.len() < max_read_count
             && let Some(rest) = &mut self.rest
         {

@@ -53,6 +53,7 @@ pub struct Driver {
     /// Whether a caller waits for the replies in flight. Background traffic is not worth a busy poll.
     pub(crate) is_latency_sensitive: bool,
     received_at: Timestamp,
+    pub(crate) times: crate::rotation::DriverTimes,
 }
 
 impl Driver {
@@ -69,6 +70,7 @@ impl Driver {
             spin_policy: SpinPolicy::default(),
             is_latency_sensitive: true,
             received_at: Timestamp(0),
+            times: Default::default(),
         })
     }
 
@@ -104,13 +106,17 @@ impl Driver {
     ) -> io::Result<()> {
         let now = self.update_time();
         let is_late = now - self.received_at > MAX_TURN_INTERVAL;
-        if is_late || self.run_and_send(&mut poll_tasks) {
+        let has_work = is_late || self.run_and_send(&mut poll_tasks);
+        let wait_start = self.poller.read_clock();
+        if has_work {
             self.poller.collect_events()?;
         } else {
             self.wait_for_events(timeout.map(|timeout| now + timeout))?;
         }
         self.poller.signal.end_wait();
         self.receive_replies();
+        self.times.wait += self.received_at - wait_start;
+        self.times.socket += self.poller.read_clock() - self.received_at;
         self.run_and_send(&mut poll_tasks);
         Ok(())
     }
@@ -149,8 +155,9 @@ impl Driver {
                 break;
             }
         }
-        self.update_time();
+        let send_start = self.update_time();
         self.send_requests();
+        self.times.socket += self.poller.read_clock() - send_start;
         has_output
     }
 
