@@ -5,11 +5,11 @@ use std::task::Context;
 
 use farleaf_fabric::{Ticket, Timestamp};
 
-use super::layout::{HeaderWord, Layout, SLOT_BYTES, SLOT_COUNT, Slot, get_word, poll_tickets};
+use super::layout::{
+    HeaderWord, Layout, MAX_WINDOW_SLOTS, SLOT_BYTES, Slot, get_word, poll_tickets,
+};
 use crate::request::{Completion, Response};
 
-/// Half of the ring stays unused, so a slot outlasts the reads that have seen an older head.
-const MAX_WINDOW_SLOTS: u64 = SLOT_COUNT / 2;
 const MAX_BATCH_SLOTS: usize = 8192;
 
 #[derive(Default)]

@@ -13,7 +13,9 @@ use farleaf_pool::cluster::Lease;
 pub(super) const SLOT_BYTES: usize = 48;
 /// A checksum of 6 bytes, the length of the key and the length of the value.
 const SLOT_HEADER_BYTES: usize = 8;
-pub(super) const SLOT_COUNT: u64 = 1 << 18;
+const SLOT_COUNT: u64 = 1 << 18;
+/// Half of the ring stays unused, so a slot outlasts the reads that have seen an older head.
+pub(super) const MAX_WINDOW_SLOTS: u64 = SLOT_COUNT / 2;
 const SEGMENT_SLOTS: u64 = 512;
 const RESERVED_BYTES: u64 = 16 << 20;
 const SLOTS_OFFSET: u64 = 4096;

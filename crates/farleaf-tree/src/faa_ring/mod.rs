@@ -28,6 +28,8 @@ use crate::request::{Completion, Request, Response, Write};
 /// Set in the tags of the requests that the ring submits to the tree.
 const INTERNAL_TAG_BIT: u64 = 1 << 63;
 const FOLD_TAG: u64 = u64::MAX;
+/// The head advances after each load, so a full ring frees space in steps of this size.
+const MAX_FOLD_ENTRIES: usize = 32 << 10;
 const IDLE_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 /// A lookup or a scan.
@@ -280,7 +282,7 @@ impl FaaRing {
         let mut next_head = window.holes.first().map_or(window.tail, |hole| hole.start);
         let mut entries = Entries::default();
         for entry in window.entries.iter_mut().filter(|entry| !entry.is_folded) {
-            entry.is_folded = entry.key_head <= max_key_head;
+            entry.is_folded = entry.key_head <= max_key_head && entries.len() < MAX_FOLD_ENTRIES;
             match entry.is_folded {
                 true => entries.push(entry.slot.get_key(), entry.slot.get_value()),
                 false => next_head = next_head.min(entry.position),

@@ -4,7 +4,7 @@ use std::ops::{Bound, Range};
 
 use farleaf_fabric::Ticket;
 
-use super::layout::{Layout, SLOT_BYTES, Slot};
+use super::layout::{Layout, MAX_WINDOW_SLOTS, SLOT_BYTES, Slot};
 use crate::entries::Entries;
 use crate::key::{compare_keys, get_head};
 use crate::request::{Bytes, KeyRange};
@@ -30,6 +30,8 @@ pub(super) struct Window {
 impl Window {
     /// Drops the slots below `head`, and adds those up to `tail` as a hole.
     pub(super) fn set_bounds(&mut self, head: u64, tail: u64) {
+        // Later slots are reserved, but their inserters wait for the head.
+        let tail = tail.min(head + MAX_WINDOW_SLOTS);
         self.holes.push(self.tail..tail);
         self.holes.retain_mut(|hole| {
             hole.start = hole.start.max(head);
