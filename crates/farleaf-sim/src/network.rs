@@ -61,6 +61,10 @@ pub struct NetworkOptions {
     pub torn_permille: u32,
     /// Hosts hold frames back as the TCP driver does. Otherwise every frame leaves at once.
     pub batches_frames: bool,
+    /// The megabytes of replies that each server can send per second, or 0 for no limit.
+    pub server_mb_per_second: u64,
+    /// Scales the CPU time of hosts. At 100, a frame takes 10 µs, a verb 2 µs and a byte 10 ns.
+    pub cpu_percent: u64,
     /// The options of servers that start from now on.
     pub memory: MemoryOptions,
     /// The bug that is enabled on hosts that start from now on.
@@ -76,6 +80,8 @@ impl Default for NetworkOptions {
             interleave_permille: 0,
             torn_permille: 0,
             batches_frames: false,
+            server_mb_per_second: 0,
+            cpu_percent: 0,
             memory: MemoryOptions {
                 capacity_bytes: 4 << 20,
                 scratch_slot_count: 64,
@@ -269,7 +275,16 @@ impl Network {
     fn send(&mut self, pipe: usize, direction: Direction, message: Option<Vec<u8>>) {
         let is_late = self.draw_permille(self.options.late_permille);
         let delay = self.draw_delay(if is_late { 2000 } else { self.options.jitter_percent / 2 });
-        let arrival = self.now + self.options.round_trip / 2 + delay;
+        let mut sent_at = self.now;
+        if let (Direction::Replies, Some(reply), rate @ 1..) =
+            (direction, &message, self.options.server_mb_per_second)
+        {
+            let server = &mut self.servers[self.pipes[pipe].server.0];
+            let duration = Duration::from_nanos(reply.len() as u64 * 1000 / rate);
+            server.busy_until = server.busy_until.max(self.now) + duration;
+            sent_at = server.busy_until;
+        }
+        let arrival = sent_at + self.options.round_trip / 2 + delay;
         self.pipes[pipe].get_channel(direction).messages.push_back((arrival, message));
         self.schedule_channel(pipe, direction);
     }

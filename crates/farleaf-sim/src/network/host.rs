@@ -42,6 +42,9 @@ pub(super) struct Host {
     next_run: Option<Timestamp>,
     /// The time of the last poll, and the number of polls at that time.
     polls: (Timestamp, usize),
+    /// The CPU time of its traffic so far, and when it has spent that time.
+    cpu_ns: u64,
+    busy_until: Timestamp,
 }
 
 impl Network {
@@ -65,6 +68,8 @@ impl Network {
             wake_flag: Arc::default(),
             next_run: None,
             polls: (self.now, 0),
+            cpu_ns: 0,
+            busy_until: Timestamp(0),
         });
         let host = HostId(self.hosts.len() - 1);
         self.wake_host(host);
@@ -109,6 +114,11 @@ impl Network {
         if host.next_run.take_if(|next_run| *next_run == self.now).is_none() || host.is_paused {
             return;
         }
+        if self.now < host.busy_until {
+            // Replies are delivered first.
+            let time = Timestamp(host.busy_until.0 + 1);
+            return self.schedule_host(id, time);
+        }
         let Some(program) = &mut host.program else { return };
         let _span = tracing::info_span!("host", id = id.0, time = self.now.0).entered();
         host.polls = (self.now, if host.polls.0 == self.now { host.polls.1 + 1 } else { 1 });
@@ -125,6 +135,12 @@ impl Network {
             return self.wake_host(id);
         }
         self.send_requests(id);
+        let host = &mut self.hosts[id.0];
+        let traffic = host.fabric.get_traffic();
+        let byte_count = traffic.sent_bytes + traffic.received_bytes;
+        let cpu_ns = traffic.frame_count * 10_000 + traffic.verb_count * 2000 + byte_count * 10;
+        let added_ns = cpu_ns - std::mem::replace(&mut host.cpu_ns, cpu_ns);
+        host.busy_until = Timestamp(self.now.0 + added_ns * self.options.cpu_percent / 100);
         let host = &self.hosts[id.0];
         if let Some(deadline) = host.fabric.get_next_deadline() {
             self.schedule_host(id, host.clock.get_virtual_time(deadline));
@@ -202,6 +218,10 @@ impl Network {
         let host = &self.hosts[id.0];
         if host.is_paused || self.is_cut(id, server, Direction::Replies) {
             return;
+        }
+        if self.now < host.busy_until {
+            self.pipes[index].replies.is_scheduled = true;
+            return self.schedule(host.busy_until, Event::Deliver(index));
         }
         host.fabric.advance_time(host.clock.get_local_time(self.now));
         while let Some(message) = self.receive(index, Direction::Replies) {

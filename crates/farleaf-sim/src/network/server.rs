@@ -20,12 +20,19 @@ pub(super) struct Server {
     pub(super) memory: Option<Arc<Memory>>,
     pub(super) clock: Clock,
     pub(super) is_paused: bool,
+    /// When its replies so far have been sent.
+    pub(super) busy_until: Timestamp,
 }
 
 impl Network {
     /// Starts an empty server at a new address.
     pub fn add_server(&mut self) -> ServerId {
-        self.servers.push(Server { memory: None, clock: Clock::new(self.now), is_paused: false });
+        self.servers.push(Server {
+            memory: None,
+            clock: Clock::new(self.now),
+            is_paused: false,
+            busy_until: self.now,
+        });
         let server = ServerId(self.servers.len() - 1);
         self.restart_server(server);
         server
