@@ -36,7 +36,7 @@ def estimate_median(name, column):
 
 
 (user, user_error), (socket, _) = estimate_median("none", 0), estimate_median("none", 1)
-print(f"none user={user:.0f} socket={socket:.0f} slices={len(samples['none'])} rate={usual_count / 2e4:.1f}M")
+print(f"none user={user:.0f} socket={socket:.0f} slices={len(samples['none'])} count={usual_count}")
 for name in sorted(samples.keys() - {"none"}):
     (median, error), (socket_median, _) = estimate_median(name, 0), estimate_median(name, 1)
     error = (error**2 + user_error**2) ** 0.5

@@ -1,6 +1,6 @@
 //! Measures ablations within one run, so that the drift of the machine affects all of them alike.
 //!
-//! `FARLEAF_ROTATION` is a comma-separated list of experiments. In each slice of the wall clock, all
+//! `FARLEAF_ROTATION` is a comma-separated list of experiments. In each `FARLEAF_ROTATION_SLICE_MS`, all
 //! workers enable the same one, chosen by a hash. Each worker logs its time and work per slice to a
 //! file in `FARLEAF_ROTATION_DIRECTORY`.
 
@@ -9,8 +9,6 @@ use std::io::Write;
 use std::time::{Duration, Instant, SystemTime};
 
 use farleaf_fabric::Experiment;
-
-const SLICE_MS: u64 = 20;
 
 /// The time of a driver outside tasks.
 #[derive(Default)]
@@ -22,6 +20,7 @@ pub(crate) struct DriverTimes {
 pub(crate) struct Rotation {
     names: Vec<String>,
     log: File,
+    slice_ms: u64,
     slice: u64,
     started_at: Instant,
     pub(crate) request_count: u64,
@@ -34,8 +33,9 @@ impl Rotation {
         let directory = std::env::var("FARLEAF_ROTATION_DIRECTORY").ok()?;
         let path = format!("{directory}/{}", getrandom::u64().ok()?);
         let log = File::create(path).expect("FARLEAF_ROTATION_DIRECTORY is writable");
+        let slice_ms = std::env::var("FARLEAF_ROTATION_SLICE_MS").ok()?.parse().ok()?;
         let started_at = Instant::now();
-        Some(Self { names, log, slice: 0, started_at, request_count: 0, loaded_count: 0 })
+        Some(Self { names, log, slice_ms, slice: 0, started_at, request_count: 0, loaded_count: 0 })
     }
 
     fn get_name(&self) -> &str {
@@ -47,7 +47,7 @@ impl Rotation {
     /// Logs the current slice and starts the next, if it is due.
     pub(crate) fn advance_slice(&mut self, times: &mut DriverTimes) {
         let now = SystemTime::UNIX_EPOCH.elapsed().expect("the clock is after 1970");
-        let slice = now.as_millis() as u64 / SLICE_MS;
+        let slice = now.as_millis() as u64 / self.slice_ms;
         if slice == self.slice {
             return;
         }

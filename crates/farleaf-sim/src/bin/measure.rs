@@ -261,10 +261,13 @@ fn main() {
         run.pending.insert(run.cluster.submit(worker, lookup), 1);
     }
     let request_count = run.pending.len() + run.run_load(run.arguments.duration_ms, true);
+    let mut work = run.count_work(&workers);
     while run.cluster.get_pending_count(None) > 0 {
         run.run_step();
     }
-    let work = run.count_work(&workers);
+    if run.arguments.lookup_burst > 0 {
+        work = run.count_work(&workers);
+    }
     let [bytes, frames, verbs, commits] =
         [0, 1, 2, 3].map(|it| (work[it] - initial_work[it]) as f64 / request_count.max(1) as f64);
     print!("bytes={bytes:.0} frames={frames:.3} verbs={verbs:.2} commits={commits:.3}");

@@ -3,13 +3,17 @@
 use std::collections::VecDeque;
 use std::task::Context;
 
-use farleaf_fabric::{Ticket, Timestamp};
+use std::time::Duration;
+
+use farleaf_fabric::{Sleep, Ticket, Timestamp};
+use futures::FutureExt;
 
 use super::layout::{
     HeaderWord, Layout, MAX_WINDOW_SLOTS, SLOT_BYTES, Slot, get_word, poll_tickets,
 };
 use crate::request::{Completion, Response};
 
+const FULL_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BATCH_SLOTS: usize = 8192;
 
 #[derive(Default)]
@@ -40,6 +44,8 @@ pub(super) struct Appender {
     filling: VecDeque<Batch>,
     reply_count_when_queued: u64,
     reserving: VecDeque<Batch>,
+    /// The first of `reserving` has found the ring full, and reads the head again after this.
+    backoff: Option<Sleep>,
     replicating: Vec<Batch>,
     publishing: Vec<Batch>,
     /// A header has shown that the ring has no drainer.
@@ -80,7 +86,11 @@ impl Appender {
             batch.write_slots(layout, true);
             self.publishing.push(batch);
         }
-        while let Some(batch) = self.reserving.front_mut()
+        if self.backoff.take_if(|sleep| sleep.poll_unpin(context).is_ready()).is_some() {
+            self.reserving[0].tickets[1] = layout.read_header();
+        }
+        while self.backoff.is_none()
+            && let Some(batch) = self.reserving.front_mut()
             && poll_tickets(&batch.tickets, context)
         {
             batch.position = get_word(&batch.tickets[0], 0);
@@ -88,8 +98,8 @@ impl Appender {
             self.needs_drainer |= get_word(&batch.tickets[1], HeaderWord::Drainer as usize) == 0;
             if batch.position + batch.slots.len() as u64 > head + MAX_WINDOW_SLOTS {
                 fabric.count_event("ring_full");
-                batch.tickets[1] = layout.read_header();
-                continue;
+                _ = self.backoff.insert(fabric.sleep(FULL_BACKOFF)).poll_unpin(context);
+                break;
             }
             (batch.position..).zip(&mut batch.slots).for_each(|(at, slot)| slot.set_checksum(at));
             batch.write_slots(layout, false);
@@ -97,9 +107,10 @@ impl Appender {
         }
         // As in a mailbox, a batch grows until its frame is about to leave.
         let link = layout.get_header_links()[0];
-        if link.is_free()
-            || (link.get_in_flight_count() > 0
-                && link.get_reply_count() != self.reply_count_when_queued)
+        if self.backoff.is_none()
+            && (link.is_free()
+                || (link.get_in_flight_count() > 0
+                    && link.get_reply_count() != self.reply_count_when_queued))
         {
             for mut batch in self.filling.drain(..) {
                 let tail = layout.locate_word(HeaderWord::Tail);

@@ -14,14 +14,14 @@ use std::rc::Rc;
 use std::task::Context;
 use std::time::Duration;
 
-use farleaf_fabric::{Sleep, Ticket, Timestamp};
+use farleaf_fabric::{Sleep, Ticket};
 use farleaf_pool::cluster::Lease;
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
 
 use self::append::Appender;
-use self::layout::{HeaderWord, Layout, Slot, get_word, poll_tickets};
-use self::window::{Window, merge_pages};
+use self::layout::{HeaderWord, Layout, SLOT_BYTES, Slot, get_word, poll_tickets};
+use self::window::{Entry, Window, merge_pages};
 use crate::entries::Entries;
 use crate::request::{Completion, Request, Response, Write};
 
@@ -59,8 +59,8 @@ struct Drainer {
     /// The head after the load in flight.
     next_head: Option<u64>,
     head: u64,
-    /// The highest key head of the window at each refresh, for the reorder delay.
-    newest_keys: VecDeque<(Timestamp, u128)>,
+    /// The entries that have not been submitted to the tree, in the order of their reads.
+    unfolded: VecDeque<Entry>,
     idle_sleep: Option<Sleep>,
 }
 
@@ -74,8 +74,6 @@ pub(crate) struct FaaRing {
     waiting_readers: Vec<u64>,
     election: Option<Ticket>,
     drainer: Option<Drainer>,
-    /// The drainer folds a key only after a key at least as high has been in its window this long.
-    reorder_delay: Duration,
     pub(crate) pending_count: usize,
     pub(crate) tree_requests: Vec<(u64, Request)>,
     pub(crate) completions: VecDeque<Completion>,
@@ -83,7 +81,6 @@ pub(crate) struct FaaRing {
 
 impl FaaRing {
     pub(crate) fn new(lease: Rc<Lease>) -> Self {
-        let parse_delay = |text: String| text.parse().expect("FARLEAF_RING_DELAY_US is an integer");
         Self {
             layout: Layout(lease),
             appender: Appender::default(),
@@ -94,9 +91,6 @@ impl FaaRing {
             waiting_readers: Vec::new(),
             election: None,
             drainer: None,
-            reorder_delay: Duration::from_micros(
-                std::env::var("FARLEAF_RING_DELAY_US").map_or(0, parse_delay),
-            ),
             pending_count: 0,
             tree_requests: Vec::new(),
             completions: VecDeque::new(),
@@ -208,7 +202,8 @@ impl FaaRing {
         if let Some(ticket) = self.election.take_if(|ticket| poll_tickets([&*ticket], context))
             && get_word(&ticket, 0) == 0
         {
-            self.drainer = Some(Drainer::default());
+            let unfolded = self.window.entries.clone().into();
+            self.drainer = Some(Drainer { unfolded, ..Drainer::default() });
         }
     }
 
@@ -239,7 +234,13 @@ impl FaaRing {
 
     /// Returns the reads that need the holes of the new header.
     fn finish_refresh(&mut self, refresh: Refresh) -> Vec<u64> {
-        self.window.add_slots(&refresh.slot_reads);
+        let entries = self.window.add_slots(&refresh.slot_reads);
+        if let Some(drainer) = &mut self.drainer {
+            drainer.unfolded.extend(entries);
+        }
+        if !refresh.window_readers.is_empty() {
+            self.window.sort_entries();
+        }
         // The window still starts at the head that these reads saw before they read the tree.
         for id in refresh.window_readers {
             let read = self.reads.get_mut(&id).expect("the read is pending");
@@ -267,31 +268,21 @@ impl FaaRing {
         refresh.header_readers
     }
 
-    /// Starts a load of the entries that are due, unless one is in flight.
+    /// Starts a load of the oldest unfolded entries, unless one is in flight.
     fn fold_window(&mut self) {
-        let Some(drainer) = &mut self.drainer else { return };
-        let (now, window) = (self.layout.0.fabric.get_time(), &mut self.window);
-        drainer.newest_keys.extend(window.entries.last().map(|entry| (now, entry.key_head)));
-        if drainer.next_head.is_some() {
-            return;
-        }
-        let due_count = drainer.newest_keys.partition_point(|it| now - it.0 >= self.reorder_delay);
-        let Some(max_key_head) = drainer.newest_keys.drain(..due_count).map(|it| it.1).max() else {
-            return;
-        };
-        let mut next_head = window.holes.first().map_or(window.tail, |hole| hole.start);
-        let mut entries = Entries::default();
-        for entry in window.entries.iter_mut().filter(|entry| !entry.is_folded) {
-            entry.is_folded = entry.key_head <= max_key_head && entries.len() < MAX_FOLD_ENTRIES;
-            match entry.is_folded {
-                true => entries.push(entry.slot.get_key(), entry.slot.get_value()),
-                false => next_head = next_head.min(entry.position),
-            }
-        }
-        if !entries.is_empty() {
-            self.layout.0.fabric.count_event("ring_folded");
-            drainer.next_head = Some(next_head);
-            self.tree_requests.push((FOLD_TAG, Request::Load(entries)));
-        }
+        let is_ready = |it: &&mut Drainer| it.next_head.is_none() && !it.unfolded.is_empty();
+        let Some(drainer) = self.drainer.as_mut().filter(is_ready) else { return };
+        let count = drainer.unfolded.len().min(MAX_FOLD_ENTRIES);
+        let (batch, rest) = drainer.unfolded.make_contiguous().split_at(count);
+        let mut order: Vec<&Entry> = batch.iter().collect();
+        order.sort_by(|left, right| left.compare_key(right));
+        let mut entries = Entries::with_capacity(count, count * SLOT_BYTES);
+        order.iter().for_each(|it| entries.push(it.slot.get_key(), it.slot.get_value()));
+        let first_hole = self.window.holes.first().map_or(self.window.tail, |hole| hole.start);
+        drainer.next_head =
+            Some(rest.iter().map(|entry| entry.position).fold(first_hole, u64::min));
+        drainer.unfolded.drain(..count);
+        self.layout.0.fabric.count_event("ring_folded");
+        self.tree_requests.push((FOLD_TAG, Request::Load(entries)));
     }
 }

@@ -13,14 +13,21 @@ use crate::request::{Bytes, KeyRange};
 pub(super) struct Entry {
     pub(super) key_head: u128,
     pub(super) position: u64,
-    /// This worker is the drainer, and has submitted the entry to the tree.
-    pub(super) is_folded: bool,
     pub(super) slot: Slot,
+}
+
+impl Entry {
+    pub(super) fn compare_key(&self, other: &Self) -> std::cmp::Ordering {
+        let compare_rest = || compare_keys(self.slot.get_key(), other.slot.get_key());
+        self.key_head.cmp(&other.key_head).then_with(compare_rest)
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Window {
     pub(super) entries: Vec<Entry>,
+    /// The number of leading `entries` that are in key order.
+    sorted_count: usize,
     /// The reserved positions that have not been read as valid, in ascending order.
     pub(super) holes: Vec<Range<u64>>,
     pub(super) head: u64,
@@ -38,6 +45,8 @@ impl Window {
             hole.start < hole.end
         });
         if head > self.head {
+            let sorted = &self.entries[..self.sorted_count];
+            self.sorted_count = sorted.iter().filter(|entry| entry.position >= head).count();
             self.entries.retain(|entry| entry.position >= head);
         }
         (self.head, self.tail) = (head, tail);
@@ -60,8 +69,8 @@ impl Window {
         reads.collect()
     }
 
-    /// Adds the valid slots of `reads`, and keeps the others as holes.
-    pub(super) fn add_slots(&mut self, reads: &[(u64, Ticket)]) {
+    /// Adds the valid slots of `reads`, and keeps the others as holes. Returns the new entries.
+    pub(super) fn add_slots(&mut self, reads: &[(u64, Ticket)]) -> &[Entry] {
         let initial_count = self.entries.len();
         for (start, ticket) in reads {
             let bytes = ticket.get_data().expect("the read has succeeded");
@@ -69,7 +78,7 @@ impl Window {
                 let slot = Slot(*bytes);
                 if slot.is_valid(position) {
                     let key_head = get_head(slot.get_key());
-                    self.entries.push(Entry { key_head, position, is_folded: false, slot });
+                    self.entries.push(Entry { key_head, position, slot });
                 } else if let Some(hole) = self.holes.last_mut().filter(|it| it.end == position) {
                     hole.end += 1;
                 } else {
@@ -77,14 +86,16 @@ impl Window {
                 }
             }
         }
-        // Only the old entries above the lowest new key can move.
-        let (old, new) = self.entries.split_at(initial_count);
+        &self.entries[initial_count..]
+    }
+
+    /// Prepares the window for reads. Only the old entries above the lowest new key move.
+    pub(super) fn sort_entries(&mut self) {
+        let (old, new) = self.entries.split_at(self.sorted_count);
         let Some(lowest) = new.iter().map(|entry| entry.key_head).min() else { return };
         let start = old.partition_point(|entry| entry.key_head < lowest);
-        self.entries[start..].sort_by(|left, right| {
-            let compare_rest = || compare_keys(left.slot.get_key(), right.slot.get_key());
-            left.key_head.cmp(&right.key_head).then_with(compare_rest)
-        });
+        self.entries[start..].sort_by(Entry::compare_key);
+        self.sorted_count = self.entries.len();
     }
 
     pub(super) fn find_value(&self, key: &[u8]) -> Option<Bytes> {
