@@ -28,13 +28,16 @@ compare_designs() {
     run_bench faa-ring --entries 1M --rate "${1#*/}" "${@:2}"
 }
 
-measure_tail() {
+measure_tail_1() {
     compare_designs 500k,1M,2M/500k,1M,2M --workload single-tail --compute-servers 1 --pin
+}
+
+measure_tail_16() {
     compare_designs 500k,1M,1500k/500k,1M,1500k,2M,2500k --workload single-tail --compute-servers 16 --pin
 }
 
 measure_tail_200() {
-    compare_designs 250k,500k,750k/250k,500k,750k --workload single-tail --compute-servers 200 --batch-interval 2ms
+    compare_designs 250k,500k/250k,500k --workload single-tail --compute-servers 200 --batch-interval 2ms
 }
 
 measure_mix() {
