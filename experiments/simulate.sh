@@ -53,6 +53,12 @@ list_scenario() {
     lost-holder)
         list_runs fixed-recovery-turns --workers 200 --servers 12 --round-trip-us 10000 \
             --insert-rate 2000 --warmup-ms 3000 --duration-ms 3000 --fault kill-holder --events lease_rolled_back ;;
+    departures)
+        list_runs eager-listings --workers 100 --departures 100 --servers 12 --round-trip-us 10000 --lookup-rate 1000 \
+            --warmup-ms 3000 --duration-ms 2000 ;;
+    many-senders)
+        list_runs no-successor $slow --workers 150 --insert-rate 150000 --depots 100 --entries 100 --cpu-percent 100 \
+            --warmup-ms 0 --duration-ms 1500 --events leaf_handed_off ;;
     kill | pause)
         list_runs "vote-after-rejoin silence-600-ms whole-lock-lists" $light --server-mb-per-second 250 \
             --warmup-ms 1000 --duration-ms 1500 --fault "$scenario-server" ;;

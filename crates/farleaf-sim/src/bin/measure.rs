@@ -71,6 +71,9 @@ struct Arguments {
     /// A fault at the end of the warm-up.
     #[arg(long)]
     fault: Option<Fault>,
+    /// Further workers without load, which leave one by one during the measurement.
+    #[arg(long, default_value_t = 0)]
+    departures: u64,
     /// The events to print.
     #[arg(long, value_delimiter = ',')]
     events: Vec<String>,
@@ -90,6 +93,7 @@ struct Run {
     samples: [Vec<(u64, u32)>; 4],
     failure_count: u64,
     peak_round_trip: Duration,
+    departing_workers: Vec<HostId>,
 }
 
 fn create_key(depot: u16, time_ns: u64, parcel: u64) -> Bytes {
@@ -122,6 +126,14 @@ impl Run {
         }
     }
 
+    fn list_workers(&self) -> Vec<HostId> {
+        self.cluster
+            .get_workers()
+            .into_iter()
+            .filter(|it| !self.departing_workers.contains(it))
+            .collect()
+    }
+
     fn get_step(&self) -> Duration {
         Duration::from_micros(self.arguments.round_trip_us) / 16
     }
@@ -141,7 +153,7 @@ impl Run {
     /// Submits requests for `duration_ms`, and returns their number.
     fn run_load(&mut self, duration_ms: u64, is_measured: bool) -> usize {
         let Arguments { insert_rate, lookup_rate, scan_rate, delete_rate, .. } = self.arguments;
-        let (workers, mut request_count) = (self.cluster.get_workers(), 0);
+        let (workers, mut request_count) = (self.list_workers(), 0);
         let end = self.cluster.network.get_time() + Duration::from_millis(duration_ms);
         while self.cluster.network.get_time() < end {
             for (kind, rate) in (0..).zip([insert_rate, lookup_rate, scan_rate, delete_rate]) {
@@ -154,6 +166,13 @@ impl Run {
                 }
             }
             self.run_step();
+            let remaining_ms = (end - self.cluster.network.get_time()).as_millis() as u64;
+            if is_measured
+                && self.departing_workers.len() as u64 * duration_ms
+                    > self.arguments.departures * remaining_ms
+            {
+                self.departing_workers.pop().inspect(|&worker| self.cluster.close_worker(worker));
+            }
             let round_trip = self.cluster.network.get_fabric(workers[0]).get_peak_round_trip();
             self.peak_round_trip = self.peak_round_trip.max(round_trip);
         }
@@ -232,6 +251,7 @@ fn create_run(arguments: Arguments) -> Run {
         samples: Default::default(),
         failure_count: 0,
         peak_round_trip: Duration::ZERO,
+        departing_workers: Vec::new(),
         arguments,
     }
 }
@@ -243,6 +263,7 @@ fn main() {
     run.cluster.network.options.server_mb_per_second = run.arguments.server_mb_per_second;
     run.cluster.network.options.cpu_percent = run.arguments.cpu_percent;
     run.cluster.connect_workers(run.arguments.workers);
+    run.departing_workers = run.cluster.connect_workers(run.arguments.departures as usize);
     run.run_load(run.arguments.warmup_ms, false);
 
     let initial_events = run.cluster.network.get_event_counts();
@@ -254,7 +275,7 @@ fn main() {
         }
         None => {}
     }
-    let (workers, started_at) = (run.cluster.get_workers(), run.cluster.network.get_time());
+    let (workers, started_at) = (run.list_workers(), run.cluster.network.get_time());
     let initial_work = run.count_work(&workers);
     for &worker in workers.iter().cycle().take(workers.len() * run.arguments.lookup_burst) {
         let lookup = create_get(&run.keys[run.random.usize(..run.keys.len())].1);
