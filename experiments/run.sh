@@ -55,6 +55,12 @@ measure_cpu() {
     DURATION=20s run_rotation requests 20 $names --entries 50M --compute-servers 20 --pin --ramp --rate "${RATE:-4M}"
 }
 
+measure_successors() {
+    for experiment in none no-successor; do
+        DURATION=2s run_bench $experiment --entries 10M --compute-servers 24 --pin --rate 5M
+    done
+}
+
 measure_resp() {
     DURATION=10s SERVERS=6 run_rotation requests 20 link-every-lookup,no-bulk-purge,no-page-prefetch,no-fixed-bulk-copies \
         --driver resp --entries 10M --compute-servers 8 --pin --rate 1200k

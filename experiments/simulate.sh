@@ -16,7 +16,7 @@ list_scenario() {
     local slow="--servers 8 --round-trip-us 5000"
     local light="--workers 60 --servers 12 --round-trip-us 3000 --depots 30 --entries 30000 --insert-rate 1000 --lookup-rate 2000"
     local cold="--servers 3 --capacity-mib 256 --round-trip-us 3000 --entries 500000 --max-node-entries 16"
-    local ring="--servers 12 --insert-rate 300000 --warmup-ms 100 --duration-ms 100"
+    local ring="--servers 12 --insert-rate 300000 --warmup-ms 500 --duration-ms 100"
     local mailbox="--workers 201 --servers 12 --round-trip-us 2000 --warmup-ms 400"
     case $scenario in
     ring-inserts-*) list_runs faa-ring --workers "${scenario##*-}" $ring ;;
