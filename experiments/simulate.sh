@@ -47,6 +47,9 @@ list_scenario() {
     cold-caches)
         list_runs "no-link-window no-peak-timeout no-link-window,no-peak-timeout no-congestion-limit" $cold --workers 100 \
             --server-mb-per-second 125 --lookup-burst 3600 --duration-ms 3000 --events eviction_chosen,session_failed,member_silent ;;
+    congestion)
+        list_runs no-congestion-limit --workers 32 --servers 3 --round-trip-us 3000 --depots 30 --entries 30000 \
+            --server-mb-per-second 20 --insert-rate 10000 --scan-rate 30000 --warmup-ms 0 --duration-ms 3000 --events session_failed ;;
     preload)
         list_runs ordered-preload $cold --workers 100 --server-mb-per-second 250 --preload --warmup-ms 2000 --lookup-burst 100 ;;
     no-preload) list_runs "" $cold --workers 100 --server-mb-per-second 250 --warmup-ms 2000 --lookup-burst 100 ;;
