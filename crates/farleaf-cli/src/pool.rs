@@ -38,7 +38,16 @@ impl PoolArguments {
         &self,
         action: impl FnOnce(&blocking::Client) -> Result<T>,
     ) -> Result<T> {
-        let client = blocking::Client::connect(&self.create_options()?)?;
+        self.run_with_threads(1, action)
+    }
+
+    /// As [`PoolArguments::run_with_client`], with `thread_count` workers.
+    pub(crate) fn run_with_threads<T>(
+        &self,
+        thread_count: usize,
+        action: impl FnOnce(&blocking::Client) -> Result<T>,
+    ) -> Result<T> {
+        let client = blocking::Client::connect(&self.create_options()?.with_threads(thread_count))?;
         let result = action(&client);
         client.close();
         result

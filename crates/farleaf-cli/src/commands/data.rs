@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::num::NonZeroUsize;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
 
@@ -14,6 +15,9 @@ use crate::arguments::UsageError;
 use crate::encoding::{Encoding, KeyFormat};
 use crate::output::print_line;
 use crate::pool::PoolArguments;
+
+/// A shorter scan ends before its pages are large enough to be read in parallel.
+const MIN_PARALLEL_ENTRIES: usize = 50_000;
 
 #[derive(Debug, Args)]
 struct Formats {
@@ -198,6 +202,9 @@ pub(crate) struct ScanArguments {
     /// Print only the number of entries
     #[arg(long, conflicts_with = "keys_only")]
     count: bool,
+    /// The number of workers that read a long scan in parallel
+    #[arg(long, value_name = "N", default_value = "4")]
+    threads: NonZeroUsize,
     #[command(flatten)]
     formats: Formats,
     #[command(flatten)]
@@ -207,8 +214,10 @@ pub(crate) struct ScanArguments {
 impl ScanArguments {
     pub(crate) fn run(self) -> Result<()> {
         let range = self.range.parse_range(&self.formats.key_format)?;
-        self.pool.run_with_client(|client| {
-            let scan = client.scan(range).limit(self.limit.unwrap_or(usize::MAX));
+        let limit = self.limit.unwrap_or(usize::MAX);
+        let thread_count = if limit < MIN_PARALLEL_ENTRIES { 1 } else { self.threads.get() };
+        self.pool.run_with_threads(thread_count, |client| {
+            let scan = client.scan(range).limit(limit);
             let mut scan = if self.reverse { scan.reverse() } else { scan };
             let mut output = io::stdout().lock();
             let mut lines = Vec::new();

@@ -16,13 +16,16 @@ use crate::pool::PoolArguments;
 pub(crate) struct DumpArguments {
     /// The file to write. It is replaced only once the dump is complete
     file: PathBuf,
+    /// The number of workers that read in parallel
+    #[arg(long, value_name = "N", default_value = "4")]
+    threads: NonZeroUsize,
     #[command(flatten)]
     pool: PoolArguments,
 }
 
 impl DumpArguments {
     pub(crate) fn run(self) -> Result<()> {
-        let options = self.pool.create_options()?;
+        let options = self.pool.create_options()?.with_threads(self.threads.get());
         let bar = create_bar("{spinner} dumping: {bytes}, {bytes_per_sec}, {elapsed}");
         let size =
             admin::dump(&options, &self.file, move |size| bar.set_position(size.byte_count))?;
