@@ -22,7 +22,7 @@ use crate::cache::Cache;
 use crate::options::EngineOptions;
 use crate::pending::{Lane, PendingTable};
 use crate::queues::RequestQueues;
-use crate::request::{Cause, Completion, Error, Request};
+use crate::request::{Bytes, Cause, Completion, Error, KeyRange, Request};
 use crate::statistics::Statistics;
 use crate::tree::{Tree, WorkerState};
 
@@ -156,6 +156,31 @@ impl Engine {
         } else {
             let lane = Lane::for_request(&request);
             self.waiting.push_request(lane, pending.add_request(tag, request));
+        }
+    }
+
+    /// Sends to `sender` the first few hundred fences inside `range` that separate two parents of
+    /// leaves, in scan order. They are hints, so `sender` is dropped after any failure.
+    pub fn request_fences(
+        &self,
+        range: &KeyRange,
+        is_reverse: bool,
+        sender: oneshot::Sender<Vec<Bytes>>,
+    ) {
+        if let (Phase::Running(session), Some(span)) = (&self.phase, range.to_span()) {
+            let tree = session.tree.clone();
+            session.tree.spawner.spawn(async move {
+                let mut listing = pin!(tree.list_fences(span, is_reverse));
+                match tree.fabric.run_with_timeout(tree.worker.options.timeout, &mut listing).await
+                {
+                    Some(fences) => _ = sender.send(fences),
+                    // A descent may be repairing a node, and a commit must not be cancelled.
+                    None => {
+                        drop(sender);
+                        listing.await;
+                    }
+                }
+            });
         }
     }
 

@@ -56,6 +56,7 @@ impl Client {
             -> Result<(), Error>;
         fn bulk_load(entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>)
             -> Result<u64, BulkLoadError>;
+        fn bulk_delete(range: impl IntoKeyRange) -> Result<u64, Error>;
         fn execute(request: Request) -> Result<Response, Error>;
         fn get_metrics() -> Result<Vec<Metrics>, Error>;
         fn close() -> ();

@@ -8,7 +8,8 @@ use std::{io, iter};
 
 use farleaf_fabric::Traffic;
 use farleaf_pool::cluster::JoinError;
-use farleaf_tree::{Completion, Engine, EngineState, Request, Statistics};
+use farleaf_tree::{Bytes, Completion, Engine, EngineState, KeyRange, Request, Statistics};
+use futures::channel::oneshot;
 use mio::event::Event;
 use mio::{Registry, Token};
 use serde::Serialize;
@@ -162,6 +163,16 @@ impl Worker {
     #[inline]
     pub fn pop_completion(&mut self) -> Option<Completion> {
         self.next_completion.take().or_else(|| self.engine.pop_completion())
+    }
+
+    /// See [`Engine::request_fences`].
+    pub(crate) fn request_fences(
+        &mut self,
+        range: &KeyRange,
+        is_reverse: bool,
+        sender: oneshot::Sender<Vec<Bytes>>,
+    ) {
+        self.engine.request_fences(range, is_reverse, sender);
     }
 
     /// Returns the registry for the caller's own sockets, whose events also end a poll.

@@ -156,6 +156,9 @@ pub(crate) struct DeleteArguments {
     /// Delete every key
     #[arg(long, conflicts_with = "RangeArguments")]
     all: bool,
+    /// The number of workers that delete a range in parallel
+    #[arg(long, value_name = "N", default_value = "4")]
+    threads: NonZeroUsize,
     #[command(flatten)]
     range: RangeArguments,
     #[command(flatten)]
@@ -180,7 +183,8 @@ impl DeleteArguments {
                 let message = "an empty bound selects every key; use --all for that";
                 return Err(UsageError(message.to_owned()).into());
             }
-            self.pool.run_with_client(|client| Ok(client.delete_range(range)?))?
+            self.pool
+                .run_with_threads(self.threads.get(), |client| Ok(client.bulk_delete(range)?))?
         };
         print_line(key_count)
     }

@@ -11,6 +11,7 @@
 mod attempt;
 mod correction;
 mod descent;
+mod fences;
 mod guess;
 mod lookup;
 mod overflow;

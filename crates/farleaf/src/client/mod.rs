@@ -1,6 +1,7 @@
 //! The asynchronous client, which hands operations to its worker threads.
 
 mod batch;
+mod delete;
 mod load;
 mod partition;
 mod scan;

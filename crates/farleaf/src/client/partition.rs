@@ -1,12 +1,15 @@
 //! Cuts the rest of a long scan into ranges of about one page, which can be read in parallel.
 //!
-//! The cuts are extrapolated from the keys of the last page. The ranges always partition their input,
-//! so a bad estimate costs time only.
+//! The cuts are extrapolated from the keys of the last page, or taken from the tree if the keys are
+//! too uneven for that. The ranges always partition their input, so a bad cut costs time only.
 
-use std::mem;
 use std::ops::{Bound, RangeBounds};
+use std::{mem, vec};
 
 use farleaf_tree::{Bytes, Entries, KeyRange, MAX_KEY_BYTES};
+use futures::FutureExt;
+
+use super::thread::{Reply, WorkerThread};
 
 /// The step is the median over this many parts of the page, which ignores a gap between key runs.
 const SAMPLE_COUNT: usize = 9;
@@ -22,18 +25,58 @@ pub(super) fn cut_range(
     is_reverse: bool,
     entry_count: usize,
 ) -> Option<KeyRange> {
-    let (Bound::Included(origin) | Bound::Excluded(origin)) =
-        (if is_reverse { &rest.end } else { &rest.start })
-    else {
-        return None;
-    };
-    let cut = extrapolate_key(origin, page, is_reverse, entry_count)?;
-    (cut != *origin && (rest.start.as_ref(), rest.end.as_ref()).contains(&cut)).then_some(())?;
+    let cut = extrapolate_key(get_origin(rest, is_reverse)?, page, is_reverse, entry_count)?;
+    cut_at_key(rest, cut, is_reverse)
+}
+
+/// Returns the key of the bound at which a scan of `range` starts.
+fn get_origin(range: &KeyRange, is_reverse: bool) -> Option<&Bytes> {
+    match if is_reverse { &range.end } else { &range.start } {
+        Bound::Included(key) | Bound::Excluded(key) => Some(key),
+        Bound::Unbounded => None,
+    }
+}
+
+/// Removes the keys of `rest` up to the fence `cut`, in scan order, and returns their range. Returns
+/// `None` if `cut` is not inside `rest`.
+pub(super) fn cut_at_key(rest: &mut KeyRange, cut: Bytes, is_reverse: bool) -> Option<KeyRange> {
+    let is_inside = (rest.start.as_ref(), rest.end.as_ref()).contains(&cut);
+    (is_inside && get_origin(rest, is_reverse) != Some(&cut)).then_some(())?;
     let (below, above) = (Bound::Excluded(cut.clone()), Bound::Included(cut));
     Some(match is_reverse {
         false => KeyRange { start: mem::replace(&mut rest.start, above), end: below },
         true => KeyRange { start: above, end: mem::replace(&mut rest.end, below) },
     })
+}
+
+/// The next fences between parents of leaves. The leaves of one parent fill at most about one page.
+#[derive(Default)]
+pub(super) struct FenceQueue {
+    fences: vec::IntoIter<Bytes>,
+    reply: Option<Reply<Vec<Bytes>>>,
+    /// The tree has named no further fence.
+    is_exhausted: bool,
+}
+
+impl FenceQueue {
+    /// As [`cut_range`], at the next fence. If none is known, it asks `thread` for more and does not
+    /// wait for them.
+    pub(super) fn cut_range(
+        &mut self,
+        rest: &mut KeyRange,
+        is_reverse: bool,
+        thread: &WorkerThread,
+    ) -> Option<KeyRange> {
+        if let Some(outcome) = self.reply.as_mut().and_then(FutureExt::now_or_never) {
+            (self.fences, self.reply) = (outcome.unwrap_or_default().into_iter(), None);
+            self.is_exhausted = self.fences.len() == 0;
+        }
+        let part = self.fences.find_map(|fence| cut_at_key(rest, fence, is_reverse));
+        if self.fences.len() == 0 && self.reply.is_none() && !self.is_exhausted {
+            self.reply = Some(thread.request_fences(rest.clone(), is_reverse));
+        }
+        part
+    }
 }
 
 /// Returns the key that is `entry_count` entries past `origin` at the density of `page`.

@@ -10,7 +10,7 @@ use farleaf_tree::{Bytes, Entries, Error, KeyRange, Request, Response};
 use futures::{FutureExt, Stream};
 
 use super::Client;
-use super::partition::cut_range;
+use super::partition::{FenceQueue, cut_range};
 use super::thread::{Outcome, Reply};
 
 /// Pages start small, so that a caller who stops early has not paid for much, and grow
@@ -23,6 +23,8 @@ const PARALLEL_PAGE_BYTES: usize = 768 << 10;
 /// A worker decodes one page while it waits for the leaves of the other.
 const READS_PER_THREAD: usize = 2;
 const MAX_READS: usize = 16;
+/// A long page with fewer entries has values outside its leaves, so a parent holds many such pages.
+const MIN_INLINE_PART_ENTRIES: usize = 768;
 
 /// A stream of entries in key order. It reads ahead by one page of at most about 1 MiB, and a
 /// long scan by two pages per worker thread, up to 16.
@@ -55,6 +57,8 @@ pub struct Scan {
     rest: Option<KeyRange>,
     /// The entries of a part that probably fits in one page, or 0 until a page has been long.
     part_entry_count: usize,
+    /// The source of the cuts, once an extrapolated part has been too short.
+    fences: Option<FenceQueue>,
     is_reverse: bool,
     remaining_count: usize,
     page: Entries,
@@ -77,6 +81,7 @@ impl Scan {
             reads: VecDeque::new(),
             rest: Some(range),
             part_entry_count: 0,
+            fences: None,
             is_reverse: false,
             remaining_count: usize::MAX,
             page: Entries::default(),
@@ -195,14 +200,26 @@ impl Scan {
         }
         let max_read_count = (READS_PER_THREAD * self.client.0.threads.len()).min(MAX_READS);
         let part_count = self.part_entry_count;
+        // A short page says little about the next keys.
+        let can_extrapolate = (1..page.len() * 4).contains(&part_count);
+        if !can_extrapolate && part_count >= MIN_INLINE_PART_ENTRIES {
+            self.fences.get_or_insert_default();
+        }
         while self.reads.len() < max_read_count
             && let Some(rest) = &mut self.rest
         {
-            // A short page says little about the next keys, so the rest is then read in one part.
-            let should_cut = (1..page.len() * 4).contains(&part_count)
-                && (self.reads.len() + 1) * part_count < self.remaining_count;
-            let part = should_cut.then(|| cut_range(rest, page, self.is_reverse, part_count));
-            let Some(range) = part.flatten().or_else(|| self.rest.take()) else { break };
+            let thread = &self.client.0.threads[self.thread_index];
+            let part = match &mut self.fences {
+                _ if (self.reads.len() + 1) * part_count >= self.remaining_count => None,
+                Some(fences) => fences.cut_range(rest, self.is_reverse, thread),
+                None if can_extrapolate => cut_range(rest, page, self.is_reverse, part_count),
+                None => None,
+            };
+            // The fences that are missing now have probably arrived by the next page.
+            if part.is_none() && self.fences.is_some() && !self.reads.is_empty() {
+                break;
+            }
+            let Some(range) = part.or_else(|| self.rest.take()) else { break };
             let read = self.request_page(range, page_limit);
             self.reads.push_back(read);
         }

@@ -10,7 +10,7 @@ use std::task::{Context, Poll, ready};
 use std::thread::{self, JoinHandle};
 use std::{io, mem};
 
-use farleaf_tree::{Cause, Completion, Error, Request, Response};
+use farleaf_tree::{Bytes, Cause, Completion, Error, KeyRange, Request, Response};
 use futures::FutureExt;
 use futures::channel::oneshot::{self, Receiver, Sender};
 use futures::future::Shared;
@@ -24,6 +24,7 @@ pub(super) type Outcome = Result<Response, Error>;
 enum Message {
     Single(Request, Sender<Outcome>),
     Batch(Vec<Request>, Sender<Vec<Outcome>>),
+    Fences { range: KeyRange, is_reverse: bool, sender: Sender<Vec<Bytes>> },
     Metrics(Sender<Metrics>),
 }
 
@@ -134,6 +135,10 @@ impl WorkerThread {
         self.send_message(requests.len(), is_read_only, |sender| Message::Batch(requests, sender))
     }
 
+    pub(super) fn request_fences(&self, range: KeyRange, is_reverse: bool) -> Reply<Vec<Bytes>> {
+        self.send_message(1, true, |sender| Message::Fences { range, is_reverse, sender })
+    }
+
     pub(super) fn request_metrics(&self) -> Reply<Metrics> {
         self.send_message(1, true, Message::Metrics)
     }
@@ -229,6 +234,9 @@ impl Callers {
                 let outcomes = vec![Err(Error::OutcomeUnknown(Cause::Closed)); pending_count];
                 self.0.insert(Caller::Batch { outcomes, pending_count, sender });
                 (first_tag..).zip(requests).for_each(|(tag, request)| worker.submit(tag, request));
+            }
+            Message::Fences { range, is_reverse, sender } => {
+                worker.request_fences(&range, is_reverse, sender);
             }
             Message::Metrics(sender) => drop(sender.send(worker.get_metrics())),
         }

@@ -143,6 +143,27 @@ fn parallel_scans_of_uneven_keys_are_exact() {
 }
 
 #[test]
+fn a_bulk_delete_uses_every_thread_and_removes_exactly_its_range() {
+    let cluster = start_cluster(64);
+    let client = connect_client(&cluster.get_options().with_threads(3));
+    let keys: Vec<_> = (0..40_000_u32).map(u32::to_be_bytes).collect();
+    client.bulk_load(keys.iter().map(|key| (key, [0; 400]))).unwrap();
+    let count_commits = || {
+        let metrics = client.get_metrics().unwrap();
+        metrics.iter().map(|metrics| metrics.statistics.commits).collect::<Vec<_>>()
+    };
+    let initial_counts = count_commits();
+    assert_eq!(client.bulk_delete(keys[1000]..=keys[38_999]), Ok(38_000));
+    let mut counts = initial_counts.into_iter().zip(count_commits());
+    assert!(counts.all(|(initial_count, count)| count > initial_count + 100));
+    let remaining = collect_entries(client.scan(..)).into_iter().map(|(key, _)| key);
+    assert!(remaining.eq(keys[..1000].iter().chain(&keys[39_000..]).map(Vec::from)));
+    assert_eq!((client.bulk_delete(..), client.bulk_delete(..)), (Ok(2000), Ok(0)));
+    client.close();
+    assert_pool_is_clean(&cluster, 0);
+}
+
+#[test]
 fn batches_larger_than_the_pending_limit_succeed() {
     let cluster = TestCluster::start();
     let client = connect_client(&cluster.get_options().with_max_pending(100));

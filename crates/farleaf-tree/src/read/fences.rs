@@ -1,0 +1,25 @@
+//! Fences at which a caller can cut a long range into parts of similar size.
+
+use std::rc::Rc;
+
+use crate::key::Probe;
+use crate::request::{Bytes, Span};
+use crate::tree::Tree;
+
+impl Tree {
+    /// Returns the first fences inside `span` that separate two parents of leaves, in scan order.
+    /// They come from one node at level 2 and are only hints, so a failed read gives none.
+    pub(crate) async fn list_fences(self: &Rc<Self>, span: Span, is_reverse: bool) -> Vec<Bytes> {
+        let probe = if is_reverse { Probe::below(&span.high) } else { Probe::at(&span.low) };
+        let Some(route) = self.descend(2, probe, true, &mut 0).await else { return Vec::new() };
+        let node = self.read_node(route.child.pointer).await.unwrap_or_default();
+        let is_inside =
+            |fence: &&[u8]| **fence > *span.low && !Probe::at(fence).is_after(&span.high);
+        let fences = node.entries.iter().map(|(fence, _)| fence).chain([&node.high[..]]);
+        let mut fences: Vec<_> = fences.filter(is_inside).map(Bytes::from_slice).collect();
+        if is_reverse {
+            fences.reverse();
+        }
+        fences
+    }
+}
