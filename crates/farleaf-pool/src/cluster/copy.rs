@@ -31,24 +31,32 @@ static ZEROS: [u8; CHUNK_BYTES] = [0; CHUNK_BYTES];
 /// Bounds the chunks that all copies of one worker have in flight. Reads queue behind them on the
 /// links and in the servers, and a larger window completes no copy sooner (journal/failover.md).
 pub(super) struct CopyWindow {
-    free_count: Cell<usize>,
+    /// The number of chunks that have asked for room. They get it in that order.
+    requested_count: Cell<usize>,
+    /// The size of the window plus the number of finished chunks.
+    permitted_count: Cell<usize>,
     released: Notify,
 }
 
 impl CopyWindow {
     /// `round_trip` is the average before any copy has lengthened it.
     pub(super) fn new(round_trip: Duration) -> Self {
-        let chunk_count = round_trip.div_duration_f64(ROUND_TRIP_PER_CHUNK) as usize;
-        let free_count = Cell::new(chunk_count.clamp(MIN_WINDOW_CHUNKS, MAX_WINDOW_CHUNKS));
-        Self { free_count, released: Notify::default() }
+        let size = round_trip.div_duration_f64(ROUND_TRIP_PER_CHUNK) as usize;
+        let permitted_count = Cell::new(size.clamp(MIN_WINDOW_CHUNKS, MAX_WINDOW_CHUNKS));
+        Self { requested_count: Cell::new(0), permitted_count, released: Notify::default() }
+    }
+
+    /// Waits until a further chunk would start at once.
+    pub(super) async fn wait_for_room(&self) {
+        self.released.wait_until(|| self.requested_count.get() < self.permitted_count.get()).await;
     }
 
     /// Runs `copy` once there is room. It is cancelled only when the lease ends.
     async fn run_chunk<T>(&self, copy: impl Future<Output = T>) -> T {
-        self.released.wait_until(|| self.free_count.get() > 0).await;
-        self.free_count.update(|count| count - 1);
+        let number = self.requested_count.replace(self.requested_count.get() + 1);
+        self.released.wait_until(|| number < self.permitted_count.get()).await;
         let output = copy.await;
-        self.free_count.update(|count| count + 1);
+        self.permitted_count.update(|count| count + 1);
         self.released.notify_all();
         output
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use farleaf_fabric::control::{Call, LeaseTable};
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{LeaseId, Notify, SeededBug, Timestamp};
-use futures::future::{select_all, try_join_all};
+use futures::future::{select_all, try_join, try_join_all};
 
 use super::configuration::{Purpose, Transfer};
 use super::contact::{list_leases, send_call};
@@ -22,9 +22,11 @@ use super::heartbeat::TICK;
 use super::lease::{Lease, PartialLease};
 use super::metadata::{TRANSFER_ENTRY_BYTES, locate_copy_lock, locate_marker, wait_for_verb};
 
-/// The number of shards that one worker copies at a time for its waiting writers.
-const URGENT_COPY_COUNT: usize = 4;
-const LOCK_RETRY_DELAY: Duration = Duration::from_millis(4);
+/// The number of shards that one worker copies at a time for its waiting writers. They share its
+/// window, so more would only keep their locks from workers that have room.
+const URGENT_COPY_COUNT: usize = 2;
+/// While writers wait, their transfers are read at intervals of this time and two round trips.
+const URGENT_POLL_INTERVAL: Duration = Duration::from_millis(4);
 /// The pool runs one background copy per this many members, which bounds their share of bandwidth.
 const MEMBERS_PER_BACKGROUND_COPY: usize = 3;
 /// A copy moves a fixed number of bytes per round trip. From this round trip on, one copy per member
@@ -80,6 +82,8 @@ pub(super) struct Transfers {
     incomplete: RefCell<BTreeSet<usize>>,
     /// The incomplete transfers that local writers wait for.
     urgent: RefCell<BTreeSet<usize>>,
+    /// The urgent transfers that had no copier at the last look.
+    unclaimed: RefCell<Vec<usize>>,
     running: RefCell<BTreeSet<usize>>,
     /// By member, with the time of the listing.
     lease_tables: RefCell<BTreeMap<usize, (Timestamp, Rc<LeaseTable>)>>,
@@ -101,6 +105,7 @@ impl Transfers {
             by_shard,
             incomplete: RefCell::new((0..transfers.len()).collect()),
             urgent: RefCell::default(),
+            unclaimed: RefCell::default(),
             running: RefCell::default(),
             lease_tables: RefCell::default(),
             window: CopyWindow::new(lease.fabric.get_round_trip()),
@@ -153,26 +158,40 @@ impl Transfers {
     /// Copies the shards that local writers wait for.
     pub(super) async fn run_urgent_copies(&self) -> Result<Infallible, JoinError> {
         let copiers = (0..URGENT_COPY_COUNT).map(|_| Box::pin(self.run_urgent_copier()));
-        select_all(copiers).await.0
+        let copy = async { select_all(copiers).await.0 };
+        Ok(try_join(self.watch_urgent_transfers(), copy).await?.0)
     }
 
-    async fn run_urgent_copier(&self) -> Result<Infallible, JoinError> {
+    /// This is separate from the copiers, so that a writer continues as soon as any worker has copied
+    /// its shard.
+    async fn watch_urgent_transfers(&self) -> Result<Infallible, JoinError> {
         let fabric = &self.lease.fabric;
         loop {
-            let waiting: Vec<_> =
-                self.urgent.borrow().difference(&self.running.borrow()).copied().collect();
-            if waiting.is_empty() {
-                self.work_added.wait().await;
-            } else if !self.run_transfer(waiting[fabric.choose_index(waiting.len())]).await? {
-                fabric.sleep(LOCK_RETRY_DELAY + fabric.get_round_trip()).await;
-            }
+            self.work_added.wait_until(|| !self.urgent.borrow().is_empty()).await;
+            let indexes = self.urgent.borrow().iter().copied().collect();
+            self.unclaimed.replace(self.update_progress(indexes).await?.0);
+            self.work_added.notify_all();
+            fabric.sleep(URGENT_POLL_INTERVAL + fabric.get_round_trip()).await;
         }
     }
 
-    /// Learns which transfers are complete, and runs one more if the pool has bandwidth to spare.
-    /// Returns whether it completed one.
-    pub(super) async fn run_background_step(&self) -> Result<bool, JoinError> {
-        let indexes: Vec<_> = self.incomplete.borrow().iter().copied().collect();
+    async fn run_urgent_copier(&self) -> Result<Infallible, JoinError> {
+        loop {
+            self.window.wait_for_room().await;
+            let count = self.unclaimed.borrow().len();
+            if count == 0 {
+                self.work_added.wait().await;
+                continue;
+            }
+            let index =
+                self.unclaimed.borrow_mut().swap_remove(self.lease.fabric.choose_index(count));
+            self.run_transfer(index).await?;
+        }
+    }
+
+    /// Learns which of the transfers at `indexes` are complete. Of the others, it returns those whose
+    /// copy lock no live lease has, and the number of the rest.
+    async fn update_progress(&self, indexes: Vec<usize>) -> Result<(Vec<usize>, usize), JoinError> {
         let transfers: Vec<_> = indexes.iter().map(|&index| *self.get_transfer(index)).collect();
         let progress = self.lease.to_partial().read_progress(&transfers).await?;
         let (mut unlocked, mut locked_count) = (Vec::new(), 0);
@@ -183,6 +202,15 @@ impl Transfers {
                 _ => unlocked.push(index),
             }
         }
+        Ok((unlocked, locked_count))
+    }
+
+    /// Learns which transfers are complete, and runs one more if the pool has bandwidth to spare.
+    /// Returns whether it completed one.
+    pub(super) async fn run_background_step(&self) -> Result<bool, JoinError> {
+        self.window.wait_for_room().await;
+        let indexes = self.incomplete.borrow().iter().copied().collect();
+        let (unlocked, locked_count) = self.update_progress(indexes).await?;
         if unlocked.is_empty() {
             return Ok(false);
         }
@@ -219,8 +247,6 @@ impl Transfers {
         self.running.borrow_mut().remove(&index);
         if is_complete {
             self.mark_complete(index);
-        } else if self.urgent.borrow().contains(&index) {
-            self.work_added.notify_all();
         }
         Ok(is_complete)
     }
