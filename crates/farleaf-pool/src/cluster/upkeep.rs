@@ -35,9 +35,10 @@ const MIN_BUSY_VERB_COUNT: u64 = 16;
 /// A readmission stops the writes again. Unless some shard needs the server, it starts no sooner than
 /// this after the re-replication.
 const READMISSION_DELAY: Duration = Duration::from_millis(1500);
-/// A readmission or a batch of moves waits at most this long for the workers to clear their backlogs,
-/// so that it also finishes under a lasting overload.
-const MAX_BACKLOG_WAIT: Duration = Duration::from_secs(8);
+/// A readmission and a batch of moves wait at most this long for the workers to clear their backlogs,
+/// so that they also happen under a lasting overload. The backlog of an eviction is the longer one.
+const MAX_READMISSION_WAIT: Duration = Duration::from_secs(40);
+const MAX_BATCH_WAIT: Duration = Duration::from_secs(8);
 /// The mean time between two looks at the reports of backlogs, by any workers.
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Between two batches of moves, sessions run this many times as long as a batch stopped them.
@@ -218,7 +219,7 @@ impl Upkeep {
         while !configuration.evicted_addresses.is_empty() && self.proposal.borrow().is_none() {
             self.wait_for_turn(PROBE_INTERVAL, Duration::MAX).await?;
             if !is_urgent {
-                self.wait_for_backlogs().await?;
+                self.wait_for_backlogs(MAX_READMISSION_WAIT).await?;
             }
             let probe =
                 async |address: &String| match prepare_admission(&self.lease, address, false).await
@@ -242,12 +243,12 @@ impl Upkeep {
             }
         }
         self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
-        self.wait_for_backlogs().await
+        self.wait_for_backlogs(MAX_BATCH_WAIT).await
     }
 
-    /// Waits until no worker reports a backlog, for at most [`MAX_BACKLOG_WAIT`]. Each change adds to
+    /// Waits until no worker reports a backlog, for at most `timeout`. Each change adds to
     /// the backlogs, and near the peak rate they would never clear (journal/moves.md).
-    async fn wait_for_backlogs(&self) -> Result<(), JoinError> {
+    async fn wait_for_backlogs(&self, timeout: Duration) -> Result<(), JoinError> {
         let (fabric, lease) = (&self.lease.fabric, self.lease.to_partial());
         let witness = &lease.get_drain_witness().link;
         let poll_reports = async {
@@ -257,7 +258,7 @@ impl Upkeep {
             }
             Ok(())
         };
-        fabric.run_with_timeout(MAX_BACKLOG_WAIT, poll_reports).await.unwrap_or(Ok(()))
+        fabric.run_with_timeout(timeout, poll_reports).await.unwrap_or(Ok(()))
     }
 
     async fn count_live_leases(&self) -> Result<usize, JoinError> {

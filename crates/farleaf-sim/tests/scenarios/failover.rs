@@ -135,7 +135,7 @@ fn a_readmission_waits_for_a_backlog_for_a_bounded_time() {
         }
         cluster.network.get_event_count("admission_chosen")
     };
-    assert_eq!(run_backlog(cluster, Duration::from_secs(6)), 0);
+    assert_eq!(run_backlog(cluster, Duration::from_secs(38)), 0);
     assert!(cluster.network.get_event_count("change_awaits_backlog") > 0);
     assert_eq!(run_backlog(cluster, Duration::from_secs(6)), 1);
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
