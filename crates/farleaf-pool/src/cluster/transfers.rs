@@ -230,9 +230,12 @@ impl Transfers {
         Ok(is_complete)
     }
 
+    /// Writers that wait for one shard will probably need others next, such as that of a parent.
     fn get_background_copy_limit(&self) -> usize {
         let member_count = self.lease.links.len();
-        match self.lease.fabric.get_round_trip() < LONG_ROUND_TRIP {
+        match self.urgent.borrow().is_empty()
+            && self.lease.fabric.get_round_trip() < LONG_ROUND_TRIP
+        {
             true => member_count.div_ceil(MEMBERS_PER_BACKGROUND_COPY),
             false => member_count,
         }
