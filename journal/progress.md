@@ -45,6 +45,10 @@ the stall to other shards. `degraded.rs` has a pool in which about 60% of the sh
 | The overwrite of a large value waited for the table of the old one, under the lock of its leaf. | By the code, each kept one of the bounded runners. | It fails with `PoolFull`. |
 | A read that had stopped waiting for the holder stayed queued, and was delegated and retried. | Work and memory for nobody. | It is dropped wherever a timed-out write is. |
 
+A script then ran random workloads through such a pool and its repair. More than one seed in ten left a leaf locked: a load or the
+sweep had taken its lock, which was kept for the runner that waited for the shard. In 2 of 2,000, a post waited for a
+half-finished merge of its parent or of the node that it replaced. Such posts are abandoned too, and the 2,000 seeds pass. The test runs 60.
+
 Abandoned posts alone would let the chain of left links under a tail grow for as long as the inserts last, until
 its reads time out. So a worker remembers each parent that can take no child, and refuses splits below it. A parent
 that is full and may not split becomes such a parent too. Each worker thus adds only its commits in flight to a chain.
@@ -101,3 +105,5 @@ from three workers with 16 requests each:
 | The same, from the first key that the holder reports | 0.3 to 0.7 s |
 
 With 64 requests per worker, the inserts are faster than the delete, which then ends after them, at 0.8 to 2.8 s instead of 6.7 to 19 s.
+
+With these fixes, 1,138,000 seeds from 20,000,000 on e17d409 had one failure: 20714437 is the race of 10102454 again.

@@ -186,6 +186,11 @@ impl Session {
         self.get_shard(node).has_backup()
     }
 
+    /// Returns whether [`Session::has_backup`] holds for every node.
+    pub fn has_all_backups(&self) -> bool {
+        self.lease.configuration.shards.iter().all(Shard::has_backup)
+    }
+
     /// Returns whether [`Session::is_writable`] holds for every node.
     #[inline]
     pub fn is_fully_writable(&self) -> bool {

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use farleaf_pool::cluster::drain_server;
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, HostId};
+use farleaf_sim::{Cluster, HostId, Load, WorkloadShape};
 use farleaf_tree::{Entries, Request};
+use fastrand::Rng;
 
 use crate::support::{create_key, create_options, create_range, create_value, load_entries};
 
@@ -139,4 +140,39 @@ fn large_values_in_a_shard_without_a_backup_keep_no_leaf_locked() {
     cluster.run_for(Duration::from_secs(1));
     assert_eq!(cluster.list_lock_holders(), []);
     cluster.check_history();
+}
+
+#[test]
+fn random_workloads_keep_no_lock_without_backups_and_recover_with_them() {
+    for seed in 0..60 {
+        let mut random = Rng::with_seed(seed);
+        let mut options = create_options([Some(4), Some(16), None][random.usize(..3)], 16);
+        options.server_count = 4;
+        options.network.jitter_percent = 100;
+        options.engine.timeout = Duration::from_millis(400);
+        let mut cluster = Cluster::new(seed, options);
+        cluster.connect_workers(3);
+        let mut load = Load::new(WorkloadShape::generate(&mut random), 3, random.fork());
+        load.run_requests(&mut cluster, 500);
+        let addresses = cluster.engine_options.memory_servers.clone();
+        let drain = async move |fabric| drain_server(&fabric, &addresses, &addresses[0]).await;
+        cluster.run_task(drain).unwrap();
+        load.budget = 500;
+        load.run_for(&mut cluster, Duration::from_millis(random.u64(..20)));
+        let server = cluster.get_servers()[1];
+        cluster.network.kill_server(server);
+        load.run_requests(&mut cluster, 500);
+        assert!(cluster.get_status().unwrap().shards_without_backup > 0);
+        cluster.run_for(Duration::from_secs(5));
+        // The sweep takes locks for moments.
+        let is_unlocked = |_| {
+            cluster.run_for(Duration::from_millis(130));
+            cluster.list_lock_holders().is_empty()
+        };
+        assert!((0..10).any(is_unlocked), "seed {seed}: a lock is held for good");
+        cluster.network.restart_server(server);
+        cluster.wait_for_recovery();
+        load.run_requests(&mut cluster, 100);
+        cluster.finish();
+    }
 }

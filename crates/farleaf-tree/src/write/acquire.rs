@@ -151,7 +151,7 @@ impl Tree {
             if !guard.node.is_frozen {
                 return guard;
             }
-            self.help_merge(guard).await;
+            _ = self.help_merge(guard).await;
         }
     }
 

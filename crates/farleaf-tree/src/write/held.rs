@@ -283,6 +283,11 @@ impl Tree {
             }
         }
         if is_in_use || slot.has_runner.get() {
+            // The runner may be waiting for the shard, for the rest of the session.
+            if !is_in_use && !self.session.has_backup(slot.pointer.node) {
+                slot.parked.take();
+                self.unindex_leaf(slot);
+            }
             return;
         }
         // A backlog over many shed leaves must not cost a run its last one.

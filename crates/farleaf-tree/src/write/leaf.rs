@@ -54,8 +54,15 @@ impl Tree {
             }
             match self.try_lock_node(self.wait_for_turn(slot.clone()).await).await {
                 LockOutcome::Locked(guard) if guard.node.is_frozen => {
-                    Box::pin(self.help_merge(guard)).await;
+                    _ = Box::pin(self.help_merge(guard)).await;
                     self.reroute_operations(slot.queue.take(), None);
+                }
+                // A write has joined the reads that started this runner.
+                LockOutcome::Locked(guard)
+                    if !self.session.has_backup(slot.pointer.node) && slot.has_queued_write() =>
+                {
+                    guard.unlock();
+                    break;
                 }
                 LockOutcome::Locked(mut guard) => {
                     (attempt, commit_count) = (0, commit_count + 1);
@@ -81,6 +88,9 @@ impl Tree {
         }
         held.runner_count.set(held.runner_count.get() - 1);
         held.waiting_runners.borrow_mut().pop_front();
+        if !slot.queue.borrow().is_empty() {
+            return self.spawner.spawn(self.clone().run_leaf(slot));
+        }
         slot.has_runner.set(false);
         self.settle_slot(&slot);
     }

@@ -133,13 +133,15 @@ impl Tree {
     }
 
     /// Runs step 3 for a frozen node that is in the way. The rest is left to its merger or the sweep.
-    pub(super) async fn help_merge(self: &Rc<Self>, guard: Guard) {
+    pub(super) async fn help_merge(self: &Rc<Self>, guard: Guard) -> Result<(), PoolFull> {
         self.fabric.count_event("merge_helped");
         let frozen = (guard.get_slot().pointer, guard.node.clone());
         guard.unlock();
-        if Box::pin(self.absorb_nodes(vec![frozen])).await.is_err() {
+        let result = Box::pin(self.absorb_nodes(vec![frozen])).await;
+        if result.is_err() {
             self.session.back_off(u32::MAX).await;
         }
+        result
     }
 
     /// Absorbs frozen nodes of one level, in key order. Adjacent ones take a single commit.

@@ -107,24 +107,31 @@ impl Tree {
                 .iter()
                 .any(|post| post.level == level && post.high == *high)
             {
-                let mut parent = self.acquire_node(level + 1, Probe::below(high)).await;
-                self.post_covered_nodes(&mut parent).await;
+                let mut parent = self.lock_covering_node(level + 1, Probe::below(high)).await;
+                if !parent.node.is_frozen {
+                    self.post_covered_nodes(&mut parent).await;
+                    continue;
+                }
+                let frozen = parent.node.clone();
+                if self.help_merge(parent).await.is_err() {
+                    self.abandon_posts(&frozen, !self.session.has_all_backups());
+                    self.finish_posts(self.take_covered_posts(&frozen));
+                }
             }
         }
     }
 
-    /// Posts the queued children of `parent`, whichever task queued them.
-    async fn post_covered_nodes(self: &Rc<Self>, parent: &mut Guard) {
+    /// Removes as many queued children of `parent` as one commit takes, whichever task queued them.
+    fn take_covered_posts(&self, parent: &Node) -> Vec<Post> {
         let is_covered = |post: &mut Post| {
-            post.level + 1 == parent.node.level && parent.node.covers(Probe::below(&post.high))
+            post.level + 1 == parent.level && parent.covers(Probe::below(&post.high))
         };
-        let posts: Vec<Post> = self
-            .posts
-            .posts
-            .borrow_mut()
-            .extract_if(.., is_covered)
-            .take(MIN_POSTS_PER_COMMIT.max(self.session.get_lock_budget() / 8))
-            .collect();
+        let max_count = MIN_POSTS_PER_COMMIT.max(self.session.get_lock_budget() / 8);
+        self.posts.posts.borrow_mut().extract_if(.., is_covered).take(max_count).collect()
+    }
+
+    async fn post_covered_nodes(self: &Rc<Self>, parent: &mut Guard) {
+        let posts = self.take_covered_posts(&parent.node);
         let (mut hint, mut replaced) = (SplitHint::default(), Vec::new());
         for post in posts.iter().filter(|post| !post.pin.slot.is_frozen.get()) {
             let node = &mut parent.node;
@@ -139,6 +146,10 @@ impl Tree {
                 hint.record_insert(index + 1);
             } else if current.pointer == post.child.pointer {
                 continue;
+            } else if !self.session.has_backup(current.pointer.node) {
+                // The node that this one replaces cannot be freed.
+                self.abandon_posts(node, true);
+                continue;
             } else {
                 // Two linked nodes of a level never share a high fence, so the other one has been
                 // absorbed. This finishes its merge.
@@ -152,22 +163,30 @@ impl Tree {
         }
         if !posts.is_empty() && self.commit_node(parent, &hint, Priority::Structure).await.is_err()
         {
-            self.abandon_posts(parent);
+            let has_backup = self.session.has_backup(parent.get_slot().pointer.node);
+            self.abandon_posts(&parent.node, !has_backup);
         }
-        for post in posts.iter().filter(|post| post.is_claimed) {
+        self.finish_posts(posts);
+    }
+
+    /// Ends the claims and the pins of `posts`.
+    fn finish_posts(&self, posts: Vec<Post>) {
+        for post in posts.into_iter().filter(|post| post.is_claimed) {
             self.allocator.settle(post.child.pointer, NodeState::InUse);
         }
         self.posts.finished.notify_all();
     }
 
-    fn abandon_posts(&self, parent: &Guard) {
+    /// Records a failed post in `parent`. With `needs_backup`, every later one would fail too.
+    fn abandon_posts(&self, parent: &Node, needs_backup: bool) {
         self.fabric.count_event("post_abandoned");
         self.posts.abandoned_count.update(|count| count + 1);
-        let (node, has_backup) =
-            (&parent.node, self.session.has_backup(parent.get_slot().pointer.node));
-        if !has_backup || self.is_post_blocked(node) {
+        if needs_backup || self.is_post_blocked(parent) {
             let mut blocked_parents = self.posts.blocked_parents.borrow_mut();
-            blocked_parents.entry(node.level).or_default().insert(&node.high, node.low.clone());
+            blocked_parents
+                .entry(parent.level)
+                .or_default()
+                .insert(&parent.high, parent.low.clone());
         }
     }
 
