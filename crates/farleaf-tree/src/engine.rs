@@ -167,20 +167,12 @@ impl Engine {
         is_reverse: bool,
         sender: oneshot::Sender<Vec<Bytes>>,
     ) {
-        if let (Phase::Running(session), Some(span)) = (&self.phase, range.to_span()) {
-            let tree = session.tree.clone();
-            session.tree.spawner.spawn(async move {
-                let mut listing = pin!(tree.list_fences(span, is_reverse));
-                match tree.fabric.run_with_timeout(tree.worker.options.timeout, &mut listing).await
-                {
-                    Some(fences) => _ = sender.send(fences),
-                    // A descent may be repairing a node, and a commit must not be cancelled.
-                    None => {
-                        drop(sender);
-                        listing.await;
-                    }
-                }
-            });
+        // The parts of an invalid range would be valid, and could take effect before its refusal.
+        if let Phase::Running(RunningSession { tree, .. }) = &self.phase
+            && range.validate().is_ok()
+            && let Some(span) = range.to_span()
+        {
+            tree.spawner.spawn(tree.clone().send_fences(span, is_reverse, sender));
         }
     }
 

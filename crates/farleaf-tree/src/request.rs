@@ -67,7 +67,23 @@ impl Span {
     }
 }
 
+#[inline]
+fn check_key(key: &[u8]) -> Result<(), Error> {
+    match key.len() {
+        0..=MAX_KEY_BYTES => Ok(()),
+        length => Err(Error::KeyTooLarge(length)),
+    }
+}
+
 impl KeyRange {
+    #[inline]
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        [&self.start, &self.end].into_iter().try_for_each(|bound| match bound {
+            Bound::Included(key) | Bound::Excluded(key) => check_key(key),
+            Bound::Unbounded => Ok(()),
+        })
+    }
+
     /// Returns `None` if the range is empty.
     pub(crate) fn to_span(&self) -> Option<Span> {
         let low = match &self.start {
@@ -112,10 +128,6 @@ pub enum Request {
 impl Request {
     #[inline]
     pub(crate) fn validate(&self) -> Result<(), Error> {
-        let check_key = |key: &[u8]| match key.len() {
-            0..=MAX_KEY_BYTES => Ok(()),
-            length => Err(Error::KeyTooLarge(length)),
-        };
         let check_value = |value: &[u8]| match value.len() {
             0..=MAX_VALUE_BYTES => Ok(()),
             length => Err(Error::ValueTooLarge(length)),
@@ -130,12 +142,7 @@ impl Request {
                 write.value.as_deref().map_or(Ok(()), check_value)
             }
             Self::Scan { limit: 0, .. } => Err(Error::InvalidRequest("the limit of a scan is 0")),
-            Self::Scan { range, .. } | Self::DeleteRange(range) => {
-                [&range.start, &range.end].into_iter().try_for_each(|bound| match bound {
-                    Bound::Included(key) | Bound::Excluded(key) => check_key(key),
-                    Bound::Unbounded => Ok(()),
-                })
-            }
+            Self::Scan { range, .. } | Self::DeleteRange(range) => range.validate(),
             Self::Load(entries) => {
                 let (mut previous_key, mut is_sorted) = (None, true);
                 for (key, value) in entries.iter() {

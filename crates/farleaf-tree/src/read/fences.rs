@@ -1,15 +1,36 @@
 //! Fences at which a caller can cut a long range into parts of similar size.
 
+use std::pin::pin;
 use std::rc::Rc;
+
+use futures::channel::oneshot;
 
 use crate::key::Probe;
 use crate::request::{Bytes, Span};
 use crate::tree::Tree;
 
 impl Tree {
+    /// Sends the result of [`Tree::list_fences`], or drops `sender` at the timeout.
+    pub(crate) async fn send_fences(
+        self: Rc<Self>,
+        span: Span,
+        is_reverse: bool,
+        sender: oneshot::Sender<Vec<Bytes>>,
+    ) {
+        let mut listing = pin!(self.list_fences(span, is_reverse));
+        match self.fabric.run_with_timeout(self.worker.options.timeout, &mut listing).await {
+            Some(fences) => _ = sender.send(fences),
+            // A descent may be repairing a node, and a commit must not be cancelled.
+            None => {
+                drop(sender);
+                listing.await;
+            }
+        }
+    }
+
     /// Returns the first fences inside `span` that separate two parents of leaves, in scan order.
     /// They come from one node at level 2 and are only hints, so a failed read gives none.
-    pub(crate) async fn list_fences(self: &Rc<Self>, span: Span, is_reverse: bool) -> Vec<Bytes> {
+    async fn list_fences(self: &Rc<Self>, span: Span, is_reverse: bool) -> Vec<Bytes> {
         let probe = if is_reverse { Probe::below(&span.high) } else { Probe::at(&span.low) };
         let Some(route) = self.descend(2, probe, true, &mut 0).await else { return Vec::new() };
         let node = self.read_node(route.child.pointer).await.unwrap_or_default();

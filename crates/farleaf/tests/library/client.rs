@@ -164,6 +164,15 @@ fn a_bulk_delete_uses_every_thread_and_removes_exactly_its_range() {
 }
 
 #[test]
+fn a_bulk_delete_with_too_long_a_bound_deletes_nothing() {
+    let cluster = start_cluster(64);
+    let client = connect_client(&cluster.get_options().with_max_node_entries(8));
+    client.bulk_load((0..2000_u32).map(|index| (index.to_be_bytes(), []))).unwrap();
+    assert_eq!(client.bulk_delete(..[0xff; 257]), Err(Error::KeyTooLarge(257)));
+    assert_eq!(client.bulk_delete(..), Ok(2000));
+}
+
+#[test]
 fn batches_larger_than_the_pending_limit_succeed() {
     let cluster = TestCluster::start();
     let client = connect_client(&cluster.get_options().with_max_pending(100));
