@@ -98,9 +98,9 @@ impl Target {
             Self::Library(pool) => Box::new(connect_worker(&create_options(pool))?),
             Self::Client(pool) => Box::new(client::ClientDriver::connect(&create_options(pool))?),
             Self::Resp(addresses) => {
-                Box::new(resp::connect(&addresses[index as usize % addresses.len()])?)
+                Box::new(resp::connect(&addresses[index as usize % addresses.len()], plan)?)
             }
-            Self::Valkey(addresses) => Box::new(valkey::connect(addresses, &plan.workload)?),
+            Self::Valkey(addresses) => Box::new(valkey::connect(addresses, plan)?),
         })
     }
 }

@@ -161,6 +161,8 @@ pub(super) struct PipelineDriver<D: Dialect> {
     dialect: D,
     /// It has no links, and serves as an event loop with sub-millisecond timeouts.
     event_loop: transport::Driver,
+    /// Replies end no wait before this. A wake-up costs as much CPU time as several commands.
+    batch_interval: Duration,
     connections: Vec<Connection>,
     queues: Vec<Queue<D::Expected>>,
     completions: VecDeque<Completion>,
@@ -172,6 +174,7 @@ impl<D: Dialect> PipelineDriver<D> {
     pub(super) fn connect<'a>(
         dialect: D,
         addresses: impl Iterator<Item = &'a str>,
+        batch_interval: Duration,
     ) -> Result<Self> {
         let event_loop = transport::Driver::new(None)?;
         let (mut connections, mut queues) = (Vec::new(), Vec::new());
@@ -191,6 +194,7 @@ impl<D: Dialect> PipelineDriver<D> {
         Ok(Self {
             dialect,
             event_loop,
+            batch_interval,
             connections,
             queues,
             completions,
@@ -273,7 +277,9 @@ impl<D: Dialect> Driver for PipelineDriver<D> {
 
     fn poll(&mut self, timeout: Duration) -> Result<()> {
         (0..self.connections.len()).try_for_each(|index| self.send_batch(index))?;
-        self.event_loop.run_turn(Some(timeout), |_| false)?;
+        let sleep_duration = timeout.min(self.batch_interval);
+        std::thread::sleep(sleep_duration);
+        self.event_loop.run_turn(Some(timeout - sleep_duration), |_| false)?;
         let readable = self.event_loop.get_user_events().filter(|event| event.is_readable());
         for Token(index) in readable.map(mio::event::Event::token).collect::<Vec<_>>() {
             self.receive_bytes(index)?;

@@ -11,6 +11,7 @@ use anyhow::Result;
 use farleaf::{Bytes, Cause, Completion, Condition, Entries, Error, Request, Response, Write};
 
 use super::pipeline::{DecodeError, Dialect, Element, PipelineDriver, Queue, Reader};
+use crate::plan::Plan;
 
 /// A connection runs at most this many lookups at a time (docs/resp.md), so a generator has several.
 const LOOKUPS_PER_CONNECTION: usize = 1024;
@@ -19,9 +20,9 @@ const LOOKUP_CONNECTION_COUNT: usize = 4;
 const SCANS_PER_CONNECTION: usize = 128;
 const SCAN_CONNECTION_COUNT: usize = 8;
 
-pub(super) fn connect(address: &str) -> Result<PipelineDriver<FarleafDialect>> {
+pub(super) fn connect(address: &str, plan: &Plan) -> Result<PipelineDriver<FarleafDialect>> {
     let addresses = iter::repeat_n(address, 2 + LOOKUP_CONNECTION_COUNT + SCAN_CONNECTION_COUNT);
-    PipelineDriver::connect(FarleafDialect, addresses)
+    PipelineDriver::connect(FarleafDialect, addresses, plan.batch_interval)
 }
 
 pub(super) struct FarleafDialect;

@@ -15,7 +15,8 @@ use farleaf::{Bytes, Completion, Condition, Entries, KeyRange, Request, Response
 use rustc_hash::FxHashMap;
 
 use super::pipeline::{DecodeError, Dialect, Element, PipelineDriver, Queue, Reader};
-use crate::workload::{Mix, Workload};
+use crate::plan::Plan;
+use crate::workload::Mix;
 
 /// A key followed by this sorts after the member of that key, and before that of the next.
 const AFTER_VALUE: &[u8] = &[0xff; 8];
@@ -52,11 +53,8 @@ fn is_write_connection(index: usize) -> bool {
     index.is_multiple_of(CONNECTIONS_PER_SHARD)
 }
 
-pub(super) fn connect(
-    addresses: &[String],
-    workload: &Workload,
-) -> Result<PipelineDriver<ValkeyDialect>> {
-    let Mix::Parcel(mix) = &workload.mix else {
+pub(super) fn connect(addresses: &[String], plan: &Plan) -> Result<PipelineDriver<ValkeyDialect>> {
+    let Mix::Parcel(mix) = &plan.workload.mix else {
         bail!("the valkey driver needs a workload with depots")
     };
     // Each depot goes to the shard with the least load so far, the largest depot first.
@@ -74,7 +72,7 @@ pub(super) fn connect(
     }
     let unreplicated = connections.iter().map(|_| Vec::new()).collect();
     let dialect = ValkeyDialect { shards, unreplicated, load_parts: FxHashMap::default() };
-    PipelineDriver::connect(dialect, connections.iter().map(String::as_str))
+    PipelineDriver::connect(dialect, connections.iter().map(String::as_str), plan.batch_interval)
 }
 
 pub(super) struct ValkeyDialect {
