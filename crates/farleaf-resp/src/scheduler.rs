@@ -286,24 +286,10 @@ impl Scheduler {
         match operation.kind {
             OperationKind::Get => {}
             OperationKind::Write => drop(self.written_keys.pop_front()),
-            OperationKind::Scan | OperationKind::DeleteRange => {
-                self.ranges.pop_front();
-                self.prefetch_next_page();
-            }
+            OperationKind::Scan | OperationKind::DeleteRange => drop(self.ranges.pop_front()),
         }
         let State::Finished(result) = operation.state else { unreachable!("checked above") };
         Some(result)
-    }
-
-    /// Starts loading the page of the oldest scan, while the caller encodes the one before it.
-    fn prefetch_next_page(&self) {
-        let operation = self.ranges.front().and_then(|range| self.find_operation(range.sequence));
-        if let Some(Operation {
-            state: State::Finished(Ok(Response::Page { entries, .. })), ..
-        }) = operation
-        {
-            entries.prefetch();
-        }
     }
 
     /// Collects in `scratch` the range operations that conflict with an operation on `key`, and

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::key::{INLINE_BYTES, Probe, compare_keys, copy_short};
+use crate::key::{Probe, compare_keys};
 
 /// Byte strings up to this size are copied with one fixed-size move and a truncation, which is
 /// several times faster than a call of `memcpy`.
@@ -20,19 +20,6 @@ fn append_leading(target: &mut Vec<u8>, source: &[u8], length: usize) {
             target.truncate(end);
         }
         _ => target.extend_from_slice(&source[..length]),
-    }
-}
-
-/// Appends `source` to `target`, without a call of `memcpy` if it is short.
-#[inline(always)]
-fn append_bytes(target: &mut Vec<u8>, source: &[u8]) {
-    let start = target.len();
-    if source.len() <= INLINE_BYTES && target.capacity() - start >= INLINE_BYTES {
-        target.extend_from_slice(&[0; INLINE_BYTES]);
-        target.truncate(start + source.len());
-        copy_short(&mut target[start..], source);
-    } else {
-        target.extend_from_slice(source);
     }
 }
 
@@ -198,11 +185,9 @@ impl Entries {
             value_length: value.bytes.len() as u32,
             is_reference: value.is_reference,
         });
-        if !prefix.is_empty() {
-            append_bytes(&mut self.bytes, prefix);
-        }
-        append_bytes(&mut self.bytes, suffix);
-        append_bytes(&mut self.bytes, value.bytes);
+        self.bytes.extend_from_slice(prefix);
+        self.bytes.extend_from_slice(suffix);
+        self.bytes.extend_from_slice(value.bytes);
     }
 
     /// Appends entries of equal size, in reverse if `is_reverse`.

@@ -200,7 +200,7 @@ pub(crate) fn join_key(prefix: &[u8], suffix: &[u8]) -> Bytes {
 
 /// Copies at most [`INLINE_BYTES`] with three overlapping moves.
 #[inline(always)]
-pub(crate) fn copy_short(target: &mut [u8], source: &[u8]) {
+fn copy_short(target: &mut [u8], source: &[u8]) {
     #[inline(always)]
     fn copy_in_thirds<const N: usize>(target: &mut [u8], source: &[u8]) {
         let last_start = source.len() - N;
