@@ -5,6 +5,7 @@ use std::rc::Rc;
 use farleaf_fabric::LeaseId;
 use farleaf_pool::Priority;
 use futures::channel::oneshot;
+use smallvec::SmallVec;
 
 use super::acquire::LockOutcome;
 use super::apply::{Changes, apply_inline_write};
@@ -12,7 +13,7 @@ use super::held::{Guard, Slot};
 use super::operation::{Action, Answer, Operation};
 use super::run::Run;
 use crate::format::block::{Block, UNIT_BYTES};
-use crate::key::compare_keys;
+use crate::key::{compare_keys, count_common_bytes, get_coordinate};
 use crate::options::WriteMode;
 use crate::read::window::{ALL_UNITS, Extent};
 use crate::request::Span;
@@ -215,10 +216,12 @@ impl Tree {
     /// is full.
     async fn commit_batch(self: &Rc<Self>, guard: &mut Guard, batch: &mut Vec<Operation>) -> bool {
         batch.retain(|operation| self.set_may_apply(operation, operation.is_write()));
-        let (mut changes, mut answers) = (Changes::default(), Vec::with_capacity(batch.len()));
+        let (mut changes, mut answers) = (Changes::default(), vec![Answer::NeedsLock; batch.len()]);
         let initial_count = guard.node.entries.len();
-        for operation in batch.iter() {
-            answers.push(match &operation.action {
+        let order = order_by_key(batch);
+        for &(_, index) in &order {
+            let operation = &batch[index];
+            answers[index] = match &operation.action {
                 // The image from before the commit covers the probe. A split may move it out of the
                 // next one, and a reader that followed it there could be moved on for ever.
                 read @ Action::Read { .. } => {
@@ -240,7 +243,7 @@ impl Tree {
                         }
                     }
                 }
-            });
+            };
         }
         self.measure_run(guard, &mut changes, initial_count);
         let priority = if changes.has_grown { Priority::Growth } else { Priority::Structure };
@@ -266,6 +269,18 @@ impl Tree {
         }
         true
     }
+}
+
+/// Returns the indexes of `batch` in about the order of their keys, each after its sort key. The keys
+/// of different senders interleave, and in order of arrival each insert would shift those after it.
+fn order_by_key(batch: &[Operation]) -> SmallVec<[(u64, usize); 8]> {
+    let keys = || batch.iter().map(|operation| operation.action.get_probe().key);
+    let first_key = keys().next().unwrap_or_default();
+    let skip_count = keys().map(|key| count_common_bytes(first_key, key)).min().unwrap_or(0);
+    let mut order: SmallVec<_> =
+        keys().map(|key| get_coordinate(key, skip_count)).zip(0..).collect();
+    order.sort_by_key(|&(coordinate, _)| coordinate);
+    order
 }
 
 /// Returns the lowest and the highest key of the writes that were applied.
