@@ -70,7 +70,3 @@ lock after another. Its cache named an inner node that had been merged away. The
 node stay valid until it is reused, so each refresh "succeeded" with the same stale leaf. Every answer
 was right, so no checker saw it. A frozen inner node now counts only when a left link led to it, and a
 scenario test bounds the round trips (38 before the fix, at most 12 after).
-
-## Not tried
-
-- `io_uring`. System calls were 12 to 21% of the profile.

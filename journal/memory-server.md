@@ -50,3 +50,37 @@ Over loopback TCP with the 5 µs latency, one server thread, three runs:
   only between threads, and would block other connections. Steps tear on one thread too.
 - **Short delays poll, long ones use a timerfd.** `epoll_wait` has millisecond timeouts, and a thread
   that sleeps between frames used about 30 µs more CPU per frame in the table above.
+
+## Copies under load
+
+In the parcel mix, prefetching and executing verbs take a fifth of a saturated server, and the kernel three quarters. These variants
+[alternated within each run](read-path.md#cache-misses-of-stores). None was kept.
+
+| Variant | Change of the time in verbs, % |
+| --- | --- |
+| Prefetch 4 KiB of a verb instead of 1 KiB | 0, 1, -1 |
+| Prefetch 256 bytes | 7, 11, 11 |
+| First prefetch one line of every verb, for its page walk | 4, 1, 3 |
+| Load eight words, then store them | 1, 0, 0 |
+| Prefetch the reply buffer | -1, -1, -2 |
+| `memcpy`, which is a data race | -9, -8, -5 |
+
+## Polling
+
+Sequential lookups on an idle pool took 3.7 times a bare `READ`. They reach each of 12 servers about every 500 µs, so each woke
+a primary and a backup, while repeated `READ`s kept one server polling. Three things changed:
+
+- A server polls for 1 ms after a verb on the data region. Heartbeats and mailbox polls do not count, so idle clients cost no more.
+- That alone did little in a profile: an idle period had suspended polling for 1,024 waits. A sleep that a poll would have covered now ends that suspension.
+- Beside a program that never yields, each yield loses a time slice, and the successes in between kept polling on. Such a yield
+  now suspends polling for four times as many waits, and a success takes back only one.
+
+`farleaf bench idle --memory-servers 12 --entries 1M` on a quiet 32-core machine, before and after all three, in µs:
+
+| | Before | After |
+| --- | --- | --- |
+| Lookup p50 | 77.8, 91.1, 79.9 | 37.4, 30.0, 30.5 |
+| Lookup p99 | 158, 164, 133 | 127, 93, 102 |
+| Bare `READ` p50 | 21.8, 21.8, 21.5 | 17.7, 21.2, 21.5 |
+
+An idle server still uses at most 0.2% of a core. The price is a busy core from a few thousand frames per second.

@@ -67,6 +67,64 @@ Temporary counters gave these bytes per descending page in the run with 12:
 
 The cause of the chase was that a tail advances in steps, one per commit, and the prediction is smooth.
 
+## Tails that a worker seldom sees
+
+With 200 workers and a round trip of 15 ms, a lookup took 1.25 round trips. Each worker made about one lookup per new
+leaf. Four workers reproduce that with a copy of the parcel mix that has 30 depots, an `event_rate` of 450,000, and
+3.8% lookups, 0.6% scans and 95.6% inserts: `--entries 30M --rate 110k --latency 15ms --warmup 4s --duration 12s`.
+
+We expected stale parents. A trace of the reads of each lookup showed that they were the smallest part:
+
+| Lookups | Share | Extra round trips per lookup of the run |
+| --- | --- | --- |
+| A link and the stale parent, then the right leaf | 3.6% | 0.036 |
+| Other chains of links, mostly through leaves that were not posted yet | 3.6% | 0.059 |
+| One partial read of the tail, before or after a link | 5.6% | 0.059 |
+| Several partial reads of the tail | 2.4% | 0.075 |
+
+Such a tail moves by several blocks per commit, so a second prediction misses too. Meanwhile the key leaves for an
+unposted leaf, and the lookup follows links until the parent names it.
+
+| Change, one run each | Round trips, mean and p99 | Kept |
+| --- | --- | --- |
+| None | 1.25 and 5 | |
+| After a miss, read the whole tail if its predictions are off by more than 1.5 blocks | 1.20 and 4 | Yes, for lookups |
+| The same for every tail, or for fast ones too | 1.20 and 4 | No |
+| And read the tail instead of its link while the key may be in it | 1.20 and 4 | No |
+| Or read the parent with every link | 1.19 and 4 | Yes, for those tails |
+| Or double the margin of the first read | 1.19 and 4 | No: it widens scans too |
+
+Three alternating runs gave 1.24, 1.23 and 1.24 before, and 1.19 each after, at the same bytes. The rule costs bytes where
+reads are frequent and the tail rests between bursts: 578 instead of 504 in the test of a fast tail. It has not run on 200 machines.
+
+**A hint could lead backwards.** A hint compares eight bytes of a fence. When long fences tied in those, it named a leaf
+that the reader had just passed, and the reader repeated one link until it asked the holder or timed out. A reader now
+follows a hint only if it is strictly ahead of the link.
+
+## Cache misses of stores
+
+A third of the samples of `route_reads` were on one load from the stack. It could not be forwarded from a narrower store,
+so it waited for all earlier stores, and those had missed the cache: the queues of readers were ring buffers that cycled through
+the capacity of their largest burst. Readers now wait in a table with LIFO slots. That changed the time of the read path from
+2.16, 2.09 and 1.87 times that of the load generator to 2.07, 1.93 and 1.80, with both builds running at once on the same cores.
+
+Separate runs differed by a factor of two on this machine. So one temporary build switched between variants every 17 ms, and
+`perf` samples were grouped by their time. The figure is the gain in operations per user-space sample, in three runs of the
+parcel mix near saturation. Its noise is about 2%.
+
+| Variant | Gain, % | Kept |
+| --- | --- | --- |
+| Prefetch the buffers of a page when they are allocated | 4.2, 4.7, 1.9 | Yes |
+| Prefetch the request buffer for the next verb | 5.9, 3.6, 0.9 | Yes |
+| Prefetch the free slots of readers, and the start of each queue | 2.4, 1.3, 4.3 | Yes |
+| Prefetch whole chunks of the cache's index | 1.0, 1.1, 1.0 | Yes |
+| A LIFO cache of free blocks per thread, in front of mimalloc | 5.1, 3.7, 5.0 | No: an allocator of our own, which programs that use the library would lack |
+| Keep spare slots in a refreshed segment | 3.5, 1.1, 1.6 | No: it enlarges the cache |
+| Do not prefetch replies | -0.5, 0.3, -1.4 | No |
+| Prefetch the hints of tails while routing | -0.3, 0.1, 1.4 | No |
+| Reuse the allocations of scans | -1.4, -0.1, 0.1 | No |
+| Prefetch 10 slots of a segment instead of 4 | -2.6, 1.0, 1.2 | No |
+
 ## What is left
 
 - A lookup takes 285 to 300 bytes and an ascending page 2,200, against floors of 264 and about 2,050 in this
@@ -74,6 +132,5 @@ The cause of the chase was that a tail advances in steps, one per commit, and th
 - A tail that moves its blocks once in 32 inserts would save about 60 bytes of commits per operation, and add
   about 25 to the scans. With large commits it would only add. That is arithmetic; it was not built.
 - Keys that interpolate badly cost more: 2,800 bytes per lookup in `many-depots` at 5 million entries.
-- An idle lookup takes 1.6 to 3.0 times a bare `READ` with 3 memory servers, and 3.3 times with 12. About a tenth
-  of its profile is in user space. It wakes two sleeping servers one after the other, while the bare `READ` goes
-  to one server again and again.
+- Temporary counters on a slow network found 1.03 blocks per lookup, and 9.9 per descending page against 8 that hold its
+  entries. Perfect guesses for those pages would save about 35 bytes per operation of the mix.

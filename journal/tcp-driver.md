@@ -47,3 +47,26 @@ request and only a few verbs outstanding, so neither an idle worker nor a loaded
 
 Polling for background replies was suspected of causing the CPU use of an idle worker. It does not: with
 12 servers that use was 2.3 and 2.4% of a core with it, and 1.9 and 2.8% without.
+
+## What user space can save per frame
+
+In two runs of the parcel mix, 2% of the segments carried no new data, and 19% in deep overload. The
+kernel's profile is flat, apart from copies and the interrupt that wakes a sleeping server. A C program tried the alternatives
+on a quiet 32-core machine: 24 clients, and 12 servers on 8 cores, exchange rounds of 3,000 and 8,500 bytes per link. Each row
+changes one thing, in three runs of 1 s. The host was busy during the first.
+
+| Variant | Thousand frames/s | Client µs per frame | Server µs per frame |
+| --- | --- | --- | --- |
+| `epoll`, BBR, servers poll for 100 µs | 250, 289, 276 | 21.4, 16.3, 16.6 | 16.6, 14.5, 15.4 |
+| Reno | 256, 287, 291 | 20.9, 15.7, 16.4 | 16.2, 15.2, 14.2 |
+| Fixed socket buffers | 261, 291, 301 | 20.6, 16.3, 16.7 | 16.3, 14.7, 14.4 |
+| Clients call `poll` | 243, 287, 298 | 23.3, 16.3, 16.6 | 16.2, 14.4, 14.3 |
+| Clients call only `recv` | 246, 294, 300 | 23.7, 16.6, 16.5 | 16.1, 14.4, 14.1 |
+| `io_uring`: one submission for the 12 sends | 248, 298, 293 | 22.3, 16.2, 16.1 | 15.7, 14.7, 14.8 |
+| `io_uring` for the receives too | 249, 288, 284 | 21.9, 16.3, 16.7 | 16.5, 15.3, 14.8 |
+| Servers call `poll` | 273, 293, 300 | 18.0, 15.2, 16.0 | 15.8, 15.1, 14.7 |
+| Servers always sleep | 258, 294, 296 | 21.3, 16.5, 16.8 | 17.3, 16.1, 15.8 |
+| **Servers never sleep** | 281, 293, 301 | 16.6, 15.0, 14.9 | 14.9, 14.4, 14.0 |
+
+Only the last row is clearly cheaper, and led to [longer polls](memory-server.md#polling). A send takes about 12 µs with any
+interface, since on loopback it also runs the receiver's TCP, on cache lines that another core wrote last. Only fewer frames avoid that.
