@@ -100,5 +100,5 @@ The most completed fell slightly, from 182,000 and 186,000 to 169,000 and 148,00
 ## What is left
 
 One core commits everything for a depot. Inserts from many senders arrive out of order, so each leaf is committed
-several times. A reorder buffer at the holder would write each leaf once, for a round or two of latency. It is not built.
+several times. A reorder buffer at the holder would write each leaf once, but there is [little to save](overload.md#one-overloaded-holder).
 The [`FAA` ring](faa-ring.md) has the same limit in its drainer.

@@ -64,7 +64,8 @@ wrong, for the second time. CPU per operation in overload, in µs:
 | 768 | 6.7, 6.3, 6.0 |
 | 256 | 9.6, 8.9, 8.9 |
 
-Each round pays for 12 frames and for one commit per hot leaf, whatever its size.
+Each round pays for 12 frames and for one commit per hot leaf, whatever its size. The guess later proved right
+after all: it needs a [limit on the commits too](overload.md).
 
 ## Other attempts
 
