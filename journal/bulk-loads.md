@@ -67,3 +67,32 @@ compute servers then loaded 15, 10 and 17 million entries/s, with a long tail in
 commit of a load they reached 35, 25 and 17 million, on another machine of that type. All lanes start at one leaf, so the
 likely cause is the time for which each holds it. Without `--pin`, 20 compute servers load 39, 18 and 19 million, against 35,
 17 and 25 for version 0.1.0 in alternating runs: the lower CPU time above is no measured gain there.
+
+## The stalled lane
+
+A profile over time showed the cause of that tail: in the second half of a load, one worker locked and decoded leaves and packed
+none. Its lane had waited for the last leaf of another lane, which shed thousands of leaves meanwhile. The lane then followed
+their left links back to its key, with one lock each. We had blamed copies and page faults, because a profile of the whole run
+does not show one waiting lane.
+
+A writer now reads the parent again after a few links. The number of links per descent doubles, so a chain that is never
+posted is still followed to its end. These runs load 100 million entries with 24 pinned compute servers on 32 quiet cores:
+
+| | Million entries/s | Until the last lane has stored one request, s |
+| --- | --- | --- |
+| Follow every link | 36, 19, 18 | 1.8, 5.0, 5.0 |
+| Read the parent again | 48, 52, 52 | 0.34, 0.59, 0.66 |
+
+In the simulator, 32 lanes on 8 workers have all stored a request after 149 to 266 round trips, over six seeds. Before, the other
+lanes filled the pool first in four of them.
+
+One profile after the change has 384 ns per entry in the compute servers and 118 in the memory servers, polling included:
+`memmove` 47, the generator 50, measuring and packing 29, encoding 16 and page faults 38. That machine lacks AVX-512, so the
+generator's batches are now compiled for AVX2 too. That was not timed alone: `identify_heads` took 153 ns per operation in one
+profile of the parcel mix before it, and 70 in one after it.
+
+| Without effect | Result |
+| --- | --- |
+| Restart the backoff of a waiter when the holder changes | 146 to 225 round trips in that simulation |
+| Ask the holder to unlock after 4 polls instead of 10 | 153 to 260 |
+| `Entries::push` without a call of `memcpy` | 25, 23 and 24 ns per loaded entry in the copying functions, against 25, 27 and 20 |

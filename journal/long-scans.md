@@ -25,7 +25,7 @@ over nine parts of the page, so that one jump to the next depot does not inflate
 
 With one thread, the gain is within the noise. The pieces were requested in batches, and the next batch
 started when the last piece of the previous one was returned, so the workers were idle about half of the
-time. Asking the tree for its separators would give exact pieces. That was not built.
+time.
 
 ## A continuous pipeline
 
@@ -53,6 +53,25 @@ operations by more, so it was not tried.
 | Both changes | 48, 57, 44 | 49, 69, 67 |
 | Pieces requested in batches | 43, 43, 41 | 46, 42, 40 |
 | One thread checks all pages | 16, 18, 17 | 17, 16, 14 |
+
+## Cuts at the fences of the tree
+
+`farleaf scan`, `dump` and `delete --all` used one worker. Four workers alone gained nothing on the parcel keys: most of
+the 300 depots hold less than one page, so every extrapolated cut fell into the gap after a depot. Once a piece has been
+too short, a scan now cuts at the fences between parents of leaves, of which one read returns a few hundred. Even keys and
+overflow values keep the extrapolation, since a parent can then hold more than one page. `bulk_delete` uses the same fences.
+
+Seconds for 10 million entries, with 4 memory servers on the same 6 cores of a busy machine:
+
+| Command | One worker | Four workers | Against one worker again | Four workers and fences |
+| --- | --- | --- | --- | --- |
+| `scan --count` | 1.4, 1.5, 1.1 | 1.7, 1.9, 1.5 | 1.2, 0.92, 1.1 | 0.40, 0.36, 0.48 |
+| `scan > /dev/null` | 1.8, 1.7, 1.4 | 1.7, 2.2, 1.7 | 1.3, 1.5, 1.7 | 0.49, 0.47, 0.61 |
+| `dump`, to a file in memory | 2.0, 1.7, 1.7 | 2.0, 2.1, 1.7 | 1.5, 1.6, 2.4 | 0.77, 0.78, 0.83 |
+| `delete --all` | | | 4.1, 3.6, 4.0 | 1.5, 1.5, 1.7 |
+
+With 1 million entries the medians went from 0.16, 0.15, 0.17 and 0.43 s to 0.06, 0.09, 0.11 and 0.19 s. Four processes that each
+deleted the whole range took 6.9 s in one run. `get`, `check` and `restore` are unchanged, at 0.02, 0.5 and 1.7 s.
 
 ## Descending scans with a cold cache
 

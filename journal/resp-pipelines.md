@@ -84,6 +84,49 @@ new bound on the bytes of their values: at 10 ms per write, 1,024 allow only 100
 With these changes and the engine's, 4 servers on 6 cores completed 737,000 and 821,000 ops/s in overload,
 against 390,000 and 383,000 for the released version.
 
+## The results of lookups
+
+A connection could hold 4,096 results of 64 KiB. The size of a value is unknown until it arrives, so an estimate from recent
+results is no bound, and running a dropped lookup again would have to keep its successors waiting. An unfinished lookup now counts
+as the largest value against the 64 MiB of pending values, and a finished one as its own size. The price is 1,024 running lookups
+per connection, so the driver opens four connections for them.
+
+## Latency on one machine
+
+On 32 cores, p99 was 30 ms at 1 million ops/s. `--pin` had put the 18 clients on the cores of the memory servers, where they
+delayed the frames of every server, and each client woke up for every reply and every 100 µs. Each now runs on the core of its own
+server. On 6 cores at 200,000 ops/s that took p99 from 12.7 to 4.7 ms, in one run each with 3 and 4 servers.
+
+Each row is one run on 32 quiet cores with 12 memory servers, in steps of 1 s. Cells are p50 and p99 of inserts in ms.
+
+| Servers | Clients | 1M ops/s | 3M | 5M | Completed of 7M |
+| --- | --- | --- | --- | --- | --- |
+| 20 | `--batch-interval 500us` | 4.0, 13 | 9.5, 20 | Overloaded | 3.6M |
+| 20 | The same under `chrt --batch`, which has no wake-up preemption | 2.6, 6.1 | 5.4, 11 | 25, 47 | 3.5M |
+| 20 | The same, and replies do not end the interval (kept) | 2.8, 5.8 | 5.1, 9.6 | 21, 31 | 3.6M |
+| 20 | `chrt --batch` with an interval of 100 µs | 3.0, 6.9 | 5.9, 12 | 36, 58 | 3.4M |
+| 24 | `--batch-interval 500us` | 8.2, 19 | 10, 21 | Overloaded | 3.4M |
+| 24 | The same under `chrt --batch` | 7.7, 17 | 9.7, 17 | 18, 36 | 3.7M |
+| 24 | The same, and replies do not end the interval (kept) | 5.7, 12 | 9.6, 17 | 12, 19 | 4.0M |
+| 24 | The library under `chrt --batch`, for comparison | 3.9, 6.0 | 4.2, 6.6 | 4.6, 7.7 | 7.0M |
+
+With 24 servers, memory servers share cores and a round is long at any rate. The median insert through RESP takes about as long
+as the library's slowest 1%, as expected when a reply waits for those of the hundreds of earlier inserts on its connection.
+
+Valkey ran in the same series, and was faster than with the earlier settings. Its clients were woken by replies. With the full
+sleep of 500 µs, in another series, it had the same highest rate and p99 9.3 ms instead of 3.7 at 1M, so it is best with a short interval.
+
+| Valkey | p99 at 1M, ms | At 3M | Completed of 5M |
+| --- | --- | --- | --- |
+| 13 shards, 6 clients, `--pin` | 2.2 | 6.1 | 3.5M |
+| 16 shards, 6 clients, `chrt --batch` | 2.7 | 9.9 | 4.3M |
+| 12 shards, 8 clients, `chrt --batch`, `--pin`, 500 µs | 2.3 | 13 | 3.7M |
+
+At 5M ops/s, one profile has 450 ns per operation in this crate, 2,750 in the engine and the libraries, 710 in the server's kernel
+time, 880 in the client and 850 in the memory servers. Its largest functions here are the event loop with 117 ns, the encoding of pages with 110,
+parsing with 73 and the scheduler with 64. So no change in this crate can gain more than a tenth. Prefetching the next page during the
+encoding of one gave 114, 98 and 97 ns against 99, 118 and 114, and was dropped.
+
 ## What the tests missed at first
 
 - The `redis-protocol` oracle does not check the line end after an argument, so a seeded bug there
