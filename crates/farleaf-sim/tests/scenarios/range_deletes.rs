@@ -98,3 +98,23 @@ fn a_range_delete_ends_while_inserts_add_leaves_at_its_low_end() {
         cluster.finish();
     }
 }
+
+#[test]
+fn a_range_delete_empties_a_child_that_has_split_many_times_in_parallel() {
+    let mut cluster = Cluster::new(1, create_options(Some(4), 16));
+    let [deleter, loader] = cluster.connect_workers(2)[..] else { unreachable!() };
+    load_entries(&mut cluster, loader, 0..1);
+    let tag = cluster.submit(deleter, Request::DeleteRange(ALL_KEYS));
+    // The deleter has read the root, whose only leaf now splits into 250.
+    cluster.run_for(cluster.network.options.round_trip * 3 / 2);
+    cluster.network.set_host_paused(deleter, true);
+    load_entries(&mut cluster, loader, 1..1000);
+    cluster.run_for(Duration::from_millis(100));
+    cluster.network.set_host_paused(deleter, false);
+    let start = cluster.network.get_time();
+    assert_eq!(cluster.wait_for_completion(tag).result, Ok(Response::Deleted(1000)));
+    let elapsed = cluster.network.get_time() - start;
+    let round_trips = elapsed.div_duration_f32(cluster.network.options.round_trip);
+    assert!(round_trips < 600.0, "{round_trips}");
+    cluster.finish();
+}

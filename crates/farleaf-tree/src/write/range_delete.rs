@@ -33,7 +33,11 @@ const MAX_PARALLEL_LEAVES: usize = 256;
 /// A holder may be waiting for a shard, so a read of it may take only this fraction of the timeout.
 const HOLDER_READS_PER_TIMEOUT: u32 = 8;
 
-const MAX_WALKS: u32 = 3;
+/// The walks that skip busy leaves.
+const SKIPPING_WALK_COUNT: u32 = 2;
+/// A child that has split into more leaves since its parent was read is left to the next walk, which
+/// empties them in parallel.
+const MAX_SERIAL_LEAVES: usize = 8;
 const MAX_SKIPPED_LEAVES: usize = 4096;
 /// About the time in which another worker empties and merges the children of one parent.
 const YIELD_ROUND_TRIPS: u32 = 24;
@@ -73,7 +77,11 @@ impl<'a> Walk<'a> {
     }
 
     fn can_skip(&self) -> bool {
-        self.may_skip && self.skipped.borrow().len() < MAX_SKIPPED_LEAVES
+        self.may_skip && self.can_defer()
+    }
+
+    fn can_defer(&self) -> bool {
+        self.skipped.borrow().len() < MAX_SKIPPED_LEAVES
     }
 
     /// Returns the skipped ranges, with adjacent ones joined.
@@ -110,11 +118,11 @@ struct Deletion {
 
 impl Tree {
     /// Another worker that holds leaves inside the range probably deletes them too. So the first walks
-    /// skip busy leaves, and only the last one waits for them.
+    /// skip busy leaves, and only later ones wait for them.
     pub(super) async fn delete_pass(self: &Rc<Self>, pass: &Pass) -> Result<(), PoolFull> {
         let mut spans = vec![pass.span.clone()];
-        for attempt in 1..=MAX_WALKS {
-            let walk = Walk::new(pass, attempt < MAX_WALKS);
+        for attempt in 0.. {
+            let walk = Walk::new(pass, attempt < SKIPPING_WALK_COUNT);
             self.walk_parents(&walk, spans).await?;
             spans = walk.take_skipped();
             if spans.is_empty() {
@@ -194,7 +202,7 @@ impl Tree {
                     return Ok(Deletion::default());
                 }
             }
-            self.delete_span(walk.pass, low, high, guard).await
+            self.delete_span(walk, low, high, guard).await
         };
         let leaf_count = MAX_PARALLEL_LEAVES.min(self.session.get_lock_budget() / 2);
         let concurrency =
@@ -242,14 +250,19 @@ impl Tree {
     /// leaves from both ends in turn, since inserts can add them at either end faster than that.
     async fn delete_span(
         self: &Rc<Self>,
-        pass: &Pass,
+        walk: &Walk<'_>,
         low: &[u8],
         high: &[u8],
         mut first: Option<Guard>,
     ) -> Result<Deletion, PoolFull> {
         let mut rest = Span { low: Bytes::from_slice(low), high: Bytes::from_slice(high) };
-        let mut is_from_right = true;
+        let (pass, mut leaf_count) = (walk.pass, 0);
         while self.is_pass_needed(pass) {
+            if leaf_count >= MAX_SERIAL_LEAVES && walk.can_defer() {
+                walk.skipped.borrow_mut().push(rest);
+                return Ok(Deletion { was_locked: true, emptied: None });
+            }
+            let is_from_right = leaf_count.is_multiple_of(2);
             let probe = if is_from_right { Probe::below(&rest.high) } else { Probe::at(&rest.low) };
             let mut guard = match first.take() {
                 Some(guard) => guard,
@@ -286,7 +299,7 @@ impl Tree {
                 }
                 false => rest.low = leaf.high,
             }
-            is_from_right = !is_from_right;
+            leaf_count += 1;
         }
         Ok(Deletion::default())
     }
