@@ -81,8 +81,55 @@ compute server has failed too, since idle workers must then vote.
 - **A slow start for the writes of a new session**, from 128 and doubling every 100 ms. Reads after a pause went
   from 753 / 805 to 692 / 725 ms, but tail inserts from 833 / 1,601 to 1,079 / 1,974. It was dropped.
 
+## At peak load
+
+At 4.5M ops/s on 32 cores, the longest read after a kill took 816 ms. `farleaf bench --fault` made that one command, and
+[defines](../docs/workloads.md#faults) the times below.
+
+**The first guess was wrong: detection and consensus do not wait behind the requests.** On 8 cores near saturation every
+worker had joined the next epoch 15 to 45 ms after a kill, and up to 133 ms when it was overloaded. On 32 cores the median worker
+joined 525 to 550 ms after a pause, which is the silence timeout. Control traffic got no priority. The time goes to the copies.
+With 300 tails and their parents, nearly every lost shard is urgent, and each worker had 8 MiB of them in flight. The round
+trip rose from 0.15 to 4 ms, and the reads that take dozens of round trips took hundreds of milliseconds.
+
+Each row has three alternating runs on 8 cores with 6 memory servers and 6 workers, at 1.1M to 1.4M ops/s. Other work slowed
+those cores by up to a third, differently for each row. Times are in ms after a kill.
+
+| Change | Reads resume, before | After | Writes resume, before | After |
+| --- | --- | --- | --- | --- |
+| A window of 1 MiB for all copies of a worker | 364, 408, 564 | 121, 129, 148 | 1,330, 1,847, 2,290 | 958, 1,498, 2,134 |
+| A tail waits for the copy of its parent | 43, 51, 80 | 33, 45, 94 | 170, 226, 458 | 268, 280, 417 |
+| Markers are watched apart from the copiers, and a shard is locked only with room in the window | 93, 117, 125 | 95, 132, 165 | 992, 1,553, 1,944 | 833, 1,511, 2,125 |
+| One background copy per member while writers wait | 56, 70, 117 | 48, 51, 99 | 454, 479, 531 | 301, 349, 450 |
+| The same, after a pause | 729, 827, 841 | 723, 724, 744 | 1,714, 1,849, 1,879 | 1,627, 1,664, 1,898 |
+
+Only the window has a gain beyond the noise. The next two stay for what they rule out:
+
+- With copies slowed on purpose, reads waited as long as the writes, 5 s and more, with 2.8 million steps to the left and 29,000
+  timed-out requests to holders. A tail had gone on shedding leaves that its parent could not take. With fast copies, the longest
+  read was 39, 55 and 223 ms without the wait, and 30, 82 and 112 ms with it. The slow copies were not repeated.
+- A worker whose copiers were all busy did not notice the shards that others had finished, and could hold five copy locks with
+  room for one copy.
+
+**What failed:** one copier per worker with one or two chunks in flight. Writes took 5 to 10 s to resume. A window of 2 MiB
+had no consistent effect on the writes, and reads resumed after 45, 124 and 136 ms instead of 48, 51 and 99.
+
+Single runs of commit `e8b6750` on 32 cores, with 100M entries, 12 memory servers and 24 pinned workers. They also include
+changes to the read and write paths, and the [deferral of moves](moves.md#moves-under-a-backlog).
+
+| Fault | Rate | Reads resume | Longest read | Writes resume | 80% of the rate | Lowest second afterwards | Redundant |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Kill | 6M | 195 | 473 | 1,172 | 300 | 99% | 879 |
+| Kill | 7M | 209 | 482 | 1,020 | 400 | 101% | 954 |
+| Restart | 6M | 312 | 273 | 1,288 | 200 | 95% | 1,009 |
+| Pause | 6M | 929 | 2,045 | 2,368 | 900 | 90% | 1,808 |
+| Pause | 7M | 894 | 1,356 | 2,126 | 1,000 | 101% | 1,750 |
+
 ## Open
 
-After a second loss without a reserve, some shards have no backup. Their writes wait until a server returns, by
-design. Under load a few reads still wait as long, up to 4 s. Letting them follow 1,024 links did not help, and the
-cause was not traced.
+At peak load, reads need 200 to 300 ms after a kill, and the last writes over 2 s after a pause. Both wait for about 1 GB of
+copies that share saturated cores with the backlog. Writing to a shard while it is copied would remove that wait, and was not built.
+
+After a second loss without a reserve, some shards have no backup, and their writes wait until a server returns. Reads used to
+wait as long, probably behind the same chains of unposted leaves. Since such splits are [refused](progress.md), the longest read of five
+`successive-losses` at `--rate 100k` took 227 ms.

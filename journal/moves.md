@@ -37,6 +37,28 @@ would then take two or three epochs and stop nobody, where 64 GB now takes about
 needs a third replica in the commit and rollback paths, and a repair of the nodes whose locks vanish
 when the primary moves. It is the next step if the stalls matter.
 
+## Moves under a backlog
+
+After a pause of 3 s at peak load, the server was readmitted while the backlog of its eviction was still there. Each batch
+ended every session on top of that backlog, and it never cleared. Workers now report a backlog in the word that reports their
+drain, and a readmission or a batch waits for those reports to go.
+
+| Cluster | Longest wait | Lowest second after the recovery, as a share of the earlier rate |
+| --- | --- | --- |
+| 32 cores, 7M ops/s | None | 37 and 43%. At 6M it never was back to 80%. |
+| The same, with the first changes to the copies | 8 s | 33 and 45%, and 44% at 6M |
+| The same, with faster read and write paths | 40 s for a readmission | 101% in a run that ended before the moves. 90% at 6M, with moves from 12 s on. |
+| 8 cores, 1.7M ops/s, three runs each | None | 96 to 98%, rebalanced after 7.6 to 8.1 s |
+| The same | 40 s | 95 to 98%, rebalanced after 7.6 to 9.6 s |
+
+So the deferral gains nothing where a backlog clears in 2 s, and its own gain on 32 cores was not isolated. The limit of 8 s
+failed. That build completed a flat 6M ops/s under a backlog, so the readmission was forced at 13 s, and the rate fell to a third.
+The later build completed 8M, and its backlog took 10 s to clear. No limit at all would leave an overloaded pool without a reserve
+for good.
+
+A batch still raises p99 to 200 to 700 ms for a second or two at that load. Larger batches would stop the writes for longer, and a
+change of the batch size would make workers of two versions compute different configurations.
+
 ## Locks that vanish with a moved primary
 
 A crashed commit leaves a locked node whose backup is ahead. Moving the primary drops the lock, and
