@@ -71,7 +71,8 @@ Sequential lookups on an idle pool took 3.7 times a bare `READ`. They reach each
 a primary and a backup, while repeated `READ`s kept one server polling. Three things changed:
 
 - A server polls for 1 ms after a verb on the data region. Heartbeats and mailbox polls do not count, so idle clients cost no more.
-- That alone did little in a profile: an idle period had suspended polling for 1,024 waits. A sleep that a poll would have covered now ends that suspension.
+- On a busy host the servers still slept. We guessed that an idle period had suspended polling for 1,024 waits, so a sleep that a poll would
+  have covered now ends that suspension.
 - Beside a program that never yields, each yield loses a time slice, and the successes in between kept polling on. Such a yield
   now suspends polling for four times as many waits, and a success takes back only one.
 
@@ -83,4 +84,13 @@ a primary and a backup, while repeated `READ`s kept one server polling. Three th
 | Lookup p99 | 158, 164, 133 | 127, 93, 102 |
 | Bare `READ` p50 | 21.8, 21.8, 21.5 | 17.7, 21.2, 21.5 |
 
-An idle server still uses at most 0.2% of a core. The price is a busy core from a few thousand frames per second.
+A temporary build then switched off each change alone, on a busier host. Lookup p50 in µs:
+
+| Change | Without | With |
+| --- | --- | --- |
+| Poll for 1 ms | 109, 85, 70 | 66, 39, 32 |
+| Resume after a short sleep | 42, 37, 32 | 66, 39, 32: no gain was shown |
+| Suspend after a long yield, on 4 cores that each run a busy loop | 160, 92, 114, with an approximation of the old rule | 98, 63, 67 |
+
+Beside the busy loops, p99 is still 3 to 4 ms. In the parcel mix on 32 cores, the effect of the longer polls was within the noise.
+An idle server still uses at most 0.3% of a core. The price is a busy core from a few thousand frames per second.

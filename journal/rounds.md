@@ -76,5 +76,5 @@ after all: it needs a [limit on the commits too](overload.md).
 | Delegate a write without copying it | It saves 39 and 35 ns in the same runs | Yes |
 | glibc's allocator or jemalloc, both on huge pages | 11.1 to 12.6 µs per operation, against 11.8 to 12.4 with mimalloc | No |
 
-Not built: pipelined commits, which would save up to 2 round trips and double the commits, and `io_uring`, since
-entering the kernel was under 1% of the profile and the rest is TCP.
+Not built: pipelined commits, which would save up to 2 round trips and double the commits. `io_uring`
+[gains nothing](tcp-driver.md#what-user-space-can-save-per-frame).
