@@ -127,6 +127,20 @@ time, 880 in the client and 850 in the memory servers. Its largest functions her
 parsing with 73 and the scheduler with 64. So no change in this crate can gain more than a tenth. Prefetching the next page during the
 encoding of one gave 114, 98 and 97 ns against 99, 118 and 114, and was dropped.
 
+## Overload
+
+Servers that hold 5M ops/s complete only 3.4M to 4.0M when 7M are offered, whereas the library kept up with 9M on that machine.
+The cause is not known. We guessed that 4,096 writes per connection leave too few per commit, or that
+[deferred commits](overload.md) fill that window. These runs had 24 servers and a busy host, and confirm neither guess, so nothing was changed.
+
+| Variant | Completed of 8M ops/s |
+| --- | --- |
+| One connection for writes | 2.3M, 3.5M, 3.4M |
+| Up to eight | 3.2M, 3.0M, 3.2M |
+| One, and commits are never deferred | 3.7M, 1.9M |
+| Up to eight, and commits are never deferred | 4.1M, in the quietest run |
+| One, and `--max-outstanding 4096` instead of 32,768 | 4.4M, 4.6M |
+
 ## What the tests missed at first
 
 - The `redis-protocol` oracle does not check the line end after an argument, so a seeded bug there
