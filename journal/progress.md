@@ -4,7 +4,7 @@
 
 No answer was wrong, but three of 830,000 seeds failed a check of progress, the [review](review.md) had left
 three unbounded waits open, and one write of the [audit](audit.md) took 2,003 ms although the locks were free
-after 1.1 s. All figures below are from the simulator, so they are exact. Each fix has a test that fails without it.
+after 1.1 s. The figures are from the simulator unless they name the audit.
 
 ## A merge that nobody finished (seeds 1183790 and 3304218)
 
@@ -81,7 +81,16 @@ request at least every 100 ms. The longest write during a pause of the busiest h
 | 8 | 3 ms | 10 | none | 1,234 ms | 1,234 ms |
 | 24 | 3 ms | 10 | none | 1,373 ms | 1,434 ms |
 
-The write of 2,003 ms was not reproduced. Its workload has large values and range deletes, so this wait probably explains it.
+With real processes, `farleaf-audit run --duration 100s` ran both versions on each of 20 machines of 8 cores, in alternating
+order and with one seed per machine. The later version also has the other changes between the two commits.
+
+| Commit | Compute faults | Longest write of a run during one: median | Range |
+| --- | --- | --- | --- |
+| 796e997 | 236 | 1,274 ms | 1,095 to 1,744 ms |
+| 834a83e | 234 | 1,084 ms | 1,059 to 1,116 ms |
+
+No run found a violation, but in one run of 796e997 a key had too many concurrent operations to check. The write of 2,003 ms
+was on ten machines, and was not reproduced. This wait probably explains it.
 
 ## What the next million seeds found
 
@@ -107,3 +116,20 @@ from three workers with 16 requests each:
 With 64 requests per worker, the inserts are faster than the delete, which then ends after them, at 0.8 to 2.8 s instead of 6.7 to 19 s.
 
 With these fixes, 1,138,000 seeds from 20,000,000 on e17d409 had one failure: 20714437 is the race of 10102454 again.
+
+998,000 seeds from 30,000,000 on e8b6750 had two, 30016884 and 31704534. In the second, which was traced, a range delete read a parent whose only
+leaf then split into 500, and emptied those one after another. After 8 leaves it now leaves the rest to its next walk, which reads the parents again:
+250 leaves take 398 RT instead of 1,100. The first shows the same slow, serial commits.
+
+## Open
+
+1,022,000 seeds from 40,000,000 on 6bd7f83 had five failures. None is fixed.
+
+| Seed | Symptom | Cause |
+| --- | --- | --- |
+| 41114366 | **A write of a crashed worker became visible 2.3 s after the crash.** The bound is 2 s. | Its holder had begun the commit 0.2 s before the crash, and then waited 2.36 s for new nodes, probably for a table that the crashed worker had locked. Nothing looks at the senders of a commit again. A fix would allocate first, and drop the operations of ended senders before it applies the batch. |
+| 42812322 | An ended lease was not released within 40 s. | Not traced. It has 4 entries per node, a cache of 4 KiB and a round trip of 5 ms or more. |
+| 43304666 | One node was unposted after 200 s of the sweep. | Not traced. It has the same options, and an eviction during the addition of a server. |
+| 43415715, 43904139 | A request lost its lease "after the last fault". | An eviction was chosen about 0.1 s after the last fault had healed, as in 10102454. |
+
+Two fixes have no test of their own: the probes of the allocator, and the runner that a write joins after a read has started it.
