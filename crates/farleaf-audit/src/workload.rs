@@ -48,8 +48,9 @@ pub struct Recorder {
     pub clock: Clock,
     /// The address of each compute server, or `None` while it is known to be dead.
     pub addresses: RwLock<Vec<Option<String>>>,
+    /// The keys that the clients use.
+    pub namespace: Namespace,
     options: Options,
-    namespace: Namespace,
     start_unix_seconds: f64,
     is_stopped: AtomicBool,
     next_value: AtomicU64,

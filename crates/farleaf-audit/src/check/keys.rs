@@ -24,11 +24,7 @@ pub fn check_keys(history: &History, report: &mut Report) {
         report.add_count("checked reads and writes of single keys", steps.len());
         limit_timed_out_writes(history, steps);
         if get_partition(key) == PIPELINE_PARTITION {
-            // One connection uses the key, so the request order replaces time.
-            for step in steps.iter_mut() {
-                step.start = step.operation_index as u64;
-                step.end = if step.is_optional { u64::MAX } else { step.start };
-            }
+            apply_request_order(history, steps);
         }
         match check_steps(steps) {
             Ok(()) => {}
@@ -40,6 +36,34 @@ pub fn check_keys(history: &History, report: &mut Report) {
                 classify_contradiction(history, key, steps, &step),
                 describe_contradiction(history, key, steps, &step),
             ),
+        }
+    }
+}
+
+/// Replaces time with the request order, for a key that one connection uses. A dump during the run
+/// is placed after the requests that ended before it, and before those that began after it.
+fn apply_request_order(history: &History, steps: &mut [Step]) {
+    let is_concurrent_scan = |index: usize| {
+        index < history.read_back_index
+            && matches!(history.operations[index].request, Request::Scan { .. })
+    };
+    // Requests take odd positions, so that a scan fits between any two.
+    let get_position = |index: usize| 2 * index as u64 + 1;
+    let requests: Vec<_> = (steps.iter().map(|step| step.operation_index))
+        .filter(|&index| !is_concurrent_scan(index))
+        .map(|index| (&history.operations[index], get_position(index)))
+        .collect();
+    for step in steps {
+        if is_concurrent_scan(step.operation_index) {
+            let earlier = requests.iter().filter(|(request, _)| request.end_ns < step.start);
+            let later = requests.iter().filter(|(request, _)| request.start_ns > step.end);
+            (step.start, step.end) = (
+                earlier.map(|(_, position)| position + 1).max().unwrap_or(0),
+                later.map(|(_, position)| position - 1).min().unwrap_or(u64::MAX - 1),
+            );
+        } else {
+            step.start = get_position(step.operation_index);
+            step.end = if step.is_optional { u64::MAX } else { step.start };
         }
     }
 }

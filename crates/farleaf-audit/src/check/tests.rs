@@ -116,6 +116,25 @@ fn reports_a_reordered_pipeline() {
 }
 
 #[test]
+fn orders_a_concurrent_dump_by_time_against_a_pipeline() {
+    let key = make_key(PIPELINE_PARTITION, 0);
+    let make_rows = |start_ms, end_ms, entries: &[(Key, ValueId)]| {
+        let dump = Request::Scan { range: key..key + 1, is_reverse: false, page_limit: 1 };
+        [
+            (10, 20, make_put(key, 3), Changed(true)),
+            (10, 22, make_put(key, 4), Changed(true)),
+            (start_ms, end_ms, dump, Entries(entries.to_vec())),
+        ]
+    };
+    assert_violated(&make_rows(5, 15, &[]), &[]);
+    assert_violated(&make_rows(21, 30, &[(key, 3)]), &[]);
+    assert_violated(&make_rows(23, 30, &[(key, 4)]), &[]);
+    assert_violated(&make_rows(5, 9, &[(key, 3)]), &[PipelineOrder]);
+    assert_violated(&make_rows(21, 30, &[]), &[PipelineOrder]);
+    assert_violated(&make_rows(23, 30, &[(key, 3)]), &[PipelineOrder]);
+}
+
+#[test]
 fn reports_a_write_that_applies_after_its_lease() {
     let make_rows = |old_read_ms| {
         [

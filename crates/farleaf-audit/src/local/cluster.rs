@@ -4,15 +4,18 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
 use super::Options;
+use super::dump::record_dump;
 use super::node::Node;
 use super::proxy::Network;
+use crate::encoding::Namespace;
+use crate::history::{Clock, Operation};
 
 pub const MEMORY_SERVER_COUNT: usize = 5;
 pub const COMPUTE_SERVER_COUNT: usize = 4;
@@ -26,6 +29,7 @@ pub struct Cluster {
     pub compute_addresses: Vec<String>,
     options: Options,
     log_path: PathBuf,
+    dump_path: PathBuf,
     /// The addresses of the proxies, separated by commas.
     pool_addresses: String,
 }
@@ -48,6 +52,7 @@ impl Cluster {
             compute_addresses: vec![String::new(); COMPUTE_SERVER_COUNT],
             options: options.clone(),
             log_path: directory.join("servers.log"),
+            dump_path: directory.join("latest.dump"),
             pool_addresses: proxies.join(","),
         };
         for index in 0..MEMORY_SERVER_COUNT {
@@ -100,6 +105,17 @@ impl Cluster {
         let stdout = String::from_utf8(output.stdout)?;
         ensure!(output.status.success(), "farleaf {arguments:?}: {}: {stdout}", output.status);
         Ok(stdout)
+    }
+
+    /// Starts `farleaf dump`. The thread returns it as a scan of all keys of `namespace`.
+    pub fn start_dump(
+        &self,
+        namespace: Namespace,
+        clock: Clock,
+    ) -> Result<JoinHandle<Result<Operation>>> {
+        let path = self.dump_path.clone();
+        let command = self.make_command(&["dump", &path.to_string_lossy()])?;
+        Ok(thread::spawn(move || record_dump(command, &path, namespace, clock)))
     }
 
     pub fn query_json(&self, command: &str) -> Result<Value> {

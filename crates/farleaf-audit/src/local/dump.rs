@@ -1,14 +1,38 @@
-//! A reader of the dump format, written from its documentation.
+//! Records `farleaf dump` as a scan, with a reader of its format written from the documentation.
+
+use std::{fs, path::Path, process::Command};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::encoding::{Key, Namespace, ValueId};
+use super::cluster::COMPUTE_SERVER_COUNT;
+use crate::encoding::{ALL_KEYS, Key, Namespace, ValueId};
+use crate::history::{Clock, Operation, Outcome, Request};
 
 const HEADER: &[u8] = b"FARLEAF-DUMP\x01\0\0\0";
 const CHECKSUM_BYTES: usize = 8;
 
+/// Runs `command`, which dumps the pool to `path`, and returns the dump as a scan of all keys.
+pub fn record_dump(
+    mut command: Command,
+    path: &Path,
+    namespace: Namespace,
+    clock: Clock,
+) -> Result<Operation> {
+    let start_ns = clock.get_time_ns();
+    let status = command.output().context("cannot run farleaf")?.status;
+    let end_ns = clock.get_time_ns();
+    ensure!(status.success(), "farleaf dump: {status}");
+    Ok(Operation {
+        server: COMPUTE_SERVER_COUNT,
+        start_ns,
+        end_ns,
+        request: Request::Scan { range: ALL_KEYS, is_reverse: false, page_limit: u32::MAX },
+        outcome: Outcome::Entries(parse_dump(&fs::read(path)?, namespace)?),
+    })
+}
+
 /// Returns the entries of the dump file `bytes`.
-pub fn parse_dump(bytes: &[u8], namespace: Namespace) -> Result<Vec<(Key, ValueId)>> {
+fn parse_dump(bytes: &[u8], namespace: Namespace) -> Result<Vec<(Key, ValueId)>> {
     let mut input = bytes.strip_prefix(HEADER).context("the dump has a wrong header")?;
     let mut entries = Vec::new();
     loop {

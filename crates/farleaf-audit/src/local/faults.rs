@@ -9,7 +9,7 @@ use rustix::process::Signal;
 
 use super::cluster::{COMPUTE_SERVER_COUNT, Cluster, MEMORY_SERVER_COUNT};
 use super::proxy::{Cut, Direction};
-use crate::history::ComputeFault;
+use crate::history::{ComputeFault, Operation};
 use crate::workload::Recorder;
 
 /// Long enough for a write that waits more than 2 s, or applies that late, to be observed.
@@ -19,6 +19,8 @@ const BEYOND_TIMEOUT: Duration = Duration::from_millis(5500);
 /// Long enough for writes that are on their way, which wait for twice the timeout, to fail too.
 const BEYOND_WRITE_TIMEOUT: Duration = Duration::from_millis(10_500);
 const FAULT_GAP: Duration = Duration::from_millis(400);
+/// A dump starts this long before its fault, so that the fault interrupts its scan.
+const DUMP_LEAD_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 enum Action {
@@ -83,6 +85,8 @@ pub struct Injector<'a> {
     pub cluster: &'a mut Cluster,
     pub recorder: &'a Recorder,
     pub compute_faults: Vec<ComputeFault>,
+    /// One dump for each scenario that hits one memory server and nothing else.
+    pub dumps: Vec<Operation>,
 }
 
 impl Injector<'_> {
@@ -100,6 +104,11 @@ impl Injector<'_> {
                 round = generate_round(&mut rng);
             }
             let (faults, fault_duration) = round.remove(0);
+            let mut dump = None;
+            if let [Fault::Memory(..)] = faults[..] {
+                dump = Some(self.cluster.start_dump(self.recorder.namespace, clock)?);
+                thread::sleep(DUMP_LEAD_TIME);
+            }
             let seconds = clock.get_time_ns() as f64 / 1e9;
             eprintln!("{seconds:8.3} s: {faults:?} for {fault_duration:?}");
             for (index, &fault) in faults.iter().enumerate() {
@@ -117,6 +126,9 @@ impl Injector<'_> {
             self.cluster.network.update_routes(|routes| routes.cuts.clear());
             for &fault in &faults {
                 self.end_fault(fault)?;
+            }
+            if let Some(dump) = dump {
+                self.dumps.push(dump.join().unwrap()?);
             }
         }
     }

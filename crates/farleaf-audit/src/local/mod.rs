@@ -9,13 +9,12 @@ mod proxy;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{env, fs, thread};
+use std::{env, thread};
 
 use anyhow::{Result, ensure};
 
 use crate::check::{Promise, Report, check_history};
-use crate::encoding::ALL_KEYS;
-use crate::history::{History, Operation, Outcome, Request};
+use crate::history::{Clock, History};
 use crate::{read_back, workload};
 use cluster::Cluster;
 
@@ -51,18 +50,24 @@ impl Options {
     }
 }
 
-/// Runs an audit, with the log of the servers and the final dump in `directory`.
+/// Runs an audit, with the log of the servers and the latest dump in `directory`.
 pub fn run_audit(options: &Options, directory: &Path) -> Result<(History, Report)> {
     let mut cluster = Cluster::start_pool(options, directory)?;
     let recorder = workload::Recorder::new(&cluster.compute_addresses, &options.workload)?;
-    let mut injector =
-        faults::Injector { cluster: &mut cluster, recorder: &recorder, compute_faults: Vec::new() };
+    let mut injector = faults::Injector {
+        cluster: &mut cluster,
+        recorder: &recorder,
+        compute_faults: Vec::new(),
+        dumps: Vec::new(),
+    };
     let (mut history, result) = recorder
         .record_during(|| injector.inject_faults(options.workload.seed, options.workload.duration));
     history.compute_faults = injector.compute_faults;
+    history.operations.extend(injector.dumps);
+    history.read_back_index = history.operations.len();
     let result = result
         .and_then(|()| read_back::append_scans(&mut history, &cluster.compute_addresses))
-        .and_then(|()| append_dump(&mut history, &cluster, &directory.join("final.dump")))
+        .and_then(|()| append_dump(&mut history, &cluster))
         .and_then(|()| wait_until_settled(&cluster));
     drop(cluster);
     let mut report = check_history(&history);
@@ -73,16 +78,9 @@ pub fn run_audit(options: &Options, directory: &Path) -> Result<(History, Report
 }
 
 /// Appends a dump to `history`, as a scan of all keys.
-fn append_dump(history: &mut History, cluster: &Cluster, path: &Path) -> Result<()> {
-    cluster.run_command(&["dump", &path.to_string_lossy()])?;
-    let time_ns = history.get_end_ns() + 1;
-    history.operations.push(Operation {
-        server: cluster::COMPUTE_SERVER_COUNT,
-        start_ns: time_ns,
-        end_ns: time_ns,
-        request: Request::Scan { range: ALL_KEYS, is_reverse: false, page_limit: u32::MAX },
-        outcome: Outcome::Entries(dump::parse_dump(&fs::read(path)?, history.namespace)?),
-    });
+fn append_dump(history: &mut History, cluster: &Cluster) -> Result<()> {
+    let dump = cluster.start_dump(history.namespace, Clock::start_at(history.get_end_ns() + 1))?;
+    history.operations.push(dump.join().unwrap()?);
     Ok(())
 }
 
