@@ -47,6 +47,17 @@ that a worker which is saturated with reads still writes. [Benchmarks](../docs/b
 Scattered writes gain less, since their commits cannot be combined. Overloaded `churn` completed 1.24M ops/s without
 slices and 1.43M with them, and its lookups had a p99 of 15 ms instead of 729, in one run each.
 
+## A write that waits at every detour
+
+After a failover a write passes several leaves, and waited for a slice at each. Now it waits at the first only. Two runs
+each at 7M ops/s, with a paused memory server, are too few to prove the gain:
+
+| | Writes resume, ms | Longest read, ms |
+| --- | --- | --- |
+| Wait at every leaf | 2,480, 1,910 | 2,142, 1,035 |
+| That, and defer commits for at most 50 ms | 2,445, 1,453 | 1,895, 941 |
+| Wait once (chosen) | 1,376, 1,971 | 1,123, 1,799 |
+
 ## One overloaded holder
 
 Slices do not help a single tail, whose holder takes everything that has arrived into one commit. These are three
