@@ -13,15 +13,17 @@ mod prefetch;
 mod round;
 mod spin;
 mod tasks;
+mod ticket;
 mod time;
 pub mod wire;
 
 pub use control::{Epoch, Incarnation, LeaseId};
 pub use fabric::{Fabric, SeededBug, Traffic};
 pub use handshake::Token;
-pub use link::{Link, LinkError, ReplyData, Ticket};
+pub use link::{Link, LinkError};
 pub use prefetch::prefetch;
 pub use spin::SpinPolicy;
 pub use tasks::{Notify, Spawner, TaskSet};
+pub use ticket::{ReplyData, Ticket};
 pub use time::{Sleep, Timestamp};
 pub use wire::{Address, Region};

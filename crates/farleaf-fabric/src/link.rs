@@ -1,14 +1,8 @@
 //! One connection to a memory server: verbs are batched into frames, and replies come in order.
-//!
-//! The position of a result in the reply is known when its verb is posted, so a verb needs no
-//! completion record of its own. A [`Ticket`] is a frame and a byte range.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::VecDeque;
-use std::ops::Deref;
-use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use crate::buffers::BufferPool;
@@ -17,6 +11,7 @@ use crate::fabric::Traffic;
 use crate::peak::DecayingPeak;
 use crate::round::Round;
 use crate::tasks::Notify;
+use crate::ticket::{Frame, Ticket};
 use crate::time::{Clock, Timestamp};
 use crate::wire::{Address, ReplyHeader, RequestHeader, Verb};
 
@@ -47,7 +42,7 @@ pub(crate) struct LinkShared {
     pub(crate) peak_round_trip: DecayingPeak,
     pub(crate) round: Round,
     request_buffers: BufferPool,
-    reply_buffers: BufferPool,
+    pub(crate) reply_buffers: BufferPool,
 }
 
 impl LinkShared {
@@ -61,27 +56,6 @@ impl LinkShared {
             round,
             request_buffers,
             reply_buffers,
-        }
-    }
-}
-
-struct Frame {
-    shared: Rc<LinkShared>,
-    reply: OnceCell<Result<Vec<u8>, LinkError>>,
-    waiters: RefCell<Vec<Waker>>,
-}
-
-impl Frame {
-    fn complete(&self, reply: Result<Vec<u8>, LinkError>) {
-        self.reply.get_or_init(|| reply);
-        self.waiters.take().into_iter().for_each(Waker::wake);
-    }
-}
-
-impl Drop for Frame {
-    fn drop(&mut self) {
-        if let Some(Ok(reply)) = self.reply.take() {
-            self.shared.reply_buffers.return_buffer(reply);
         }
     }
 }
@@ -181,8 +155,7 @@ impl Link {
     }
 
     fn create_frame(&self, reply_length: Option<usize>) -> PendingFrame {
-        let (reply, waiters) = Default::default();
-        let frame = Rc::new(Frame { shared: self.shared.clone(), reply, waiters });
+        let frame = Frame::new(self.shared.clone());
         if let Some(error) = self.error.get() {
             frame.complete(Err(error.clone()));
         }
@@ -394,73 +367,5 @@ impl Link {
             pending.frame.complete(Err(error.clone()));
         }
         self.failure.notify_all();
-    }
-}
-
-/// The future result of a posted verb. Dropping it does not cancel the verb.
-#[derive(Clone)]
-pub struct Ticket {
-    frame: Rc<Frame>,
-    start: u32,
-    /// `u32::MAX` stands for the whole reply body.
-    length: u32,
-}
-
-impl Ticket {
-    /// Returns the result if its frame has succeeded.
-    #[inline]
-    pub fn get_data(&self) -> Option<&[u8]> {
-        let reply = self.frame.reply.get()?.as_ref().ok()?;
-        let rest = &reply[ReplyHeader::BYTES + self.start as usize..];
-        Some(&rest[..rest.len().min(self.length as usize)])
-    }
-
-    /// Returns whether the frame has succeeded or failed. If not, the waker of `context` is woken
-    /// when it does.
-    #[inline]
-    pub fn poll_completion(&self, context: &mut Context<'_>) -> bool {
-        if self.frame.reply.get().is_some() {
-            return true;
-        }
-        let mut waiters = self.frame.waiters.borrow_mut();
-        if !waiters.last().is_some_and(|waiter| waiter.will_wake(context.waker())) {
-            waiters.push(context.waker().clone());
-        }
-        false
-    }
-}
-
-impl Future for Ticket {
-    type Output = Result<ReplyData, LinkError>;
-
-    #[inline]
-    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        self.poll_completion(context);
-        match self.frame.reply.get() {
-            None => Poll::Pending,
-            Some(Ok(_)) => Poll::Ready(Ok(ReplyData(self.clone()))),
-            Some(Err(error)) => Poll::Ready(Err(error.clone())),
-        }
-    }
-}
-
-/// The result of a verb. It keeps the whole reply frame in memory.
-#[derive(Clone)]
-pub struct ReplyData(Ticket);
-
-impl ReplyData {
-    /// Returns the word at `index`.
-    #[inline]
-    pub fn get_word(&self, index: usize) -> u64 {
-        u64::from_le_bytes(self.as_chunks().0[index])
-    }
-}
-
-impl Deref for ReplyData {
-    type Target = [u8];
-
-    #[inline]
-    fn deref(&self) -> &[u8] {
-        self.0.get_data().expect("ReplyData is created from a successful frame only")
     }
 }
