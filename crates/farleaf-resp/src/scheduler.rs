@@ -10,6 +10,7 @@
 //! - Range operations are few, by the caller's bound, and each is compared with the other pending
 //!   operations. So the cost per operation is at most that bound, whatever the pipeline's length.
 
+mod chains;
 mod combining;
 mod ranges;
 
@@ -22,11 +23,9 @@ use farleaf_fabric::prefetch;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
+use self::chains::ChainLink;
 use self::combining::{Replay, Run};
 use self::ranges::{OrderedKey, PendingRange};
-
-/// The table of chains is purged when it has this many entries and two per pending operation.
-const MIN_PURGED_CHAINS: usize = 256;
 
 /// The position of an operation on its connection. It wraps around.
 pub(crate) type Sequence = u32;
@@ -51,16 +50,6 @@ enum State {
     /// Part of a combined write, which runs under the sequence of its first operation.
     Combined(Box<Request>),
     Finished(OperationResult),
-}
-
-/// The link of a `Get` or a `Write` in the chain of its key.
-#[derive(Clone, Copy, Default)]
-struct ChainLink {
-    key_hash: u64,
-    previous: Option<Sequence>,
-    next: Option<Sequence>,
-    /// The latest write in the chain up to and including this operation.
-    latest_write: Option<Sequence>,
 }
 
 struct Operation {
@@ -166,7 +155,7 @@ impl Scheduler {
             value_length: value_length as u32,
             state: State::Running,
             received_at: now,
-            link: ChainLink { key_hash, ..ChainLink::default() },
+            link: ChainLink::new(key_hash),
             dependents: SmallVec::new(),
         });
         self.unlinked_count += 1;
@@ -308,50 +297,6 @@ impl Scheduler {
         FxBuildHasher.hash_one(key.as_slice())
     }
 
-    /// Appends the unlinked operations to their chains. Only the latest can have blockers there,
-    /// which it collects in `scratch`.
-    #[inline]
-    fn link_operations(&mut self) {
-        let (first_sequence, count) = (self.first_sequence, self.operations.len());
-        if self.chain_ends.len() > MIN_PURGED_CHAINS + 2 * count {
-            self.chain_ends.retain(|_, end| (end.wrapping_sub(first_sequence) as usize) < count);
-        }
-        for index in count - std::mem::take(&mut self.unlinked_count)..count {
-            match self.operations[index].kind {
-                OperationKind::Get => self.link_operation(index, false),
-                OperationKind::Write => self.link_operation(index, true),
-                OperationKind::Scan | OperationKind::DeleteRange => {}
-            }
-        }
-    }
-
-    #[inline]
-    fn link_operation(&mut self, index: usize, is_write: bool) {
-        let (sequence, key_hash) = (self.get_sequence(index), self.operations[index].link.key_hash);
-        // After a wrap-around, the sequence of a popped operation can name a pending one.
-        let previous = self.chain_ends.insert(key_hash, sequence).filter(|previous| {
-            let previous_index = previous.wrapping_sub(self.first_sequence) as usize;
-            previous_index < index && self.operations[previous_index].link.key_hash == key_hash
-        });
-        let mut latest_write = None;
-        if let Some(previous) = previous {
-            let link = &mut self.get_operation_mut(previous).link;
-            link.next = Some(sequence);
-            latest_write = link.latest_write.filter(|&write| self.is_unfinished(write));
-            self.scratch.extend(latest_write);
-        }
-        let mut cursor = previous.filter(|_| is_write);
-        while let Some(read) = cursor
-            && let Some(Operation { kind: OperationKind::Get, link, .. }) =
-                self.find_operation(read)
-        {
-            cursor = link.previous;
-            self.scratch.push(read);
-        }
-        let latest_write = is_write.then_some(sequence).or(latest_write);
-        self.operations[index].link = ChainLink { key_hash, previous, next: None, latest_write };
-    }
-
     /// Indexes an operation on `range`, and collects its blockers in `scratch`.
     fn add_range(&mut self, sequence: Sequence, range: &KeyRange, is_write: bool) {
         let new = PendingRange::new(sequence, range, is_write);
@@ -429,12 +374,6 @@ impl Scheduler {
             State::Waiting { request, .. } => request,
             _ => unreachable!("operation {sequence} is not waiting"),
         }
-    }
-
-    /// Iterates over `first` and the later operations of its chain.
-    fn iterate_chain(&self, first: Sequence) -> impl Iterator<Item = (Sequence, &Operation)> {
-        let find = |sequence| Some((sequence, self.find_operation(sequence)?));
-        std::iter::successors(find(first), move |(_, operation)| find(operation.link.next?))
     }
 
     #[inline]

@@ -4,6 +4,7 @@ use std::ops::{Bound, RangeBounds};
 use farleaf::{Condition, Entries, Write};
 use fastrand::Rng;
 
+use super::chains::MIN_PURGED_CHAINS;
 use super::*;
 
 /// Keys that tie in the prefix of [`OrderedKey`], and keys that do not.
