@@ -19,6 +19,7 @@ mod read;
 mod request;
 mod setup;
 mod slice;
+mod slot_table;
 mod statistics;
 mod tree;
 mod write;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use farleaf_fabric::{Fabric, SeededBug, Timestamp};
 
 use crate::request::{Cause, Completion, Error, Request, Response, Write};
+use crate::slot_table::SlotTable;
 
 const PREFETCH_DISTANCE: usize = 8;
 
@@ -68,9 +69,8 @@ impl PendingRequest {
 
 #[derive(Default)]
 struct State {
-    /// Indexed by [`RequestId`]. Unlike a slab, it can prefetch an element without reading it.
-    requests: Vec<Option<PendingRequest>>,
-    free_indexes: Vec<u32>,
+    /// Indexed by [`RequestId`].
+    requests: SlotTable<PendingRequest>,
     /// Results whose requests are still in `requests`, where they are being prefetched.
     results: Vec<(RequestId, Result<Response, Error>, Option<u32>)>,
     completions: VecDeque<Completion>,
@@ -82,38 +82,17 @@ struct State {
 impl State {
     #[inline]
     fn find(&self, id: RequestId) -> Option<&PendingRequest> {
-        self.requests.get(id.index as usize)?.as_ref().filter(|pending| pending.serial == id.serial)
+        self.requests.get(id.index).filter(|pending| pending.serial == id.serial)
     }
 
     #[inline]
     fn find_mut(&mut self, id: RequestId) -> Option<&mut PendingRequest> {
-        self.requests
-            .get_mut(id.index as usize)?
-            .as_mut()
-            .filter(|pending| pending.serial == id.serial)
-    }
-
-    #[inline]
-    fn prefetch_request(&self, id: RequestId) {
-        self.requests.get(id.index as usize).inspect(|pending| farleaf_fabric::prefetch(*pending));
-    }
-
-    #[inline]
-    fn remove_request(&mut self, id: RequestId) {
-        self.requests[id.index as usize] = None;
-        self.free_indexes.push(id.index);
+        self.requests.get_mut(id.index).filter(|pending| pending.serial == id.serial)
     }
 
     fn list_ids(&self, is_selected: impl Fn(&PendingRequest) -> bool) -> Vec<RequestId> {
-        let requests = self
-            .requests
-            .iter()
-            .enumerate()
-            .filter_map(|(index, pending)| Some((index, pending.as_ref()?)));
-        let selected = requests.filter(|(_, pending)| is_selected(pending));
-        selected
-            .map(|(index, pending)| RequestId { index: index as u32, serial: pending.serial })
-            .collect()
+        let selected = self.requests.iter().filter(|(_, pending)| is_selected(pending));
+        selected.map(|(index, pending)| RequestId { index, serial: pending.serial }).collect()
     }
 }
 
@@ -129,8 +108,7 @@ impl PendingTable {
     }
 
     pub(crate) fn get_request_count(&self) -> usize {
-        let state = self.state.borrow();
-        state.requests.len() - state.free_indexes.len()
+        self.state.borrow().requests.len()
     }
 
     /// Returns the number of requests that were ever added. It wraps around.
@@ -155,13 +133,9 @@ impl PendingTable {
             running_lane: None,
             may_have_applied: false,
         };
-        let index = state.free_indexes.pop().unwrap_or_else(|| {
-            state.requests.push(None);
-            state.requests.len() as u32 - 1
-        });
-        state.requests[index as usize] = Some(pending);
-        if let Some(&index) = state.free_indexes.iter().nth_back(PREFETCH_DISTANCE) {
-            state.prefetch_request(RequestId { index, serial });
+        let index = state.requests.insert(pending);
+        if let Some(&later) = state.requests.iterate_free_indexes().nth(PREFETCH_DISTANCE) {
+            state.requests.prefetch_slot(later);
         }
         RequestId { index, serial }
     }
@@ -169,7 +143,7 @@ impl PendingTable {
     #[inline]
     pub(crate) fn prefetch_requests(&self, ids: &[RequestId]) {
         let state = self.state.borrow();
-        ids.iter().for_each(|&id| state.prefetch_request(id));
+        ids.iter().for_each(|id| state.requests.prefetch_slot(id.index));
     }
 
     /// Hands a request to the current session. Returns `false` if it is no longer pending.
@@ -255,14 +229,14 @@ impl PendingTable {
         let mut remaining = results.drain(..);
         while let Some((id, result, round_trips)) = remaining.next() {
             if let Some(later) = remaining.as_slice().get(PREFETCH_DISTANCE) {
-                state.prefetch_request(later.0);
+                state.requests.prefetch_slot(later.0.index);
             }
             let Some(&mut PendingRequest { tag, started_at, running_lane, .. }) =
                 state.find_mut(id)
             else {
                 continue;
             };
-            state.remove_request(id);
+            *state.requests.free_slot(id.index) = None;
             if let Some(lane) = running_lane {
                 state.running_counts[lane as usize] -= 1;
             }
@@ -302,8 +276,7 @@ impl PendingTable {
             self.state.borrow().list_ids(|pending| now >= pending.get_deadline(self.timeout));
         expired.iter().for_each(|&id| self.fail(id, Cause::Timeout));
         if self.get_request_count() == 0 {
-            let mut state = self.state.borrow_mut();
-            (state.requests, state.free_indexes) = Default::default();
+            self.state.borrow_mut().requests = SlotTable::default();
         }
         !expired.is_empty()
     }
@@ -318,7 +291,7 @@ impl PendingTable {
         }
         let mut state = self.state.borrow_mut();
         state.running_counts = [0; 2];
-        state.requests.iter_mut().flatten().for_each(|pending| pending.running_lane = None);
+        state.requests.values_mut().for_each(|pending| pending.running_lane = None);
         [Lane::Read, Lane::Write].map(|lane| {
             let mut ids = state.list_ids(|pending| Lane::for_request(&pending.request) == lane);
             ids.sort_unstable_by_key(|id| {

@@ -1,49 +1,34 @@
 //! The readers that wait for a read, in one queue per member.
 //!
-//! The queues hold indexes into one table, whose slots are reused in LIFO order. A ring buffer of
-//! whole readers would cycle through the capacity of its largest burst, at three cache misses per
-//! push (journal/read-path.md).
+//! The queues hold indexes into one [`SlotTable`]. A ring buffer of whole readers would cycle
+//! through the capacity of its largest burst, at three cache misses per push (journal/read-path.md).
 
 use std::collections::VecDeque;
 
-use farleaf_fabric::prefetch;
-
 use super::attempt::Attempt;
 use super::reader::Reader;
+use crate::slot_table::SlotTable;
 
 pub(super) type Waiter = (Reader, Attempt);
 
 pub(super) struct ReaderQueues {
-    /// Unlike a slab, it can prefetch a free slot without reading another.
-    slots: Vec<Option<Waiter>>,
-    free_indexes: Vec<u32>,
+    waiters: SlotTable<Waiter>,
     queues: Vec<VecDeque<u32>>,
 }
 
 impl ReaderQueues {
     pub(super) fn new(member_count: usize) -> Self {
-        let queues = vec![VecDeque::new(); member_count];
-        Self { slots: Vec::new(), free_indexes: Vec::new(), queues }
-    }
-
-    #[inline(always)]
-    fn store_waiter(&mut self, waiter: Waiter) -> u32 {
-        let index = self.free_indexes.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            self.slots.len() as u32 - 1
-        });
-        self.slots[index as usize] = Some(waiter);
-        index
+        Self { waiters: SlotTable::default(), queues: vec![VecDeque::new(); member_count] }
     }
 
     #[inline(always)]
     pub(super) fn push_back(&mut self, member: usize, waiter: Waiter) {
-        let index = self.store_waiter(waiter);
+        let index = self.waiters.insert(waiter);
         self.queues[member].push_back(index);
     }
 
     pub(super) fn push_front(&mut self, member: usize, waiter: Waiter) {
-        let index = self.store_waiter(waiter);
+        let index = self.waiters.insert(waiter);
         self.queues[member].push_front(index);
     }
 
@@ -51,29 +36,28 @@ impl ReaderQueues {
     #[inline(always)]
     pub(super) fn pop_front(&mut self, member: usize) -> &mut Option<Waiter> {
         let index = self.queues[member].pop_front().expect("the queue of member has a waiter");
-        self.free_indexes.push(index);
-        &mut self.slots[index as usize]
+        self.waiters.free_slot(index)
     }
 
     #[inline(always)]
     pub(super) fn get_waiter(&self, member: usize, position: usize) -> Option<&Waiter> {
-        self.slots[*self.queues[member].get(position)? as usize].as_ref()
+        self.waiters.get(*self.queues[member].get(position)?)
     }
 
     #[inline(always)]
     pub(super) fn get_front_mut(&mut self, member: usize) -> Option<&mut Waiter> {
-        self.slots[*self.queues[member].front()? as usize].as_mut()
+        self.waiters.get_mut(*self.queues[member].front()?)
     }
 
     #[inline(always)]
     pub(super) fn prefetch_waiter(&self, member: usize, position: usize) {
-        self.queues[member].get(position).inspect(|&&index| prefetch(&self.slots[index as usize]));
+        self.queues[member].get(position).inspect(|&&index| self.waiters.prefetch_slot(index));
     }
 
     /// Prefetches the slots of the next `count` pushes.
     #[inline]
     pub(super) fn prefetch_free_slots(&self, count: usize) {
-        let indexes = self.free_indexes.iter().rev().take(count);
-        indexes.for_each(|&index| prefetch(&self.slots[index as usize]));
+        let indexes = self.waiters.iterate_free_indexes().take(count);
+        indexes.for_each(|&index| self.waiters.prefetch_slot(index));
     }
 }
