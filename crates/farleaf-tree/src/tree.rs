@@ -68,7 +68,6 @@ impl Tree {
             slice: Slice::new(session.fabric.clone()),
             reads: ReadState::new(session.get_member_count()),
             session,
-
             held: HeldNodes::default(),
             posts: PostQueue::default(),
             delegation: Delegation::default(),

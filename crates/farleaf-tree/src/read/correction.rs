@@ -2,19 +2,13 @@
 
 use std::cmp::Ordering;
 use std::ops::Range;
-use std::rc::Rc;
-use std::time::Duration;
-
-use farleaf_pool::wait_for_reply;
 
 use super::attempt::{Attempt, Reply, View};
 use super::guess::{Demand, ESTIMATE_MARGIN, Guess, GuessKind, UNKNOWN_BOTTOM};
-use super::reader::{Job, Reader, Step};
+use super::reader::{Reader, Step};
 use super::window::{ALL_UNITS, Search};
-use crate::format::block::Block;
 use crate::format::node::{Child, Route};
 use crate::key::{Probe, interpolate};
-use crate::request::Bytes;
 use crate::tree::Tree;
 
 /// A reader asks the holder of the lock when its misses add up to this. That ends the chase of a leaf
@@ -27,7 +21,6 @@ const REROUTING_WEIGHT: u32 = 6;
 /// A reader stays on a chain of abandoned leaves only while its other misses weigh less than this. They
 /// add up over the whole chain, so one that is misled in a cycle still asks the holder.
 const MAX_DETOUR_WEIGHT: u32 = 16;
-const MIN_HOLDER_TIMEOUT: Duration = Duration::from_millis(10);
 /// After this many partial reads of one leaf, a reader reads all of it.
 const MAX_LEAF_MISS_COUNT: u32 = 2;
 /// Blocks added to a read that was just beside the probe.
@@ -194,65 +187,6 @@ impl Tree {
             (units, needs_link),
             attempt.is_via_link,
         )
-    }
-
-    /// Returns whether `leaf`, whose high fence is `high`, is neither locked nor posted. Its chain then
-    /// does not grow, and a request to a holder would only follow the same links more slowly.
-    async fn check_abandoned(
-        self: &Rc<Self>,
-        high: &[u8],
-        leaf: Child,
-        round_trips: &mut u32,
-    ) -> bool {
-        *round_trips += 1;
-        wait_for_reply(self.session.read_lock_word(leaf.pointer.node)).await.get_word(0) == 0
-            && !Probe::at(high)
-                .is_after(&self.refresh_route(Probe::below(high), round_trips).await.high)
-    }
-
-    pub(super) async fn ask_holder(
-        self: Rc<Self>,
-        mut reader: Reader,
-        link: Option<Box<(Bytes, Child)>>,
-    ) {
-        self.fabric.count_event("read_sent_to_holder");
-        let started_at = self.fabric.get_time();
-        // The holder may be waiting for a shard copy or have failed. Its leaves then stand still, and
-        // the reader can catch up. The timeout doubles with each request, so a slow holder is heard.
-        let timeout =
-            MIN_HOLDER_TIMEOUT + self.fabric.get_round_trip() * reader.progress.round_trips;
-        let request = self.read_from_holder(reader.job.get_probe());
-        let mut round_trips = 0;
-        if let Some((low, left)) = link.as_deref()
-            && self.check_abandoned(low, *left, &mut round_trips).await
-        {
-            self.fabric.count_event("read_followed_abandoned_chain");
-            reader.progress.round_trips += round_trips;
-            reader.progress.miss_weight -= std::mem::take(&mut reader.progress.link_weight);
-            let attempt = self.post_attempt(Guess::for_whole_leaf(*left), Demand::One, false);
-            return self.take_step(reader, Step::Wait(attempt));
-        }
-        let bytes = self.fabric.run_with_timeout(timeout, request).await;
-        let elapsed = self.fabric.get_time() - started_at;
-        reader.progress.round_trips +=
-            elapsed.div_duration_f32(self.fabric.get_round_trip()) as u32;
-        let Some(bytes) = bytes else {
-            self.fabric.count_event("holder_read_timed_out");
-            (reader.progress.miss_weight, reader.progress.link_weight) = (0, 0);
-            let is_pending =
-                reader.job.get_request_id().is_none_or(|id| self.worker.pending.is_pending(id));
-            return self
-                .take_step(reader, if is_pending { Step::ReadParent } else { Step::Finish });
-        };
-        let block = Block::parse(&bytes).expect("the holder sends a valid block");
-        let step = match &mut reader.job {
-            Job::Lookup(lookup) => {
-                let value = block.find_value(&lookup.key);
-                self.answer_lookup(lookup, reader.progress, value)
-            }
-            Job::Scan(scan) => self.advance_scan_by_block(scan, &mut reader.progress, &block),
-        };
-        self.take_step(reader, step);
     }
 }
 

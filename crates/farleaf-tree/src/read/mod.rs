@@ -6,13 +6,15 @@
 //! | `guess`, `tail` | Which units of which leaf to read |
 //! | `attempt` | A posted read of a leaf, and what it says about a probe |
 //! | `lookup`, `scan`, `page` | Answering from a block that covers the probe |
-//! | `correction` | The next read when no block did |
+//! | `correction`, `holder` | The next read when no block did, and the fallback after many misses |
+//! | `descent`, `preload` | Reads of inner nodes, which fill the cache |
 
 mod attempt;
 mod correction;
 mod descent;
 mod fences;
 mod guess;
+mod holder;
 mod lookup;
 mod overflow;
 mod page;

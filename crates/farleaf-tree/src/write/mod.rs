@@ -5,6 +5,18 @@
 //!
 //! Locks are taken one at a time, except that a new node stays locked while its parent is locked,
 //! and that an allocation table may be locked last.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `operation`, `dispatch` | A single-key write, and its route to a leaf or to the holder of that |
+//! | `delegation`, `peer`, `message`, `hints`, `handoff` | The exchange with the holders of hot leaves |
+//! | `acquire`, `held` | Taking a lock, and passing it among the tasks of a worker |
+//! | `leaf`, `apply`, `budget`, `run`, `overflow` | Applying the queue of a leaf to its local copy |
+//! | `commit`, `post` | Writing a node to its replicas, and splitting it |
+//! | `load` | Loads |
+//! | `range_queue`, `range_walk`, `range_delete` | Range deletes: by request, by parent and by leaf |
+//! | `compaction`, `merge` | Which nodes to merge, and how |
+//! | `repair` | The unfinished work of failed workers |
 
 mod acquire;
 mod apply;
@@ -26,5 +38,6 @@ mod peer;
 pub(crate) mod post;
 mod range_delete;
 pub(crate) mod range_queue;
+mod range_walk;
 mod repair;
 mod run;

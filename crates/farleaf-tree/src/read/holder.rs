@@ -1,0 +1,78 @@
+//! The fallback of a reader with too many misses: it asks the holder of the lock for its block.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_pool::wait_for_reply;
+
+use super::guess::{Demand, Guess};
+use super::reader::{Job, Reader, Step};
+use crate::format::block::Block;
+use crate::format::node::Child;
+use crate::key::Probe;
+use crate::request::Bytes;
+use crate::tree::Tree;
+
+const MIN_HOLDER_TIMEOUT: Duration = Duration::from_millis(10);
+
+impl Tree {
+    /// Runs [`Step::AskHolder`].
+    pub(super) async fn ask_holder(
+        self: Rc<Self>,
+        mut reader: Reader,
+        link: Option<Box<(Bytes, Child)>>,
+    ) {
+        self.fabric.count_event("read_sent_to_holder");
+        let started_at = self.fabric.get_time();
+        // The holder may be waiting for a shard copy or have failed. Its leaves then stand still, and
+        // the reader can catch up. The timeout doubles with each request, so a slow holder is heard.
+        let timeout =
+            MIN_HOLDER_TIMEOUT + self.fabric.get_round_trip() * reader.progress.round_trips;
+        let request = self.read_from_holder(reader.job.get_probe());
+        let mut round_trips = 0;
+        if let Some((low, left)) = link.as_deref()
+            && self.check_abandoned(low, *left, &mut round_trips).await
+        {
+            self.fabric.count_event("read_followed_abandoned_chain");
+            reader.progress.round_trips += round_trips;
+            reader.progress.miss_weight -= std::mem::take(&mut reader.progress.link_weight);
+            let attempt = self.post_attempt(Guess::for_whole_leaf(*left), Demand::One, false);
+            return self.take_step(reader, Step::Wait(attempt));
+        }
+        let bytes = self.fabric.run_with_timeout(timeout, request).await;
+        let elapsed = self.fabric.get_time() - started_at;
+        reader.progress.round_trips +=
+            elapsed.div_duration_f32(self.fabric.get_round_trip()) as u32;
+        let Some(bytes) = bytes else {
+            self.fabric.count_event("holder_read_timed_out");
+            (reader.progress.miss_weight, reader.progress.link_weight) = (0, 0);
+            let is_pending =
+                reader.job.get_request_id().is_none_or(|id| self.worker.pending.is_pending(id));
+            return self
+                .take_step(reader, if is_pending { Step::ReadParent } else { Step::Finish });
+        };
+        let block = Block::parse(&bytes).expect("the holder sends a valid block");
+        let step = match &mut reader.job {
+            Job::Lookup(lookup) => {
+                let value = block.find_value(&lookup.key);
+                self.answer_lookup(lookup, reader.progress, value)
+            }
+            Job::Scan(scan) => self.advance_scan_by_block(scan, &mut reader.progress, &block),
+        };
+        self.take_step(reader, step);
+    }
+
+    /// Returns whether `leaf`, whose high fence is `high`, is neither locked nor posted. Its chain then
+    /// does not grow, and a request to a holder would only follow the same links more slowly.
+    async fn check_abandoned(
+        self: &Rc<Self>,
+        high: &[u8],
+        leaf: Child,
+        round_trips: &mut u32,
+    ) -> bool {
+        *round_trips += 1;
+        wait_for_reply(self.session.read_lock_word(leaf.pointer.node)).await.get_word(0) == 0
+            && !Probe::at(high)
+                .is_after(&self.refresh_route(Probe::below(high), round_trips).await.high)
+    }
+}
