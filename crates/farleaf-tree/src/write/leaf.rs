@@ -219,6 +219,7 @@ impl Tree {
     /// is full.
     async fn commit_batch(self: &Rc<Self>, guard: &mut Guard, batch: &mut Vec<Operation>) -> bool {
         batch.retain(|operation| self.set_may_apply(operation, operation.is_write()));
+        // The loop below replaces each of these answers.
         let (mut changes, mut answers) = (Changes::default(), vec![Answer::NeedsLock; batch.len()]);
         let initial_count = guard.node.entries.len();
         let order = order_by_key(batch);
@@ -276,6 +277,7 @@ impl Tree {
 
 /// Returns the indexes of `batch` in about the order of their keys, each after its sort key. The keys
 /// of different senders interleave, and in order of arrival each insert would shift those after it.
+/// The sort is stable, so the operations on one key keep their order.
 fn order_by_key(batch: &[Operation]) -> SmallVec<[(u64, usize); 8]> {
     let keys = || batch.iter().map(|operation| operation.action.get_probe().key);
     let first_key = keys().next().unwrap_or_default();
