@@ -69,6 +69,34 @@ Left as it is:
 - A read is a state machine over several files, which is harder to follow than one `async` function. It
   saves a task per read ([read-path.md](read-path.md)).
 
+## Third review: the changes since 0.2.0
+
+It read the changes to the tree, the pool, the fabric, the servers, the library, the command line and the audit, and
+those to the benchmark except its measures of faults. It found one wrong answer.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| `bulk_delete` with an upper bound of 257 bytes deleted keys, and then returned `KeyTooLarge`, which means "not applied". | The range was cut at fences before it was validated, so only its last part was refused. | An invalid range gets no fences. `a_bulk_delete_with_too_long_a_bound_deletes_nothing` fails without that. |
+| A leaf without a backup could stay locked for a whole session. | Its task checked the shard only before it took the lock. A read could start the task, and a write join its queue afterwards. | The task unlocks the leaf ([progress.md](progress.md)). |
+
+For compatibility, one pool ran with memory servers and compute servers of both versions, and one memory server was
+killed. The audit found no violation in 15 s and 270,000 operations, and the dumps of the two versions were equal.
+
+- The pending requests and the waiting readers each had a table with LIFO slots. They share `SlotTable`.
+- `write/range_delete.rs` both walked the parents and emptied the leaves. The walk is in `write/range_walk.rs`.
+- The fallback of a reader to the holder left `read/correction.rs` for `read/holder.rs`, tickets left `link.rs` for
+  `ticket.rs`, and the chains of keys left the RESP scheduler for `scheduler/chains.rs`.
+- Over 1,000 seeds, the simulator printed the same count of every event before and after these changes. They were not
+  timed. There is no new `unsafe` block, and no public function is without a caller.
+
+Left as it is, from reading only:
+
+- A request for fences is not a pending request, so `max_pending` does not bound their tasks. A scan or a bulk delete
+  has one request at a time.
+- `acquire_node` retries for as long as a frozen node cannot be absorbed, in a full pool or beside a shard without a
+  backup. A load or a range delete times out for its caller, but its task goes on, with a backoff and without a lock,
+  and later range deletes of that range wait for it.
+
 ## Open
 
 The stalls and the unbounded waits that were listed here are in [progress.md](progress.md).
