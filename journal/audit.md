@@ -15,25 +15,33 @@ deletes, keys up to 256 bytes, values up to 64 KiB, and paged scans in both dire
 16 commands on one key, private or contended, make the server combine writes. All clients also delete
 overlapping ranges of keys that are inserted once, so the counts of those deletes have a known sum. The faults are
 kills with an empty restart, pauses, and cuts in either or both directions, of 4 compute and 5 memory
-servers, alone and in pairs. A cut delivers the held bytes when it ends.
+servers, alone and in pairs. A cut delivers the held bytes when it ends. On one machine, each scenario that hits
+one memory server alone starts 0.1 s after a `farleaf dump`, which must succeed and is checked as a scan.
 
 ## Runs
 
-The final commit is 4882dc1. Each run on one machine had 8 cores of its own for 240 s, even seeds with
+The final commit is a8881b5 (0.3.0). The runs on one machine had 10 cores for 240 s each, even seeds with
 `--torn-reads`.
 
-| Run on 4882dc1 | Fault scenarios | Acknowledged writes | Unknown | Not applied | Longest write during a compute fault | Violations |
+| Run on a8881b5 | Fault scenarios | Acknowledged writes | Unknown | Not applied | Longest write during a compute fault | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
-| Seed 31 | 61 | 1,572,925 | 1,477 | 537 | 1,458 ms | 0 |
-| Seed 32 | 46 | 1,271,302 | 1,212 | 474 | 1,533 ms | 0 |
-| Seed 33 | 59 | 1,581,320 | 1,638 | 618 | 1,178 ms | 0 |
-| Seed 34 | 46 | 1,054,234 | 1,174 | 335 | 1,232 ms | 0 |
-| Ten machines, 330 s | 15 | 502,084 | 316 | 263 | 1,569 ms | 0 |
+| Seed 51 | 66 | 1,803,887 | 1,662 | 513 | 1,147 ms | 0 |
+| Seed 52 | 54 | 1,888,472 | 1,429 | 375 | 1,073 ms | 0 |
+| Seed 53 | 61 | 1,606,018 | 1,792 | 529 | 1,102 ms | 0 |
+| Seed 54 | 56 | 1,612,368 | 1,415 | 389 | 1,074 ms | 0 |
+| Seed 55 | 51 | 1,157,083 | 1,385 | 369 | 1,097 ms | 0 |
+| Ten machines, 340 s | 17 | 964,437 | 449 | 363 | 1,100 ms | 0 |
+| Ten machines, 220 s, 96 connections | 21 | 875,131 | 1,353 | 63 | 1,252 ms | 0 |
+| Seed 50, 120 s, mixed with 0.2.0 | 34 | 911,471 | 766 | 203 | 1,446 ms | 0 |
 
-The ten machines were 5 memory servers, 4 compute servers and the recorder, with a token, a password and
-400 MiB in use. Servers of each kind were paused, cut off in each direction and in both, killed, and restarted
-empty. One link was cut, and two members for 11 s. At the end `add --replace` moved a member to an eleventh
-machine, and `check` was clean.
+The ten machines were 5 memory servers, 4 compute servers and the recorder, with a token, a password and up to
+250 MiB in use. In the first run, servers of each kind were paused, cut off in each direction and in both, killed, and
+restarted empty. One link was cut, two members were cut off for 11 s, and a memory server was killed beside a paused
+compute server. At the end `add --replace` moved a member to an eleventh machine while a compute server was killed.
+The second run drew such single faults at random, 3 to 9 s apart. `check` was clean after each. The second history
+needed [a faster search](#mistakes-in-the-audit), and was read back from a restored dump of its pool.
+
+In the mixed run, the memory servers and two of the compute servers were those of 0.2.0.
 
 | Earlier commit | One machine | Ten machines |
 | --- | --- | --- |
@@ -41,15 +49,19 @@ machine, and `check` was clean.
 | 40efad1 | 4 runs of 120 s, 2.8 million writes, no violation | 507,000 writes, no violation |
 | c35ecae | 4 runs, 6.4 million writes, no violation | 527,000 writes. **One pipeline took 2,003 ms**, see below. |
 | c35ecae with the three fixes below | 4 runs, 5.9 million writes, no violation | 603,000 writes, no violation |
+| 4882dc1 | 4 runs, 5.5 million writes, no violation | 502,000 writes, no violation |
 
 | Simulator | Seeds | Failures |
 | --- | --- | --- |
 | c35ecae | 300,000 from 1,000,000 | 5: 1041985, 1130353, 1183790, 1191179, 1293826 |
 | 4882dc1 | 830,000: 15,000 from 1,180,000, 240,000 from 2,000,000, 320,000 from 3,000,000, 255,000 from 4,000,000 | 3, all of progress: 1183790, 2234507, 3304218 |
+| a8881b5 | 1,282,000: 108,000 from 0, and the rest in blocks from 50,300,000 and from 61,100,000 | 1, of progress: 64476 |
+| a8881b5 | The 10 seeds that had failed most recently | 5 still fail: 10102454, 41114366, 42812322, 43415715, 43904139. These pass: 1183790, 2234507, 3304218, 20714437, 43304666. |
 
-On 4882dc1, a seed has 1,380 acknowledged operations, 10.9 unknown outcomes and 3.4 faults on average
-(225,000 seeds). Those seeds reached 59 of the 63 coverage marks. Scripted tests reach the other four:
-`check_round_repeated`, `configuration_damaged`, `eviction_refused` and `freeze_split_node`.
+On a8881b5, a seed has 1,387 acknowledged operations, 10.8 unknown outcomes and 3.4 faults on average. The seeds
+reached 71 of the 75 coverage marks. The other four have scripted tests: `change_awaits_backlog`,
+`check_round_repeated`, `configuration_damaged` and `eviction_refused`. A replayed seed that passes proves little,
+since any change of timing makes it another run.
 
 `farleaf chaos --rate 125k --duration 15min` on 4882dc1 and 8 cores completed 108 million operations through
 179 faults, with no violation. Locks were free within 1,145 ms. After one memory fault, the longest read took
@@ -58,46 +70,65 @@ On 4882dc1, a seed has 1,380 acknowledged operations, 10.9 unknown outcomes and 
 ## Promises and evidence
 
 Each name is a `Promise` of the checker, and has a test with a seeded violation. The evidence is the sum of the
-five runs on 4882dc1.
+seven runs of a8881b5 alone.
 
 | Promise | Check | Evidence |
 | --- | --- | --- |
-| An acknowledged write survives the loss of one memory server. | `Durability`: all keys are read through every compute server, and on one machine from a dump. | 3.8 million keys |
-| Single-key operations are linearizable, and reads are never stale, also during re-replication and moves. | `Linearizability` | 6.0 million writes, 2.7 million lookups |
-| An operation on a crashed server applies whole, and once or never. | `Linearizability`, `NoTornValue` | 5,817 unknown outcomes, 1,065 operations without a reply |
-| A write that is not applied never will be. | `NoUnappliedValue` | 2,227 refused operations, and every failed condition |
-| A scan is ordered, has no duplicate or torn value, and misses no key. | `ScanOrder`, `NoTornValue`, `ScanContents` | 272,000 scans |
-| Locks are free within 2 s. | `LockBound`: no write at another server waits longer, or fails later. | 97 compute faults, at most 1,569 ms |
-| A server that is cut off is fenced. An unknown outcome is settled within 2 s. | `Fencing`: it acknowledges no write, and no unknown write applies later. | The same faults, with held frames delivered after 3.5 s |
+| An acknowledged write survives the loss of one memory server. | `Durability`: all keys are read through every compute server, and on one machine from a dump. | 6.2 million keys |
+| Single-key operations are linearizable, and reads are never stale, also during re-replication and moves. | `Linearizability` | 9.9 million writes, 4.5 million lookups |
+| An operation on a crashed server applies whole, and once or never. | `Linearizability`, `NoTornValue` | 9,485 unknown outcomes, 1,259 operations without a reply |
+| A write that is not applied never will be. | `NoUnappliedValue` | 2,601 refused operations, and every failed condition |
+| A scan is ordered, has no duplicate or torn value, and misses no key. | `ScanOrder`, `NoTornValue`, `ScanContents` | 451,000 scans |
+| A dump of a pool in use has the guarantee of a scan. | The same checks | 75 dumps, each started just before a memory fault |
+| Locks are free within 2 s. | `LockBound`: no write at another server waits longer, or fails later. | 141 compute faults, at most 1,252 ms |
+| A server that is cut off is fenced. An unknown outcome is settled within 2 s. | `Fencing`: it acknowledges no write, and no unknown write applies later. | The same faults, with held frames delivered after 3.5 s. **The simulator breaks the 2 s** in [seed 41114366](#open-on-a8881b5). |
 | A write that timed out cannot overwrite a later write. | `Fencing` | Two members silent for more than twice the timeout. Writes that time out with an unknown outcome were not counted, and may not have occurred. |
 | Commands of a pipeline on one key take effect in order, and combined ones get the replies that they would get alone. | `PipelineOrder`, and `Linearizability` on contended keys | 7% of the pipelines |
-| `DELRANGE` returns the number of keys deleted, also when overlapping ones are combined. | `DeletedCount` | 309,000 range deletes, and 10,411 segments with an exact sum |
+| `DELRANGE` returns the number of keys deleted, also when overlapping ones are combined. | `DeletedCount` | 511,000 range deletes, and 14,401 segments with an exact sum |
 | Replies and error codes are the documented ones. | `ValidReply` | Every reply |
-| Servers rejoin by themselves, two silent members only stop the pool, and no lock, leak or unfinished split remains. | `Recovery`: `status` after each fault, and `check` at the end | 227 scenarios |
+| Servers rejoin by themselves, two silent members only stop the pool, and no lock, leak or unfinished split remains. | `Recovery`: `status` after each fault, and `check` at the end | 288 scenarios on one machine |
 
-Checked by hand on 4882dc1:
+Checked by hand on a8881b5, against a model of the contents, with keys of 0 to 256 bytes and values up to 64 KiB:
 
 | Promise | Evidence |
 | --- | --- |
-| Reads continue while shards move. | During `add --replace` on ten machines, one client's longest lookup took 60 ms, and another's longest write 600 ms. |
-| A silent memory server is evicted after 0.5 s. | That client's longest lookup took 528 to 583 ms after a pause or a cut, and at most 61 ms after a kill of the process alone. |
-| Memory servers of 0.1.0 keep running through the upgrade. | Compute servers of 0.1.0 were killed under load. The new ones verified their histories, wrote through the restart of a memory server, rewrote all 63,640 keys with `IFEQ`, and deleted them. `check` was clean after each step. |
-| A dump of 0.1.0 is restored. | Into the old pool and into a new one, with equal scans. A new dump had the same bytes. |
+| Pools and dumps of 0.1.0 and 0.2.0 open. | For each, 191,676 entries: equal scans in both directions, a clean `check`, a new dump with the same bytes, and restores in both directions. The new compute server rewrote every key with `IFEQ` after the restart of an old memory server, and the old binary read the result. |
+| 0.2.0 is upgraded one process at a time. | 3 compute and 5 memory servers were replaced in 19 s under the recorder: 551,513 writes, no violation. |
+| Parallel `scan` and `dump` are ordered and complete. | 391,842 uneven keys, 1 to 8 threads, both directions. 12 scans beside splits and merges, and 9 dumps. Two in three ran with the restart or the pause of a memory server. Limits gave the exact prefix. |
+| Parallel `delete` (`bulk_delete`) removes exactly its range, and counts it. | 9 ranges, 6 of them with such a fault. Seven counts were exact. Two deletes reported an unknown outcome, and a repetition finished them. A bound of 257 bytes was refused with nothing deleted. |
+| `restore` (`bulk_load`) can be repeated. | 3 of 9 were interrupted by the restart of a memory server, and said so. Each final dump had the original bytes. |
+| On one machine, overload alone evicts nobody. | 200 connections with 1,000 pending writes each, for 12 s: the epoch stayed 1, and another client's write and lookup took at most 0.6 s together. |
+| A backlog defers a readmission by up to 40 s, and never the copies. | Under that load, redundancy was back at the first look, 0.5 s after a restart, and the member after 42.3 s. 2,024 writes were each visible at the other compute server. |
+| A connection that does not read takes bounded memory. | With 5,000 unread lookups of 64 KiB, the peak resident size was 371 MiB, against 945 MiB in 0.2.0. That is far above the 64 MiB of values and 16 MiB of replies that the limits count. With 100 or 400 such connections, one thread took 2.0 to 2.7 GiB, about as in 0.2.0. |
+| Commands of a pipeline on overlapping keys or ranges take effect in order. | 60,000 pipelined `SET`, `MGET`, `EXISTS`, `DEL`, `RANGE` and `DELRANGE` commands on 60 keys got the replies of a serial run. |
+| A full pool refuses growth, and reads and deletes go on. | It held exactly the 11,772 acknowledged of 40,000 writes, also after the restart of a member. The others got `OOM`. After `delete --all` it took a write again. |
+| Lost data is never reported as absent. | With three of four members killed, a lookup got `TRYAGAIN`. |
+| `bench --fault` injects and reports each fault. | All five kinds at 150,000 operations per second, with no wrong answer and a clean `check`. Reads stalled for 559 ms at the pause of a memory server, and writes for 1,029 ms at that of a compute server. |
+| Limits and endpoints | Keys, values, `MGET` and connections past their limits got errors. `/ready` went to 503 and back, `/metrics` did not show a key that was read, and `SIGTERM` gave exit status 0. |
 
-Checked by hand on 0.1.0 only: the examples of `commands.md`, `operations.md` and `library.md`, the size limits,
-the refusal of a truncated dump and of a second `init`, exit status 0 on `SIGTERM`, that no process
-outlives `up`, and that a lookup fails when two members are lost.
+Checked by hand on 4882dc1 only: during `add --replace` on ten machines, the longest lookup of one client took 60 ms.
+On 0.1.0 only: the examples of `commands.md`, `operations.md` and `library.md`, the refusal of a truncated dump and of
+a second `init`, and that no process outlives `up`.
 
-Not checked from the outside: a full pool, overload, a dump during faults, the library and `bulk_load` under
-faults, commands on several keys, the order of a range command and a write in one pipeline, the connection
-limits, the metrics, version mismatches, and any rate. Locks are seen only through the writes that need them.
+Not checked from the outside: the library other than through the commands, version mismatches, the timeouts of idle
+connections, and any rate, including that of an overloaded cluster. Locks are seen only through the writes that need them.
 
 ## Faults found
 
-The simulator found the three fixed faults, and the recorder none of them. The first 100,000 seeds showed
-only the third, and the lost write took 294,000.
+### Open on a8881b5
 
-### Fixed
+The simulator found all of them. None loses an acknowledged write. The proposed fixes have not been tried.
+
+| Seeds | Fault | Cause | Proposed fix |
+| --- | --- | --- | --- |
+| 41114366 | **A write of a crashed worker takes effect more than 2 s after the crash.** The manual of 0.2.0 promised 2 s, and now names this exception. | Its holder's commit waits 2.36 s for nodes, because the refill waits 2.68 s for the lock of one allocation table. The crash explains only about 1.2 s of that: the lease is rolled back after 1.33 s. For the rest, other tasks take the lock first, also those of the same worker, since each polls it by itself. | Queue the updates of a worker per table, and apply them under one lock. Allocate before a batch is applied, and then drop the operations of ended senders. |
+| 42812322 | An ended lease is not released within 40 s. Its locks were rolled back. | `recover_lease` repairs its 56 intents one after another, at 0.77 s each in a tree with 4 entries per node, no useful cache and a round trip of 5 ms. A new recoverer starts again at the first, and was at the 52nd when the check ended. | Repair them concurrently, as `settle_claims` does. |
+| 64476, 10102454, 43415715, 43904139 | A request loses its lease after the last fault, and correctly reports an unknown outcome. | The simulator sees a healthy pool just before an eviction is chosen, 0.1 to 0.2 s after the fault has healed. So the readmission falls into the final requests. In the first two seeds, it ends a lease 1.05 and 1.13 s after it was chosen: the write outlasts the 1 s for which a planned change waits. The other two are range deletes or loads, and were traced only as far as the readmission. | Wait for pending votes before the final requests. `membership.md` says that a planned change causes no unknown outcome, which holds only for writes that end within that second. |
+
+### Fixed in 0.2.0
+
+The simulator found these three, and the recorder none of them. The first 100,000 seeds showed
+only the third, and the lost write took 294,000.
 
 | Seed | Fault | Cause | Fix |
 | --- | --- | --- | --- |
@@ -107,7 +138,7 @@ only the third, and the lost write took 294,000.
 
 The first two faults are scripts in `regressions.rs`, and the third is one in `fencing.rs`.
 
-### Faults of progress
+### Faults of progress in 0.2.0
 
 None gave a wrong answer. [progress.md](progress.md) has their causes and fixes.
 
@@ -153,3 +184,10 @@ extent now keeps old bytes in its unused nodes. **It is as strict as before for 
   the cause is not Farleaf. Run the audit in the foreground.
 - A release build of the simulator aborts at the first failing seed and does not name it, since that profile has
   `panic = "abort"`. Build it with `CARGO_PROFILE_RELEASE_PANIC=unwind`.
+- The first dumps during a run gave 4,287 false violations. For keys that one connection uses, the checker replaces time
+  with the request order, and so placed each dump after all requests. It now places a dump by its times, and the
+  same history passes.
+- The search does not scale to 96 connections: it had not finished that history after 12 minutes. Two reductions
+  checked it in 7 s. Values that no condition names become one value, and of pending steps with the same effect, only the
+  one that ends first is tried. That search agrees with the committed one on a million random histories of up to 9 steps,
+  half of them invalid. It is not committed.
