@@ -102,7 +102,7 @@ was on ten machines, and was not reproduced. This wait probably explains it.
 | 10603442 | A scan timed out after 5 s of empty leaves. | A page without an entry cannot end, since its caller resumes after the last key. | Its timeout starts again while its cursor advances. |
 | 11606243 | Range deletes took more than 60 s, with 5 entries per node and no cache. | A pass emptied four parents at a time, however small, and each cost a descent. | Up to 64 children at a time: 125 parents took 649 RT instead of 1,011. Left links between the parents: 366 RT. |
 | 14001854 | One range delete took 70 s beside descending inserts. | It followed the leaves of one child leftward, one at a time, and the inserts added them faster. | It takes leaves from both ends in turn, and asks the holder for the first key. See below. |
-| 10102454 | A write lost its lease "after the last fault". | The simulator's. An eviction was chosen after `status` had reported a healthy pool, so the readmission fell into the final requests. | None. The write reported its unknown outcome correctly. |
+| 10102454 | A write lost its lease "after the last fault". | The simulator's. An eviction was chosen after `status` had reported a healthy pool, so the readmission fell into the final requests. | [In the check](#an-eviction-after-the-last-fault). The write reported its unknown outcome correctly. |
 
 The time at which a delete of all keys ended, over four seeds. It began at about 0.1 s, beside 20,000 descending inserts
 from three workers with 16 requests each:
@@ -121,9 +121,24 @@ With these fixes, 1,138,000 seeds from 20,000,000 on e17d409 had one failure: 20
 leaf then split into 500, and emptied those one after another. After 8 leaves it now leaves the rest to its next walk, which reads the parents again:
 250 leaves take 398 RT instead of 1,100. The first shows the same slow, serial commits.
 
+## An eviction after the last fault
+
+In seeds 64476, 10102454, 43415715 and 43904139, an eviction was chosen 170, 131, 105 and 92 ms after a partition of that server had
+healed. `status` does not show a vote, so `wait_for_recovery` had already returned, and the readmission ended a lease during the final
+requests. The check was wrong: that readmission is part of the recovery from the fault.
+
+| Option | Result |
+| --- | --- |
+| Always call `wait_for_recovery` again before the final requests | Rejected in an independent review, as less strict. It would accept an eviction without a fault, and up to 40 s of further configuration changes. Its verbs would also change the end of every seed. |
+| Wait only if the last episode had a `Memory` fault, an eviction was chosen within 500 ms after it healed, and the epoch has risen by exactly one. A second eviction during the wait fails the seed. | Chosen. It posts no verb to decide, so every other seed runs as before: seeds 0 to 1,999 print the same totals and coverage. |
+
+The four seeds pass, and so do seeds 0 to 99,999, of which only 64476 takes the wait. The product is unchanged: a request that outlasts the
+1 s for which a planned change waits still loses its lease.
+
 ## Open
 
-1,022,000 seeds from 40,000,000 on 6bd7f83 had five failures. None is fixed.
+1,022,000 seeds from 40,000,000 on 6bd7f83 had five failures. On 0.3.0, 41114366 and 42812322 still fail, and the
+[audit](audit.md#open-on-a8881b5) has traced both. 43304666 passes without a known fix, so its cause may remain. The last two pass with the check above.
 
 | Seed | Symptom | Cause |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use farleaf_fabric::SeededBug;
+use farleaf_fabric::{SeededBug, Timestamp};
 use farleaf_tree::{Cause, Error};
 use fastrand::Rng;
 
@@ -33,6 +33,9 @@ const EPISODES: &[&[FaultClass]] = &[
 ];
 /// The requests that must succeed after the last fault.
 const FINAL_REQUESTS: usize = 100;
+/// A vote that a `Memory` fault has started can still evict a server this long after the fault has
+/// healed. The status of the pool does not show a vote.
+const MAX_EVICTION_DELAY: Duration = Duration::from_millis(500);
 /// While a fault lasts, a few requests are granted at this interval.
 const TRICKLE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -68,6 +71,8 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
         random,
         burst_size: plan.burst_size,
         fault_count: 0,
+        recovered_epoch: 0,
+        eviction_window: None,
     };
     (0..plan.worker_count).for_each(|_| _ = run.cluster.start_worker());
     if let Some(free_value_count) = plan.free_value_count {
@@ -97,12 +102,25 @@ struct Run {
     random: Rng,
     burst_size: usize,
     fault_count: u64,
+    /// The epoch in which the pool recovered from the last episode.
+    recovered_epoch: u64,
+    /// `None` unless the last episode had a `Memory` fault.
+    eviction_window: Option<EvictionWindow>,
+}
+
+/// The interval after a `Memory` fault has healed in which an eviction is attributed to that fault.
+#[derive(Clone, Copy)]
+struct EvictionWindow {
+    /// `MAX_EVICTION_DELAY` after the fault has healed.
+    deadline: Timestamp,
+    /// The result of `get_eviction_count` when the fault healed.
+    eviction_count: u64,
 }
 
 impl Run {
     fn run_episode(&mut self) {
         let classes = choose(&mut self.random, EPISODES);
-        let mut active = Vec::<(Fault, Injection)>::new();
+        let mut active = Vec::<(Fault, Injection, FaultClass)>::new();
         for &class in classes {
             if self.cluster.get_workers().is_empty() {
                 break;
@@ -111,7 +129,7 @@ impl Run {
             let fault = Fault::generate(class, &self.cluster, &mut self.random);
             let victim_lease = fault.get_victim().and_then(|victim| self.cluster.get_lease(victim));
             let has_survivor = self.cluster.get_workers().len() > 1;
-            active.push((fault, fault.inject(&mut self.cluster)));
+            active.push((fault, fault.inject(&mut self.cluster), class));
             self.fault_count += 1;
             match victim_lease {
                 Some(lease) if classes.len() == 1 && has_survivor && self.random.bool() => {
@@ -133,14 +151,21 @@ impl Run {
             }
         }
         self.random.shuffle(&mut active);
-        for (fault, injection) in active {
+        self.eviction_window = None;
+        for (fault, injection, class) in active {
             fault.heal(&injection, &mut self.cluster);
+            if class == Memory {
+                self.eviction_window = Some(EvictionWindow {
+                    deadline: self.cluster.network.get_time() + MAX_EVICTION_DELAY,
+                    eviction_count: self.get_eviction_count(),
+                });
+            }
             self.run_to_random_verb();
         }
         self.run_for_random_time();
         self.cluster.wait_for_exit(&exiting);
         let earlier_members = self.cluster.get_servers();
-        self.cluster.wait_for_recovery();
+        self.recovered_epoch = self.cluster.wait_for_recovery().epoch;
         for server in earlier_members {
             if !self.cluster.get_servers().contains(&server) {
                 self.cluster.network.kill_server(server);
@@ -175,14 +200,46 @@ impl Run {
         }
     }
 
+    /// Returns how often an eviction was chosen. Several proposers can choose the same one.
+    fn get_eviction_count(&self) -> u64 {
+        self.cluster.network.get_event_count("eviction_chosen")
+    }
+
+    /// Runs for `LOCK_RECOVERY_TIME`, and returns whether an eviction within `eviction_window` is
+    /// the only configuration change since `recovered_epoch`. It posts no verb of its own.
+    fn detect_late_eviction(&mut self) -> bool {
+        let start = self.cluster.network.get_time();
+        let window = self.eviction_window.filter(|window| start < window.deadline);
+        let is_in_window = window.is_some_and(|window| {
+            self.cluster.run_for(window.deadline - start);
+            self.get_eviction_count() > window.eviction_count
+        });
+        self.cluster.run_for(start + LOCK_RECOVERY_TIME - self.cluster.network.get_time());
+        let servers = self.cluster.get_servers().into_iter();
+        let memories = servers.filter_map(|server| self.cluster.network.get_memory(server));
+        let epoch = memories.map(|memory| memory.get_info().epoch.0).max();
+        is_in_window && epoch == Some(self.recovered_epoch + 1)
+    }
+
     /// Requires that the healed pool frees the locks of ended leases and serves every request.
     fn check_liveness(&mut self, timeout: Duration) {
         self.load.budget = 0;
-        self.cluster.run_for(LOCK_RECOVERY_TIME);
+        let has_late_eviction = self.detect_late_eviction();
         let workers = self.cluster.get_workers();
         let live: Vec<_> = workers.iter().filter_map(|&it| self.cluster.get_lease(it)).collect();
         for holder in self.cluster.list_lock_holders() {
             assert!(live.contains(&holder), "{holder:?} holds a lock 2 s after the last fault");
+        }
+        if has_late_eviction {
+            // The readmission ends every lease, and is part of the recovery from the last fault.
+            tracing::info!("waiting for the readmission after a late eviction");
+            let eviction_count = self.get_eviction_count();
+            self.cluster.wait_for_recovery();
+            assert_eq!(
+                self.get_eviction_count(),
+                eviction_count,
+                "progress: a second eviction after the last fault"
+            );
         }
         self.load.run_requests(&mut self.cluster, 0);
         self.load.completions.clear();
