@@ -123,7 +123,7 @@ The simulator found all of them. None loses an acknowledged write. The proposed 
 | --- | --- | --- | --- |
 | 41114366 | **A write of a crashed worker takes effect more than 2 s after the crash.** The manual of 0.2.0 promised 2 s, and now names this exception. | Its holder's commit waits 2.36 s for nodes, because the refill waits 2.68 s for the lock of one allocation table. The crash explains only about 1.2 s of that: the lease is rolled back after 1.33 s. For the rest, other tasks take the lock first, also those of the same worker, since each polls it by itself. | Queue the updates of a worker per table, and apply them under one lock. Allocate before a batch is applied, and then drop the operations of ended senders. |
 | 42812322 | An ended lease is not released within 40 s. Its locks were rolled back. | `recover_lease` repairs its 56 intents one after another, at 0.77 s each in a tree with 4 entries per node, no useful cache and a round trip of 5 ms. A new recoverer starts again at the first, and was at the 52nd when the check ended. | Repair them concurrently, as `settle_claims` does. |
-| 64476, 10102454, 43415715, 43904139 | A request loses its lease after the last fault, and correctly reports an unknown outcome. | The simulator sees a healthy pool just before an eviction is chosen, 0.1 to 0.2 s after the fault has healed. So the readmission falls into the final requests. In the first two seeds, it ends a lease 1.05 and 1.13 s after it was chosen: the write outlasts the 1 s for which a planned change waits. The other two are range deletes or loads, and were traced only as far as the readmission. | Wait for pending votes before the final requests. `membership.md` says that a planned change causes no unknown outcome, which holds only for writes that end within that second. |
+| 64476, 10102454, 43415715, 43904139 | A request loses its lease after the last fault, and correctly reports an unknown outcome. | The simulator sees a healthy pool just before an eviction is chosen, 0.1 to 0.2 s after the fault has healed. So the readmission falls into the final requests. In the first two seeds, it ends a lease 1.05 and 1.13 s after it was chosen: the write outlasts the 1 s for which a planned change waits. The other two are range deletes or loads, and were traced only as far as the readmission. | [Fixed in the simulator](progress.md#an-eviction-after-the-last-fault) since, and `membership.md` is corrected. |
 
 ### Fixed in 0.2.0
 
