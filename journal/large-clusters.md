@@ -61,6 +61,45 @@ These are [ablations](ablations.md) in the simulator, with the median of three s
 | Lazy listings | 100 of 200 workers leave within 2 s, with 12 members. KB/s of each other worker. | 116 | 160 |
 | One copy per member | 3 million entries, 12 members, 10 ms. Time from a kill until two copies exist. | 1.04 s | 1.19 |
 
+## Earlier commits were faster
+
+These runs were on other virtual machines of the same size, so they are no direct comparison, and **a regression is neither shown
+nor excluded**. The transport limit of 12 memory machines fell by a tenth, and the rate at which they saturate by more. Each
+figure is from one run.
+
+| Measure | `0b6eedd`, or `d708db3` on 1,000 machines | `a8881b5` |
+| --- | --- | --- |
+| Transport limit of 12 memory machines | 3.45 GB/s | 3.11 GB/s |
+| Long run on them, and insert p99 | 3.5M ops/s, 328 ms | 2.6M, 291 ms |
+| Lowest saturated step | 4.5M | 3M |
+| Bytes per operation, round trips per lookup | 682, 1.25 | 734, 1.19 |
+| Long runs on 24 memory machines, and insert p99 | 5.5M, 721 ms | 4M, 319 ms. 5M, 1,720 ms. |
+| 1,000 machines, and insert p99 | 1M for 12 s, 1,507 ms. 2M was saturated, and about 1,000 sessions ended in an unfinished step at 3.2M. | Not measured. A run on 700 [failed](#the-failed-run-on-700-machines). |
+| Load at the loss of a memory machine | 3M, 60% of the limit | 2.2M, 50% |
+| Lowest throughput from 2 s after it until the load stopped | 2.37M in 47 s | 1.11M in 61 s |
+| Failed attempts, and the slowest operation | 5 million, 56 s | 62 million, 172 s |
+| Re-replication | 129 s, three quarters in the first 59 s | 160 s, two fifths in the first 61 s |
+
+Between the two, overloaded workers began to start their backlog in [slices](overload.md), copies got a window, and
+[moves](moves.md) were deferred. These did not make the backlog drain here. The last fault run counted 25 million
+retried lock attempts, 24 million operations that holders declined as stale, and 6 delegated operations per commit against 52
+without a fault. That resembles [the stall above](#the-stall-after-a-failover), but it was not traced. With 96 compute and 8 memory
+machines, 400 million entries and 2M ops/s (commit `4451f0e`), p99 was back 7 s after a memory server was paused, and
+re-replication took 21 s.
+
+### Scaling of `0b6eedd`
+
+Each point is the highest step of 3 s or more within p99 500 ms that had no failed or late write. Steps are
+about 1.4 times apart. The points with 200 compute machines have 3 billion and 500 million entries. The others have 60
+million, and those with 3 and 6 memory machines shared the network with the load of another pool.
+
+![Throughput against the number of compute servers](images/compute-servers.svg)
+
+![Throughput against the number of memory servers](images/memory-servers.svg)
+
+25 compute machines saturated at about 2.5M ops/s, with the links half used. From 50 on, 12 memory machines
+saturated at about 4.5M, and more compute machines only lengthened the round trip: 50 ran 3.2M ops/s at p99 129 ms.
+
 ## Faults of the benchmark
 
 These reported wrong answers that were none:
@@ -71,6 +110,22 @@ These reported wrong answers that were none:
   up only when none succeeds, and names the event time up to which all are complete.
 - Three runs were misconfigured. In one, a time limit killed 8 of 100 loaders, and in one, 2 of 16 processes never
   joined. On 1,000 machines, the final scan ran while overloaded generators were still writing, and was repeated.
+
+Three measurements of `a8881b5` were disturbed. The first steps began 48 s after the launch, when the preloads of 3 billion entries
+had not ended; they take about 55 s. On 24 memory machines the load took 29 s and ran into the measurement of the transport limit, which was
+repeated, and some generators then joined their first step late. And 8 of 96 shares of `check` failed with `no reply` from one memory server
+while all ran at once.
+
+## The failed run on 700 machines
+
+Only 900 of 1,000 machines started for `a8881b5`. 676 generators were scheduled for 1M and 1.5M ops/s on 24 memory machines and 300
+million entries, but the launch reached them 57 s after the start time. So they began with cold caches and all operations of both steps due,
+and two of their machines were lost. Throughput reached 0.96M ops/s and fell below 0.1M within 10 s. About 2,400 sessions ended, 226
+generators gave up, and about 300 were stopped unfinished.
+
+The steps that were recorded had no wrong answer, and 1 million answers could not be judged. **The scan afterwards proves nothing:** it required every
+scheduled write, including those that were never acknowledged, and reported 278 pages that missed one. Two of its 24 shares did not finish. 17 of 24 shares of
+`check` finished, with no problem, 45 locked nodes and 75 unfinished splits. The run was not repeated.
 
 ## Wrong guesses
 
@@ -90,8 +145,8 @@ These reported wrong answers that were none:
 
 ## Open
 
-- **A failover at 60% of the links' limit** leaves a backlog that outlasted 47 s of load: 15 million retried operations,
-  and 5.7 million that holders declined after half of the timeout. It was not traced.
-- **Overload on 1,000 machines ends sessions.** The lease of 1 s does not scale with a round trip of 60 to 250 ms.
+- **A failover at half of the links' limit** leaves a backlog that grows until the load stops. So does an overload without a fault.
+  Retries multiply the bytes per operation by 4 to 8. It was not traced.
+- **Overloaded links end sessions,** with 200 workers too. The lease of 1 s does not scale with the round trip.
 - **A leaf has one holder,** which bounds the rate of the largest depot. Each poll also reads a doorbell per lease, 8 KB with 1,000.
-- **Reads at the newest keys** step left in 14% of all operations, which is the largest avoidable share of the bytes.
+- **Reads at the newest keys** step left in 12% of all operations, which is the largest avoidable share of the bytes.
