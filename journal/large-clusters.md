@@ -121,10 +121,10 @@ while all ran at once.
 Only 900 of 1,000 machines started for `a8881b5`. 676 generators were scheduled for 1M and 1.5M ops/s on 24 memory machines and 300
 million entries, but the launch reached them 57 s after the start time. So they began with cold caches and all operations of both steps due,
 and two of their machines were lost. Throughput reached 0.96M ops/s and fell below 0.1M within 10 s. About 2,400 sessions ended, 226
-generators gave up, and about 300 were stopped unfinished.
+generators gave up, and about half were stopped unfinished.
 
 The steps that were recorded had no wrong answer, and 1 million answers could not be judged. **The scan afterwards proves nothing:** it required every
-scheduled write, including those that were never acknowledged, and reported 278 pages that missed one. Two of its 24 shares did not finish. 17 of 24 shares of
+scheduled write, including those that were never acknowledged, and reported 278 pages that missed one. The 96 recorded examples are all writes of the run, and none of the load. Two of its 24 shares did not finish. 17 of 24 shares of
 `check` finished, with no problem, 45 locked nodes and 75 unfinished splits. The run was not repeated.
 
 ## Wrong guesses
