@@ -8,14 +8,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Notify, Timestamp};
+use farleaf_fabric::{Notify, Timestamp};
 use futures::future::join_all;
 
-use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
+use crate::layout::{GROUP_NODES, NodeId, Pointer};
 use crate::lock::Lock;
 use crate::lock_list::Intent;
-use crate::session::{Patch, Session, wait_for_reply};
+use crate::session::Session;
 use crate::table::{ENTRY_BYTES, GROUP_CAPACITY, NodeState, Table, TableEntry, get_entry_offset};
+use crate::table_update::apply_states;
 
 /// Nodes of each group that only [`Priority::Structure`] may take.
 const RESERVED_NODES: u32 = 4;
@@ -144,13 +145,13 @@ impl Allocator {
     }
 
     /// Claims linked nodes that the next commit unlinks, so that a crash after it leaks nothing.
-    pub async fn claim_linked(&self, pointers: &[Pointer]) {
+    pub async fn claim_linked(self: &Rc<Self>, pointers: &[Pointer]) {
         let state = NodeState::Claimed(self.session.lease.id);
         join_all(group_by_table(pointers, state).into_iter().map(async |(table, changes)| {
             self.open_claims(table, changes.len()).await;
             // An earlier claim of this lease on the same node must not be settled after this one.
             self.write_settlements(table).await;
-            self.session.set_node_states(table, &changes, None).await;
+            self.session.set_node_states(table, changes, None).await;
         }))
         .await;
     }
@@ -158,9 +159,7 @@ impl Allocator {
     /// Frees the nodes that are still allocated under these generations.
     pub async fn free_nodes(&self, pointers: &[Pointer]) {
         let tables = group_by_table(pointers, NodeState::Free);
-        let free = async |(table, changes): (_, Vec<_>)| {
-            self.session.set_node_states(table, &changes, None).await
-        };
+        let free = |(table, changes)| self.session.set_node_states(table, changes, None);
         join_all(tables.into_iter().map(free)).await;
         self.full_until.set(Timestamp(0));
     }
@@ -237,8 +236,8 @@ impl Allocator {
         let table_node = self.find_table(count, reserve).await?;
         self.open_claims(table_node, count).await;
         let state = NodeState::Claimed(self.session.lease.id);
-        let mut pointers = Vec::new();
-        let claim = |table: &mut Table| {
+        let claim = move |table: &mut Table| {
+            let mut pointers = Vec::new();
             let available = (GROUP_CAPACITY - table.get_used_count()).saturating_sub(reserve);
             for node in Table::list_nodes(table_node) {
                 let entry = table.get_entry(node);
@@ -249,8 +248,9 @@ impl Allocator {
                     pointers.push(Pointer { node, generation });
                 }
             }
+            pointers
         };
-        self.session.update_table(table_node, claim).await;
+        let pointers = self.session.update_table(table_node, claim).await;
         self.close_claims(table_node, count - pointers.len());
         let locks = join_all(pointers.into_iter().map(|pointer| self.lock_spare(pointer))).await;
         Some(locks.into_iter().flatten().collect())
@@ -329,20 +329,21 @@ impl Allocator {
 
     /// Writes the queued settlements of `table`. They are taken under its lock, so they reach the
     /// table in the order in which they were queued.
-    async fn write_settlements(&self, table_node: NodeId) {
+    async fn write_settlements(self: &Rc<Self>, table_node: NodeId) {
         let is_idle = |claims: &TableClaims| claims.settlements.is_empty();
         if self.claims.borrow().get(&table_node).is_none_or(is_idle) {
             return;
         }
-        let mut settlements = Vec::new();
-        let settle = |table: &mut Table| {
-            if let Some(claims) = self.claims.borrow_mut().get_mut(&table_node) {
-                settlements = std::mem::take(&mut claims.settlements);
-            }
-            apply_states(table, &settlements, Some(self.session.lease.id));
+        let allocator = self.clone();
+        let settle = move |table: &mut Table| {
+            let take = |claims: &mut TableClaims| std::mem::take(&mut claims.settlements);
+            let mut claims = allocator.claims.borrow_mut();
+            let settlements = claims.get_mut(&table_node).map(take).unwrap_or_default();
+            apply_states(table, &settlements, Some(allocator.session.lease.id));
+            settlements.len()
         };
-        self.session.update_table(table_node, settle).await;
-        self.close_claims(table_node, settlements.len());
+        let settled_count = self.session.update_table(table_node, settle).await;
+        self.close_claims(table_node, settled_count);
     }
 }
 
@@ -355,43 +356,4 @@ fn group_by_table(
         tables.entry(pointer.node.get_table()).or_default().push((pointer, state));
     }
     tables
-}
-
-fn apply_states(table: &mut Table, changes: &[(Pointer, NodeState)], claimant: Option<LeaseId>) {
-    for &(pointer, state) in changes {
-        let entry = table.get_entry(pointer.node);
-        if entry.is_allocated_as(pointer)
-            && claimant.is_none_or(|lease| entry.state == NodeState::Claimed(lease))
-        {
-            table.set_entry(pointer.node, TableEntry { state, ..entry });
-        }
-    }
-}
-
-impl Session {
-    /// Changes the states of the nodes that are allocated under these generations and, if a
-    /// `claimant` is given, claimed by it.
-    pub(crate) async fn set_node_states(
-        self: &Rc<Self>,
-        table_node: NodeId,
-        changes: &[(Pointer, NodeState)],
-        claimant: Option<LeaseId>,
-    ) {
-        self.update_table(table_node, |table| apply_states(table, changes, claimant)).await;
-    }
-
-    async fn update_table(self: &Rc<Self>, table_node: NodeId, update: impl FnOnce(&mut Table)) {
-        self.wait_until_writable(table_node).await;
-        let (lock, image) = self.wait_for_lock(table_node, NODE_BYTES).await;
-        let mut table = Table::decode(&image);
-        update(&mut table);
-        let is_changed = |(new, old): (&u8, &u8)| new != old;
-        if let Some(last) = table.as_bytes().iter().zip(image.iter()).rposition(is_changed) {
-            let patches = [Patch::new(0, &table.as_bytes()[..(last + 1).next_multiple_of(8)])];
-            wait_for_reply(self.replicate(&lock, patches)).await;
-            let published = self.publish(&lock, patches);
-            drop(lock);
-            wait_for_reply(published).await;
-        }
-    }
 }

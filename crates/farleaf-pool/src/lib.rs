@@ -14,6 +14,7 @@ mod recovery;
 mod scratch;
 mod session;
 pub mod table;
+mod table_update;
 
 pub use allocator::{Allocator, PoolFull, Priority, SpareNode};
 pub use directory::Directory;

@@ -31,6 +31,7 @@ const SETTLEMENT_TURN: Duration = Duration::from_millis(500);
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
 const FIRST_LIST_READ_WORDS: usize = 128;
 const ROLLBACK_CONCURRENCY: usize = 256;
+/// Bound on the nodes of one lease that are repaired at a time. Each repair takes locks.
 const REPAIR_CONCURRENCY: usize = 64;
 
 /// What recovery needs from the data structure in the nodes.
@@ -121,15 +122,19 @@ impl Session {
         self.fabric.sleep(SETTLEMENT_TURN * turn as u32).await;
         if !self.check_stage(id, RecoveryStage::Settled).await {
             let (slots, records) = self.read_lock_lists(id).await;
-            for record in records {
-                match record {
-                    Record::Intent(Pointer { node, .. }) if node == node.get_table() => {
-                        self.settle_claims(node, id, &repairer).await;
-                    }
-                    Record::Intent(pointer) => _ = repairer.clone().repair_node(pointer).await,
-                    Record::Lock(_) => {}
-                }
-            }
+            let intents = records.into_iter().filter_map(|record| match record {
+                Record::Intent(pointer) => Some(pointer),
+                Record::Lock(_) => None,
+            });
+            let (tables, nodes): (Vec<_>, Vec<_>) =
+                intents.partition(|pointer| pointer.node == pointer.node.get_table());
+            let claims = stream::iter(tables)
+                .map(|table| self.list_claims(table.node, id))
+                .buffered(REPAIR_CONCURRENCY)
+                .concat();
+            self.settle_claims(claims.await, id, &repairer).await;
+            let repair = async |pointer| _ = repairer.clone().repair_node(pointer).await;
+            stream::iter(nodes).for_each_concurrent(REPAIR_CONCURRENCY, repair).await;
             self.complete_stage(id, &slots, RecoveryStage::Settled).await;
             self.fabric.count_event("lease_settled");
         }
@@ -212,29 +217,33 @@ impl Session {
         }
     }
 
+    /// Returns the nodes that the ended lease `id` has claimed in the table at `table_node`.
+    async fn list_claims(&self, table_node: NodeId, id: LeaseId) -> Vec<Pointer> {
+        // Entries that `id` owns change only when they are settled, so no lock is needed to read.
+        let table = Table::decode(&self.read(table_node, 0, NODE_BYTES).wait().await);
+        Table::list_nodes(table_node)
+            .filter(|&node| table.get_entry(node).state == NodeState::Claimed(id))
+            .map(|node| Pointer { node, generation: table.get_entry(node).generation })
+            .collect()
+    }
+
+    /// Settles `claims` of `id`. Each decision is stored at once, so no later recoverer repeats it.
     async fn settle_claims(
         self: &Rc<Self>,
-        table_node: NodeId,
+        claims: Vec<Pointer>,
         id: LeaseId,
         repairer: &Rc<dyn Repairer>,
     ) {
-        // Entries that `id` owns change only when they are settled, so no lock is needed to read.
-        let table = Table::decode(&self.read(table_node, 0, NODE_BYTES).wait().await);
-        let claimed = Table::list_nodes(table_node)
-            .filter(|&node| table.get_entry(node).state == NodeState::Claimed(id))
-            .map(|node| Pointer { node, generation: table.get_entry(node).generation });
-        let decide = async |pointer| match repairer.clone().repair_node(pointer).await {
-            true => (pointer, NodeState::InUse),
-            false => {
+        let settle = async |pointer: Pointer| {
+            let state = if repairer.clone().repair_node(pointer).await {
+                NodeState::InUse
+            } else {
                 self.fabric.count_event("unlinked_node_freed");
-                (pointer, NodeState::Free)
-            }
+                NodeState::Free
+            };
+            self.set_node_states(pointer.node.get_table(), vec![(pointer, state)], Some(id)).await;
         };
-        let decisions: Vec<_> =
-            stream::iter(claimed).map(decide).buffered(REPAIR_CONCURRENCY).collect().await;
-        if !decisions.is_empty() {
-            self.set_node_states(table_node, &decisions, Some(id)).await;
-        }
+        stream::iter(claims).for_each_concurrent(REPAIR_CONCURRENCY, settle).await;
     }
 
     /// Settles the claims, in the table of group `group_index` modulo the number of groups, whose
@@ -262,7 +271,7 @@ impl Session {
             self.directory.refresh_all_tables().await;
             if self.list_slots(id).is_empty() {
                 self.fabric.count_event("orphaned_claims_found");
-                self.settle_claims(table_node, id, &repairer).await;
+                self.settle_claims(self.list_claims(table_node, id).await, id, &repairer).await;
             }
         }
     }

@@ -19,6 +19,7 @@ use crate::layout::{NODE_BYTES, NodeId};
 use crate::lock::Lock;
 use crate::lock_list::LockLists;
 use crate::scratch::ScratchLayout;
+use crate::table_update::TableUpdates;
 
 const MAX_BACKOFF: Duration = Duration::from_millis(50);
 /// A reply is overdue after this time and [`OVERDUE_ROUND_TRIPS`].
@@ -36,6 +37,7 @@ pub struct Session {
     pub(crate) lease: Rc<Lease>,
     pub(crate) scratch: ScratchLayout,
     pub(crate) lock_lists: LockLists,
+    pub(crate) table_updates: TableUpdates,
     supervisor: Rc<Supervisor>,
 }
 
@@ -109,6 +111,7 @@ impl Session {
             spawner,
             directory: Directory::new(lease.clone()),
             lock_lists: LockLists::new(lease.links.len(), scratch.get_lock_list_capacity()),
+            table_updates: TableUpdates::default(),
             lease,
             scratch,
             supervisor,
