@@ -56,6 +56,11 @@ impl Mailbox {
         offset
     }
 
+    /// Makes the mailbox report the end of `peer`, even if nothing is ever sent to it.
+    pub fn watch_peer(self: &Rc<Self>, peer: LeaseId) {
+        self.outboxes.borrow_mut().entry(peer).or_insert_with(|| self.create_outbox(peer));
+    }
+
     /// Returns whether `peer` is not known to have ended.
     pub fn is_peer_usable(&self, peer: LeaseId) -> bool {
         self.outboxes.borrow().get(&peer).is_none_or(|outbox| !outbox.is_ending.get())

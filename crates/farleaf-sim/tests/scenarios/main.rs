@@ -1,5 +1,6 @@
 //! Scripted runs of workers on the simulated network. Each also checks its history and the pool.
 
+mod allocation;
 mod costs;
 mod crash_points;
 mod degraded;

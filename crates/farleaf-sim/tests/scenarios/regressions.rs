@@ -3,13 +3,14 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use farleaf_pool::layout::{Geometry, NodeId};
+use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load};
 use farleaf_tree::{Entries, Request};
 
 use crate::support::{
     crash_after_mark, create_key, create_options, execute_all, load_entries, replace_every_server,
+    visit_lock_words,
 };
 
 fn insert_keys(cluster: &mut Cluster, worker: HostId, indexes: std::ops::Range<u64>) {
@@ -65,13 +66,7 @@ fn an_allocation_passes_over_a_free_node_that_is_still_locked() {
     let mut cluster = Cluster::new(1, create_options(None, 4));
     let (worker, bystander) = (cluster.connect_worker(), cluster.connect_worker());
     let set_lock_words = |cluster: &Cluster, word| {
-        for (server, extent) in
-            cluster.get_servers().into_iter().flat_map(|it| [0, 1, 2].map(|extent| (it, extent)))
-        {
-            let address = Geometry { shard_shift: 8 }.locate_lock(extent, NodeId(3));
-            let memory = cluster.network.get_memory(server).unwrap();
-            memory.get_words(address, 8).unwrap()[0].store(word, Relaxed);
-        }
+        visit_lock_words(cluster, NodeId(3), |lock_word| lock_word.store(word, Relaxed));
     };
     set_lock_words(&cluster, cluster.get_lease(bystander).unwrap().0);
     execute_all(&mut cluster, worker, [create_put(b"label", &[1; 20_000])]);

@@ -1,8 +1,10 @@
 //! Clusters, keys and loads that several scenarios use.
 
 use std::ops::{Bound, Range};
+use std::sync::atomic::AtomicU64;
 
 use farleaf_pool::cluster::replace_server;
+use farleaf_pool::layout::{Geometry, NodeId};
 use farleaf_sim::requests::create_get;
 use farleaf_sim::{Cluster, ClusterOptions, Crash, HostId};
 use farleaf_tree::{Bytes, Completion, Entries, KeyRange, Request, Response};
@@ -69,6 +71,17 @@ pub fn crash_after_mark(
     deletes.into_iter().for_each(|request| _ = cluster.submit(worker, request));
     cluster.wait_until(|cluster| get_mark_count(cluster) > initial_count);
     cluster.kill_host(worker, Crash::Machine);
+}
+
+/// Calls `visit` with the lock word at the index of `node` in every extent of a pool of 4 MiB servers.
+pub fn visit_lock_words(cluster: &Cluster, node: NodeId, mut visit: impl FnMut(&AtomicU64)) {
+    for server in cluster.get_servers() {
+        let memory = cluster.network.get_memory(server).unwrap();
+        for extent in 0..3 {
+            let address = Geometry { shard_shift: 8 }.locate_lock(extent, node);
+            visit(&memory.get_words(address, 8).unwrap()[0]);
+        }
+    }
 }
 
 /// Moves the pool to new servers, which have no record of an earlier lease.

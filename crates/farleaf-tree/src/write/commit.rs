@@ -1,5 +1,8 @@
 //! The commit of a changed node, with its split or the growth of the root.
 //!
+//! A commit can be cancelled until it has its new nodes. Their shards are writable, since their
+//! claims were committed there. So the commit of a writable leaf then waits only for replies.
+//!
 //! 1. New nodes go to both of their replicas. Nothing points to them yet.
 //! 2. The node goes to its backup. No reader sees it there unless the primary is lost.
 //! 3. The node goes to its primary, and is visible.
@@ -30,6 +33,21 @@ struct NewNode {
     image: Image,
 }
 
+/// A node after its split, and the nodes that it sheds.
+struct Split {
+    node: Node,
+    layout: Layout,
+    new_nodes: Vec<NewNode>,
+}
+
+/// The outcome of a commit for which the pool had room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CommitOutcome {
+    Committed,
+    /// Nothing was written, and the node is restored.
+    Cancelled,
+}
+
 impl Tree {
     /// Makes `guard.node` durable and visible. If it is unchanged, this proves that the lock was
     /// held. On failure nothing is written, and `guard.node` is restored.
@@ -39,10 +57,23 @@ impl Tree {
         hint: &SplitHint,
         priority: Priority,
     ) -> Result<(), PoolFull> {
+        self.commit_node_unless(guard, hint, priority, &|| false).await.map(drop)
+    }
+
+    /// As [`Tree::commit_node`], unless `should_cancel` holds just before the first write is posted.
+    pub(super) async fn commit_node_unless(
+        self: &Rc<Self>,
+        guard: &mut Guard,
+        hint: &SplitHint,
+        priority: Priority,
+        should_cancel: &dyn Fn() -> bool,
+    ) -> Result<CommitOutcome, PoolFull> {
         let (pointer, max_entries) =
             (guard.get_slot().pointer, self.worker.options.max_node_entries);
         if !self.session.has_backup(pointer.node) {
-            return Box::pin(self.commit_without_backup(guard)).await;
+            return Box::pin(self.commit_without_backup(guard))
+                .await
+                .map(|()| CommitOutcome::Committed);
         }
         guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
         farleaf_fabric::prefetch(&guard.image.bytes[..]);
@@ -52,10 +83,17 @@ impl Tree {
             layout = Layout::plan_any_size(&guard.node);
         }
         let (layout, shed) = match layout {
-            Some(layout) => (layout, Vec::new()),
-            None => Box::pin(self.shed_nodes(guard, hint, priority))
-                .await
-                .inspect_err(|_| _ = guard.restore_node())?,
+            Some(layout) if !should_cancel() => (layout, Vec::new()),
+            Some(_) => return Ok(self.cancel_commit(guard, Vec::new())),
+            None => {
+                let split = Box::pin(self.prepare_split(guard, hint, priority))
+                    .await
+                    .inspect_err(|_| _ = guard.restore_node())?;
+                if should_cancel() {
+                    return Ok(self.cancel_commit(guard, split.new_nodes));
+                }
+                Box::pin(self.shed_nodes(guard, split)).await
+            }
         };
         let mut adoptions = Vec::new();
         for new in shed.iter().filter(|new| new.node.level > 0) {
@@ -73,7 +111,14 @@ impl Tree {
         } else {
             self.start_posting(&shed, true);
         }
-        Ok(())
+        Ok(CommitOutcome::Committed)
+    }
+
+    fn cancel_commit(&self, guard: &mut Guard, new_nodes: Vec<NewNode>) -> CommitOutcome {
+        self.fabric.count_event("commit_cancelled");
+        self.allocator.return_unused(new_nodes.into_iter().map(|new| new.spare));
+        guard.restore_node();
+        CommitOutcome::Cancelled
     }
 
     /// Refuses any change. A wait for the shard would keep the lock for the rest of the session.
@@ -135,14 +180,13 @@ impl Tree {
         }
     }
 
-    /// Moves entries of `guard.node` to new nodes until it fits, and writes those. Returns its
-    /// layout and their guards, which keep other tasks out until the commit is published.
-    async fn shed_nodes(
+    /// Divides `guard.node` into parts that fit and allocates their nodes. It writes nothing.
+    async fn prepare_split(
         self: &Rc<Self>,
-        guard: &mut Guard,
+        guard: &Guard,
         hint: &SplitHint,
         priority: Priority,
-    ) -> Result<(Layout, Vec<Guard>), PoolFull> {
+    ) -> Result<Split, PoolFull> {
         let has_grown = priority == Priority::Growth || hint.inserted.is_some();
         if has_grown && self.is_post_blocked(&guard.node) {
             self.fabric.count_event("split_refused");
@@ -157,6 +201,13 @@ impl Tree {
             self.allocator.return_unused(new_nodes.into_iter().map(|new| new.spare));
             return Err(PoolFull);
         };
+        Ok(Split { node, layout, new_nodes })
+    }
+
+    /// Writes the new nodes of `split`. Returns the layout of `guard.node` and their guards, which keep
+    /// other tasks out until the commit is published.
+    async fn shed_nodes(self: &Rc<Self>, guard: &mut Guard, split: Split) -> (Layout, Vec<Guard>) {
+        let Split { node, layout, new_nodes } = split;
         guard.node = node;
         self.index_leaf(guard.get_slot(), &guard.node);
         self.update_statistics(|statistics| statistics.splits += new_nodes.len() as u64);
@@ -173,7 +224,7 @@ impl Tree {
         }
         let images: Vec<_> = shed.iter().map(|new| (&new.lock, &new.image.bytes[..])).collect();
         self.session.write_unreachable(&images).await;
-        Ok((layout, shed))
+        (layout, shed)
     }
 
     async fn split_off_lower(

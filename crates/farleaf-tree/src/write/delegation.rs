@@ -182,6 +182,9 @@ impl Tree {
     fn handle_request(self: &Rc<Self>, sender: LeaseId, action: Action) {
         let (delegation, received_at) = (&self.delegation, self.fabric.get_time());
         let sequence = delegation.peers.borrow_mut().entry(sender).or_default().count_request();
+        if sequence == 0 {
+            self.mailbox.watch_peer(sender);
+        }
         delegation.unanswered_count.update(|count| count + 1);
         delegation.served_at.set(received_at);
         self.update_statistics(|statistics| statistics.delegated_served += 1);
@@ -240,8 +243,24 @@ impl Tree {
     /// it has been here for half of the timeout. It could take effect after its sender has been
     /// recovered or has given up on it, and overwrite a later write.
     pub(super) fn is_stale(&self, operation: &Operation) -> bool {
+        self.is_older_or_orphaned(operation, self.worker.options.timeout / 2)
+    }
+
+    /// Returns whether a commit that has waited since it applied `operation` must be cancelled: the
+    /// request has failed, its sender has ended, or it has been here for 3/4 of the timeout. That is
+    /// later than [`Tree::is_stale`], so the commit of the remaining operations has time to finish.
+    pub(super) fn is_expired(&self, operation: &Operation) -> bool {
+        match operation.origin {
+            Origin::Request(id) => !self.worker.pending.is_pending(id),
+            _ => self.is_older_or_orphaned(operation, self.worker.options.timeout / 4 * 3),
+        }
+    }
+
+    /// Returns whether `operation` is remote, and was received more than `max_age` ago or from a
+    /// sender that has ended.
+    fn is_older_or_orphaned(&self, operation: &Operation, max_age: Duration) -> bool {
         let Origin::Remote { sender, received_at, .. } = operation.origin else { return false };
-        self.fabric.get_time() - received_at > self.worker.options.timeout / 2
+        self.fabric.get_time() - received_at > max_age
             || !self.delegation.peers.borrow().contains_key(&sender)
     }
 

@@ -2,13 +2,14 @@
 
 use std::rc::Rc;
 
-use farleaf_fabric::LeaseId;
-use farleaf_pool::Priority;
+use farleaf_fabric::{LeaseId, Timestamp};
+use farleaf_pool::{PoolFull, Priority};
 use futures::channel::oneshot;
 use smallvec::SmallVec;
 
 use super::acquire::LockOutcome;
 use super::apply::{Changes, apply_inline_write};
+use super::commit::CommitOutcome;
 use super::held::{Guard, Slot};
 use super::operation::{Action, Answer, Operation};
 use super::run::Run;
@@ -183,7 +184,7 @@ impl Tree {
         let image_bytes = &guard.image.bytes;
         farleaf_fabric::prefetch(&image_bytes[image_bytes.len().saturating_sub(2 * UNIT_BYTES)..]);
         guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
-        let mut batch = self.take_batch(&slot);
+        let (mut batch, taken_at) = (self.take_batch(&slot), self.fabric.get_time());
         let is_elsewhere =
             |operation: &mut Operation| !guard.node.covers(operation.action.get_probe());
         let misrouted: Vec<_> = batch.extract_if(.., is_elsewhere).collect();
@@ -200,13 +201,13 @@ impl Tree {
             self.extend_linger(&slot);
             slot.run.borrow_mut().get_or_insert_with(|| Run::new(slot.pointer));
         }
-        if !batch.is_empty() && !self.commit_batch(guard, &mut batch).await {
+        if !batch.is_empty() && self.commit_batch(guard, &mut batch, taken_at).await.is_err() {
             // The pool is full. The operations that need no new node can still succeed.
             for operation in batch {
                 let mut single = vec![operation];
                 if !guard.node.covers(single[0].action.get_probe()) {
                     self.reroute_operations(single, None);
-                } else if !Box::pin(self.commit_batch(guard, &mut single)).await {
+                } else if Box::pin(self.commit_batch(guard, &mut single, taken_at)).await.is_err() {
                     single
                         .into_iter()
                         .for_each(|operation| self.deliver_answer(operation, Answer::PoolFull));
@@ -215,9 +216,15 @@ impl Tree {
         }
     }
 
-    /// Applies, commits and answers `batch`. Returns `false`, having changed nothing, if the pool
-    /// is full.
-    async fn commit_batch(self: &Rc<Self>, guard: &mut Guard, batch: &mut Vec<Operation>) -> bool {
+    /// Applies, commits and answers `batch`, which left the queue at `taken_at`. If an operation has
+    /// expired since then, nothing is written and the others return to the queue. On failure nothing
+    /// has changed, and `batch` keeps its operations.
+    async fn commit_batch(
+        self: &Rc<Self>,
+        guard: &mut Guard,
+        batch: &mut Vec<Operation>,
+        taken_at: Timestamp,
+    ) -> Result<(), PoolFull> {
         batch.retain(|operation| self.set_may_apply(operation, operation.is_write()));
         // The loop below replaces each of these answers.
         let (mut changes, mut answers) = (Changes::default(), vec![Answer::NeedsLock; batch.len()]);
@@ -251,19 +258,26 @@ impl Tree {
         }
         self.measure_run(guard, &mut changes, initial_count);
         let priority = if changes.has_grown { Priority::Growth } else { Priority::Structure };
+        // Operations that expire in a queue are removed from it, so only a wait needs this check.
+        let has_expired_operation =
+            || self.fabric.get_time() > taken_at && batch.iter().any(|it| self.is_expired(it));
         let shortcut = match find_changed_keys(batch, &answers) {
+            _ if has_expired_operation() => None,
             _ if guard.image.has_retired_block || !changes.overflow.is_empty() => None,
             Some(keys) => self.splice_leaf(guard, keys).map(Some),
             None => Some(None),
         };
         if let Some(difference) = shortcut {
             self.write_difference(guard, difference).await;
-        } else if Box::pin(self.commit_leaf(guard, &changes.hint, priority, changes.overflow))
-            .await
-            .is_err()
-        {
-            batch.retain(|operation| self.set_may_apply(operation, false));
-            return false;
+        } else {
+            let (hint, overflow) = (&changes.hint, changes.overflow);
+            let commit =
+                self.commit_leaf_unless(guard, hint, priority, overflow, &has_expired_operation);
+            let result = Box::pin(commit).await;
+            if result != Ok(CommitOutcome::Committed) {
+                batch.retain(|operation| self.set_may_apply(operation, false));
+                return result.map(|_| self.requeue_operations(guard.get_slot(), batch));
+            }
         }
         if changes.has_shrunk {
             self.note_shrinkage(guard, initial_count);
@@ -271,7 +285,15 @@ impl Tree {
         for (operation, answer) in batch.drain(..).zip(answers) {
             self.deliver_answer(operation, answer);
         }
-        true
+        Ok(())
+    }
+
+    /// Moves the operations of a cancelled commit to the front of the queue, and declines stale ones.
+    fn requeue_operations(self: &Rc<Self>, slot: &Slot, batch: &mut Vec<Operation>) {
+        for operation in batch.extract_if(.., |operation| self.is_stale(operation)) {
+            self.deliver_answer(operation, Answer::Declined { successor: None });
+        }
+        slot.queue.borrow_mut().splice(..0, batch.drain(..));
     }
 }
 

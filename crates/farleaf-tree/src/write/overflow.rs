@@ -6,6 +6,7 @@ use farleaf_pool::layout::Pointer;
 use farleaf_pool::table::NodeState;
 use farleaf_pool::{PoolFull, Priority};
 
+use super::commit::CommitOutcome;
 use super::held::Guard;
 use crate::entries::StoredValue;
 use crate::format::overflow::{
@@ -84,6 +85,19 @@ impl Tree {
         priority: Priority,
         changes: OverflowChanges,
     ) -> Result<(), PoolFull> {
+        self.commit_leaf_unless(guard, hint, priority, changes, &|| false).await.map(drop)
+    }
+
+    /// As [`Tree::commit_leaf`], unless `should_cancel` holds just before the first write is posted.
+    #[inline]
+    pub(super) async fn commit_leaf_unless(
+        self: &Rc<Self>,
+        guard: &mut Guard,
+        hint: &SplitHint,
+        priority: Priority,
+        changes: OverflowChanges,
+        should_cancel: &dyn Fn() -> bool,
+    ) -> Result<CommitOutcome, PoolFull> {
         // The claim of such a node would wait for its table, under the lock of the leaf.
         if !changes.unlinked.iter().all(|pointer| self.session.has_backup(pointer.node)) {
             self.abandon_overflow(changes);
@@ -97,8 +111,9 @@ impl Tree {
         if !unlinked.is_empty() {
             Box::pin(self.allocator.claim_linked(&unlinked)).await;
         }
-        let result = self.commit_node(guard, hint, priority).await;
-        let (kept, dropped) = if result.is_ok() { (linked, unlinked) } else { (unlinked, linked) };
+        let result = self.commit_node_unless(guard, hint, priority, should_cancel).await;
+        let is_committed = result == Ok(CommitOutcome::Committed);
+        let (kept, dropped) = if is_committed { (linked, unlinked) } else { (unlinked, linked) };
         kept.into_iter().for_each(|pointer| self.allocator.settle(pointer, NodeState::InUse));
         dropped
             .into_iter()
