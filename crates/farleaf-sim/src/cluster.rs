@@ -11,9 +11,10 @@ use std::time::Duration;
 use farleaf_fabric::{Fabric, LeaseId};
 use farleaf_history::{History, Interval};
 use farleaf_tree::{
-    Bytes, Cause, Completion, Engine, EngineOptions, EngineState, Error, Request, Response,
-    Statistics, format_pool,
+    Bytes, Cause, Completion, Engine, EngineOptions, EngineState, Error, KeyRange, Request,
+    Response, Statistics, format_pool,
 };
+use futures::channel::oneshot;
 
 use crate::network::{Crash, HostId, Network, NetworkOptions, ServerId};
 
@@ -237,6 +238,18 @@ impl Cluster {
         self.pending.insert(tag, PendingRequest { worker, start: tag, request });
         self.network.wake_host(worker);
         tag
+    }
+
+    /// Calls [`Engine::request_fences`] on `worker`, and returns the receiver of the fences.
+    pub fn request_fences(
+        &mut self,
+        worker: HostId,
+        range: &KeyRange,
+    ) -> oneshot::Receiver<Vec<Bytes>> {
+        let (sender, receiver) = oneshot::channel();
+        self.get_engine(worker).borrow().request_fences(range, false, sender);
+        self.network.wake_host(worker);
+        receiver
     }
 
     /// Waits for the completion of the request with `tag`.

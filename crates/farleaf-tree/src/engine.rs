@@ -113,6 +113,8 @@ pub struct Engine {
     waiting: RequestQueues,
     admission: AdmissionLimit,
     timeout_check: Option<Sleep>,
+    /// Each task that lists fences owns a reference.
+    fence_tasks: Rc<()>,
     previous_lease: Option<LeaseId>,
     is_closing: bool,
 }
@@ -137,6 +139,7 @@ impl Engine {
             waiting: RequestQueues::default(),
             admission: AdmissionLimit::default(),
             timeout_check: None,
+            fence_tasks: Rc::default(),
             previous_lease: None,
             is_closing: false,
         }
@@ -151,12 +154,19 @@ impl Engine {
             pending.refuse(tag, error);
         } else if self.is_closing {
             pending.refuse(tag, Error::NotApplied(Cause::Closed));
-        } else if pending.get_request_count() >= self.worker.options.max_pending {
+        } else if self.is_full() {
             pending.refuse(tag, Error::NotApplied(Cause::Overloaded));
         } else {
             let lane = Lane::for_request(&request);
             self.waiting.push_request(lane, pending.add_request(tag, request));
         }
+    }
+
+    /// Returns whether the requests and the listings of fences have reached `max_pending`.
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.get_pending_count() + Rc::strong_count(&self.fence_tasks)
+            > self.worker.options.max_pending
     }
 
     /// Sends to `sender` the first few hundred fences inside `range` that separate two parents of
@@ -169,10 +179,13 @@ impl Engine {
     ) {
         // The parts of an invalid range would be valid, and could take effect before its refusal.
         if let Phase::Running(RunningSession { tree, .. }) = &self.phase
+            && !self.is_full()
             && range.validate().is_ok()
             && let Some(span) = range.to_span()
         {
-            tree.spawner.spawn(tree.clone().send_fences(span, is_reverse, sender));
+            let (listing, reference) =
+                (tree.clone().send_fences(span, is_reverse, sender), self.fence_tasks.clone());
+            tree.spawner.spawn(listing.map(|()| drop(reference)));
         }
     }
 
