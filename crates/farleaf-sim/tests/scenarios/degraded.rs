@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use farleaf_pool::cluster::drain_server;
-use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, HostId, Load, WorkloadShape};
+use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{Cluster, Crash, HostId, Load, WorkloadShape};
 use farleaf_tree::{Entries, Request};
 use fastrand::Rng;
 
-use crate::support::{create_key, create_options, create_range, create_value, load_entries};
+use crate::support::{
+    create_key, create_long_chain, create_options, create_range, create_value, load_entries,
+};
 
 const KEY_COUNT: u64 = 24_000;
 
@@ -36,6 +38,15 @@ fn create_degraded_cluster() -> (Cluster, HostId) {
     let (mut cluster, worker) = create_cluster();
     remove_backups(&mut cluster);
     (cluster, worker)
+}
+
+/// Returns whether one of ten samples finds no lock. The sweep takes locks for a few round trips.
+fn check_unlocked(cluster: &mut Cluster) -> bool {
+    let is_unlocked = |_| {
+        cluster.run_for(Duration::from_millis(130));
+        cluster.list_lock_holders().is_empty()
+    };
+    (0..10).any(is_unlocked)
 }
 
 /// Overwrites one key of each leaf, and returns how many of those writes succeeded and failed.
@@ -96,14 +107,15 @@ fn splits_below_a_parent_without_a_backup_block_no_other_write() {
     cluster.check_history();
 }
 
+fn create_load(index: u64) -> Request {
+    let mut entries = Entries::default();
+    entries.push(&create_key(index), &create_value(index + 1));
+    Request::Load(entries)
+}
+
 #[test]
 fn loads_that_have_timed_out_end_and_keep_no_lock() {
     let (mut cluster, worker) = create_degraded_cluster();
-    let create_load = |index| {
-        let mut entries = Entries::default();
-        entries.push(&create_key(index), &create_value(index + 1));
-        Request::Load(entries)
-    };
     let success_count =
         count_successes(&mut cluster, worker, (0..300).map(|index| create_load(index * 80)));
     assert!((1..300).contains(&success_count), "{success_count}");
@@ -143,6 +155,75 @@ fn large_values_in_a_shard_without_a_backup_keep_no_leaf_locked() {
 }
 
 #[test]
+fn an_allocation_never_waits_for_a_table_without_a_backup() {
+    let (mut cluster, worker) = create_degraded_cluster();
+    // These values need more nodes than the shards with a backup have.
+    let stores = (0..KEY_COUNT).step_by(16).map(|it| create_put(&create_key(it), &[1; 60_000]));
+    assert!(count_successes(&mut cluster, worker, stores) > 0);
+    assert_eq!(cluster.get_counts().unknown, 0);
+    assert!(cluster.network.get_event_count("pool_full") > 0);
+    cluster.check_history();
+}
+
+/// Returns a degraded pool whose only worker has died `commit_count` commits into many merges.
+fn create_interrupted_merges(commit_count: u64) -> Cluster {
+    let (mut cluster, victim) = create_cluster();
+    let get_commit_count = |cluster: &Cluster| cluster.get_statistics(victim).commits;
+    cluster.submit(victim, Request::DeleteRange(create_range(0..KEY_COUNT)));
+    cluster.wait_until(|cluster| cluster.network.get_event_count("merge_marked") >= 8);
+    // The next commits freeze the marked leaves.
+    let initial_count = get_commit_count(&cluster);
+    cluster.wait_until(|cluster| get_commit_count(cluster) > initial_count + commit_count);
+    cluster.kill_host(victim, Crash::Immediate);
+    remove_backups(&mut cluster);
+    cluster
+}
+
+#[test]
+fn a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf() {
+    let mut timeout_count = 0;
+    for commit_count in [5, 10, 20, 40, 60, 80] {
+        let mut cluster = create_interrupted_merges(commit_count);
+        let worker = cluster.connect_worker();
+        cluster.run_for(Duration::from_secs(5));
+        let indexes = (0..600).chain(KEY_COUNT - 600..KEY_COUNT).step_by(8);
+        count_successes(&mut cluster, worker, indexes.map(create_load));
+        cluster.run_for(Duration::from_secs(1));
+        let helped_count = cluster.network.get_event_count("merge_helped");
+        cluster.run_for(Duration::from_secs(5));
+        assert_eq!(cluster.network.get_event_count("merge_helped"), helped_count);
+        timeout_count += cluster.network.get_event_count("merge_wait_timed_out");
+        cluster.check_history();
+    }
+    assert!(timeout_count > 0);
+}
+
+#[test]
+fn a_write_that_joins_the_runner_of_a_read_keeps_no_leaf_locked() {
+    let mut restart_count = 0;
+    for server_index in 0..4 {
+        let (mut cluster, _) = create_long_chain(4);
+        // For some of these orders, the last leaf loses its backup.
+        cluster.engine_options.memory_servers.rotate_left(server_index);
+        remove_backups(&mut cluster);
+        let worker = cluster.get_workers()[0];
+        let entries = cluster.scan_all(worker);
+        // The parent routes this key to the last leaf, and the reader stops following its left links.
+        let linked_key = entries.get_key(entries.len() - 300);
+        let get_request_count =
+            |cluster: &Cluster| cluster.network.get_event_count("read_sent_to_holder");
+        let initial_count = get_request_count(&cluster);
+        cluster.submit(worker, create_get(linked_key));
+        cluster.wait_until(|cluster| get_request_count(cluster) > initial_count);
+        _ = cluster.execute(worker, create_put(linked_key, b""));
+        cluster.run_for(Duration::from_secs(1));
+        assert!(check_unlocked(&mut cluster), "server_index is {server_index}");
+        restart_count += cluster.network.get_event_count("runner_restarted");
+    }
+    assert!(restart_count > 0);
+}
+
+#[test]
 fn random_workloads_keep_no_lock_without_backups_and_recover_with_them() {
     for seed in 0..60 {
         let mut random = Rng::with_seed(seed);
@@ -164,12 +245,7 @@ fn random_workloads_keep_no_lock_without_backups_and_recover_with_them() {
         load.run_requests(&mut cluster, 500);
         assert!(cluster.get_status().unwrap().shards_without_backup > 0);
         cluster.run_for(Duration::from_secs(5));
-        // The sweep takes locks for moments.
-        let is_unlocked = |_| {
-            cluster.run_for(Duration::from_millis(130));
-            cluster.list_lock_holders().is_empty()
-        };
-        assert!((0..10).any(is_unlocked), "seed {seed}: a lock is held for good");
+        assert!(check_unlocked(&mut cluster), "seed {seed}: a lock is never released");
         cluster.network.restart_server(server);
         cluster.wait_for_recovery();
         load.run_requests(&mut cluster, 100);

@@ -2,39 +2,18 @@
 
 use std::time::Duration;
 
-use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
+use farleaf_sim::requests::{ALL_KEYS, create_delete};
 use farleaf_sim::{Cluster, Crash, HostId};
 use farleaf_tree::{Request, Response};
 
 use crate::support::{
-    crash_after_mark, create_key, create_options, execute_all, load_entries, replace_every_server,
+    crash_after_mark, create_key, create_long_chain, create_options, execute_all, load_entries,
+    replace_every_server,
 };
-
-/// Returns a full pool with a chain of at least 100 unposted leaves, and the length of that chain.
-fn create_long_chain() -> (Cluster, u64) {
-    let find_chain = |batch_size: u64| {
-        let mut options = create_options(Some(4), 3);
-        options.network.memory.scratch_slot_bytes = 2 << 20;
-        let mut cluster = Cluster::new(1, options);
-        let (worker, mut key_count) = (cluster.connect_worker(), 0);
-        while cluster.network.get_event_count("pool_full") == 0 {
-            let indexes = key_count..key_count + batch_size;
-            let tags: Vec<_> = indexes
-                .map(|index| cluster.submit(worker, create_put(&create_key(index), b"")))
-                .collect();
-            tags.into_iter().for_each(|tag| _ = cluster.wait_for_completion(tag));
-            key_count += batch_size;
-        }
-        cluster.run_for(Duration::from_secs(1));
-        let unposted_count = cluster.check_pool().unfinished_splits;
-        (unposted_count >= 100).then_some((cluster, unposted_count))
-    };
-    (400..1000).step_by(10).find_map(find_chain).expect("some batch_size leaves a chain")
-}
 
 #[test]
 fn an_ascending_scan_follows_a_chain_of_unposted_leaves_in_linear_time() {
-    let (mut cluster, unposted_count) = create_long_chain();
+    let (mut cluster, unposted_count) = create_long_chain(3);
     let worker = cluster.get_workers()[0];
     let tag =
         cluster.submit(worker, Request::Scan { range: ALL_KEYS, reverse: false, limit: 10_000 });
@@ -48,7 +27,7 @@ fn an_ascending_scan_follows_a_chain_of_unposted_leaves_in_linear_time() {
 
 #[test]
 fn a_post_that_a_full_pool_refuses_is_repeated_only_by_the_sweep() {
-    let (mut cluster, _) = create_long_chain();
+    let (mut cluster, _) = create_long_chain(3);
     cluster.run_for(Duration::from_secs(60));
     let abandoned_count = cluster.network.get_event_count("post_abandoned");
     // The sweep of one worker takes at most 20 steps per second.
@@ -69,6 +48,29 @@ fn the_sweep_of_a_deep_tree_finishes_a_merge_whose_records_have_left_the_pool() 
         cluster.run_for(Duration::from_secs(50));
         assert_eq!(cluster.check_pool().unfinished_merges, 0, "first_index is {first_index}");
         cluster.finish();
+    }
+}
+
+#[test]
+fn short_sessions_on_a_slow_network_sweep_the_whole_tree_together() {
+    for first_index in [0, 3000, 5990] {
+        let mut options = create_options(Some(4), 12);
+        options.network.round_trip = Duration::from_millis(5);
+        let mut cluster = Cluster::new(1, options);
+        let victim = cluster.connect_worker();
+        load_entries(&mut cluster, victim, 0..6000);
+        let deletes = (first_index..first_index + 8).map(|index| create_delete(&create_key(index)));
+        crash_after_mark(&mut cluster, victim, deletes);
+        replace_every_server(&mut cluster);
+        assert!(cluster.check_pool().unfinished_merges > 0);
+        cluster.engine_options.cache_bytes = 0;
+        // Each session sweeps about half of the tree.
+        for _ in 0..16 {
+            let worker = cluster.connect_worker();
+            cluster.run_for(Duration::from_secs(12));
+            cluster.close_worker(worker);
+        }
+        assert_eq!(cluster.check_pool().unfinished_merges, 0, "first_index is {first_index}");
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::ops::{Bound, Range};
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use farleaf_pool::cluster::replace_server;
 use farleaf_pool::layout::{Geometry, NodeId};
-use farleaf_sim::requests::create_get;
+use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Crash, HostId};
 use farleaf_tree::{Bytes, Completion, Entries, KeyRange, Request, Response};
 use fastrand::Rng;
@@ -58,6 +59,29 @@ pub fn execute_all(
     let completions: Vec<_> = tags.iter().map(|&tag| cluster.wait_for_completion(tag)).collect();
     assert_eq!(completions.iter().find_map(|completion| completion.result.as_ref().err()), None);
     completions
+}
+
+/// Returns a full pool with a chain of at least 100 unposted leaves, and the length of that chain.
+pub fn create_long_chain(server_count: usize) -> (Cluster, u64) {
+    let find_chain = |batch_size: u64| {
+        let mut options = create_options(Some(4), 3);
+        options.server_count = server_count;
+        options.network.memory.scratch_slot_bytes = 2 << 20;
+        let mut cluster = Cluster::new(1, options);
+        let (worker, mut key_count) = (cluster.connect_worker(), 0);
+        while cluster.network.get_event_count("pool_full") == 0 {
+            let indexes = key_count..key_count + batch_size;
+            let tags: Vec<_> = indexes
+                .map(|index| cluster.submit(worker, create_put(&create_key(index), b"")))
+                .collect();
+            tags.into_iter().for_each(|tag| _ = cluster.wait_for_completion(tag));
+            key_count += batch_size;
+        }
+        cluster.run_for(Duration::from_secs(1));
+        let unposted_count = cluster.check_pool().unfinished_splits;
+        (unposted_count >= 100).then_some((cluster, unposted_count))
+    };
+    (400..1000).step_by(10).find_map(find_chain).expect("some batch_size leaves a chain")
 }
 
 /// Runs `deletes` on `worker`, and kills its machine once it has marked nodes for a merge.

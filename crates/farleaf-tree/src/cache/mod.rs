@@ -161,14 +161,6 @@ impl Cache {
             self.used_bytes -= segments.remove(cursor).count_bytes() + SEGMENT_OVERHEAD_BYTES;
         }
     }
-
-    /// Returns a key that depends on `random`, spread over the cached part of the tree.
-    pub(crate) fn choose_key(&self, random: u64) -> Bytes {
-        let choose = |segments: &RangeMap<Segment>| {
-            Some(segments.get(segments.choose_item(random)?).choose_fence((random >> 16) as usize))
-        };
-        self.levels.first().and_then(choose).unwrap_or_default()
-    }
 }
 
 /// One level of the cache while a range of it is replaced.

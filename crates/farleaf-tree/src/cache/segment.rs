@@ -191,11 +191,6 @@ impl Segment {
         fence
     }
 
-    /// Returns the low fence of an arbitrary child that depends on `random`.
-    pub(super) fn choose_fence(&self, random: usize) -> Bytes {
-        self.get_fence(self.find_first_slot(random % self.slots.len()))
-    }
-
     /// Removes the children that start at or right of `fence`, and returns them if there are any.
     /// A child that starts left of it stays.
     pub(super) fn split_off(&mut self, fence: &[u8]) -> Option<Self> {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, ReplyData};
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
-use farleaf_pool::{LockAttempt, get_lock_holder, wait_for_reply};
+use farleaf_pool::{LockAttempt, PoolFull, get_lock_holder, wait_for_reply};
 
 use super::held::{Guard, LockedNode, Turn};
 use crate::format::image::Image;
+use crate::format::node::Node;
 use crate::key::Probe;
 use crate::read::window::{ALL_UNITS, Extent, Search};
 use crate::tree::Tree;
@@ -32,6 +33,18 @@ pub(super) enum LockOutcome {
     },
     /// The node has been reused.
     Gone,
+}
+
+/// A merge cannot finish, because the pool is full or a shard has no backup.
+pub(super) struct BlockedMerge {
+    /// The node that is in the way. Its entries may be out of date.
+    pub(super) frozen: Box<Node>,
+}
+
+impl From<BlockedMerge> for PoolFull {
+    fn from(_: BlockedMerge) -> Self {
+        Self
+    }
 }
 
 impl Tree {
@@ -144,14 +157,26 @@ impl Tree {
         None
     }
 
-    /// Locks the live node at `level` that covers `probe`. The root must not be below `level`.
-    pub(super) async fn acquire_node(self: &Rc<Self>, level: u8, probe: Probe<'_>) -> Guard {
+    /// Locks the live node at `level` that covers `probe`. The root must not be below `level`. Fails
+    /// if a frozen node is in the way, and cannot be absorbed within the timeout.
+    pub(super) async fn acquire_node(
+        self: &Rc<Self>,
+        level: u8,
+        probe: Probe<'_>,
+    ) -> Result<Guard, BlockedMerge> {
+        let started_at = self.fabric.get_time();
         loop {
             let guard = self.lock_covering_node(level, probe).await;
             if !guard.node.is_frozen {
-                return guard;
+                return Ok(guard);
             }
-            _ = self.help_merge(guard).await;
+            let frozen = Box::new(guard.node.clone());
+            if self.help_merge(guard).await.is_err()
+                && self.fabric.get_time() - started_at >= self.worker.options.timeout
+            {
+                self.fabric.count_event("merge_wait_timed_out");
+                return Err(BlockedMerge { frozen });
+            }
         }
     }
 

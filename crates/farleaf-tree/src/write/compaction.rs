@@ -9,6 +9,7 @@ use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use farleaf_pool::wait_for_reply;
 use futures::future::join_all;
 
+use super::acquire::BlockedMerge;
 use super::held::Guard;
 use super::merge::{MAX_MARKED_RUN, Separator};
 use crate::format::image::decode_node;
@@ -101,7 +102,7 @@ impl Tree {
     }
 
     /// Reads the live node at `level` that covers `probe`, without its lock if that is possible.
-    /// Returns `None` if the root is below `level`.
+    /// Returns a frozen node if its merge is blocked, and `None` if the root is below `level`.
     pub(super) async fn read_covering_node(
         self: &Rc<Self>,
         level: u8,
@@ -124,7 +125,10 @@ impl Tree {
     ) -> Node {
         match self.read_node(pointer).await {
             Some(node) if node.level == level && !node.is_frozen && node.covers(probe) => node,
-            _ => self.acquire_node(level, probe).await.node.clone(),
+            _ => match self.acquire_node(level, probe).await {
+                Ok(guard) => guard.node.clone(),
+                Err(BlockedMerge { frozen }) => *frozen,
+            },
         }
     }
 
@@ -195,7 +199,7 @@ impl Tree {
         if &node.low[..] > parent.entries.get_key(index) {
             self.fabric.count_event("unposted_node_found");
             let abandoned_count = self.get_abandoned_post_count();
-            Box::pin(self.repair_tree_node(node.left?.pointer)).await;
+            Box::pin(self.repair_tree_node(node.left?.pointer)).await.ok()?;
             // After an abandoned post, the next pass would find the same node and fail again.
             if self.get_abandoned_post_count() == abandoned_count {
                 self.schedule_compaction(node.level, node.low);

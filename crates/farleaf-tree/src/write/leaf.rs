@@ -66,6 +66,7 @@ impl Tree {
                 LockOutcome::Locked(guard)
                     if !self.session.has_backup(slot.pointer.node) && slot.has_queued_write() =>
                 {
+                    self.fabric.count_event("runner_restarted");
                     guard.unlock();
                     break;
                 }

@@ -137,7 +137,8 @@ impl Load {
     async fn store_in_leaf(&self, indexes: Range<usize>) -> Result<(usize, bool), Interruption> {
         let (tree, key) = (&self.tree, self.copy_key(indexes.start)?);
         tree.wait_for_post_backlog().await;
-        let mut guard = tree.acquire_node(0, Probe::at(&key)).await;
+        let mut guard =
+            tree.acquire_node(0, Probe::at(&key)).await.map_err(|_| Interruption::PoolFull)?;
         let node = guard.get_slot().pointer.node;
         if !tree.session.is_writable(node) {
             tree.unlock_until_writable(guard, || tree.worker.pending.is_pending(self.id)).await;

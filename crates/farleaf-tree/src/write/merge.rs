@@ -64,7 +64,9 @@ impl Tree {
     /// skips those that have changed their parent. Returns whether it merged any.
     pub(super) async fn merge_nodes(self: &Rc<Self>, level: u8, nodes: &[Separator]) -> bool {
         let Some((_, first_high)) = nodes.first() else { return false };
-        let mut parent = self.acquire_node(level + 1, Probe::below(first_high)).await;
+        let Ok(mut parent) = self.acquire_node(level + 1, Probe::below(first_high)).await else {
+            return false;
+        };
         let marked: Vec<Separator> =
             nodes.iter().filter(|node| mark_child(&mut parent.node, node)).cloned().collect();
         if marked.is_empty() {
@@ -91,7 +93,7 @@ impl Tree {
         self.allocator.free_nodes(&marked.iter().map(|node| node.0).collect::<Vec<_>>()).await;
         let mut remaining = marked;
         while let Some((_, high)) = remaining.last() {
-            let mut parent = self.acquire_node(level + 1, Probe::below(high)).await;
+            let mut parent = self.acquire_node(level + 1, Probe::below(high)).await?;
             let initial_count = parent.node.entries.len();
             while let Some((node, rest)) = remaining.split_last()
                 && parent.node.covers(Probe::below(&node.1))

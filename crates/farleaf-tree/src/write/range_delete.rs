@@ -71,7 +71,7 @@ impl Tree {
             let probe = if is_from_right { Probe::below(&rest.high) } else { Probe::at(&rest.low) };
             let mut guard = match first.take() {
                 Some(guard) => guard,
-                None => self.acquire_node(0, probe).await,
+                None => self.acquire_node(0, probe).await?,
             };
             let leaf = Span { low: guard.node.low.clone(), high: guard.node.high.clone() };
             let indexes = find_entries(&guard.node.entries, &rest.low, &rest.high);

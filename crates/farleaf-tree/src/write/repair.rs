@@ -7,6 +7,7 @@ use farleaf_pool::Repairer;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use futures::future::{LocalBoxFuture, join_all};
 
+use super::acquire::BlockedMerge;
 use super::merge::list_marked_children;
 use crate::format::node::ROOT;
 use crate::format::overflow;
@@ -24,10 +25,12 @@ const SWEEP_CHILD_COUNT: usize = 64;
 /// The allocation tables that one step of the sweep reads.
 const SWEEP_TABLE_COUNT: usize = 4;
 
-/// The level of the parent that the sweep reads next, and a key in its range.
+/// The sweep goes from right to left through each level, and from the leaves upward.
 struct SweepPosition {
+    /// The level of the next parent.
     level: u8,
-    key: Bytes,
+    /// The high fence of the next child.
+    high: Bytes,
 }
 
 enum SweepStep {
@@ -42,7 +45,12 @@ impl Repairer for Tree {
         Box::pin(async move {
             let image = self.session.read(pointer.node, 0, NODE_BYTES).wait().await;
             let Some((key, _)) = overflow::decode_node(pointer, &image) else {
-                return self.repair_tree_node(pointer).await;
+                // While a merge is blocked, it is not known whether the node is linked.
+                loop {
+                    if let Ok(is_linked) = self.repair_tree_node(pointer).await {
+                        return is_linked;
+                    }
+                }
             };
             self.fabric.count_event("overflow_node_recovered");
             let reference = self.read_reference(key).await;
@@ -56,8 +64,11 @@ impl Repairer for Tree {
 impl Tree {
     /// Finishes the split that created the node at `pointer`, its own merge, and the merges of its
     /// children. Returns whether it is linked.
-    pub(super) async fn repair_tree_node(self: &Rc<Self>, pointer: Pointer) -> bool {
-        let Some(guard) = self.lock_node(pointer).await else { return false };
+    pub(super) async fn repair_tree_node(
+        self: &Rc<Self>,
+        pointer: Pointer,
+    ) -> Result<bool, BlockedMerge> {
+        let Some(guard) = self.lock_node(pointer).await else { return Ok(false) };
         let (level, high) = (guard.node.level, guard.node.high.clone());
         let probe = Probe::below(&high);
         // The node may be unlinked, so neither the search below nor a write may find it among the
@@ -65,12 +76,12 @@ impl Tree {
         guard.unlock();
         // A node that the growth of the root never linked may be above the root.
         if self.descend(level, probe, true, &mut 0).await.is_none() {
-            return false;
+            return Ok(false);
         }
         // This absorbs the node if it is frozen. A node that the search misses is never linked later.
-        let live = self.acquire_node(level, probe).await;
+        let live = self.acquire_node(level, probe).await?;
         if live.get_slot().pointer != pointer {
-            return false;
+            return Ok(false);
         }
         let marked = if level > 0 { list_marked_children(&live.node) } else { Vec::new() };
         if pointer == ROOT {
@@ -83,7 +94,7 @@ impl Tree {
             self.fabric.count_event("merge_recovered");
             _ = self.finish_merges(level - 1, &marked).await;
         }
-        true
+        Ok(true)
     }
 
     /// Rewrites a node that a crash may have left with retired blocks.
@@ -114,10 +125,10 @@ impl Tree {
             let settle = |index| self.session.settle_orphaned_claims(index, self.clone());
             join_all((group_index..group_index + SWEEP_TABLE_COUNT).map(settle)).await;
             group_index += SWEEP_TABLE_COUNT;
-            let position = position.get_or_insert_with(|| SweepPosition {
-                level: 1,
-                key: self.worker.cache.borrow().choose_key(self.fabric.generate_random()),
-            });
+            let position = match &mut position {
+                Some(position) => position,
+                None => position.insert(self.choose_sweep_position().await),
+            };
             match self.sweep_children(position).await {
                 SweepStep::Repaired => backoff = Duration::ZERO,
                 // Steps of this size are a third of the processor time of an idle worker.
@@ -127,33 +138,51 @@ impl Tree {
         }
     }
 
+    /// Returns the position of a random child, so that sessions that are shorter than a whole sweep
+    /// still cover the tree together. The last child of a node stands for that node, one level up.
+    async fn choose_sweep_position(&self) -> SweepPosition {
+        let (mut position, mut pointer) = (SweepPosition { level: 1, high: Bytes::new() }, ROOT);
+        while let Some(node) = self.read_node(pointer).await.filter(|node| node.level > 0) {
+            let index = self.fabric.choose_index(node.entries.len());
+            if index + 1 < node.entries.len() {
+                let high = Bytes::from_slice(node.get_child_high(index));
+                position = SweepPosition { level: node.level, high };
+            }
+            pointer = node.get_child(index).pointer;
+        }
+        position
+    }
+
     /// Inspects the children from `position` on, and advances it. A step passes over several small
-    /// parents, so that a tree of long keys is not swept more slowly than one of short keys.
+    /// parents by their left links, so that a tree of long keys is not swept much more slowly than
+    /// one of short keys.
     async fn sweep_children(self: &Rc<Self>, position: &mut SweepPosition) -> SweepStep {
+        let SweepPosition { level, high } = position;
+        let Some(mut parent) = self.read_covering_node(*level, Probe::below(high)).await else {
+            *level = 1;
+            return SweepStep::Inspected(0);
+        };
         let mut inspected_count = 0;
         loop {
-            let SweepPosition { level, key } = position;
-            let Some(parent) = self.read_covering_node(*level, Probe::at(key)).await else {
-                *level = 1;
-                return SweepStep::Inspected(inspected_count);
-            };
             let marked = list_marked_children(&parent);
             // A merge that fails must not keep the sweep from the other nodes.
             if !marked.is_empty() && self.finish_merges(*level - 1, &marked).await.is_ok() {
                 self.fabric.count_event("merge_swept");
                 return SweepStep::Repaired;
             }
-            let start = parent.find_child(Probe::at(key));
-            let end = parent.entries.len().min(start + SWEEP_CHILD_COUNT - inspected_count);
-            *key = Bytes::from_slice(parent.get_child_high(end - 1));
-            *level += u8::from(key.is_empty());
+            let end = parent.find_child(Probe::below(high)) + 1;
+            let start = end.saturating_sub(SWEEP_CHILD_COUNT - inspected_count);
+            *high = Bytes::from_slice(parent.entries.get_key(start));
+            *level += u8::from(high.is_empty());
             if self.compact_children(&parent, start.saturating_sub(1)..end, |_| false).await {
                 return SweepStep::Repaired;
             }
             inspected_count += end - start;
-            if key.is_empty() || inspected_count + parent.entries.len() > SWEEP_CHILD_COUNT {
+            let has_room = inspected_count + parent.entries.len() <= SWEEP_CHILD_COUNT;
+            let Some(left) = parent.left.filter(|_| has_room && !high.is_empty()) else {
                 return SweepStep::Inspected(inspected_count);
-            }
+            };
+            parent = self.read_covering_node_at(left.pointer, *level, Probe::below(high)).await;
         }
     }
 }
