@@ -1,5 +1,6 @@
 //! Linearizability of one key, by just-in-time linearization (Lowe, 2017): a sweep through time
-//! that keeps every state in which the key can be.
+//! that keeps every state in which the key can be. Two symmetries keep those states few: values that
+//! no condition names are one value, and steps with the same effect are applied in one order.
 
 use std::collections::HashSet;
 
@@ -21,6 +22,13 @@ pub struct Step {
     pub new_value: Option<ValueId>,
     /// Whether the step may also never take effect.
     pub is_optional: bool,
+}
+
+impl Step {
+    fn has_same_effect(&self, other: &Self) -> bool {
+        (self.condition, self.new_value, self.is_optional)
+            == (other.condition, other.new_value, other.is_optional)
+    }
 }
 
 pub enum Failure {
@@ -55,6 +63,9 @@ impl State {
 
 /// Checks that `steps` have a linearization on a key that starts absent.
 pub fn check_steps(steps: &[Step]) -> Result<(), Failure> {
+    let mut steps = merge_unnamed_values(steps);
+    // Steps with equal ends then complete in the order in which they start.
+    steps.sort_by_key(|step| step.start);
     let mut events = Vec::with_capacity(2 * steps.len());
     for (index, step) in steps.iter().enumerate() {
         events.push((step.start, false, index));
@@ -65,6 +76,7 @@ pub fn check_steps(steps: &[Step]) -> Result<(), Failure> {
     events.sort_unstable();
 
     let mut states = vec![State { value: ABSENT, applied_slots: 0 }];
+    // In the order of completion.
     let mut pending: Vec<(usize, &Step)> = Vec::new();
     let mut used_slots = 0_u128;
     let mut slots = vec![0; steps.len()];
@@ -80,13 +92,40 @@ pub fn check_steps(steps: &[Step]) -> Result<(), Failure> {
             used_slots |= 1_u128.checked_shl(slot).ok_or(Failure::TooManyStates)?;
             slots[index] = slot as usize;
             let entry = (slot as usize, step);
-            pending.push(entry);
+            pending.insert(pending.partition_point(|(_, other)| other.end <= step.end), entry);
             for state in &mut states {
                 *state = state.apply_reads(&[entry]);
             }
         }
     }
     Ok(())
+}
+
+/// Replaces the stored values that no condition names by the first of them. No step can tell
+/// them apart.
+fn merge_unnamed_values(steps: &[Step]) -> Vec<Step> {
+    let get_named_value = |step: &Step| match step.condition {
+        Condition::Always => None,
+        Condition::Equals(value) | Condition::Differs(value) => Some(value),
+    };
+    let named: HashSet<_> = steps.iter().filter_map(get_named_value).chain([ABSENT]).collect();
+    let mut first_unnamed = None;
+    let mut merge_value =
+        |value| if named.contains(&value) { value } else { *first_unnamed.get_or_insert(value) };
+    let merge_step =
+        |&step: &Step| Step { new_value: step.new_value.map(&mut merge_value), ..step };
+    steps.iter().map(merge_step).collect()
+}
+
+/// Returns the pending writes, each with its slot and the slot of the previous write with the same
+/// effect. That one ends no later, so any linearization can exchange the two to apply it first.
+fn list_writes<'a>(pending: &[(usize, &'a Step)]) -> Vec<(usize, &'a Step, Option<usize>)> {
+    let mut writes = Vec::<(usize, &Step, _)>::new();
+    for &(slot, step) in pending.iter().filter(|(_, step)| step.new_value.is_some()) {
+        let previous = writes.iter().rfind(|(_, other, _)| other.has_same_effect(step));
+        writes.push((slot, step, previous.map(|&(slot, ..)| slot)));
+    }
+    writes
 }
 
 /// Returns the states that follow from `states` once `step`, in `slot`, is no longer pending.
@@ -97,15 +136,16 @@ fn complete_step(
     step: &Step,
 ) -> Result<Vec<State>, Failure> {
     let mut results = if step.is_optional { states.clone() } else { Vec::new() };
-    let mut visited = HashSet::new();
+    let (writes, mut visited) = (list_writes(pending), HashSet::new());
     while let Some(state) = states.pop() {
         if state.has_applied(slot) {
             results.push(state);
             continue;
         }
-        for &(other_slot, other) in pending {
+        for &(other_slot, other, previous_slot) in &writes {
             if let Some(value) = other.new_value
                 && !state.has_applied(other_slot)
+                && previous_slot.is_none_or(|previous| state.has_applied(previous))
                 && other.condition.accepts(state.value)
             {
                 let applied_slots = state.applied_slots | 1 << other_slot;
@@ -125,4 +165,95 @@ fn complete_step(
     results.sort_unstable();
     results.dedup();
     if results.is_empty() { Err(Failure::Contradiction(*step)) } else { Ok(results) }
+}
+
+#[cfg(test)]
+mod tests {
+    use fastrand::Rng;
+
+    use super::*;
+
+    /// Returns whether some order of `steps` is a linearization from `value`, by trying all of them.
+    fn search_exhaustively(steps: &[Step], value: ValueId) -> bool {
+        let first_end = steps.iter().map(|step| step.end).min();
+        let try_first = |(index, step): (usize, &Step)| {
+            let rest = [&steps[..index], &steps[index + 1..]].concat();
+            let can_apply = Some(step.start) <= first_end && step.condition.accepts(value);
+            let can_skip = step.is_optional && Some(step.end) == first_end;
+            (can_apply && search_exhaustively(&rest, step.new_value.unwrap_or(value)))
+                || (can_skip && search_exhaustively(&rest, value))
+        };
+        steps.is_empty() || steps.iter().enumerate().any(try_first)
+    }
+
+    /// Returns up to 9 steps that have a linearization, with many equal times and effects.
+    fn generate_valid_steps(random: &mut Rng) -> Vec<Step> {
+        let (mut value, max_overlap) = (ABSENT, random.u64(..8));
+        let generate_step = |operation_index| {
+            let time = 10 + operation_index as u64;
+            let new_value =
+                [None, Some(ABSENT), Some(random.u64(1..3)), Some(time)][random.usize(..4)];
+            let other = if value == ABSENT { 1 } else { ABSENT };
+            let condition = match random.u8(..if new_value.is_some() { 5 } else { 2 }) {
+                0 => Condition::Equals(value),
+                1 => Condition::Differs(other),
+                _ => Condition::Always,
+            };
+            let is_optional = new_value.is_some() && random.u8(..4) == 0;
+            if !is_optional || random.bool() {
+                value = new_value.unwrap_or(value);
+            }
+            let start = time - random.u64(..=max_overlap);
+            let end = if is_optional && random.bool() {
+                u64::MAX
+            } else {
+                time + random.u64(..=max_overlap)
+            };
+            Step { operation_index, start, end, condition, new_value, is_optional }
+        };
+        let mut steps: Vec<_> = (0..9).map(generate_step).collect();
+        steps.truncate(random.usize(2..=9));
+        random.shuffle(&mut steps);
+        steps
+    }
+
+    /// Changes the condition, the value or the time of one step, which may leave no linearization.
+    fn corrupt_step(steps: &mut [Step], random: &mut Rng) {
+        let value = steps[random.usize(..steps.len())].new_value.unwrap_or(ABSENT);
+        let step = &mut steps[random.usize(..steps.len())];
+        match random.u8(..4) {
+            0 => step.condition = Condition::Equals(value),
+            1 => step.condition = Condition::Differs(value),
+            2 => step.new_value = step.new_value.xor(Some(value)),
+            _ => step.end = step.start,
+        }
+    }
+
+    #[test]
+    fn the_search_agrees_with_an_exhaustive_one() {
+        let mut invalid_count = 0;
+        for seed in 0..30_000 {
+            let mut random = Rng::with_seed(seed);
+            let mut steps = generate_valid_steps(&mut random);
+            assert!(check_steps(&steps).is_ok(), "{steps:#?}");
+            (0..random.u8(1..4)).for_each(|_| corrupt_step(&mut steps, &mut random));
+            let is_valid = search_exhaustively(&steps, ABSENT);
+            assert_eq!(check_steps(&steps).is_ok(), is_valid, "{steps:#?}");
+            invalid_count += u32::from(!is_valid);
+        }
+        assert!(invalid_count > 5000, "{invalid_count}");
+    }
+
+    #[test]
+    fn a_hundred_concurrent_writes_stay_within_max_states() {
+        let create_step = |index: usize| Step {
+            operation_index: index,
+            start: index as u64,
+            end: 1000 + index as u64,
+            condition: Condition::Always,
+            new_value: Some(if index.is_multiple_of(2) { ABSENT } else { index as u64 }),
+            is_optional: false,
+        };
+        assert!(check_steps(&(0..100).map(create_step).collect::<Vec<_>>()).is_ok());
+    }
 }
