@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::attempt::{Attempt, Reply, View};
 use super::guess::{Demand, ESTIMATE_MARGIN, Guess, GuessKind, UNKNOWN_BOTTOM};
-use super::reader::{Reader, Step};
+use super::reader::{Progress, Reader, Step};
 use super::window::{ALL_UNITS, Search};
 use crate::format::node::{Child, Route};
 use crate::key::{Probe, interpolate};
@@ -26,6 +26,28 @@ const MAX_LEAF_MISS_COUNT: u32 = 2;
 /// Blocks added to a read that was just beside the probe.
 const CORRECTION_BLOCKS: usize = 2;
 
+impl Progress {
+    /// Counts a miss that leads left, in a leaf that the reader reached by a link or by a guess.
+    fn count_link(&mut self, is_via_link: bool) {
+        self.miss_weight += LINK_WEIGHT;
+        self.link_weight = LINK_WEIGHT + self.link_weight * u32::from(is_via_link);
+    }
+
+    fn count_detour(&mut self, weight: u32) {
+        (self.miss_weight, self.link_weight) = (self.miss_weight + weight, 0);
+    }
+
+    /// Returns whether nearly all misses are one unbroken run of left links.
+    fn is_on_chain(&self) -> bool {
+        self.miss_weight - self.link_weight < MAX_DETOUR_WEIGHT
+    }
+
+    /// Stops counting the latest run of left links, which is part of an abandoned chain.
+    pub(super) fn discount_links(&mut self) {
+        self.miss_weight -= std::mem::take(&mut self.link_weight);
+    }
+}
+
 impl Tree {
     /// `route` is what the parent named, if it was read along with the leaf.
     #[inline(never)]
@@ -41,20 +63,16 @@ impl Tree {
         // After a request to the holder has timed out, the reader follows the links for longer.
         if progress.miss_weight >= (progress.round_trips / 4).max(MAX_MISS_WEIGHT) {
             return Step::AskHolder(match reply.search(probe).0 {
-                Search::Left(first, left)
-                    if progress.miss_weight - progress.link_weight < MAX_DETOUR_WEIGHT =>
-                {
+                Search::Left(first, left) if progress.is_on_chain() => {
                     Some(Box::new((first.get_low(), left)))
                 }
                 _ => None,
             });
         }
-        let link_weight = std::mem::take(&mut progress.link_weight);
         match reply.search(probe).0 {
             Search::Left(first, left) => {
                 self.fabric.count_event("read_stepped_left");
-                progress.miss_weight += LINK_WEIGHT;
-                progress.link_weight = LINK_WEIGHT + link_weight * u32::from(attempt.is_via_link);
+                progress.count_link(attempt.is_via_link);
                 let is_link_current = self.is_current(&first, attempt.is_via_link);
                 let mut guess = self.guess_left(probe, &first.get_low(), left, route);
                 // An uncached parent costs a descent, so it is not read again between two links.
@@ -67,7 +85,7 @@ impl Tree {
                 if reply.main.extent.units != ALL_UNITS =>
             {
                 self.fabric.count_event("read_widened");
-                progress.miss_weight += WIDENING_WEIGHT;
+                progress.count_detour(WIDENING_WEIGHT);
                 let side = if let Search::Outside(side) = search { side } else { Ordering::Equal };
                 let next = self.post_wider_read(reply, (probe, demand), side, leaf_miss_count);
                 if next.guess.child.pointer == attempt.guess.child.pointer {
@@ -80,7 +98,7 @@ impl Tree {
                 attempt.guess.tail.inspect(|&tail| self.reads.tails.borrow_mut().remove_hint(tail));
                 // Each further attempt on this leaf reads all of it.
                 progress.leaf_miss_count = MAX_LEAF_MISS_COUNT;
-                progress.miss_weight += REROUTING_WEIGHT;
+                progress.count_detour(REROUTING_WEIGHT);
                 Step::ReadParent
             }
         }
@@ -223,4 +241,36 @@ fn choose_neighbors(
         }
     };
     Some(start..end.min(ALL_UNITS.end)).filter(|units| !units.is_empty()).unwrap_or(ALL_UNITS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns after how many of 10,000 misses a reader leaves an abandoned chain for the holder. A
+    /// guess misleads it once per `cycle_length` misses, and all others follow a link.
+    fn count_misses_before_holder(cycle_length: u32) -> Option<u32> {
+        let mut progress = Progress::default();
+        (0..10_000).find(|index| {
+            if progress.miss_weight >= MAX_MISS_WEIGHT {
+                if !progress.is_on_chain() {
+                    return true;
+                }
+                // The reader then takes the link itself, and no guess.
+                progress.discount_links();
+                progress.count_link(false);
+            }
+            progress.count_link(index % cycle_length != 0);
+            false
+        })
+    }
+
+    #[test]
+    fn a_reader_follows_a_chain_to_its_end_and_leaves_a_cycle() {
+        assert_eq!(count_misses_before_holder(u32::MAX), None);
+        for cycle_length in 1..=200 {
+            let miss_count = count_misses_before_holder(cycle_length);
+            assert!(miss_count.is_some(), "cycle_length is {cycle_length}");
+        }
+    }
 }

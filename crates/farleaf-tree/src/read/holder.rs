@@ -35,7 +35,7 @@ impl Tree {
         {
             self.fabric.count_event("read_followed_abandoned_chain");
             reader.progress.round_trips += round_trips;
-            reader.progress.miss_weight -= std::mem::take(&mut reader.progress.link_weight);
+            reader.progress.discount_links();
             let attempt = self.post_attempt(Guess::for_whole_leaf(*left), Demand::One, false);
             return self.take_step(reader, Step::Wait(attempt));
         }
