@@ -117,7 +117,7 @@ connections, and any rate, including that of an overloaded cluster. Locks are se
 
 ### Open on a8881b5
 
-The simulator found all of them. None loses an acknowledged write. The proposed fixes have not been tried.
+The simulator found all of them. None loses an acknowledged write. [progress.md](progress.md) has the fixes that were made since.
 
 | Seeds | Fault | Cause | Proposed fix |
 | --- | --- | --- | --- |
@@ -190,4 +190,6 @@ extent now keeps old bytes in its unused nodes. **It is as strict as before for 
 - The search does not scale to 96 connections: it had not finished that history after 12 minutes. Two reductions
   checked it in 7 s. Values that no condition names become one value, and of pending steps with the same effect, only the
   one that ends first is tried. That search agrees with the committed one on a million random histories of up to 9 steps,
-  half of them invalid. It is not committed.
+  half of them invalid. It was committed after a review, in which the merged value became one of the history's own, so that no
+  condition can name it. It then agreed with the old search and with an exhaustive one on 2,000,000 corrupted histories, of which
+  467,791 were invalid. A test repeats 30,000 of them.

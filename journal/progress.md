@@ -98,7 +98,7 @@ was on ten machines, and was not reproduced. This wait probably explains it.
 
 | Seed | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
-| 13121181 | Four lookups timed out. | **My fix above.** The hint of a tail led them in a cycle, from which the request to the holder used to rescue them. The stale link in that cycle looked like an abandoned chain. | A reader stays on a chain only while nearly all of its misses are one unbroken run of links. The cycle has been fixed too, so this bound has no scripted test. |
+| 13121181 | Four lookups timed out. | **My fix above.** The hint of a tail led them in a cycle, from which the request to the holder used to rescue them. The stale link in that cycle looked like an abandoned chain. | A reader stays on a chain only while nearly all of its misses are one unbroken run of links. The cycle has been fixed too, so a unit test of the weights covers this bound. |
 | 10603442 | A scan timed out after 5 s of empty leaves. | A page without an entry cannot end, since its caller resumes after the last key. | Its timeout starts again while its cursor advances. |
 | 11606243 | Range deletes took more than 60 s, with 5 entries per node and no cache. | A pass emptied four parents at a time, however small, and each cost a descent. | Up to 64 children at a time: 125 parents took 649 RT instead of 1,011. Left links between the parents: 366 RT. |
 | 14001854 | One range delete took 70 s beside descending inserts. | It followed the leaves of one child leftward, one at a time, and the inserts added them faster. | It takes leaves from both ends in turn, and asks the holder for the first key. See below. |
@@ -135,16 +135,53 @@ requests. The check was wrong: that readmission is part of the recovery from the
 The four seeds pass, and so do seeds 0 to 99,999, of which only 64476 takes the wait. The product is unchanged: a request that outlasts the
 1 s for which a planned change waits still loses its lease.
 
-## Open
+## A write of a crashed worker that settled late (seed 41114366)
 
-1,022,000 seeds from 40,000,000 on 6bd7f83 had five failures. On 0.3.0, 41114366 and 42812322 still fail, and the
-[audit](audit.md#open-on-a8881b5) has traced both. 43304666 passes without a known fix, so its cause may remain. The last two pass with the check above.
+1,022,000 seeds from 40,000,000 on 6bd7f83 had five failures. Two were the late evictions above, and the other three follow.
 
-| Seed | Symptom | Cause |
+A write became visible 2.3 s after its sender had crashed. Its holder had begun the commit 0.2 s before the crash, and then waited
+2.36 s for new nodes. The crash explained half of that. Reading the code showed a third cause, which no seed had found.
+
+| Cause | Fix | Script in `allocation.rs` |
 | --- | --- | --- |
-| 41114366 | **A write of a crashed worker became visible 2.3 s after the crash.** The bound is 2 s. | Its holder had begun the commit 0.2 s before the crash, and then waited 2.36 s for new nodes, probably for a table that the crashed worker had locked. Nothing looks at the senders of a commit again. A fix would allocate first, and drop the operations of ended senders before it applies the batch. |
-| 42812322 | An ended lease was not released within 40 s. | Not traced. It has 4 entries per node, a cache of 4 KiB and a round trip of 5 ms or more. |
-| 43304666 | One node was unposted after 200 s of the sweep. | Not traced. It has the same options, and an eviction during the addition of a server. |
-| 43415715, 43904139 | A request lost its lease "after the last fault". | An eviction was chosen about 0.1 s after the last fault had healed, as in 10102454. |
+| Every task polled the lock of a table by itself, so a refill starved behind tasks of its own worker. | One task per table commits all queued updates. | The slowest of 100 concurrent overwrites of large values takes 23 RT instead of 307. |
+| Nothing looked at the senders of a batch once it was applied. | A commit checks its operations just before its first write, and is cancelled if one has expired. | With all tables locked, neither the write of a crashed sender nor one that has timed out appears later. All did before. |
+| A holder watched only the workers to which it had sent something. It never noticed the end of a sender whose first write was still queued. | It watches a sender from its first request. | The write appeared 2 s after the crash before, and never now. |
 
-Two fixes have no test of their own: the probes of the allocator, and the runner that a write joins after a read has started it.
+The options for the check:
+
+| Option | Result |
+| --- | --- |
+| Allocate before the batch is applied | Not built. The number of nodes is known only after the split, and large values and the claims of replaced values wait for tables too. |
+| Check before the write to the backup | Not built. By then the shed leaves are written, and other operations are queued on them. After a cancellation, those would lock a valid node that nothing links. |
+| Check after the allocation, before the shed leaves are written | Chosen. The rest of the commit takes 3 RT and no lock. A commit that has not waited pays one comparison of times. |
+
+A delegated write cancels a commit at three quarters of the timeout, and the cancellation declines all that are older than half of it.
+With one threshold for both, each write of an old backlog would cancel the commit once. A local write cancels it once its failure has been reported.
+
+One gap remains, and the manual states it: a write that is slow to *reach* its holder can take effect after its timeout. The holder
+could date it by its last empty poll, but that misses the time in the sender's buffers. Only comparable clocks would close it.
+
+## A lease that was not released (seed 42812322)
+
+Recovery repaired 56 intents one after another, at 0.77 s each, and a new recoverer started again at the first. It now lists the claims
+of all tables first, and repairs 64 nodes at a time. One bound covers all tables, since nested bounds would multiply the locks.
+Each decision is stored at once, which the combined table updates make cheap. After a crash in 16 merges, recovery takes 105 RT instead of 640.
+After one in 16 loads, whose claims were already repaired concurrently per table, it takes 348 RT instead of 631.
+
+## A node that the sweep never reached (seed 43304666)
+
+The unposted node was at level 3 of 9. A log of the sweep's position showed that each of four sessions of 50 s ended at
+level 2. The last two had started at the first key of level 1, because the start came from a cache of 4 KiB, and each small parent cost a descent.
+
+A session now starts at a random child of a random descent, at any level. It goes from right to left, so left links replace the descents.
+In `repairs.rs`, 16 sessions of 12 s without a cache finish a merge at the start, the middle or the end of the tree. They missed the middle before.
+
+## Smaller waits
+
+| Fault | Fix |
+| --- | --- |
+| A load or a range delete that met a frozen node, whose right sibling had no backup, tried to absorb it for the rest of the session. | `acquire_node` fails after the timeout. Recovery still retries, since it must know whether a node is linked. |
+| Requests for fences were tasks that no limit counted. | They count toward `max_pending`. |
+
+The probes of the allocator and the restart of a runner that a write joins now have scripts in `degraded.rs`, which fail without those fixes.
