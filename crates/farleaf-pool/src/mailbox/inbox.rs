@@ -1,12 +1,15 @@
 //! The receiving side of a mailbox.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{LeaseId, Ticket};
 use futures::future::select;
 
+use super::doorbells::{FullPollSchedule, group_slots};
 use super::read_ahead::ReadAhead;
 use super::ring::{Ring, StreamId};
 use super::{Mailbox, Receiver};
@@ -106,44 +109,80 @@ impl Mailbox {
         let (link, own_slot) = (&session.lease.links[home], session.lease.slots[home]);
         let page_count = session.scratch.get_ring_pages().end;
         let (mut inboxes, mut buffer) = (Vec::<Option<Inbox>>::new(), Vec::new());
-        let mut listing_count = 0;
+        // Between polls, `slots` has the senders with unread chunks.
+        let (mut slots, mut reads) = (Vec::new(), Vec::new());
+        let (mut schedule, mut listing_count) = (FullPollSchedule::default(), 0);
         loop {
             if session.directory.get_listing_count(home) != listing_count {
                 listing_count = session.directory.get_listing_count(home);
                 self.update_inboxes(home, &mut inboxes);
             }
-            let doorbells =
-                link.read(session.scratch.locate_doorbell(own_slot, 0), inboxes.len() * 8);
+            self.select_slots(&*receiver, &mut schedule, inboxes.len(), &mut slots);
+            reads.extend(group_slots(&slots).map(|range| {
+                let address = session.scratch.locate_doorbell(own_slot, range.start);
+                (link.read(address, range.len() * WORD_BYTES), range)
+            }));
             let allowance = READ_AHEAD_ALLOWANCE / session.directory.get_lease_count() as u64;
-            for (slot, inbox) in iterate_inboxes(&mut inboxes) {
-                self.read_ring(home, slot, inbox, allowance);
+            for (_, range) in &reads {
+                for (slot, inbox) in iterate_inboxes(&mut inboxes, range) {
+                    self.read_ring(home, slot, inbox, allowance);
+                }
             }
             // The reads may have filled the frame of the doorbells.
             wait_for_reply(link.ping()).await;
-            let doorbells = wait_for_reply(doorbells).await;
-            let (mut is_active, mut has_unread_chunks) = (false, false);
-            for (slot, inbox) in iterate_inboxes(&mut inboxes) {
-                is_active |= inbox.update_doorbell(doorbells.get_word(slot as usize), page_count);
-                if inbox.pieces[0].is_some() {
-                    self.deliver_chunks(home, slot, inbox, &mut buffer, &receiver);
+            let mut is_active = false;
+            slots.clear();
+            for (ticket, range) in reads.drain(..) {
+                let doorbells = wait_for_reply(ticket).await;
+                for (slot, inbox) in iterate_inboxes(&mut inboxes, &range) {
+                    let doorbell = doorbells.get_word((slot - range.start) as usize);
+                    is_active |= inbox.update_doorbell(doorbell, page_count);
+                    if inbox.pieces[0].is_some() {
+                        self.deliver_chunks(home, slot, inbox, &mut buffer, &receiver);
+                    }
+                    if inbox.has_unread_chunks() && !self.is_closed.get() {
+                        slots.push(slot);
+                    }
                 }
-                has_unread_chunks |= inbox.has_unread_chunks() && !self.is_closed.get();
             }
-            drop(doorbells);
             self.poll_count.set(self.poll_count.get() + 1);
             self.polled.notify_all();
-            if is_active || has_unread_chunks {
+            if is_active || !slots.is_empty() {
                 self.has_peers.set(true);
                 self.expect_messages();
             } else {
                 self.wait_for_next_poll().await;
             }
-            if !self.pause.get().is_zero() && !has_unread_chunks {
+            if !self.pause.get().is_zero() && slots.is_empty() {
                 self.is_paused.set(true);
                 session.fabric.sleep(self.pause.get()).await;
                 self.is_paused.set(false);
             }
         }
+    }
+
+    /// Adds to `slots` those of the `slot_count` senders whose doorbells the next poll reads, and
+    /// sorts them.
+    fn select_slots(
+        &self,
+        receiver: &dyn Receiver,
+        schedule: &mut FullPollSchedule,
+        slot_count: usize,
+        slots: &mut Vec<u32>,
+    ) {
+        let (session, directory) = (&self.session, &self.session.directory);
+        if self.poll_count.get() < self.awaited_poll_count.get()
+            || receiver.is_expecting_requests()
+            || schedule.is_due(&session.fabric, slot_count)
+        {
+            schedule.record_poll(&session.fabric);
+            slots.clear();
+            return slots.extend(0..slot_count as u32);
+        }
+        let home = directory.get_home(session.lease.id);
+        receiver.visit_awaited_peers(&mut |peer| slots.extend(directory.get_slot(home, peer)));
+        slots.retain(|&slot| (slot as usize) < slot_count);
+        slots.sort_unstable();
     }
 
     async fn wait_for_next_poll(&self) {
@@ -220,8 +259,10 @@ impl Mailbox {
         self.wait_for_polls(3).await;
     }
 
+    /// Waits for `count` polls. Those that start after this call read all doorbells.
     pub(super) async fn wait_for_polls(&self, count: u64) {
         let target_count = self.poll_count.get() + count;
+        self.awaited_poll_count.set(target_count.max(self.awaited_poll_count.get()));
         while self.poll_count.get() < target_count {
             self.expect_messages();
             self.polled.wait().await;
@@ -229,7 +270,11 @@ impl Mailbox {
     }
 }
 
-/// Iterates over the inboxes with the slots of their senders.
-fn iterate_inboxes(inboxes: &mut [Option<Inbox>]) -> impl Iterator<Item = (u32, &mut Inbox)> {
-    (0..).zip(inboxes).filter_map(|(slot, inbox)| Some((slot, inbox.as_mut()?)))
+/// Iterates over the inboxes of the senders in `slots`, each with its slot.
+fn iterate_inboxes<'a>(
+    inboxes: &'a mut [Option<Inbox>],
+    slots: &Range<u32>,
+) -> impl Iterator<Item = (u32, &'a mut Inbox)> {
+    let inboxes = &mut inboxes[slots.start as usize..slots.end as usize];
+    (slots.start..).zip(inboxes).filter_map(|(slot, inbox)| Some((slot, inbox.as_mut()?)))
 }

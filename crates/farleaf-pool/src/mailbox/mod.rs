@@ -2,13 +2,14 @@
 //!
 //! Each lease has a *home* member. A sender writes into a ring in its own scratch slot on the
 //! receiver's home, and then sets its doorbell word in the receiver's slot there. The receiver
-//! polls all of its doorbells with one `READ`. Each word has a single writer, so nothing is lost
-//! or overwritten, and no atomic is needed.
+//! polls its doorbells. Each word has a single writer, so nothing is lost or overwritten, and no
+//! atomic is needed.
 //!
 //! The receiver *marks* how far it has delivered, and makes no effect of a message visible before
 //! that mark is stored. After the receiver has been fenced, the mark tells a sender exactly which
 //! messages have had no visible effect.
 
+mod doorbells;
 mod inbox;
 mod outbox;
 mod read_ahead;
@@ -36,6 +37,13 @@ pub trait Receiver {
     /// Reports that `peer` is fenced, after everything it sent was received. It has not marked
     /// the bytes sent to it from stream offset `unmarked_offset` on.
     fn handle_peer_end(self: Rc<Self>, peer: LeaseId, unmarked_offset: u64);
+
+    /// Returns whether any peer may have a reason to send. If not, the bytes of a peer that is not
+    /// awaited are received up to 16 round trips later.
+    fn is_expecting_requests(&self) -> bool;
+
+    /// Calls `visit` with each peer that has yet to answer a message.
+    fn visit_awaited_peers(&self, visit: &mut dyn FnMut(LeaseId));
 }
 
 /// The streams of one session.
@@ -55,6 +63,8 @@ pub struct Mailbox {
     is_paused: Cell<bool>,
     activated: Notify,
     poll_count: Cell<u64>,
+    /// A task waits until `poll_count` has this value.
+    awaited_poll_count: Cell<u64>,
     polled: Notify,
     has_peers: Cell<bool>,
     is_closed: Cell<bool>,
@@ -77,6 +87,7 @@ impl Mailbox {
             is_paused: Cell::default(),
             activated: Notify::default(),
             poll_count: Cell::default(),
+            awaited_poll_count: Cell::default(),
             polled: Notify::default(),
             has_peers: Cell::default(),
             is_closed: Cell::default(),

@@ -11,6 +11,7 @@ mod limits;
 mod loads;
 mod moving_tail;
 mod overload;
+mod polling;
 mod range_deletes;
 mod rare_branches;
 mod regressions;

@@ -319,4 +319,15 @@ impl Receiver for Tree {
         ended.deferred.into_iter().for_each(|operation| self.retry_operation(operation));
         self.decline_stale_operations();
     }
+
+    fn is_expecting_requests(&self) -> bool {
+        // The hints of other workers outlast the locks of this one.
+        !self.held.slots.borrow().is_empty()
+            || self.fabric.get_time() - self.delegation.served_at.get() < self.get_linger()
+    }
+
+    fn visit_awaited_peers(&self, visit: &mut dyn FnMut(LeaseId)) {
+        let peers = self.delegation.peers.borrow();
+        peers.iter().filter(|(_, peer)| peer.has_unanswered()).for_each(|(&lease, _)| visit(lease));
+    }
 }

@@ -68,6 +68,10 @@ impl Peer {
         Some((sent, latency))
     }
 
+    pub(super) fn has_unanswered(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
     /// Removes the operations that have no answer, and returns them with their stream offsets.
     pub(super) fn take_unanswered(&mut self) -> impl Iterator<Item = (Sent, u64)> {
         self.sent.drain(..).flatten().map(|operation| (operation.sent, operation.stream_offset))
