@@ -180,6 +180,7 @@ impl Session {
     #[inline]
     pub fn is_writable(&self, node: NodeId) -> bool {
         self.supervisor.is_writable(self.lease.configuration.geometry.get_shard(node))
+            || self.fabric.has_bug(SeededBug("write-with-one-copy"))
     }
 
     /// Returns whether the shard of `node` has a second replica, which may be incomplete. Otherwise
@@ -216,7 +217,7 @@ impl Session {
     /// Waits until the shard of `node` has two complete replicas and is not being moved, and for
     /// a reply from a replica whose server is overdue or disconnected.
     pub async fn wait_until_writable(&self, node: NodeId) {
-        if !self.is_writable(node) && !self.fabric.has_bug(SeededBug("write-with-one-copy")) {
+        if !self.is_writable(node) {
             let shard = self.lease.configuration.geometry.get_shard(node);
             self.supervisor.clone().wait_until_writable(shard).await;
         }
