@@ -1,12 +1,19 @@
 //! The assignment of processes to cores, for `--pin`.
 
+use std::fs::{self, DirEntry};
+use std::io;
+
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 use crate::launcher::Process;
 
+/// The name of each thread of a memory server that serves connections, before its index.
+const EVENT_LOOP_PREFIX: &str = "memory-";
+
 /// Gives each of `clients` `cores_per_client` cores, which it shares only with the process at the same
-/// index of `resp_servers`. Spreads `servers` over the rest.
+/// index of `resp_servers`. Spreads the event loops of `servers` over the rest. A round waits for the
+/// core that has the most of them (journal/rounds.md).
 pub(super) fn pin_processes(
     clients: &[u32],
     resp_servers: &[u32],
@@ -26,9 +33,14 @@ pub(super) fn pin_processes(
     let client_shares = [clients, resp_servers]
         .into_iter()
         .flat_map(|processes| processes.iter().zip(client_cores.chunks(cores_per_client)));
-    let server_shares = servers.iter().zip(server_cores.chunks_exact(cores_per_server).cycle());
-    client_shares.chain(server_shares).try_for_each(|(&process_id, cores)| {
-        pin_threads(process_id, cores).with_context(|| format!("cannot pin process {process_id}"))
+    for (&process_id, cores) in client_shares {
+        pin_process(process_id, cores)?;
+    }
+    let mut next_cores = server_cores.iter().copied().cycle();
+    servers.iter().try_for_each(|&process_id| {
+        let loop_count = list_threads(process_id)?.iter().filter_map(|it| it.loop_index).count();
+        let cores: Vec<_> = next_cores.by_ref().take(cores_per_server.max(loop_count)).collect();
+        pin_process(process_id, &cores)
     })
 }
 
@@ -37,7 +49,7 @@ pub(super) fn preserve_cores(
     process: &Process,
 ) -> Result<impl FnOnce(&Process) -> Result<()> + use<>> {
     let cores = list_cores(Pid::from_raw(process.get_id() as i32))?;
-    Ok(move |successor: &Process| pin_threads(successor.get_id(), &cores))
+    Ok(move |successor: &Process| pin_process(successor.get_id(), &cores))
 }
 
 fn list_cores(process_id: Option<Pid>) -> Result<Vec<usize>> {
@@ -45,15 +57,41 @@ fn list_cores(process_id: Option<Pid>) -> Result<Vec<usize>> {
     Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
 }
 
-fn pin_threads(process_id: u32, cores: &[usize]) -> Result<()> {
-    let mut set = CpuSet::new();
-    cores.iter().for_each(|&core| set.set(core));
-    for entry in std::fs::read_dir(format!("/proc/{process_id}/task"))? {
-        let thread_id = Pid::from_raw(entry?.file_name().to_string_lossy().parse()?);
-        match sched_setaffinity(thread_id, &set) {
+struct Thread {
+    id: Option<Pid>,
+    /// Its index among the event loops of a memory server.
+    loop_index: Option<usize>,
+}
+
+fn list_threads(process_id: u32) -> Result<Vec<Thread>> {
+    let entries = fs::read_dir(format!("/proc/{process_id}/task"))
+        .with_context(|| format!("cannot list the threads of process {process_id}"))?;
+    let describe_thread = |entry: io::Result<DirEntry>| {
+        let entry = entry?;
+        // The thread may have ended since the listing.
+        let name = fs::read_to_string(entry.path().join("comm")).unwrap_or_default();
+        let index = name.trim_end().strip_prefix(EVENT_LOOP_PREFIX);
+        Ok(Thread {
+            id: Pid::from_raw(entry.file_name().to_string_lossy().parse()?),
+            loop_index: index.and_then(|index| index.parse().ok()),
+        })
+    };
+    entries.map(describe_thread).collect()
+}
+
+/// Divides `cores` among the event loops of a process. Its other threads may use all of them.
+fn pin_process(process_id: u32, cores: &[usize]) -> Result<()> {
+    let threads = list_threads(process_id)?;
+    let loop_count = threads.iter().filter_map(|thread| thread.loop_index).count();
+    for thread in threads {
+        let (start, step) =
+            thread.loop_index.map_or((0, 1), |index| (index % cores.len(), loop_count));
+        let mut set = CpuSet::new();
+        cores[start..].iter().step_by(step).for_each(|&core| set.set(core));
+        match sched_setaffinity(thread.id, &set) {
             // The thread has ended since the listing.
             Err(rustix::io::Errno::SRCH) => {}
-            result => result?,
+            result => result.with_context(|| format!("cannot pin process {process_id}"))?,
         }
     }
     Ok(())
@@ -62,6 +100,8 @@ fn pin_threads(process_id: u32, cores: &[usize]) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use std::process::Command;
+    use std::sync::Barrier;
+    use std::thread;
 
     use super::*;
 
@@ -83,5 +123,29 @@ mod tests {
                 .all(|core| !(client_cores.is_set(core) && server_cores.is_set(core)))
         );
         assert!(pin_processes(&[client], &[], CpuSet::MAX_CPU, &[server]).is_err());
+    }
+
+    #[test]
+    fn the_event_loops_of_a_server_get_different_cores() {
+        // The threads of the other tests keep all of these.
+        let cores = list_cores(None).unwrap();
+        let barrier = Barrier::new(3);
+        let run_loop = || {
+            barrier.wait();
+            barrier.wait();
+            list_cores(None).unwrap()
+        };
+        let mut shares = thread::scope(|scope| {
+            let loops = [0, 1].map(|index| {
+                let builder = thread::Builder::new().name(format!("{EVENT_LOOP_PREFIX}{index}"));
+                builder.spawn_scoped(scope, run_loop).unwrap()
+            });
+            barrier.wait();
+            pin_process(std::process::id(), &cores).unwrap();
+            barrier.wait();
+            loops.map(|handle| handle.join().unwrap()).concat()
+        });
+        shares.sort_unstable();
+        assert_eq!(shares, cores);
     }
 }
