@@ -225,6 +225,7 @@ impl LocalArguments {
         if self.check {
             report.add_check(deployment.check_pool()?);
         }
+        deployment.stop_memory_servers();
         report.print_result(self.output.json, self.output.timeline)
     }
 }

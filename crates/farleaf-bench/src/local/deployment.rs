@@ -35,7 +35,7 @@ pub(crate) struct ClusterArguments {
     /// The node space of each memory server [default: what the run needs]
     #[arg(long, value_name = "SIZE", value_parser = parse_capacity)]
     capacity: Option<u64>,
-    /// The threads of each memory server
+    /// The threads of each memory server. With --pin, make their total a multiple of the cores left
     #[arg(long, value_name = "N", default_value = "1", value_parser = value_parser!(u16).range(1..=256))]
     memory_threads: u16,
     /// The latency that each memory server injects
@@ -185,8 +185,12 @@ impl Deployment {
 
     /// Stops the RESP servers gracefully, so that they release their locks and spare nodes.
     pub(super) fn stop_resp_servers(&mut self) {
-        self.resp_servers.iter_mut().for_each(|server| server.terminate());
-        self.resp_servers.drain(..).for_each(|mut server| drop(server.wait_for_exit()));
+        stop_servers(&mut self.resp_servers);
+    }
+
+    /// Stops the memory servers gracefully, so that an instrumented build writes their profiles.
+    pub(super) fn stop_memory_servers(&mut self) {
+        stop_servers(&mut self.memory_servers);
     }
 
     /// Returns the servers that this process started, by role.
@@ -215,4 +219,9 @@ impl Deployment {
         let _progress = Progress::start("Checking the pool".to_owned());
         Ok(admin::check_pool(&self.get_options().clone().with_threads(count_cores().min(16)))?)
     }
+}
+
+fn stop_servers(servers: &mut Vec<Node>) {
+    servers.iter_mut().for_each(|server| server.terminate());
+    servers.drain(..).for_each(|mut server| drop(server.wait_for_exit()));
 }
