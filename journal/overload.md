@@ -53,14 +53,24 @@ slices and 1.43M with them, and its lookups had a p99 of 15 ms instead of 729, i
 
 ## A write that waits at every detour
 
-After a failover a write passes several leaves, and waited for a slice at each. Now it waits at the first only. Two runs
-each at 7M ops/s, with a paused memory server, are too few to prove the gain:
+After a failover a write passes several leaves, and waits for a slice at each. Version 0.3.0 waited at the first only. Two runs
+each at 7M ops/s, with a paused memory server, had suggested a gain:
 
 | | Writes resume, ms | Longest read, ms |
 | --- | --- | --- |
 | Wait at every leaf | 2,480, 1,910 | 2,142, 1,035 |
 | That, and defer commits for at most 50 ms | 2,445, 1,453 | 1,895, 941 |
-| Wait once (chosen) | 1,376, 1,971 | 1,123, 1,799 |
+| Wait once | 1,376, 1,971 | 1,123, 1,799 |
+
+The simulator shows none, so **it was removed**. Six workers insert 240,000 entries/s into 100 skewed depots and look up twice as many,
+with a round trip of 0.8 ms. The figures are of the inserts from the start of the stall, for three seeds.
+
+| Stall | Waits | Mean latency, ms | Longest, ms | Commits |
+| --- | --- | --- | --- | --- |
+| A memory server for 400 ms | At every leaf (chosen) | 128, 131, 127 | 477, 440, 441 | 21,516, 20,086, 19,875 |
+| | Once | 123, 130, 126 | 458, 437, 485 | 21,552, 19,201, 21,717 |
+| Three workers for 200, 300 and 400 ms | At every leaf (chosen) | 106, 59, 64 | 479, 430, 425 | 28,071, 29,045, 28,530 |
+| | Once | 90, 62, 61 | 454, 420, 427 | 28,578, 29,205, 30,302 |
 
 ## One overloaded holder
 

@@ -49,10 +49,7 @@ impl Tree {
                 self.fabric.count_event("leaf_awaits_parent");
                 Box::pin(self.session.wait_until_writable(parent)).await;
             }
-            // An operation waits for a slice once, and not again at each leaf of a detour.
-            if slot.queue.borrow().first().is_none_or(|operation| operation.detour_count == 0) {
-                self.slice.admit_commit().await;
-            }
+            self.slice.admit_commit().await;
             self.fabric.wait_for_next_round().await;
             if slot.queue.borrow().is_empty() {
                 break;
