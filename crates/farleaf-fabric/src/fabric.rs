@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 
+use crate::congestion::CongestionWindow;
 use crate::link::{Link, LinkShared};
 use crate::time::{Clock, Sleep, Timestamp};
 
@@ -34,6 +35,8 @@ pub struct Fabric {
     shared: Rc<LinkShared>,
     random: RefCell<fastrand::Rng>,
     new_links: RefCell<Vec<Rc<Link>>>,
+    /// By address.
+    windows: RefCell<BTreeMap<String, Rc<CongestionWindow>>>,
     events: RefCell<BTreeMap<&'static str, u64>>,
     enabled_bug: Cell<Option<SeededBug>>,
 }
@@ -45,6 +48,7 @@ impl Fabric {
             shared: Rc::new(LinkShared::new(Rc::new(Clock::default()))),
             random: RefCell::new(fastrand::Rng::with_seed(seed)),
             new_links: RefCell::default(),
+            windows: RefCell::default(),
             events: RefCell::default(),
             enabled_bug: Cell::new(None),
         })
@@ -85,7 +89,8 @@ impl Fabric {
 
     /// Starts a connection to a memory server. Verbs and calls can be posted at once.
     pub fn connect(&self, address: &str) -> Rc<Link> {
-        let link = Rc::new(Link::new(address, self.shared.clone()));
+        let window = self.windows.borrow_mut().entry(address.to_owned()).or_default().clone();
+        let link = Rc::new(Link::new(address, self.shared.clone(), window));
         self.new_links.borrow_mut().push(link.clone());
         link
     }

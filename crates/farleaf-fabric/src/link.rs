@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use crate::buffers::BufferPool;
+use crate::congestion::CongestionWindow;
 use crate::control::{Answer, Call};
 use crate::fabric::Traffic;
 use crate::peak::DecayingPeak;
@@ -18,7 +19,7 @@ use crate::wire::{Address, ReplyHeader, RequestHeader, Verb};
 /// A frame takes no more verbs once its request or its reply has this size.
 const FRAME_TARGET_BYTES: usize = 256 << 10;
 /// A link has at most as many full frames in flight as average round trips fit into this time.
-const WINDOW_DURATION_NS: u64 = 20_000_000;
+const PIPELINE_DURATION_NS: u64 = 20_000_000;
 
 /// Why a link is unusable. A link never recovers.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -78,6 +79,7 @@ struct PendingFrame {
 pub struct Link {
     address: String,
     shared: Rc<LinkShared>,
+    window: Rc<CongestionWindow>,
     unsent: RefCell<VecDeque<PendingFrame>>,
     in_flight: RefCell<VecDeque<PendingFrame>>,
     error: OnceCell<LinkError>,
@@ -88,10 +90,11 @@ pub struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(address: &str, shared: Rc<LinkShared>) -> Self {
+    pub(crate) fn new(address: &str, shared: Rc<LinkShared>, window: Rc<CongestionWindow>) -> Self {
         Self {
             address: address.to_owned(),
             shared,
+            window,
             unsent: RefCell::default(),
             in_flight: RefCell::default(),
             error: OnceCell::new(),
@@ -233,10 +236,18 @@ impl Link {
         self.lease_table_changed.wait_until(|| self.lease_table_version.get() != version).await;
     }
 
-    /// Returns the bytes that posted reads have yet to receive.
-    pub fn count_awaited_bytes(&self) -> usize {
-        let (unsent, in_flight) = (self.unsent.borrow(), self.in_flight.borrow());
-        unsent.iter().chain(&*in_flight).filter_map(|pending| pending.reply_length).sum()
+    /// Returns whether the next frame has room in the congestion window.
+    #[inline]
+    pub fn has_room(&self) -> bool {
+        let unsent = self.unsent.borrow();
+        let queued_bytes = unsent.iter().map(|it| it.request.len() + it.reply_length.unwrap_or(0));
+        queued_bytes.sum::<usize>() < self.window.get_byte_count()
+    }
+
+    /// Returns the congestion window: the bytes that optional work may add to one frame.
+    #[inline]
+    pub fn get_window_bytes(&self) -> usize {
+        self.window.get_byte_count()
     }
 
     /// Returns the number of frames that the driver has not taken yet.
@@ -273,13 +284,13 @@ impl Link {
     /// batch size follows the load. A frame with another queued behind it cannot grow any more.
     pub fn is_frame_due(&self) -> bool {
         let unsent_count = self.get_unsent_count();
-        (unsent_count > 1 && self.has_window()) || (unsent_count == 1 && self.is_free())
+        (unsent_count > 1 && self.can_pipeline()) || (unsent_count == 1 && self.is_free())
     }
 
     /// Returns whether the bytes in flight allow another frame. The backlogs of all workers would
     /// otherwise queue at one busy server, for so long that they take it for lost.
-    fn has_window(&self) -> bool {
-        let frame_count = (WINDOW_DURATION_NS / self.shared.round_trip_ns.get()).max(1) as usize;
+    fn can_pipeline(&self) -> bool {
+        let frame_count = (PIPELINE_DURATION_NS / self.shared.round_trip_ns.get()).max(1) as usize;
         let in_flight = self.in_flight.borrow();
         in_flight.iter().map(|pending| pending.byte_count).sum::<usize>()
             < frame_count * FRAME_TARGET_BYTES
@@ -341,6 +352,7 @@ impl Link {
         if pending.reply_length.is_some() {
             let now = self.shared.clock.now.get();
             self.shared.peak_round_trip.add_sample(now - pending.sent_at, now);
+            self.window.add_sample(now.0 - pending.sent_at.0, now);
             let average = self.shared.round_trip_ns.get();
             // The bound keeps one pause from inflating every timeout that follows the average,
             // however many frames it has delayed.

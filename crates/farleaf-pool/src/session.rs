@@ -137,6 +137,12 @@ impl Session {
         self.get_shard(node).primary.member.into()
     }
 
+    /// Returns the link to the member at `index`.
+    #[inline]
+    pub fn get_member_link(&self, index: usize) -> &Link {
+        &self.lease.links[index]
+    }
+
     #[inline]
     pub(crate) fn get_shard(&self, node: NodeId) -> &Shard {
         let configuration = &self.lease.configuration;

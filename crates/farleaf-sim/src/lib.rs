@@ -8,6 +8,7 @@
 //! | [`Network`] | Hosts, memory servers, faults, and a check of fencing on every verb |
 //! | [`Cluster`] | A formatted pool, workers, and checks of their history and of the pool |
 //! | [`Load`] | Random requests |
+//! | [`ParcelLoad`] | An open loop of millions of requests, without a history |
 //! | [`run_seed`] | A random shape and random faults |
 //! | [`Campaign`] | Many seeds on many threads |
 //!
@@ -19,6 +20,7 @@ mod fault;
 mod health;
 mod load;
 mod network;
+mod parcels;
 mod plan;
 pub mod requests;
 mod run;
@@ -29,7 +31,10 @@ pub use campaign::{Campaign, Failure, Summary};
 pub use cluster::{Cluster, ClusterOptions, OutcomeCounts};
 pub use health::LOCK_RECOVERY_TIME;
 pub use load::Load;
-pub use network::{Crash, Cut, Direction, HostId, LockWord, Network, NetworkOptions, ServerId};
+pub use network::{
+    Crash, Cut, Direction, HostId, LinkSpeed, LockWord, Network, NetworkOptions, ServerId,
+};
+pub use parcels::{ParcelCounts, ParcelLoad, ParcelShape};
 pub use run::{RunReport, run_seed};
 pub use scale::{PhaseCost, run_at_scale};
 pub use workload::{KeyOrder, Workload, WorkloadShape};

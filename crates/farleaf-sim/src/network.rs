@@ -46,6 +46,15 @@ impl ServerId {
     }
 }
 
+/// The speed of the link of a server. The messages of both directions queue for it in order.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkSpeed {
+    /// The time that a message takes, whatever its length.
+    pub message_time: Duration,
+    /// The rate at which its bytes pass.
+    pub bytes_per_second: u64,
+}
+
 /// The timing of a [`Network`] and the size of its servers. The default has no randomness.
 #[derive(Clone, Debug)]
 pub struct NetworkOptions {
@@ -61,6 +70,8 @@ pub struct NetworkOptions {
     pub torn_permille: u32,
     /// Hosts hold frames back as the TCP driver does. Otherwise every frame leaves at once.
     pub batches_frames: bool,
+    /// Without one, messages never queue.
+    pub server_link: Option<LinkSpeed>,
     /// The options of servers that start from now on.
     pub memory: MemoryOptions,
     /// The bug that is enabled on hosts that start from now on.
@@ -76,6 +87,8 @@ impl Default for NetworkOptions {
             interleave_permille: 0,
             torn_permille: 0,
             batches_frames: false,
+            server_link: None,
+
             memory: MemoryOptions {
                 capacity_bytes: 4 << 20,
                 scratch_slot_count: 64,
@@ -269,7 +282,10 @@ impl Network {
     fn send(&mut self, pipe: usize, direction: Direction, message: Option<Vec<u8>>) {
         let is_late = self.draw_permille(self.options.late_permille);
         let delay = self.draw_delay(if is_late { 2000 } else { self.options.jitter_percent / 2 });
-        let arrival = self.now + self.options.round_trip / 2 + delay;
+        let sent_at =
+            self.occupy_link(self.pipes[pipe].server, message.as_ref().map_or(0, Vec::len));
+        let arrival = sent_at + self.options.round_trip / 2 + delay;
+
         self.pipes[pipe].get_channel(direction).messages.push_back((arrival, message));
         self.schedule_channel(pipe, direction);
     }

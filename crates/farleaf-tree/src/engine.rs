@@ -16,7 +16,6 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, LocalBoxFuture, select};
 
-use crate::admission::{AdmissionLimit, MAX_CONGESTED_BYTES};
 use crate::backlog::report_backlog;
 use crate::cache::Cache;
 use crate::options::EngineOptions;
@@ -26,6 +25,8 @@ use crate::request::{Bytes, Cause, Completion, Error, KeyRange, Request};
 use crate::statistics::Statistics;
 use crate::tree::{Tree, WorkerState};
 
+/// At most this many requests of each lane run at once. The others wait in order of arrival.
+const MAX_RUNNING_COUNT: usize = 16_384;
 const TIMEOUT_CHECKS_PER_TIMEOUT: u32 = 32;
 /// A graceful end that takes longer than this becomes an abrupt one.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -67,20 +68,20 @@ struct SessionControl {
 }
 
 impl RunningSession {
-    /// Starts the requests of `waiting` for which `admission` leaves room.
-    fn admit_requests(&self, waiting: &mut RequestQueues, admission: &mut AdmissionLimit) {
-        let Tree { fabric, slice, worker, .. } = &*self.tree;
+    /// Starts the requests of `waiting` for which there is room.
+    fn admit_requests(&self, waiting: &mut RequestQueues) {
+        let Tree { slice, worker, .. } = &*self.tree;
         let pending = &worker.pending;
-        let (now, round_trip) = (fabric.get_time(), fabric.get_round_trip());
-        let limit = admission.update_limit(now, round_trip, pending.get_request_count());
-        let is_congested = admission.is_congested(round_trip);
-        let accepts_writes = self.supervisor.accepts_writes();
-        let count_awaited_bytes =
-            || self.lease.links.iter().map(|link| link.count_awaited_bytes()).sum::<usize>();
+        self.tree.resume_deferred_reads();
+        self.tree.resume_deferred_commits();
+        let (accepts_reads, accepts_writes) =
+            (self.tree.can_defer_reads(), self.supervisor.accepts_writes());
         let can_start = |lane| {
-            (if lane == Lane::Read { slice.admits_reads() } else { accepts_writes })
-                && pending.get_running_count(lane) < limit
-                && (!is_congested || count_awaited_bytes() < MAX_CONGESTED_BYTES)
+            (if lane == Lane::Read {
+                accepts_reads && slice.admits_reads()
+            } else {
+                accepts_writes
+            }) && pending.get_running_count(lane) < MAX_RUNNING_COUNT
         };
         while let Some((lane, group)) = waiting.pop_group(can_start) {
             if lane == Lane::Read {
@@ -111,7 +112,6 @@ pub struct Engine {
     worker: Rc<WorkerState>,
     phase: Phase,
     waiting: RequestQueues,
-    admission: AdmissionLimit,
     timeout_check: Option<Sleep>,
     /// Each task that lists fences owns a reference.
     fence_tasks: Rc<()>,
@@ -137,7 +137,6 @@ impl Engine {
             worker,
             phase,
             waiting: RequestQueues::default(),
-            admission: AdmissionLimit::default(),
             timeout_check: None,
             fence_tasks: Rc::default(),
             previous_lease: None,
@@ -219,7 +218,7 @@ impl Engine {
                 // Replies are handled before new requests, which then see the freshest state.
                 session.tasks.poll_tasks(context);
                 pending.flush_results();
-                session.admit_requests(&mut self.waiting, &mut self.admission);
+                session.admit_requests(&mut self.waiting);
                 if self.is_closing
                     && pending.get_request_count() == 0
                     && !session.control.is_finished.replace(true)

@@ -17,6 +17,7 @@ use crate::request::Request;
 use crate::slice::Slice;
 use crate::statistics::Statistics;
 use crate::write::compaction::CompactionQueue;
+use crate::write::deferral::DeferredCommits;
 use crate::write::delegation::Delegation;
 use crate::write::held::HeldNodes;
 use crate::write::post::PostQueue;
@@ -44,6 +45,7 @@ pub(crate) struct Tree {
     pub(crate) slice: Slice,
     pub(crate) reads: ReadState,
     pub(crate) held: HeldNodes,
+    pub(crate) deferred_commits: DeferredCommits,
     pub(crate) posts: PostQueue,
     pub(crate) delegation: Delegation,
     pub(crate) compactions: CompactionQueue,
@@ -67,6 +69,7 @@ impl Tree {
             mailbox: Mailbox::new(session.clone()),
             slice: Slice::new(session.fabric.clone()),
             reads: ReadState::new(session.get_member_count()),
+            deferred_commits: DeferredCommits::new(session.get_member_count()),
             session,
             held: HeldNodes::default(),
             posts: PostQueue::default(),

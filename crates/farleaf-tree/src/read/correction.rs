@@ -23,6 +23,8 @@ const REROUTING_WEIGHT: u32 = 6;
 const MAX_DETOUR_WEIGHT: u32 = 16;
 /// After this many partial reads of one leaf, a reader reads all of it.
 const MAX_LEAF_MISS_COUNT: u32 = 2;
+/// On a link with a smaller congestion window, bytes cost more than round trips.
+const MIN_SPARE_WINDOW_BYTES: usize = 1 << 20;
 /// Blocks added to a read that was just beside the probe.
 const CORRECTION_BLOCKS: usize = 2;
 
@@ -157,7 +159,9 @@ impl Tree {
         let is_in_erratic_tail = matches!(demand, Demand::One)
             && old.tail == Some(old.child.pointer.node)
             && self.reads.tails.borrow().is_erratic(old.child.pointer.node);
-        if is_in_erratic_tail {
+        let link =
+            self.session.get_member_link(self.session.get_primary_index(old.child.pointer.node));
+        if is_in_erratic_tail && link.get_window_bytes() >= MIN_SPARE_WINDOW_BYTES {
             let guess = Guess { kind: GuessKind::Tail, needs_parent: false, ..old };
             return self.post_units(guess, (ALL_UNITS, false), attempt.is_via_link);
         }

@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `reader`, `queues` | The queues in which readers wait for their reads, without tasks |
+//! | `deferral` | The wait of new readers for a congested link |
 //! | `guess`, `tail` | Which units of which leaf to read |
 //! | `attempt` | A posted read of a leaf, and what it says about a probe |
 //! | `lookup`, `scan`, `page` | Answering from a block that covers the probe |
@@ -11,6 +12,7 @@
 
 mod attempt;
 mod correction;
+mod deferral;
 mod descent;
 mod fences;
 mod guess;
@@ -27,6 +29,7 @@ pub(crate) mod window;
 
 use std::cell::{Cell, RefCell};
 
+use self::deferral::DeferredReaders;
 use self::descent::InnerReads;
 use self::queues::ReaderQueues;
 use self::reader::Reader;
@@ -38,6 +41,7 @@ pub(crate) struct ReadState {
     unrouted: RefCell<Vec<Reader>>,
     /// The readers that wait for a read, by the member that it went to.
     posted: RefCell<ReaderQueues>,
+    deferred: RefCell<DeferredReaders>,
     inner_reads: InnerReads,
     tails: RefCell<TailHints>,
     /// How far a read extends on each side of an interpolated position, as a share of the leaf.
@@ -51,6 +55,7 @@ impl ReadState {
         Self {
             unrouted: RefCell::default(),
             posted: RefCell::new(ReaderQueues::new(member_count)),
+            deferred: RefCell::new(DeferredReaders::new(member_count)),
             inner_reads: InnerReads::default(),
             tails: RefCell::default(),
             margin: Cell::new(0.0),

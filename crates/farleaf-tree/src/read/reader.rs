@@ -123,7 +123,7 @@ impl Tree {
         unrouted
             .drain(..)
             .zip(guesses)
-            .for_each(|(reader, guess)| self.start_reader(reader, guess));
+            .for_each(|(reader, guess)| self.admit_reader(reader, guess));
     }
 
     pub(super) fn restart_reader(self: &Rc<Self>, reader: Reader) {
@@ -134,7 +134,7 @@ impl Tree {
     /// Posts the read of `guess`, and for a scan those of the following leaves. Without a guess, it
     /// reads the parent.
     #[inline(always)]
-    fn start_reader(self: &Rc<Self>, mut reader: Reader, guess: Option<Guess>) {
+    pub(super) fn start_reader(self: &Rc<Self>, mut reader: Reader, guess: Option<Guess>) {
         let attempt = match (guess, &mut reader.job) {
             (Some(guess), Job::Lookup(_)) => self.post_attempt(guess, Demand::One, false),
             (Some(guess), Job::Scan(scan)) => self.post_scan_reads(scan, guess, false),
@@ -231,7 +231,10 @@ impl Tree {
         }
         match step {
             Step::Wait(attempt) => self.wait_for_attempt(reader, attempt),
-            Step::ReadParent => self.spawner.spawn(self.clone().route_by_fresh_parent(reader)),
+            Step::ReadParent => {
+                self.reads.deferred.borrow_mut().descending_count += 1;
+                self.spawner.spawn(self.clone().route_by_fresh_parent(reader));
+            }
             Step::AskHolder(link) => self.spawner.spawn(self.clone().ask_holder(reader, link)),
             Step::ReadValue(id, reference) => {
                 self.spawner.spawn(self.clone().finish_large_lookup(reader, id, reference))
@@ -244,6 +247,7 @@ impl Tree {
     async fn route_by_fresh_parent(self: Rc<Self>, mut reader: Reader) {
         let probe = reader.job.get_probe();
         let route = self.refresh_route(probe, &mut reader.progress.round_trips).await;
+        self.reads.deferred.borrow_mut().descending_count -= 1;
         let guess = match probe.is_before(&route.low) {
             // The parent has passed over a marked child, whose keys this leaf takes.
             true => Guess::for_whole_leaf(route.child),

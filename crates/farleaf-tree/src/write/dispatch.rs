@@ -117,7 +117,7 @@ impl Tree {
             run.operation_count.set(run.operation_count.get().saturating_add(1));
         }
         slot.queue.borrow_mut().push(operation);
-        if !slot.has_runner.replace(true) {
+        if !slot.has_runner.replace(true) && !self.defer_commit(slot) {
             self.spawner.spawn(self.clone().run_leaf(slot.clone()));
         }
     }

@@ -29,7 +29,7 @@ impl Tree {
     /// Locks the leaf of `slot` and commits its queue, until the queue is empty.
     pub(super) async fn run_leaf(self: Rc<Self>, slot: Rc<Slot>) {
         let (mut attempt, mut commit_count) = (0, 0);
-        let held = &self.held;
+        let (held, mut is_deferred) = (&self.held, false);
         // A shard may stay without a backup for the whole session. Runners that waited for it with
         // their locks would use up the budget below, and block the writes to every other shard.
         if !self.session.is_writable(slot.pointer.node) && slot.has_queued_write() {
@@ -73,7 +73,11 @@ impl Tree {
                     match self.worker.options.write_mode {
                         WriteMode::Spin => guard.unlock(),
                         WriteMode::Handover if commit_count % MAX_HANDOVERS == 0 => guard.unlock(),
-                        _ => {}
+                        _ => drop(guard),
+                    }
+                    if self.defer_commit(&slot) {
+                        is_deferred = true;
+                        break;
                     }
                 }
                 LockOutcome::Busy { holder, image } => {
@@ -91,6 +95,9 @@ impl Tree {
         }
         held.runner_count.set(held.runner_count.get() - 1);
         held.waiting_runners.borrow_mut().pop_front();
+        if is_deferred {
+            return;
+        }
         if !slot.queue.borrow().is_empty() {
             return self.spawner.spawn(self.clone().run_leaf(slot));
         }

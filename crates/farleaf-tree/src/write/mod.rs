@@ -10,6 +10,7 @@
 //! | --- | --- |
 //! | `operation`, `dispatch` | A single-key write, and its route to a leaf or to the holder of that |
 //! | `delegation`, `peer`, `message`, `hints`, `handoff` | The exchange with the holders of hot leaves |
+//! | `deferral` | The wait of small commits for a congested link |
 //! | `acquire`, `held` | Taking a lock, and passing it among the tasks of a worker |
 //! | `leaf`, `apply`, `budget`, `run`, `overflow` | Applying the queue of a leaf to its local copy |
 //! | `commit`, `post` | Writing a node to its replicas, and splitting it |
@@ -23,6 +24,7 @@ mod apply;
 mod budget;
 mod commit;
 pub(crate) mod compaction;
+pub(crate) mod deferral;
 pub(crate) mod delegation;
 mod dispatch;
 mod handoff;
