@@ -61,10 +61,10 @@ These are [ablations](ablations.md) in the simulator, with the median of three s
 | Lazy listings | 100 of 200 workers leave within 2 s, with 12 members. KB/s of each other worker. | 116 | 160 |
 | One copy per member | 3 million entries, 12 members, 10 ms. Time from a kill until two copies exist. | 1.04 s | 1.19 |
 
-## Earlier commits were faster
+## Version 0.3.0 was slower
 
-These runs were on other virtual machines of the same size, so they are no direct comparison, and **a regression is neither shown
-nor excluded**. The transport limit of 12 memory machines fell by a tenth, and the rate at which they saturate by more. Each
+These runs were on other virtual machines of the same size. A [direct comparison](congestion.md#on-200-and-12-machines) later
+confirmed a regression, and [congestion control](congestion.md) ended the collapse. The transport limit of 12 memory machines fell by a tenth, and the rate at which they saturate by more. Each
 figure is from one run.
 
 | Measure | `0b6eedd`, or `d708db3` on 1,000 machines | `a8881b5` |
@@ -145,8 +145,5 @@ scheduled write, including those that were never acknowledged, and reported 278 
 
 ## Open
 
-- **A failover at half of the links' limit** leaves a backlog that grows until the load stops. So does an overload without a fault.
-  Retries multiply the bytes per operation by 4 to 8. It was not traced.
-- **Overloaded links end sessions,** with 200 workers too. The lease of 1 s does not scale with the round trip.
-- **A leaf has one holder,** which bounds the rate of the largest depot. Each poll also reads a doorbell per lease, 8 KB with 1,000.
+- **A leaf has one holder,** which bounds the rate of the largest depot. Each poll of a holder also reads a doorbell per lease, 8 KB with 1,000.
 - **Reads at the newest keys** step left in 12% of all operations, which is the largest avoidable share of the bytes.

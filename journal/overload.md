@@ -46,7 +46,7 @@ that a worker which is saturated with reads still writes. [Benchmarks](../docs/b
 
 **Those steps were short, and flattered the result.** On the final code, an overload that had lasted for several seconds completed
 5.9M ops/s against 5.1M without slices, and two of three runs at 7M did not catch up after a memory server's pause. At 7M, p99 was
-16 ms against 12, within the range of the earlier code. Slices also do nothing for a [full network](large-clusters.md).
+16 ms against 12, within the range of the earlier code. Slices also do nothing for a [full network](congestion.md).
 
 Scattered writes gain less, since their commits cannot be combined. Overloaded `churn` completed 1.24M ops/s without
 slices and 1.43M with them, and its lookups had a p99 of 15 ms instead of 729, in one run each.

@@ -46,6 +46,7 @@ fn an_overload_of_the_links_levels_off_and_ends_no_session() {
     let overload = load.run_for(&mut cluster, 3.0 * USUAL_RATE, 10 * SECOND);
 
     assert!(overload.completed_count as f64 > 10.0 * 1.4 * USUAL_RATE, "{overload:?}");
+    assert!(overload.failed_count * 80 < overload.completed_count, "{overload:?}");
     assert!(overload.commit_count * 8 < overload.insert_count, "{overload:?}");
 
     let is_drained = |_| load.run_for(&mut cluster, 0.0, 2 * SECOND).completed_count == 0;
