@@ -79,7 +79,7 @@ impl Session {
         })
     }
 
-    /// Commits `queue` until it is empty. Between two commits the table is unlocked for a round trip.
+    /// Commits `queue` until it is empty. After a change the table is unlocked for a round trip.
     async fn write_updates(self: Rc<Self>, table_node: NodeId, queue: Rc<UpdateQueue>) {
         while !queue.borrow().is_empty() {
             self.wait_until_writable(table_node).await;

@@ -18,8 +18,8 @@ const READ_COUNT: usize = 256;
 const COMMIT_COUNT: usize = 16;
 /// A read costs the same whenever it starts, and a commit costs less per write if it starts later.
 /// So while reads wait, a slice has only this many commits, unless one has waited for too long.
-const DEFERRED_COMMIT_COUNT: usize = 4;
-const MAX_COMMIT_DEFERRAL: Duration = Duration::from_millis(250);
+const THROTTLED_COMMIT_COUNT: usize = 4;
+const MAX_THROTTLED_TIME: Duration = Duration::from_millis(250);
 /// The pause is one round trip, and at most this long. That is less than the CPU time of a slice, so
 /// it bounds the work in flight, and not the throughput.
 const MAX_PAUSE: Duration = Duration::from_micros(150);
@@ -47,10 +47,10 @@ impl Slice {
             return;
         }
         let (mut waiting, now) = (self.waiting_commits.borrow_mut(), self.fabric.get_time());
-        let is_deferring = pause.take().is_some()
+        let is_throttling = pause.take().is_some()
             && !self.admits_reads()
-            && waiting.front().is_none_or(|(since, _)| now - *since < MAX_COMMIT_DEFERRAL);
-        let commit_count = if is_deferring { DEFERRED_COMMIT_COUNT } else { COMMIT_COUNT };
+            && waiting.front().is_none_or(|(since, _)| now - *since < MAX_THROTTLED_TIME);
+        let commit_count = if is_throttling { THROTTLED_COMMIT_COUNT } else { COMMIT_COUNT };
         let woken_count = commit_count.min(waiting.len());
         waiting.drain(..woken_count);
         self.commit_count.set(commit_count - woken_count);
@@ -112,14 +112,14 @@ mod tests {
     }
 
     #[test]
-    fn waiting_reads_defer_commits_for_a_bounded_time() {
+    fn waiting_reads_throttle_commits_for_a_bounded_time() {
         let slice = Slice::new(Fabric::new(1));
         let commits = &mut (0..100).map(|_| slice.admit_commit().boxed_local()).collect();
         assert_eq!(run_slice(&slice, commits, Duration::ZERO, 1), COMMIT_COUNT);
         assert_eq!(run_slice(&slice, commits, Duration::ZERO, 1), 0);
         assert_eq!(run_slice(&slice, commits, MAX_PAUSE, READ_COUNT), COMMIT_COUNT);
         assert!(!slice.admits_reads());
-        assert_eq!(run_slice(&slice, commits, MAX_PAUSE, READ_COUNT), DEFERRED_COMMIT_COUNT);
-        assert_eq!(run_slice(&slice, commits, MAX_COMMIT_DEFERRAL, READ_COUNT), COMMIT_COUNT);
+        assert_eq!(run_slice(&slice, commits, MAX_PAUSE, READ_COUNT), THROTTLED_COMMIT_COUNT);
+        assert_eq!(run_slice(&slice, commits, MAX_THROTTLED_TIME, READ_COUNT), COMMIT_COUNT);
     }
 }

@@ -93,6 +93,25 @@ fn a_stalled_commit_does_not_publish_a_local_write_that_has_timed_out() {
 }
 
 #[test]
+fn a_queued_delegated_write_is_not_published_after_a_short_timeout() {
+    for seed in 0..20 {
+        let mut options = create_options(None, 4);
+        options.engine.timeout = Duration::from_millis(20);
+        let mut cluster = Cluster::new(seed, options);
+        let [holder, sender, bystander] = cluster.connect_workers(3)[..] else { unreachable!() };
+        // This varies the time until the queues are next pruned.
+        cluster.run_for(Duration::from_millis(seed * 7 % 100));
+        cluster.wait_until(|cluster| lock_tables(cluster, bystander));
+        cluster.submit(holder, create_put(b"label", &[1; 20_000]));
+        cluster.run_for(Duration::from_millis(5));
+        assert!(cluster.execute(sender, create_put(b"parcel", b"late")).is_err());
+        unlock_tables(&cluster);
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(get_value(&mut cluster, bystander, b"parcel"), None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_holder_notices_the_crash_of_a_sender_that_it_has_never_answered() {
     let mut cluster = Cluster::new(1, create_options(None, 4));
     let [holder, sender, bystander] = cluster.connect_workers(3)[..] else { unreachable!() };

@@ -3,12 +3,16 @@
 use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, ClusterOptions, LinkSpeed, ParcelLoad, ParcelShape};
+use farleaf_sim::{Cluster, ClusterOptions, HostId, LinkSpeed, ParcelLoad, ParcelShape};
+use farleaf_tree::Request;
 use fastrand::Rng;
 
 use crate::support::{create_key, create_options, create_value, load_entries};
 
 const SECOND: Duration = Duration::from_secs(1);
+const MILLISECOND: Duration = Duration::from_millis(1);
+/// More than the lock lists of a worker hold, with the small scratch slots of the tests.
+const LEAF_COUNT: usize = 6000;
 
 fn create_distant_options(max_node_entries: Option<usize>) -> ClusterOptions {
     let mut options = create_options(max_node_entries, 64);
@@ -90,5 +94,73 @@ fn deferred_reads_and_commits_survive_cold_caches_and_a_memory_loss() {
         cluster.run_for(SECOND);
         cluster.network.options.server_link = None;
         cluster.finish();
+    }
+}
+
+/// Returns a cluster of `LEAF_COUNT` leaves whose round trip has grown to `round_trip`, and its workers.
+fn create_congested_cluster(worker_count: usize, round_trip: Duration) -> (Cluster, Vec<HostId>) {
+    let mut options = create_options(Some(4), 128);
+    options.network.batches_frames = true;
+    let mut cluster = Cluster::new(1, options);
+    let workers = cluster.connect_workers(worker_count);
+    load_entries(&mut cluster, workers[0], 0..LEAF_COUNT as u64 * 4);
+    workers.iter().for_each(|&worker| _ = cluster.scan_all(worker));
+    cluster.network.options.round_trip = round_trip;
+    cluster.run_for(5 * SECOND);
+    (cluster, workers)
+}
+
+fn create_leaf_update(leaf_index: usize, value: u64) -> Request {
+    create_put(&create_key(leaf_index as u64 * 4), &create_value(value))
+}
+
+/// Updates each leaf, and again after its delay in `delays_ms`. Returns the cluster, its worker, and
+/// the latency of the first update of each leaf in milliseconds.
+fn update_leaves(delays_ms: &[usize]) -> (Cluster, HostId, Vec<usize>) {
+    let (mut cluster, workers) = create_congested_cluster(1, 6 * MILLISECOND);
+    let submit_first = |index| cluster.submit(workers[0], create_leaf_update(index, 1));
+    let tags: Vec<_> = (0..LEAF_COUNT).map(submit_first).collect();
+    let mut latencies_ms = vec![0; LEAF_COUNT];
+    for time_ms in 0..3000 {
+        for (index, &tag) in tags.iter().enumerate() {
+            latencies_ms[index] += usize::from(cluster.is_pending(tag));
+            if delays_ms.get(index) == Some(&time_ms) {
+                cluster.submit(workers[0], create_leaf_update(index, 2));
+            }
+        }
+        cluster.run_for(MILLISECOND);
+    }
+    (cluster, workers[0], latencies_ms)
+}
+
+#[test]
+fn deferred_leaves_do_not_fill_the_lock_lists() {
+    // Each leaf gets a write during its first commit, and so is deferred while it is locked.
+    let delays_ms: Vec<_> = update_leaves(&[]).2.iter().map(|it| it.saturating_sub(6)).collect();
+    let (mut cluster, worker, _) = update_leaves(&delays_ms);
+    cluster.run_for(10 * SECOND);
+
+    assert_eq!(cluster.network.list_lock_words().len(), 0);
+    cluster.execute(worker, create_leaf_update(0, 3)).unwrap();
+    cluster.finish();
+}
+
+#[test]
+fn a_delegated_write_bounds_the_wait_of_a_leaf_with_local_writes() {
+    for delay_ms in [45, 70, 100, 130] {
+        let (mut cluster, workers) = create_congested_cluster(2, 30 * MILLISECOND);
+        let [holder, sender] = workers[..] else { unreachable!() };
+        (0..LEAF_COUNT / 8)
+            .for_each(|index| _ = cluster.submit(holder, create_leaf_update(index, 1)));
+        // After one of the delays, this write arrives during the first commit of its leaf.
+        cluster.run_for(delay_ms * MILLISECOND);
+        cluster.submit(holder, create_leaf_update(0, 2));
+        cluster.run_for(300 * MILLISECOND);
+
+        let start = cluster.network.get_time();
+        cluster.execute(sender, create_leaf_update(0, 3)).unwrap();
+
+        let latency = cluster.network.get_time() - start;
+        assert!(latency < 2500 * MILLISECOND, "{latency:?} with a delay of {delay_ms} ms");
     }
 }

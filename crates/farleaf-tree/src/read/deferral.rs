@@ -100,9 +100,6 @@ impl Tree {
 
     /// Removes the first reader whose request has not timed out, and those before it.
     fn pop_pending(&self, queue: &mut VecDeque<Reader>) -> Option<Reader> {
-        let is_pending = |reader: &Reader| {
-            reader.job.get_request_id().is_none_or(|id| self.worker.pending.is_pending(id))
-        };
-        std::iter::from_fn(|| queue.pop_front()).find(is_pending)
+        std::iter::from_fn(|| queue.pop_front()).find(|reader| self.is_reader_pending(reader))
     }
 }

@@ -46,8 +46,7 @@ impl Tree {
         let Some(bytes) = bytes else {
             self.fabric.count_event("holder_read_timed_out");
             (reader.progress.miss_weight, reader.progress.link_weight) = (0, 0);
-            let is_pending =
-                reader.job.get_request_id().is_none_or(|id| self.worker.pending.is_pending(id));
+            let is_pending = self.is_reader_pending(&reader);
             return self
                 .take_step(reader, if is_pending { Step::ReadParent } else { Step::Finish });
         };

@@ -38,7 +38,7 @@ use self::tail::TailHints;
 /// The state of the read path in one session.
 pub(crate) struct ReadState {
     /// The readers that have yet to post their first read.
-    unrouted: RefCell<Vec<Reader>>,
+    staged: RefCell<Vec<Reader>>,
     /// The readers that wait for a read, by the member that it went to.
     posted: RefCell<ReaderQueues>,
     deferred: RefCell<DeferredReaders>,
@@ -53,7 +53,7 @@ pub(crate) struct ReadState {
 impl ReadState {
     pub(crate) fn new(member_count: usize) -> Self {
         Self {
-            unrouted: RefCell::default(),
+            staged: RefCell::default(),
             posted: RefCell::new(ReaderQueues::new(member_count)),
             deferred: RefCell::new(DeferredReaders::new(member_count)),
             inner_reads: InnerReads::default(),

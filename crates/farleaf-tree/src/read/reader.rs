@@ -91,39 +91,38 @@ impl Tree {
     /// Adds a reader to the group that [`Tree::route_reads`] starts.
     #[inline]
     pub(super) fn stage_reader(self: &Rc<Self>, job: Job) {
-        let mut unrouted = self.reads.unrouted.borrow_mut();
-        unrouted.push(Reader { job, progress: Progress::default() });
-        if unrouted.len() == PREFETCH_GROUP {
-            drop(unrouted);
+        let mut staged = self.reads.staged.borrow_mut();
+        staged.push(Reader { job, progress: Progress::default() });
+        if staged.len() == PREFETCH_GROUP {
+            drop(staged);
             self.route_reads();
         }
     }
 
     /// Posts the first read of the lookups and scans that were started since the last call.
     pub(crate) fn route_reads(self: &Rc<Self>) {
-        let mut unrouted = self.reads.unrouted.borrow_mut();
-        if unrouted.is_empty() {
+        let mut staged = self.reads.staged.borrow_mut();
+        if staged.is_empty() {
             return;
         }
-        self.reads.posted.borrow().prefetch_free_slots(unrouted.len());
+        self.reads.posted.borrow().prefetch_free_slots(staged.len());
         let (mut probes, mut guesses) = ([Probe::at(&[]); PREFETCH_GROUP], [None; PREFETCH_GROUP]);
-        let probes = &mut probes[..unrouted.len()];
-        probes
-            .iter_mut()
-            .zip(&*unrouted)
-            .for_each(|(probe, reader)| *probe = reader.job.get_probe());
+        let probes = &mut probes[..staged.len()];
+        probes.iter_mut().zip(&*staged).for_each(|(probe, reader)| *probe = reader.job.get_probe());
         self.worker.cache.borrow().visit_leaves(probes, |index, leaf| {
             guesses[index] = Some(self.guess_from_child(leaf, probes[index]));
         });
         let hit_count = guesses.iter().flatten().count() as u64;
         self.update_statistics(|statistics| {
             statistics.cache_hits += hit_count;
-            statistics.cache_misses += unrouted.len() as u64 - hit_count;
+            statistics.cache_misses += staged.len() as u64 - hit_count;
         });
-        unrouted
-            .drain(..)
-            .zip(guesses)
-            .for_each(|(reader, guess)| self.admit_reader(reader, guess));
+        staged.drain(..).zip(guesses).for_each(|(reader, guess)| self.admit_reader(reader, guess));
+    }
+
+    /// Returns `false` if the request of `reader` has timed out.
+    pub(super) fn is_reader_pending(&self, reader: &Reader) -> bool {
+        reader.job.get_request_id().is_none_or(|id| self.worker.pending.is_pending(id))
     }
 
     pub(super) fn restart_reader(self: &Rc<Self>, reader: Reader) {

@@ -60,7 +60,7 @@ impl Tree {
         self.commit_node_unless(guard, hint, priority, &|| false).await.map(drop)
     }
 
-    /// As [`Tree::commit_node`], unless `should_cancel` holds just before the first write is posted.
+    /// As [`Tree::commit_node`], unless `should_cancel` holds once it has its new nodes.
     pub(super) async fn commit_node_unless(
         self: &Rc<Self>,
         guard: &mut Guard,

@@ -10,6 +10,7 @@ use farleaf_pool::Receiver;
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
+use super::held::Slot;
 use super::hints::Hints;
 use super::message::{
     Message, decode_message, encode_answer, encode_release, encode_request, encode_write,
@@ -80,7 +81,7 @@ impl Tree {
         let mut peers = self.delegation.peers.borrow_mut();
         let peer = peers.entry(holder).or_default();
         if peer.is_stalled(&self.session) && operation.is_write() {
-            peer.deferred.push(operation);
+            peer.withheld.push(operation);
         } else {
             self.send_operation(holder, peer, operation);
         }
@@ -150,10 +151,10 @@ impl Tree {
         (delegation.latency.get().saturating_sub(usual_latency) / 4).min(MAX_MAILBOX_PAUSE)
     }
 
-    fn send_deferred(&self, holder: LeaseId, peer: &mut Peer) {
-        if !peer.deferred.is_empty() && !peer.is_stalled(&self.session) {
+    fn send_withheld(&self, holder: LeaseId, peer: &mut Peer) {
+        if !peer.withheld.is_empty() && !peer.is_stalled(&self.session) {
             self.fabric.count_event("delegation_resumed");
-            for operation in std::mem::take(&mut peer.deferred) {
+            for operation in std::mem::take(&mut peer.withheld) {
                 self.send_operation(holder, peer, operation);
             }
         }
@@ -229,8 +230,8 @@ impl Tree {
         let mut senders = Vec::new();
         for (&lease, peer) in self.delegation.peers.borrow_mut().iter_mut() {
             // Drops the operations that have timed out.
-            peer.deferred.retain(|operation| self.set_may_apply(operation, false));
-            self.send_deferred(lease, peer);
+            peer.withheld.retain(|operation| self.set_may_apply(operation, false));
+            self.send_withheld(lease, peer);
             let recent_count = std::mem::take(&mut peer.recent_count);
             if std::mem::take(&mut peer.is_sending) && self.can_delegate_to(lease) {
                 senders.push((lease, recent_count));
@@ -243,7 +244,11 @@ impl Tree {
     /// it has been here for half of the timeout. It could take effect after its sender has been
     /// recovered or has given up on it, and overwrite a later write.
     pub(super) fn is_stale(&self, operation: &Operation) -> bool {
-        self.is_older_or_orphaned(operation, self.worker.options.timeout / 2)
+        self.is_older_or_orphaned(operation, self.get_stale_age())
+    }
+
+    fn get_stale_age(&self) -> Duration {
+        self.worker.options.timeout / 2
     }
 
     /// Returns whether a commit that has waited since it applied `operation` must be cancelled: the
@@ -259,9 +264,31 @@ impl Tree {
     /// Returns whether `operation` is remote, and was received more than `max_age` ago or from a
     /// sender that has ended.
     fn is_older_or_orphaned(&self, operation: &Operation, max_age: Duration) -> bool {
-        let Origin::Remote { sender, received_at, .. } = operation.origin else { return false };
-        self.fabric.get_time() - received_at > max_age
-            || !self.delegation.peers.borrow().contains_key(&sender)
+        let Origin::Remote { sender, .. } = operation.origin else { return false };
+        // An operation that is sent to an ended worker creates a new entry for it.
+        operation.is_remote_and_older(max_age, self.fabric.get_time())
+            || !self.delegation.peers.borrow().get(&sender).is_some_and(Peer::has_sent_request)
+    }
+
+    /// Declines the operations of `batch` that have become stale since the queue of `slot` was last
+    /// pruned. Those of an ended sender are pruned at once.
+    #[inline]
+    pub(super) fn decline_overdue_operations(
+        self: &Rc<Self>,
+        slot: &Slot,
+        batch: &mut Vec<Operation>,
+    ) {
+        let (max_age, now) = (self.get_stale_age(), self.fabric.get_time());
+        for operation in batch.extract_if(.., |it| it.is_remote_and_older(max_age, now)) {
+            self.decline_queued_operation(slot, operation);
+        }
+    }
+
+    #[cold]
+    fn decline_queued_operation(self: &Rc<Self>, slot: &Slot, operation: Operation) {
+        self.fabric.count_event("stale_operation_declined");
+        let successor = slot.span.borrow().is_some().then(|| self.session.get_lease_id());
+        self.deliver_answer(operation, Answer::Declined { successor });
     }
 
     /// Returns the stale operations in the queues to their senders, which send them again or fail
@@ -270,9 +297,7 @@ impl Tree {
         for slot in self.held.slots.borrow().values() {
             slot.queue.borrow_mut().retain(|it| it.is_write() || self.set_may_apply(it, false));
             for operation in slot.queue.borrow_mut().extract_if(.., |it| self.is_stale(it)) {
-                self.fabric.count_event("stale_operation_declined");
-                let successor = slot.span.borrow().is_some().then(|| self.session.get_lease_id());
-                self.deliver_answer(operation, Answer::Declined { successor });
+                self.decline_queued_operation(slot, operation);
             }
         }
     }
@@ -293,7 +318,7 @@ impl Receiver for Tree {
             }
         }
         if let Some(peer) = self.delegation.peers.borrow_mut().get_mut(&sender) {
-            self.send_deferred(sender, peer);
+            self.send_withheld(sender, peer);
         }
         self.mailbox.set_pause(self.choose_mailbox_pause());
         consumed_count
@@ -316,7 +341,7 @@ impl Receiver for Tree {
                 }
             }
         }
-        ended.deferred.into_iter().for_each(|operation| self.retry_operation(operation));
+        ended.withheld.into_iter().for_each(|operation| self.retry_operation(operation));
         self.decline_stale_operations();
     }
 

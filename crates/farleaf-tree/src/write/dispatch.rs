@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use futures::channel::oneshot;
 
-use super::held::Slot;
+use super::held::{RunnerState, Slot};
 use super::operation::{Action, Answer, Operation, Origin};
 use crate::format::node::{Child, Route};
 use crate::key::Probe;
@@ -116,9 +116,18 @@ impl Tree {
         if let Some(run) = &*slot.run.borrow() {
             run.operation_count.set(run.operation_count.get().saturating_add(1));
         }
+        let is_remote = operation.is_remote();
         slot.queue.borrow_mut().push(operation);
-        if !slot.has_runner.replace(true) && !self.defer_commit(slot) {
-            self.spawner.spawn(self.clone().run_leaf(slot.clone()));
+        match slot.runner.get() {
+            RunnerState::Idle => {
+                if !self.try_defer_commit(slot) {
+                    self.spawn_runner(slot.clone());
+                }
+            }
+            RunnerState::Deferred { since, has_deadline: false } if is_remote => {
+                self.add_commit_deadline(slot, since);
+            }
+            RunnerState::Deferred { .. } | RunnerState::Starting | RunnerState::Running => {}
         }
     }
 

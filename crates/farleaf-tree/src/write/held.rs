@@ -38,6 +38,21 @@ pub(super) struct LockedNode {
     pub(super) image: Image,
 }
 
+/// The state of the task that commits the queue of a leaf.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum RunnerState {
+    #[default]
+    Idle,
+    /// It starts when its link has room. With `has_deadline` it also starts after a bounded time.
+    Deferred {
+        since: Timestamp,
+        has_deadline: bool,
+    },
+    /// It has been spawned, and does not count toward [`HeldNodes::runner_count`] yet.
+    Starting,
+    Running,
+}
+
 /// The local state of one node.
 pub(super) struct Slot {
     pub(super) pointer: Pointer,
@@ -49,7 +64,7 @@ pub(super) struct Slot {
     serving_ticket: Cell<u32>,
     turn_changed: Notify,
     pub(super) queue: RefCell<Vec<Operation>>,
-    pub(super) has_runner: Cell<bool>,
+    pub(super) runner: Cell<RunnerState>,
     /// The node is not unlocked while it waits to be posted in its parent.
     pin_count: Cell<u32>,
     pub(super) is_frozen: Cell<bool>,
@@ -185,7 +200,7 @@ impl Tree {
             serving_ticket: Cell::default(),
             turn_changed: Notify::default(),
             queue: RefCell::default(),
-            has_runner: Cell::default(),
+            runner: Cell::default(),
             pin_count: Cell::default(),
             is_frozen: Cell::default(),
             linger_until: Cell::default(),
@@ -268,6 +283,15 @@ impl Tree {
         }
     }
 
+    /// Returns whether the lock lists have room for the lock of `slot` while no runner uses it.
+    fn may_linger(&self, slot: &Slot) -> bool {
+        // A backlog over many shed leaves must not cost a run its last one.
+        let is_shedding = slot.is_tail()
+            && slot.run.borrow().as_ref().is_some_and(|run| Rc::strong_count(run) > 1);
+        !self.is_closing.get()
+            && (is_shedding || self.held.slots.borrow().len() < self.session.get_lock_budget() / 2)
+    }
+
     /// Unlocks a node that no task uses, and forgets it if no task waits for it either.
     pub(super) fn settle_slot(self: &Rc<Self>, slot: &Rc<Slot>) {
         let now = self.fabric.get_time();
@@ -282,19 +306,21 @@ impl Tree {
                 slot.yield_until.set(now + self.fabric.get_round_trip() * YIELD_ROUND_TRIPS);
             }
         }
-        if is_in_use || slot.has_runner.get() {
-            // The runner may be waiting for the shard, for the rest of the session.
-            if !is_in_use && !self.session.has_backup(slot.pointer.node) {
+        if is_in_use {
+            return;
+        }
+        let (runner, may_linger) = (slot.runner.get(), self.may_linger(slot));
+        if runner != RunnerState::Idle {
+            // The runner may be waiting for the shard, for the rest of the session. One that is not
+            // running may wait for the others, which need room in the lock lists.
+            if !self.session.has_backup(slot.pointer.node)
+                || (runner != RunnerState::Running && !may_linger)
+            {
                 slot.parked.take();
                 self.unindex_leaf(slot);
             }
             return;
         }
-        // A backlog over many shed leaves must not cost a run its last one.
-        let is_shedding = slot.is_tail()
-            && slot.run.borrow().as_ref().is_some_and(|run| Rc::strong_count(run) > 1);
-        let may_linger = !self.is_closing.get()
-            && (is_shedding || self.held.slots.borrow().len() < self.session.get_lock_budget() / 2);
         let is_kept = slot.parked.borrow().is_some()
             && !slot.is_frozen.get()
             && slot.get_successor().is_none()

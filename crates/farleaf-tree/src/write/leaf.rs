@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::acquire::LockOutcome;
 use super::apply::{Changes, apply_inline_write};
 use super::commit::CommitOutcome;
-use super::held::{Guard, Slot};
+use super::held::{Guard, RunnerState, Slot};
 use super::operation::{Action, Answer, Operation};
 use super::run::Run;
 use crate::format::block::{Block, UNIT_BYTES};
@@ -26,10 +26,16 @@ const MAX_HANDOVER_BACKOFF: u32 = 4;
 const PREFETCHED_ENTRY_COUNT: usize = 20;
 
 impl Tree {
-    /// Locks the leaf of `slot` and commits its queue, until the queue is empty.
-    pub(super) async fn run_leaf(self: Rc<Self>, slot: Rc<Slot>) {
+    #[inline]
+    pub(super) fn spawn_runner(self: &Rc<Self>, slot: Rc<Slot>) {
+        slot.runner.set(RunnerState::Starting);
+        self.spawner.spawn(self.clone().run_leaf(slot));
+    }
+
+    /// Locks the leaf of `slot` and commits its queue, until the queue is empty or deferred.
+    async fn run_leaf(self: Rc<Self>, slot: Rc<Slot>) {
         let (mut attempt, mut commit_count) = (0, 0);
-        let (held, mut is_deferred) = (&self.held, false);
+        let held = &self.held;
         // A shard may stay without a backup for the whole session. Runners that waited for it with
         // their locks would use up the budget below, and block the writes to every other shard.
         if !self.session.is_writable(slot.pointer.node) && slot.has_queued_write() {
@@ -42,6 +48,7 @@ impl Tree {
             _ = receiver.await;
         }
         held.runner_count.set(held.runner_count.get() + 1);
+        slot.runner.set(RunnerState::Running);
 
         while !slot.queue.borrow().is_empty() {
             self.wait_for_post_backlog().await;
@@ -75,8 +82,7 @@ impl Tree {
                         WriteMode::Handover if commit_count % MAX_HANDOVERS == 0 => guard.unlock(),
                         _ => drop(guard),
                     }
-                    if self.defer_commit(&slot) {
-                        is_deferred = true;
+                    if self.try_defer_commit(&slot) {
                         break;
                     }
                 }
@@ -95,13 +101,12 @@ impl Tree {
         }
         held.runner_count.set(held.runner_count.get() - 1);
         held.waiting_runners.borrow_mut().pop_front();
-        if is_deferred {
-            return;
+        if slot.runner.get() == RunnerState::Running {
+            if !slot.queue.borrow().is_empty() {
+                return self.spawn_runner(slot);
+            }
+            slot.runner.set(RunnerState::Idle);
         }
-        if !slot.queue.borrow().is_empty() {
-            return self.spawner.spawn(self.clone().run_leaf(slot));
-        }
-        slot.has_runner.set(false);
         self.settle_slot(&slot);
     }
 
@@ -190,6 +195,7 @@ impl Tree {
         farleaf_fabric::prefetch(&image_bytes[image_bytes.len().saturating_sub(2 * UNIT_BYTES)..]);
         guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
         let (mut batch, taken_at) = (self.take_batch(&slot), self.fabric.get_time());
+        self.decline_overdue_operations(&slot, &mut batch);
         let is_elsewhere =
             |operation: &mut Operation| !guard.node.covers(operation.action.get_probe());
         let misrouted: Vec<_> = batch.extract_if(.., is_elsewhere).collect();
@@ -263,7 +269,7 @@ impl Tree {
         }
         self.measure_run(guard, &mut changes, initial_count);
         let priority = if changes.has_grown { Priority::Growth } else { Priority::Structure };
-        // Operations that expire in a queue are removed from it, so only a wait needs this check.
+        // No operation was stale at `taken_at`, so only a wait needs this check.
         let has_expired_operation =
             || self.fabric.get_time() > taken_at && batch.iter().any(|it| self.is_expired(it));
         let shortcut = match find_changed_keys(batch, &answers) {

@@ -1,6 +1,7 @@
 //! A single-key operation on its way to the leaf that covers it.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Timestamp};
 use futures::channel::oneshot;
@@ -90,6 +91,12 @@ impl Operation {
     #[inline]
     pub(super) fn is_remote(&self) -> bool {
         matches!(self.origin, Origin::Remote { .. })
+    }
+
+    /// Returns whether the operation was received from another worker more than `max_age` ago.
+    #[inline]
+    pub(super) fn is_remote_and_older(&self, max_age: Duration, now: Timestamp) -> bool {
+        matches!(self.origin, Origin::Remote { received_at, .. } if now - received_at > max_age)
     }
 }
 

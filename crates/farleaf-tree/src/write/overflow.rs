@@ -88,7 +88,7 @@ impl Tree {
         self.commit_leaf_unless(guard, hint, priority, changes, &|| false).await.map(drop)
     }
 
-    /// As [`Tree::commit_leaf`], unless `should_cancel` holds just before the first write is posted.
+    /// As [`Tree::commit_leaf`], unless `should_cancel` holds once it has its new nodes.
     #[inline]
     pub(super) async fn commit_leaf_unless(
         self: &Rc<Self>,

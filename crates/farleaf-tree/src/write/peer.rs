@@ -28,7 +28,7 @@ pub(super) struct Peer {
     /// Operations sent from `first_sequence` on. Answered ones are `None`, and the first is not.
     sent: VecDeque<Option<SentOperation>>,
     /// Writes that wait while the peer is stalled. If it fails, their outcome is still known.
-    pub(super) deferred: Vec<Operation>,
+    pub(super) withheld: Vec<Operation>,
     first_sequence: u32,
     /// The first of `sent` is not late before this time, given the latency of its predecessor.
     expected_at: Timestamp,
@@ -84,6 +84,10 @@ impl Peer {
     pub(super) fn is_stalled(&self, session: &Session) -> bool {
         session.is_overdue(self.expected_at)
             && matches!(self.sent.front(), Some(Some(oldest)) if session.is_overdue(oldest.sent_at))
+    }
+
+    pub(super) fn has_sent_request(&self) -> bool {
+        self.received_count != 0
     }
 
     /// Counts a request from the peer, and returns its sequence number.
