@@ -7,7 +7,7 @@ use farleaf_tree::{EngineOptions, WriteMode};
 use fastrand::Rng;
 
 use crate::cluster::ClusterOptions;
-use crate::network::NetworkOptions;
+use crate::network::{LinkSpeed, NetworkOptions};
 use crate::workload::KeyOrder::{Ascending, Descending, Random};
 use crate::workload::{WorkloadShape, choose};
 
@@ -83,14 +83,23 @@ impl Plan {
                 concurrency.min(MAX_REQUESTS_PER_KEY * key_count as usize / 4 / worker_count);
         }
         let server_count = choose(random, &[3, 3, 4, 5]);
+        let episode_count = random.usize(1..=3);
+        // A burst of requests queues on this link.
+        let slow_link =
+            LinkSpeed { message_time: Duration::from_micros(20), bytes_per_second: 5_000_000 };
+        let server_link = (random.u8(..6) == 0).then_some(slow_link);
         Self {
-            cluster: ClusterOptions { network, server_count, engine },
+            cluster: ClusterOptions {
+                network: NetworkOptions { server_link, ..network },
+                server_count,
+                engine,
+            },
             workload,
             worker_count,
             concurrency,
             burst_size,
             free_value_count,
-            episode_count: random.usize(1..=3),
+            episode_count,
         }
     }
 }

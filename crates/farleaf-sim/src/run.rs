@@ -84,6 +84,8 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
     }
     run.load.run_requests(&mut run.cluster, run.random.usize(..2 * plan.burst_size));
     (0..plan.episode_count).for_each(|_| run.run_episode());
+    // A link that cannot carry the load is a fault too: requests may time out on it.
+    run.cluster.network.options.server_link = None;
     run.check_liveness(plan.cluster.engine.timeout);
     run.cluster.finish();
     let network = &run.cluster.network;

@@ -150,8 +150,7 @@ fn a_delegated_write_bounds_the_wait_of_a_leaf_with_local_writes() {
     for delay_ms in [45, 70, 100, 130] {
         let (mut cluster, workers) = create_congested_cluster(2, 30 * MILLISECOND);
         let [holder, sender] = workers[..] else { unreachable!() };
-        (0..LEAF_COUNT / 8)
-            .for_each(|index| _ = cluster.submit(holder, create_leaf_update(index, 1)));
+        (0..LEAF_COUNT).for_each(|index| _ = cluster.submit(holder, create_leaf_update(index, 1)));
         // After one of the delays, this write arrives during the first commit of its leaf.
         cluster.run_for(delay_ms * MILLISECOND);
         cluster.submit(holder, create_leaf_update(0, 2));
