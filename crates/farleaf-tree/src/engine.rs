@@ -22,6 +22,7 @@ use crate::options::EngineOptions;
 use crate::pending::{Lane, PendingTable};
 use crate::queues::RequestQueues;
 use crate::request::{Bytes, Cause, Completion, Error, KeyRange, Request};
+use crate::resumption::Resumption;
 use crate::statistics::Statistics;
 use crate::tree::{Tree, WorkerState};
 
@@ -58,6 +59,7 @@ struct RunningSession {
     /// Completes when the session must end.
     end: LocalBoxFuture<'static, ()>,
     control: Rc<SessionControl>,
+    resumption: Rc<Resumption>,
 }
 
 #[derive(Default)]
@@ -77,11 +79,13 @@ impl RunningSession {
         let (accepts_reads, accepts_writes) =
             (self.tree.can_defer_reads(), self.supervisor.accepts_writes());
         let can_start = |lane| {
-            (if lane == Lane::Read {
-                accepts_reads && slice.admits_reads()
-            } else {
-                accepts_writes
-            }) && pending.get_running_count(lane) < MAX_RUNNING_COUNT
+            let is_accepted = match lane {
+                Lane::Read => accepts_reads && slice.admits_reads(),
+                Lane::Write => accepts_writes,
+            };
+            is_accepted
+                && self.resumption.admits_request(lane)
+                && pending.get_running_count(lane) < MAX_RUNNING_COUNT
         };
         while let Some((lane, group)) = waiting.pop_group(can_start) {
             if lane == Lane::Read {
@@ -127,6 +131,7 @@ impl Engine {
             pending: PendingTable::new(fabric.clone(), options.timeout),
             cache: RefCell::new(Cache::new(options.cache_bytes)),
             is_preloaded: false.into(),
+            held_tails: RefCell::default(),
             statistics: RefCell::default(),
             options,
         });
@@ -250,6 +255,8 @@ impl Engine {
         if supervisor.expects_planned_change() {
             tasks.get_spawner().spawn(report_backlog(tree.clone(), supervisor.clone()));
         }
+        let reads = self.waiting.list_requests(Lane::Read);
+        let resumption = Resumption::start(tree.clone(), supervisor.clone(), reads);
         // A task of its own is polled only when it is woken.
         let (sender, receiver) = oneshot::channel();
         let supervision = supervise_session(tree.clone(), supervisor.clone(), control.clone());
@@ -261,6 +268,7 @@ impl Engine {
             tasks,
             end: receiver.map(|_| ()).boxed_local(),
             control,
+            resumption,
         }
     }
 

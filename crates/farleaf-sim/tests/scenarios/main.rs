@@ -17,6 +17,7 @@ mod range_deletes;
 mod rare_branches;
 mod regressions;
 mod repairs;
+mod resumption;
 mod retention;
 mod scale;
 mod space;

@@ -30,8 +30,10 @@ impl Tree {
             MIN_HOLDER_TIMEOUT + self.fabric.get_round_trip() * reader.progress.round_trips;
         let request = self.read_from_holder(reader.job.get_probe());
         let mut round_trips = 0;
+        // While shards are copied, the holder may be waiting for one (journal/failover.md).
         if let Some((low, left)) = link.as_deref()
-            && self.check_abandoned(low, *left, &mut round_trips).await
+            && (self.session.is_copying_shards()
+                || self.check_abandoned(low, *left, &mut round_trips).await)
         {
             self.fabric.count_event("read_followed_abandoned_chain");
             reader.progress.round_trips += round_trips;

@@ -1,0 +1,67 @@
+//! The start of a session that follows the loss of a memory server.
+
+use std::time::Duration;
+
+use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{Cluster, HostId, KeyOrder, Load, ServerId};
+use farleaf_tree::EngineState;
+
+use crate::support::{create_key, create_options, load_entries};
+
+const SERVER_COUNT: usize = 5;
+
+fn create_cluster() -> Cluster {
+    let mut options = create_options(None, 16);
+    options.server_count = SERVER_COUNT;
+    Cluster::new(1, options)
+}
+
+/// Restarts a server, and returns when `worker` is between two sessions.
+fn end_session(cluster: &mut Cluster, worker: HostId, server: ServerId) {
+    cluster.network.restart_server(server);
+    cluster.wait_until(|cluster| matches!(cluster.get_state(worker), EngineState::Joining { .. }));
+}
+
+/// Returns whether the holder of a tail serves the only write after the loss of `server`.
+fn check_holder_is_kept(server: ServerId) -> bool {
+    let mut cluster = create_cluster();
+    let workers = cluster.connect_workers(3);
+    Load::from_inserts(KeyOrder::Ascending, 1, 2).run_requests(&mut cluster, 1000);
+    let holder = cluster.find_busiest_holder();
+    let sender = workers.into_iter().find(|&worker| worker != holder).unwrap();
+    let served_count = cluster.get_statistics(holder).delegated_served;
+
+    end_session(&mut cluster, holder, server);
+    cluster.run_for(Duration::from_millis(60));
+    cluster.execute(sender, create_put(&[0xff; 20], b"")).unwrap();
+
+    let is_kept = cluster.get_statistics(holder).delegated_served > served_count;
+    cluster.finish();
+    is_kept
+}
+
+#[test]
+fn a_holder_keeps_its_tail_unless_the_shard_has_lost_a_copy() {
+    let servers = create_cluster().get_servers();
+    let kept_count = servers.into_iter().filter(|&server| check_holder_is_kept(server)).count();
+    assert_eq!(kept_count, SERVER_COUNT - 2);
+}
+
+#[test]
+fn the_reads_of_a_backlog_finish_before_its_writes() {
+    const ENTRY_COUNT: u64 = 20_000;
+    for server in create_cluster().get_servers() {
+        let mut cluster = create_cluster();
+        let worker = cluster.connect_worker();
+        load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
+        end_session(&mut cluster, worker, server);
+
+        let write_tag = cluster.submit(worker, create_put(&create_key(0), b""));
+        (1..ENTRY_COUNT)
+            .for_each(|index| _ = cluster.submit(worker, create_get(&create_key(index))));
+        cluster.wait_for_completion(write_tag).result.unwrap();
+
+        assert_eq!(cluster.get_pending_count(None), 0, "after the loss of {server:?}");
+        cluster.finish();
+    }
+}
