@@ -79,9 +79,13 @@ fn list_threads(process_id: u32) -> Result<Vec<Thread>> {
     entries.map(describe_thread).collect()
 }
 
-/// Divides `cores` among the event loops of a process. Its other threads may use all of them.
 fn pin_process(process_id: u32, cores: &[usize]) -> Result<()> {
-    let threads = list_threads(process_id)?;
+    pin_threads(&list_threads(process_id)?, cores)
+        .with_context(|| format!("cannot pin process {process_id}"))
+}
+
+/// Divides `cores` among the event loops in `threads`. The other threads may use all of them.
+fn pin_threads(threads: &[Thread], cores: &[usize]) -> io::Result<()> {
     let loop_count = threads.iter().filter_map(|thread| thread.loop_index).count();
     for thread in threads {
         let (start, step) =
@@ -91,7 +95,7 @@ fn pin_process(process_id: u32, cores: &[usize]) -> Result<()> {
         match sched_setaffinity(thread.id, &set) {
             // The thread has ended since the listing.
             Err(rustix::io::Errno::SRCH) => {}
-            result => result.with_context(|| format!("cannot pin process {process_id}"))?,
+            result => result?,
         }
     }
     Ok(())
@@ -100,8 +104,10 @@ fn pin_process(process_id: u32, cores: &[usize]) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use std::process::Command;
-    use std::sync::Barrier;
+    use std::sync::{Barrier, Mutex};
     use std::thread;
+
+    use rustix::thread::gettid;
 
     use super::*;
 
@@ -127,10 +133,11 @@ mod tests {
 
     #[test]
     fn the_event_loops_of_a_server_get_different_cores() {
-        // The threads of the other tests keep all of these.
         let cores = list_cores(None).unwrap();
         let barrier = Barrier::new(3);
+        let loop_ids = Mutex::new(Vec::new());
         let run_loop = || {
+            loop_ids.lock().unwrap().push(Some(gettid()));
             barrier.wait();
             barrier.wait();
             list_cores(None).unwrap()
@@ -141,7 +148,10 @@ mod tests {
                 builder.spawn_scoped(scope, run_loop).unwrap()
             });
             barrier.wait();
-            pin_process(std::process::id(), &cores).unwrap();
+            // Other tests run memory servers in this process.
+            let mut threads = list_threads(std::process::id()).unwrap();
+            threads.retain(|thread| loop_ids.lock().unwrap().contains(&thread.id));
+            pin_threads(&threads, &cores).unwrap();
             barrier.wait();
             loops.map(|handle| handle.join().unwrap()).concat()
         });
