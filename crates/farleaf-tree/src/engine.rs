@@ -255,7 +255,8 @@ impl Engine {
         if supervisor.expects_planned_change() {
             tasks.get_spawner().spawn(report_backlog(tree.clone(), supervisor.clone()));
         }
-        let reads = self.waiting.list_requests(Lane::Read);
+        let reads =
+            previous_lease.map_or_else(Vec::new, |_| self.waiting.list_requests(Lane::Read));
         let resumption = Resumption::start(tree.clone(), supervisor.clone(), reads);
         // A task of its own is polled only when it is woken.
         let (sender, receiver) = oneshot::channel();

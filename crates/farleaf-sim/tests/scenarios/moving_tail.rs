@@ -133,3 +133,26 @@ fn a_newest_first_page_of_a_whole_prefix_costs_no_more() {
         2350.0,
     );
 }
+
+#[test]
+fn a_lookup_below_descending_inserts_does_not_time_out() {
+    const FIRST_INDEX: u64 = 10_000_000;
+    const NODE_ENTRIES: usize = 8;
+    let mut options = create_options(Some(NODE_ENTRIES), 1024);
+    options.network.round_trip = Duration::from_millis(2);
+    let mut cluster = Cluster::new(1, options);
+    let [writer, reader] = cluster.connect_workers(2)[..] else { unreachable!() };
+    load_entries(&mut cluster, writer, FIRST_INDEX..FIRST_INDEX + 12_000);
+    let mut keys = (0..FIRST_INDEX).rev().map(create_key);
+    let mut tag = cluster.submit(reader, create_get(b""));
+    for _ in 0..12_000 {
+        for _ in cluster.get_pending_count(Some(writer))..32 * NODE_ENTRIES {
+            cluster.submit(writer, create_put(&keys.next().unwrap(), b""));
+        }
+        cluster.run_for(Duration::from_millis(1));
+        if !cluster.is_pending(tag) {
+            cluster.wait_for_completion(tag).result.expect("the lookup has timed out");
+            tag = cluster.submit(reader, create_get(b""));
+        }
+    }
+}

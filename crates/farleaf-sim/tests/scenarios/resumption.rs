@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, HostId, KeyOrder, Load, ServerId};
-use farleaf_tree::EngineState;
+use farleaf_tree::{EngineState, WriteMode};
 
 use crate::support::{create_key, create_options, load_entries};
 
@@ -63,5 +63,20 @@ fn the_reads_of_a_backlog_finish_before_its_writes() {
 
         assert_eq!(cluster.get_pending_count(None), 0, "after the loss of {server:?}");
         cluster.finish();
+    }
+}
+
+#[test]
+fn a_worker_that_serves_no_delegation_locks_no_tail() {
+    for server in create_cluster().get_servers() {
+        let mut cluster = create_cluster();
+        cluster.engine_options.write_mode = WriteMode::Handover;
+        let worker = cluster.connect_worker();
+        let mut load = Load::from_inserts(KeyOrder::Ascending, 1, 16);
+        load.budget = usize::MAX;
+        load.run_for(&mut cluster, Duration::from_millis(500));
+        end_session(&mut cluster, worker, server);
+        cluster.finish();
+        assert_eq!(cluster.network.get_event_count("tail_reclaimed"), 0);
     }
 }

@@ -63,7 +63,7 @@ impl Tree {
         let (progress, attempt) = (&mut reader.progress, reply.attempt);
         let leaf_miss_count = std::mem::take(&mut progress.leaf_miss_count) + 1;
         // After a request to the holder has timed out, the reader follows the links for longer.
-        if progress.miss_weight >= (progress.round_trips / 4).max(MAX_MISS_WEIGHT) {
+        if progress.miss_weight >= (progress.holder_timeout_round_trips / 4).max(MAX_MISS_WEIGHT) {
             return Step::AskHolder(match reply.search(probe).0 {
                 Search::Left(first, left) if progress.is_on_chain() => {
                     Some(Box::new((first.get_low(), left)))

@@ -14,6 +14,8 @@ use crate::request::Bytes;
 use crate::tree::Tree;
 
 const MIN_HOLDER_TIMEOUT: Duration = Duration::from_millis(10);
+/// While shards are copied, a reader follows left links for this many round trips in any case.
+const MAX_COPY_CHAIN_ROUND_TRIPS: u32 = 256;
 
 impl Tree {
     /// Runs [`Step::AskHolder`].
@@ -22,6 +24,16 @@ impl Tree {
         mut reader: Reader,
         link: Option<Box<(Bytes, Child)>>,
     ) {
+        if !self.is_reader_pending(&reader) {
+            return;
+        }
+        // The holder may be waiting for a copy (journal/failover.md).
+        if let Some((_, left)) = link.as_deref()
+            && self.session.is_copying_shards()
+            && reader.progress.round_trips < MAX_COPY_CHAIN_ROUND_TRIPS
+        {
+            return self.follow_chain(reader, *left);
+        }
         self.fabric.count_event("read_sent_to_holder");
         let started_at = self.fabric.get_time();
         // The holder may be waiting for a shard copy or have failed. Its leaves then stand still, and
@@ -30,16 +42,12 @@ impl Tree {
             MIN_HOLDER_TIMEOUT + self.fabric.get_round_trip() * reader.progress.round_trips;
         let request = self.read_from_holder(reader.job.get_probe());
         let mut round_trips = 0;
-        // While shards are copied, the holder may be waiting for one (journal/failover.md).
         if let Some((low, left)) = link.as_deref()
-            && (self.session.is_copying_shards()
-                || self.check_abandoned(low, *left, &mut round_trips).await)
+            && self.check_abandoned(low, *left, &mut round_trips).await
         {
             self.fabric.count_event("read_followed_abandoned_chain");
             reader.progress.round_trips += round_trips;
-            reader.progress.discount_links();
-            let attempt = self.post_attempt(Guess::for_whole_leaf(*left), Demand::One, false);
-            return self.take_step(reader, Step::Wait(attempt));
+            return self.follow_chain(reader, *left);
         }
         let bytes = self.fabric.run_with_timeout(timeout, request).await;
         let elapsed = self.fabric.get_time() - started_at;
@@ -48,6 +56,7 @@ impl Tree {
         let Some(bytes) = bytes else {
             self.fabric.count_event("holder_read_timed_out");
             (reader.progress.miss_weight, reader.progress.link_weight) = (0, 0);
+            reader.progress.holder_timeout_round_trips = reader.progress.round_trips;
             let is_pending = self.is_reader_pending(&reader);
             return self
                 .take_step(reader, if is_pending { Step::ReadParent } else { Step::Finish });
@@ -61,6 +70,13 @@ impl Tree {
             Job::Scan(scan) => self.advance_scan_by_block(scan, &mut reader.progress, &block),
         };
         self.take_step(reader, step);
+    }
+
+    /// Goes on to the leaf `left`, without counting the links that led there.
+    fn follow_chain(self: &Rc<Self>, mut reader: Reader, left: Child) {
+        reader.progress.discount_links();
+        let attempt = self.post_attempt(Guess::for_whole_leaf(left), Demand::One, false);
+        self.take_step(reader, Step::Wait(attempt));
     }
 
     /// Returns whether `leaf`, whose high fence is `high`, is neither locked nor posted. Its chain then

@@ -41,6 +41,8 @@ pub(super) struct Progress {
     pub(super) leaf_miss_count: u32,
     /// The part of `miss_weight` that is due to the latest unbroken run of left links.
     pub(super) link_weight: u32,
+    /// The value of `round_trips` when a request to the holder last timed out.
+    pub(super) holder_timeout_round_trips: u32,
 }
 
 /// What a reader does next.

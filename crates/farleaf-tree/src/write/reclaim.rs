@@ -10,6 +10,7 @@ use farleaf_pool::layout::Pointer;
 
 use super::acquire::LockOutcome;
 use super::run::Run;
+use crate::options::WriteMode;
 use crate::tree::Tree;
 
 /// Each reclaimed tail costs a read of the whole leaf.
@@ -25,10 +26,12 @@ impl Tree {
         tails.map(|slot| slot.pointer).take(MAX_RECLAIMED_COUNT).collect()
     }
 
-    /// Tries once to lock `tail`. It lingers as if it had a write after `delay`.
+    /// Tries once to lock `tail`, unless nobody would delegate to it. It lingers as if it had a write after `delay`.
     pub(crate) async fn reclaim_tail(self: Rc<Self>, tail: Pointer, delay: Duration) {
         // A sender whose shard has been copied would be declined until this worker has noticed that.
-        if !self.session.is_writable(tail.node) {
+        if self.worker.options.write_mode != WriteMode::Delegate
+            || !self.session.is_writable(tail.node)
+        {
             return;
         }
         let slot = self.get_slot(tail);
