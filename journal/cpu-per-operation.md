@@ -56,6 +56,43 @@ On 32 cores with 100 million entries and 18 compute servers, the load ran at 25.
 entries/s. With both changes it ran at 17.1, 31.9 and 31.9, and unchanged with 28 compute servers at 28.2, 33.6
 and 27.4. [Bulk loads](bulk-loads.md) has the later changes.
 
+## Memory threads and profile-guided optimization
+
+With 12 memory servers on 8 cores, four cores had two servers and four had one, and every round waited for the busier ones. Two
+event loops per server, each pinned by itself, put three on every core. These are p99 in ms of three alternating runs, with 24 pinned
+compute servers and steps of 2 s:
+
+| Offered | One loop per server | Two |
+| --- | --- | --- |
+| 3M ops/s | 7.6, 6.6, 6.8 | 6.1, 5.0, 5.4 |
+| 7M | 11.4, 9.6, 8.6 | 13.8, 7.4, 7.6 |
+| 8M | 17.4, 10.4, 13.6 | 19.7, 10.4, 10.4 |
+
+The gain is clear only at 3M. The first attempt at profile-guided optimization failed because the benchmark killed its memory
+servers, which then wrote no profile. They now stop gracefully. On another machine, whose host was busy during the first run of each cell:
+
+| Offered | 0.3.0 | `f816d3d`, two loops | That, from `scripts/build-pgo` |
+| --- | --- | --- | --- |
+| 5M ops/s | 20.5, 10.5, 7.9 | 7.7, 6.5, 6.0 | 7.3, 8.1, 5.6 |
+| 7M | 295, 14.1, 9.5 | 16.9, 8.6, 7.0 | 9.1, 7.9, 6.4 |
+| 8M | 209, 17.4, 9.6 | 16.0, 9.7, 8.7 | 14.2, 11.1, 7.2 |
+| 9M | 623, 51.7, 11.4 | 71.7, 24.6, 14.8 | 44.5, 15.1, 9.5 |
+| Completed of 11M | 6.1M, 7.7M, 9.4M | 7.7M, 6.9M, 9.8M | 8.0M, 7.9M, 10.1M |
+
+It is not the default, since `cargo install` cannot train a profile, and a committed one goes stale with each change.
+
+Runs of 60 s on `f816d3d` show what a busy host does. A stall of the whole machine leaves a backlog, and
+[an overloaded cluster](overload.md) completes less than it did before. Each cell is insert p99 in ms, from the busiest period to the quietest.
+
+| Build | Offered | Runs |
+| --- | --- | --- |
+| Default | 6M | Fell behind, 10.1, 8.3 |
+| | 7M | 119, 7.7, 7.1 |
+| | 7.5M, on another machine | Fell behind, 50.7, 10.5 |
+| Profile-guided | 7M | 9.7, 7.2, 6.5 |
+| | 8M | Fell behind, 11.9, 7.7 |
+| | 9M, on that other machine | Fell behind twice, 14 |
+
 ## The hand-off of the async client
 
 At 350,000 ops/s on two clients, the hand-off takes about 520 ns per operation on the calling thread and 230 ns

@@ -125,9 +125,36 @@ changes to the read and write paths, and the [deferral of moves](moves.md#moves-
 | Pause | 6M | 929 | 2,045 | 2,368 | 900 | 90% | 1,808 |
 | Pause | 7M | 894 | 1,356 | 2,126 | 1,000 | 101% | 1,750 |
 
+## The order of resumption
+
+At 7M ops/s, the last writes still took about 2 s after a pause. A trace of every worker, at 5 ms, suggested four causes:
+
+| Cause | Change |
+| --- | --- |
+| A new epoch ends every lock. The first worker to write locked nearly all tails, and served the whole pool until it had handed them off. | *Keep*: each worker locks the tails that it held before. |
+| The writes of the backlog start urgent copies and shed leaves while the reads are still under way. | *Delay*: they wait for those reads, for at most 100 ms. That also gives the holders time to lock. |
+| Thousands of running reads lengthen every round trip, and a copy or a write takes dozens. | *Limit*: 1,024 reads run at once while shards are copied. |
+| A reader asks a holder that is waiting for a copy. | *Follow*: it follows the left links meanwhile. |
+
+Commit `89be817` has a switch for each, and the trace. It is in the history of the main branch, which has none of its files. These runs have them on top of `930c839`, with thin LTO, 100M entries and 7M ops/s.
+The variants alternated. Each cell has three runs, in ms.
+
+| Variant | Writes resume after a kill | After a pause | Reads resume after a pause | p99 across the pause |
+| --- | --- | --- | --- | --- |
+| None | 566, 598, 589 | 2,002, 2,078, 2,378 | 822, 720, 1,287 | 852, 1,311, 1,835 |
+| Keep | 462, 373, 702 | 2,969, 2,460, 2,694 | 997, 1,008, 720 | 2,359, 2,097, 1,835 |
+| Keep and delay | 917, 453, 439 | 2,156, 2,429, 2,223 | 693, 754, 752 | 1,442, 1,311, 1,573 |
+| Keep, delay and limit | 409, 420, 305 | 1,571, 2,321, 2,314 | 729, 982, 678 | 786, 1,442, 1,966 |
+| **All four** (chosen) | 388, 529, 447 | 1,610, 1,534, 1,442 | 654, 695, 775 | 1,311, 918, 786 |
+| All but keep | 600, 357, 552 | 2,262, 3,804, 4,066 | 672, 640, 630 | 2,097, 3,408, 3,146 |
+
+**No part gains by itself after a pause, and keeping the tails alone loses.** An earlier comparison, without congestion control and on another
+machine, agreed on the whole: writes resumed after 716, 758 and 1,449 ms without it and 385, 423 and 496 with it after a kill, and
+after 1,646, 1,713 and 2,181 ms against 1,174, 1,177 and 1,232 after a pause. Reads after a kill took 110 to 253 ms in every variant.
+
 ## Open
 
-At peak load, reads need 200 to 300 ms after a kill, and the last writes over 2 s after a pause. Both wait for about 1 GB of
+At peak load, reads need about 200 ms after a kill, and the last writes about 1.5 s after a pause. Both wait for about 1 GB of
 copies that share saturated cores with the backlog. Writing to a shard while it is copied would remove that wait, and was not built.
 
 After a second loss without a reserve, some shards have no backup, and their writes wait until a server returns. Reads used to

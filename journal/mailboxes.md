@@ -34,6 +34,17 @@ senders it takes a third to a sixth of the bytes, which we had not expected: we 
 also reads all doorbells while it waits for its answers. The rings per pair stay, for their latency, and because they lose
 nothing, which keeps the recovery argument short.
 
+## Only the awaited doorbells
+
+That comparison showed a waste. A worker that holds no node now reads only the doorbells of the holders whose answers it awaits.
+With 200 simulated workers and 100,000 inserts/s:
+
+| Tails | Bytes per insert, before | After |
+| --- | --- | --- |
+| 1 | 1,808 | 484 |
+| 30 | 2,387 | 1,540 |
+| 300, so that most workers hold one | | 5% fewer |
+
 ## Reading ahead
 
 The second design saves a round trip in each direction, but fixed slots cannot carry a batch of unknown size.

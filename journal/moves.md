@@ -50,8 +50,11 @@ drain, and a readmission or a batch waits for those reports to go.
 | The same, with faster read and write paths | 40 s for a readmission | 101% in a run that ended before the moves. 90% at 6M, with moves from 12 s on. |
 | 8 cores, 1.7M ops/s, three runs each | None | 96 to 98%, rebalanced after 7.6 to 8.1 s |
 | The same | 40 s | 95 to 98%, rebalanced after 7.6 to 9.6 s |
+| 32 cores, 7M ops/s, one build with a switch, three runs each | None | 70, 65 and 59% |
+| The same | 40 s | 104, 104 and 99% |
 
-So the deferral gains nothing where a backlog clears in 2 s, and its own gain on 32 cores was not isolated. The limit of 8 s
+So the deferral gains nothing where a backlog clears in 2 s, and keeps the rate where it does not. The switch is `DEFER` in the
+[experiment on failovers](failover.md#the-order-of-resumption). The limit of 8 s
 failed. That build completed a flat 6M ops/s under a backlog, so the readmission was forced at 13 s, and the rate fell to a third.
 The later build completed 8M, and its backlog took 10 s to clear. No limit at all would leave an overloaded pool without a reserve
 for good.

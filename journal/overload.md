@@ -88,8 +88,3 @@ reason as the second row of the first table: the senders' inserts no longer met 
 
 The reorder buffer is not built. Below saturation, one tail with 16 senders takes 0.005 commits per insert, of which the
 tail's own and the posts are a part, so there is little left for it to save.
-
-## Not measured
-
-Profile-guided optimization. The benchmark kills its processes, so they write no profile, and the continuous mode
-of the profiler wrote truncated files.

@@ -97,6 +97,44 @@ Left as it is, from reading only:
   backup. A load or a range delete times out for its caller, but its task goes on, with a backoff and without a lock,
   and later range deletes of that range wait for it.
 
+## Fourth review: the changes since 0.3.0
+
+A model that had not written the congestion control reviewed `f816d3d`, after 673,000 seeds, the audit and the large clusters had
+passed on it. It reproduced three faults with scripts. Each is now a test that fails on that commit.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| **The writes of a worker deadlock, with thousands of locks held.** | A leaf that was deferred after a commit kept its lock, and counted neither as running nor as lingering. Once such leaves filled the lock list, the runners waited for the list and the leaves for a runner. One flag meant both "running" and "deferred". | `RunnerState` tells them apart. A leaf whose runner is not running is unlocked unless it could linger. |
+| A delegated write waited for its whole timeout. | The first operation of a leaf chose its queue, and the queue of local writes has no deadline. | A delegated write adds the leaf to the other queue too. |
+| With timeouts under 100 ms, a delegated write was published after its sender had given up. | Stale writes were removed from the queues only every 100 to 300 ms. | They are declined when a batch is taken. |
+
+The deadlock needs a second write during the first commit of thousands of leaves, and an untuned load peaked at 201 locks. Seeds have
+too few leaves for it. One seed in six now has a slow link, but that raised the share that defers a commit only from 4.2 to 4.7%.
+With that link left on during the final check of progress, 3 of 12,000 seeds timed out, all with large values and a timeout of 400 ms. It now
+ends with the other faults.
+
+By reading, an ended sender could look live again once an operation was sent to it. An entry now counts only if it has received a request.
+"Deferred" had three meanings for writes and "unrouted" two for reads, and each now has one.
+
+A further review of those fixes and of the [order of resumption](failover.md#the-order-of-resumption) found:
+
+| Fault | Fix |
+| --- | --- |
+| In `handover` mode, a worker locked its previous tail and left it idle, so another worker's write took 140 ms instead of 4. | Only `delegate` mode keeps tails. |
+| Also in earlier versions, a lookup below descending inserts timed out with 8 entries per node. The threshold for asking the holder grew with the round trips of the chase, faster than its misses. | It grows only after a request to the holder has timed out. The longest lookup takes 0.5 s. |
+| By reading: a reader could follow links for a whole shard copy, also after its timeout, and a first session delayed its writes too. | Both are bounded or removed. |
+
+Left as it is:
+
+- With 4 or 5 entries per node, that lookup still times out. It counts no miss, so it is in `descend`, which follows the left links of inner
+  nodes without a bound. Going down after some links would end the chase, but multiply the cost of an unposted chain in a full pool.
+  With default nodes the reviewer's load peaked at 114 ms.
+- On a congested network, readers that are stuck on a parent count toward the limit of descents, and can delay all other reads of their
+  worker. That needs a torn parent in a shard without a backup, and was not reproduced.
+- After the round trip had risen from 0.5 to 3 ms without any queue, 13,000 updates of one worker took 1.5 s instead of 0.16. The
+  [manual](../docs/architecture.md#full-links) states this.
+- The tree sees the whole `Link` of a member, of which it needs the window and two counters.
+
 ## Open
 
 The stalls and the unbounded waits that were listed here are in [progress.md](progress.md).
