@@ -27,3 +27,7 @@ pub use tasks::{Notify, Spawner, TaskSet};
 pub use ticket::{ReplyData, Ticket};
 pub use time::{Sleep, Timestamp};
 pub use wire::{Address, Region};
+
+/// Experiment.
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<u64> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())) }} }

@@ -201,6 +201,12 @@ impl Session {
         self.supervisor.is_fully_writable()
     }
 
+    /// Returns whether some shard may still be being copied. That ends without a new session.
+    #[inline]
+    pub fn is_copying_shards(&self) -> bool {
+        self.supervisor.is_copying_shards()
+    }
+
     /// Returns whether the reply to something that was sent at `sent_at` is overdue. No further
     /// write should then be sent that way, since a failure would make its outcome unknown.
     #[inline]
@@ -214,6 +220,17 @@ impl Session {
         MIN_OVERDUE_TIME.max(self.fabric.get_round_trip() * OVERDUE_ROUND_TRIPS)
     }
 
+    #[inline]
+    fn is_link_stalled(&self, link: &Link) -> bool {
+        link.get_oldest_send_time().is_some_and(|sent_at| self.is_overdue(sent_at))
+            || link.get_error().is_some()
+    }
+
+    /// Returns whether some member is overdue or disconnected.
+    pub fn has_overdue_member(&self) -> bool {
+        self.lease.links.iter().any(|link| self.is_link_stalled(link))
+    }
+
     /// Waits until the shard of `node` has two complete replicas and is not being moved, and for
     /// a reply from a replica whose server is overdue or disconnected.
     pub async fn wait_until_writable(&self, node: NodeId) {
@@ -223,9 +240,7 @@ impl Session {
         }
         let shard = self.get_shard(node);
         for link in [self.get_link(shard.backup), self.get_link(shard.primary)] {
-            if link.get_oldest_send_time().is_some_and(|sent_at| self.is_overdue(sent_at))
-                || link.get_error().is_some()
-            {
+            if self.is_link_stalled(link) {
                 wait_for_reply(link.ping()).await;
             }
         }

@@ -23,6 +23,7 @@ use crate::options::EngineOptions;
 use crate::pending::{Lane, PendingTable};
 use crate::queues::RequestQueues;
 use crate::request::{Bytes, Cause, Completion, Error, KeyRange, Request};
+use crate::resumption::Resumption;
 use crate::statistics::Statistics;
 use crate::tree::{Tree, WorkerState};
 
@@ -57,6 +58,7 @@ struct RunningSession {
     /// Completes when the session must end.
     end: LocalBoxFuture<'static, ()>,
     control: Rc<SessionControl>,
+    resumption: Rc<Resumption>,
 }
 
 #[derive(Default)]
@@ -79,6 +81,7 @@ impl RunningSession {
             || self.lease.links.iter().map(|link| link.count_awaited_bytes()).sum::<usize>();
         let can_start = |lane| {
             (if lane == Lane::Read { slice.admits_reads() } else { accepts_writes })
+                && self.resumption.admits_request(lane)
                 && pending.get_running_count(lane) < limit
                 && (!is_congested || count_awaited_bytes() < MAX_CONGESTED_BYTES)
         };
@@ -127,6 +130,7 @@ impl Engine {
             pending: PendingTable::new(fabric.clone(), options.timeout),
             cache: RefCell::new(Cache::new(options.cache_bytes)),
             is_preloaded: false.into(),
+            held_tails: RefCell::default(),
             statistics: RefCell::default(),
             options,
         });
@@ -199,6 +203,7 @@ impl Engine {
     /// the time or delivered replies, and whenever the waker of `context` has been woken.
     pub fn poll(&mut self, context: &mut Context<'_>) {
         self.check_timeouts(context);
+        self.trace();
         while self.poll_phase(context).is_ready() {}
     }
 
@@ -251,6 +256,8 @@ impl Engine {
         if supervisor.expects_planned_change() {
             tasks.get_spawner().spawn(report_backlog(tree.clone(), supervisor.clone()));
         }
+        let reads = self.waiting.list_requests(Lane::Read);
+        let resumption = Resumption::start(tree.clone(), supervisor.clone(), reads);
         // A task of its own is polled only when it is woken.
         let (sender, receiver) = oneshot::channel();
         let supervision = supervise_session(tree.clone(), supervisor.clone(), control.clone());
@@ -262,6 +269,7 @@ impl Engine {
             tasks,
             end: receiver.map(|_| ()).boxed_local(),
             control,
+            resumption,
         }
     }
 
@@ -349,3 +357,19 @@ async fn supervise_session(
         tracing::warn!(lease = tree.session.get_lease_id().0, "the session has ended: {end}");
     }
 }
+
+thread_local! { static TR: RefCell<(u64, Option<std::fs::File>, std::collections::BTreeMap<&'static str,u64>)> = RefCell::new((0, std::env::var("TRACE").ok().map(|d| std::fs::File::create(format!("{d}/{}-{:?}", std::process::id(), std::thread::current().id())).unwrap()), Default::default())); }
+impl Engine { fn trace(&self) { TR.with_borrow_mut(|(last, file, prev)| {
+    let now = self.fabric.get_time().0;
+    if now - (*last).min(now) < 5_000_000 { return }
+    let Some(file) = file else { return };
+    *last = now;
+    let p = &self.worker.pending;
+    let d = crate::pending::DONE.with(|d| d.take());
+    let epoch = match &self.phase { Phase::Running(s) => s.lease.configuration.epoch.0, _ => 0 };
+    let mut line = format!("{} {} {} {} {} {} {} {} {} {} {}", std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_micros(), epoch, p.get_request_count(), p.get_running_count(Lane::Read), p.get_running_count(Lane::Write), self.fabric.get_round_trip().as_micros(), d[0], d[1], d[2], d[3], d[4]);
+    let mut events = self.fabric.get_event_counts(); events.insert("served", self.worker.statistics.borrow().delegated_served);
+    for (k, v) in &events { let n = v - prev.get(k).unwrap_or(&0); if n > 0 { line += &format!(" {k}={n}"); } }
+    *prev = events; line.push('\n');
+    std::io::Write::write_all(file, line.as_bytes()).unwrap();
+})}}

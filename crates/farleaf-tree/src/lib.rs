@@ -17,6 +17,7 @@ mod queues;
 mod range_map;
 mod read;
 mod request;
+mod resumption;
 mod setup;
 mod slice;
 mod slot_table;

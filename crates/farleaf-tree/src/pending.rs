@@ -242,6 +242,7 @@ impl PendingTable {
             }
             let round_trips =
                 round_trips.unwrap_or(((now.0 - started_at.0) as f32 / round_trip_ns + 0.5) as u32);
+            DONE.with(|d| { let mut v = d.get(); if running_lane == Some(Lane::Read) { v[0] += 1; v[4] += round_trips as u64; let l = (now.0 - started_at.0) / 1000; if l > v[2] { v[2] = l; v[3] = round_trips as u64 } } else { v[1] += 1 } d.set(v) });
             state.completions.push_back(Completion { tag, result, round_trips });
         }
         drop(remaining);
@@ -301,3 +302,4 @@ impl PendingTable {
         })
     }
 }
+thread_local! { pub(crate) static DONE: std::cell::Cell<[u64; 5]> = const { std::cell::Cell::new([0; 5]) }; }

@@ -34,6 +34,10 @@ impl RequestQueues {
         Some((lane, queue.drain(..queue.len().min(PREFETCH_GROUP)).collect()))
     }
 
+    pub(crate) fn list_requests(&self, lane: Lane) -> Vec<RequestId> {
+        self.queues[lane as usize].iter().copied().collect()
+    }
+
     /// Replaces the queues with `ids`, which is indexed by [`Lane`].
     pub(crate) fn replace_requests(&mut self, ids: [Vec<RequestId>; 2]) {
         self.queues = ids.map(VecDeque::from);

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, LeaseId, Spawner};
+use farleaf_pool::layout::Pointer;
 use farleaf_pool::{Allocator, Mailbox, Session};
 
 use crate::cache::Cache;
@@ -31,6 +32,8 @@ pub(crate) struct WorkerState {
     pub(crate) pending: PendingTable,
     pub(crate) cache: RefCell<Cache>,
     pub(crate) is_preloaded: Cell<bool>,
+    /// The tails that the worker held when its writes last flowed.
+    pub(crate) held_tails: RefCell<Vec<Pointer>>,
     pub(crate) statistics: RefCell<Statistics>,
 }
 

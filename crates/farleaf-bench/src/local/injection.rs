@@ -61,6 +61,7 @@ impl Injector<'_> {
     fn disrupt_process(&self, fault: Fault, process: &mut Process) -> Duration {
         sleep_until(self.step.wall_start + self.step.warmup + fault.start);
         let start = self.get_time();
+        eprintln!("FAULT {}", SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_micros());
         match fault.kind {
             FaultKind::ComputePause | FaultKind::MemoryPause => process.pause(),
             _ => process.kill(),

@@ -42,7 +42,7 @@ impl CopyWindow {
     /// `round_trip` is the average before any copy has lengthened it.
     pub(super) fn new(round_trip: Duration) -> Self {
         let size = round_trip.div_duration_f64(ROUND_TRIP_PER_CHUNK) as usize;
-        let permitted_count = Cell::new(size.clamp(MIN_WINDOW_CHUNKS, MAX_WINDOW_CHUNKS));
+        let permitted_count = Cell::new(if farleaf_fabric::knob!("WIN", 0) > 0 { farleaf_fabric::knob!("WIN", 0) as usize } else { size.clamp(MIN_WINDOW_CHUNKS, MAX_WINDOW_CHUNKS) });
         Self { requested_count: Cell::new(0), permitted_count, released: Notify::default() }
     }
 
@@ -71,7 +71,7 @@ struct Run {
 
 /// Splits the nodes from `first` on, given whether each is used, into runs of at most a chunk.
 fn list_runs(first: NodeId, is_used: &[bool]) -> impl Iterator<Item = Run> {
-    let chunks = is_used.chunk_by(|a, b| a == b).flat_map(|run| run.chunks(CHUNK_NODES));
+    let chunks = is_used.chunk_by(|a, b| a == b).flat_map(|run| run.chunks(farleaf_fabric::knob!("CHUNK", 64) as usize));
     chunks.scan(first.0, |next, chunk| {
         let first = NodeId(std::mem::replace(next, *next + chunk.len() as u32));
         Some(Run { first, node_count: chunk.len(), is_used: chunk[0] })

@@ -37,6 +37,12 @@ impl Supervisor {
         self.upkeep.transfers.is_fully_writable()
     }
 
+    /// Returns whether some transfer of the configuration is not known to be complete.
+    #[inline]
+    pub fn is_copying_shards(&self) -> bool {
+        !self.upkeep.transfers.are_complete()
+    }
+
     /// Has [`Supervisor::run`] copy `shard` at once, and waits until it is writable. A shard
     /// without a backup becomes writable only in a later session.
     pub async fn wait_until_writable(self: Rc<Self>, shard: usize) {

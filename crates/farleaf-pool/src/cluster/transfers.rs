@@ -89,6 +89,7 @@ pub(super) struct Transfers {
     lease_tables: RefCell<BTreeMap<usize, (Timestamp, Rc<LeaseTable>)>>,
     window: CopyWindow,
     work_added: Notify,
+    order: RefCell<Vec<usize>>,
     pub(super) completed: Notify,
 }
 
@@ -110,6 +111,7 @@ impl Transfers {
             lease_tables: RefCell::default(),
             window: CopyWindow::new(lease.fabric.get_round_trip()),
             work_added: Notify::default(),
+            order: RefCell::default(),
             completed: Notify::default(),
             lease,
         }
@@ -135,6 +137,7 @@ impl Transfers {
             && self.incomplete.borrow().contains(&index)
             && self.urgent.borrow_mut().insert(index)
         {
+            self.order.borrow_mut().push(index);
             self.work_added.notify_all();
         }
         self.completed.wait_until(|| self.is_writable(shard)).await;
@@ -157,7 +160,7 @@ impl Transfers {
 
     /// Copies the shards that local writers wait for.
     pub(super) async fn run_urgent_copies(&self) -> Result<Infallible, JoinError> {
-        let copiers = (0..URGENT_COPY_COUNT).map(|_| Box::pin(self.run_urgent_copier()));
+        let copiers = (0..farleaf_fabric::knob!("COPIERS", URGENT_COPY_COUNT as u64)).map(|_| Box::pin(self.run_urgent_copier()));
         let copy = async { select_all(copiers).await.0 };
         Ok(try_join(self.watch_urgent_transfers(), copy).await?.0)
     }
@@ -168,7 +171,7 @@ impl Transfers {
         let fabric = &self.lease.fabric;
         loop {
             self.work_added.wait_until(|| !self.urgent.borrow().is_empty()).await;
-            let indexes = self.urgent.borrow().iter().copied().collect();
+            let indexes = self.order.borrow().iter().copied().filter(|i| self.urgent.borrow().contains(i)).collect();
             self.unclaimed.replace(self.update_progress(indexes).await?.0);
             self.work_added.notify_all();
             fabric.sleep(URGENT_POLL_INTERVAL + fabric.get_round_trip()).await;
@@ -184,7 +187,7 @@ impl Transfers {
                 continue;
             }
             let index =
-                self.unclaimed.borrow_mut().swap_remove(self.lease.fabric.choose_index(count));
+                self.unclaimed.borrow_mut().remove(self.lease.fabric.choose_index(count.min(farleaf_fabric::knob!("HOT", 9999) as usize)));
             self.run_transfer(index).await?;
         }
     }
@@ -237,7 +240,7 @@ impl Transfers {
             && self.lease.fabric.get_round_trip() < LONG_ROUND_TRIP
         {
             true => member_count.div_ceil(MEMBERS_PER_BACKGROUND_COPY),
-            false => member_count,
+            false => if self.urgent.borrow().is_empty() { member_count } else { farleaf_fabric::knob!("BG", 999).min(member_count as u64) as usize },
         }
     }
 

@@ -250,6 +250,7 @@ impl Upkeep {
     /// the backlogs, and near the peak rate they would never clear (journal/moves.md).
     async fn wait_for_backlogs(&self, timeout: Duration) -> Result<(), JoinError> {
         let (fabric, lease) = (&self.lease.fabric, self.lease.to_partial());
+        if farleaf_fabric::knob!("DEFER", 1) == 0 { return Ok(()) }
         let witness = &lease.get_drain_witness().link;
         let poll_reports = async {
             while read_reports(witness).await?.iter().any(|it| it.has_posted(Report::Backlog)) {

@@ -31,7 +31,7 @@ impl Tree {
         let request = self.read_from_holder(reader.job.get_probe());
         let mut round_trips = 0;
         if let Some((low, left)) = link.as_deref()
-            && self.check_abandoned(low, *left, &mut round_trips).await
+            && ((self.session.is_copying_shards() && farleaf_fabric::knob!("CHAIN", 1) > 0) || self.check_abandoned(low, *left, &mut round_trips).await)
         {
             self.fabric.count_event("read_followed_abandoned_chain");
             reader.progress.round_trips += round_trips;

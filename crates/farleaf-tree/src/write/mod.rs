@@ -10,7 +10,7 @@
 //! | --- | --- |
 //! | `operation`, `dispatch` | A single-key write, and its route to a leaf or to the holder of that |
 //! | `delegation`, `peer`, `message`, `hints`, `handoff` | The exchange with the holders of hot leaves |
-//! | `acquire`, `held` | Taking a lock, and passing it among the tasks of a worker |
+//! | `acquire`, `held`, `reclaim` | Taking a lock, and passing it among the tasks and the sessions of a worker |
 //! | `leaf`, `apply`, `budget`, `run`, `overflow` | Applying the queue of a leaf to its local copy |
 //! | `commit`, `post` | Writing a node to its replicas, and splitting it |
 //! | `load` | Loads |
@@ -39,5 +39,6 @@ pub(crate) mod post;
 mod range_delete;
 pub(crate) mod range_queue;
 mod range_walk;
+mod reclaim;
 mod repair;
 mod run;
