@@ -120,6 +120,7 @@ pub struct Engine {
     /// Each task that lists fences owns a reference.
     fence_tasks: Rc<()>,
     previous_lease: Option<LeaseId>,
+    previous_epoch: Option<Epoch>,
     is_closing: bool,
 }
 
@@ -145,6 +146,7 @@ impl Engine {
             timeout_check: None,
             fence_tasks: Rc::default(),
             previous_lease: None,
+            previous_epoch: None,
             is_closing: false,
         }
     }
@@ -255,9 +257,12 @@ impl Engine {
         if supervisor.expects_planned_change() {
             tasks.get_spawner().spawn(report_backlog(tree.clone(), supervisor.clone()));
         }
-        let reads =
-            previous_lease.map_or_else(Vec::new, |_| self.waiting.list_requests(Lane::Read));
-        let resumption = Resumption::start(tree.clone(), supervisor.clone(), reads);
+        let resumption = Resumption::start(tree.clone(), supervisor.clone());
+        // Within one epoch only this worker has a backlog, and others have taken its tails.
+        let epoch = lease.configuration.epoch;
+        if self.previous_epoch.replace(epoch).is_some_and(|previous| previous != epoch) {
+            resumption.order_backlog(&supervisor, self.waiting.list_requests(Lane::Read));
+        }
         // A task of its own is polled only when it is woken.
         let (sender, receiver) = oneshot::channel();
         let supervision = supervise_session(tree.clone(), supervisor.clone(), control.clone());

@@ -1,4 +1,4 @@
-//! The start of a session that follows another, when every worker has a backlog.
+//! The start of the first session of a new epoch, when every worker has a backlog.
 //!
 //! Writes wait until the reads of the backlog have finished. Those then compete with few shard copies,
 //! and the tails that they read shed no leaves. Meanwhile each worker locks the tails that it held
@@ -31,27 +31,23 @@ pub(crate) struct Resumption {
 }
 
 impl Resumption {
-    /// `reads` are those that have waited for this session, in order of submission.
-    pub(crate) fn start(
-        tree: Rc<Tree>,
-        supervisor: Rc<Supervisor>,
-        reads: Vec<RequestId>,
-    ) -> Rc<Self> {
-        let spawner = tree.spawner.clone();
+    pub(crate) fn start(tree: Rc<Tree>, supervisor: Rc<Supervisor>) -> Rc<Self> {
+        tree.spawner.spawn(sample_tails(tree.clone(), supervisor));
+        let read_limit = tree.fabric.get_round_trip().div_duration_f64(ROUND_TRIP_PER_READ);
+        let read_limit = MIN_READ_LIMIT.max(read_limit as usize);
+        Rc::new(Self { tree, is_delaying_writes: Cell::new(false), read_limit })
+    }
+
+    /// Locks the previous tails, and delays the writes until `reads` have finished.
+    pub(crate) fn order_backlog(self: &Rc<Self>, supervisor: &Supervisor, reads: Vec<RequestId>) {
+        let tree = &self.tree;
         if supervisor.accepts_writes() {
             for &tail in tree.worker.held_tails.borrow().iter() {
-                spawner.spawn(tree.clone().reclaim_tail(tail, MAX_WRITE_DELAY));
+                tree.spawner.spawn(tree.clone().reclaim_tail(tail, MAX_WRITE_DELAY));
             }
         }
-        spawner.spawn(sample_tails(tree.clone(), supervisor));
-        let read_limit = tree.fabric.get_round_trip().div_duration_f64(ROUND_TRIP_PER_READ);
-        let resumption = Rc::new(Self {
-            tree,
-            is_delaying_writes: Cell::new(!reads.is_empty()),
-            read_limit: MIN_READ_LIMIT.max(read_limit as usize),
-        });
-        spawner.spawn(resumption.clone().delay_writes(reads));
-        resumption
+        self.is_delaying_writes.set(!reads.is_empty());
+        tree.spawner.spawn(self.clone().delay_writes(reads));
     }
 
     #[inline]

@@ -75,7 +75,9 @@ fn a_worker_that_serves_no_delegation_locks_no_tail() {
         let mut load = Load::from_inserts(KeyOrder::Ascending, 1, 16);
         load.budget = usize::MAX;
         load.run_for(&mut cluster, Duration::from_millis(500));
+        load.run_requests(&mut cluster, 0);
         end_session(&mut cluster, worker, server);
+        cluster.run_for(Duration::from_millis(100));
         cluster.finish();
         assert_eq!(cluster.network.get_event_count("tail_reclaimed"), 0);
     }
