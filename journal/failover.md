@@ -152,6 +152,9 @@ The variants alternated. Each cell has three runs, in ms.
 machine, agreed on the whole: writes resumed after 716, 758 and 1,449 ms without it and 385, 423 and 496 with it after a kill, and
 after 1,646, 1,713 and 2,181 ms against 1,174, 1,177 and 1,232 after a pause. Reads after a kill took 110 to 253 ms in every variant.
 
+The first version ordered every session in this way. A worker that had been paused for 3 s then took about 2.5 s longer to clear its own backlog, in
+each of three runs, and the switches showed that the delay of its writes was the cause. It now applies to a new epoch only.
+
 ## Open
 
 At peak load, reads need about 200 ms after a kill, and the last writes about 1.5 s after a pause. Both wait for about 1 GB of

@@ -87,6 +87,12 @@ without a fault. That resembles [the stall above](#the-stall-after-a-failover), 
 machines, 400 million entries and 2M ops/s (commit `4451f0e`), p99 was back 7 s after a memory server was paused, and
 re-replication took 21 s.
 
+![Throughput and p99 of `a8881b5` through three kills at 10 s, a cut at 19 s and the loss of a memory machine at 32 s](images/cluster-faults.svg)
+
+With congestion control, `f816d3d` ran 4.2M and 8M ops/s on clusters of these sizes, and cleared the backlog of a loss at 3M in about 12 s.
+The [benchmarks](../docs/benchmarks.md#many-machines) have those runs. 1,000 machines started for it, but the time for them ran out before any load.
+In the simulator, 976 workers on links like these held about 2.7M ops/s.
+
 ### Scaling of `0b6eedd`
 
 Each point is the highest step of 3 s or more within p99 500 ms that had no failed or late write. Steps are
