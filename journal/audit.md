@@ -20,28 +20,22 @@ one memory server alone starts 0.1 s after a `farleaf dump`, which must succeed 
 
 ## Runs
 
-The final commit is a8881b5 (0.3.0). The runs on one machine had 10 cores for 240 s each, even seeds with
+The final code is that of 9c183a7 (0.4.0). The runs on one machine had 7 cores for 240 s each, even seeds with
 `--torn-reads`.
 
-| Run on a8881b5 | Fault scenarios | Acknowledged writes | Unknown | Not applied | Longest write during a compute fault | Violations |
+| Run on 9c183a7 | Fault scenarios | Acknowledged writes | Unknown | Not applied | Longest write during a compute fault | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
-| Seed 51 | 66 | 1,803,887 | 1,662 | 513 | 1,147 ms | 0 |
-| Seed 52 | 54 | 1,888,472 | 1,429 | 375 | 1,073 ms | 0 |
-| Seed 53 | 61 | 1,606,018 | 1,792 | 529 | 1,102 ms | 0 |
-| Seed 54 | 56 | 1,612,368 | 1,415 | 389 | 1,074 ms | 0 |
-| Seed 55 | 51 | 1,157,083 | 1,385 | 369 | 1,097 ms | 0 |
-| Ten machines, 340 s | 17 | 964,437 | 449 | 363 | 1,100 ms | 0 |
-| Ten machines, 220 s, 96 connections | 21 | 875,131 | 1,353 | 63 | 1,252 ms | 0 |
-| Seed 50, 120 s, mixed with 0.2.0 | 34 | 911,471 | 766 | 203 | 1,446 ms | 0 |
+| Seed 81 | 60 | 1,644,975 | 1,583 | 636 | 1,085 ms | 0 |
+| Seed 82 | 51 | 1,642,814 | 1,214 | 484 | 1,114 ms | 0 |
+| Seed 83 | 64 | 1,664,606 | 1,410 | 565 | 1,076 ms | 0 |
+| Seed 84 | 60 | 1,687,806 | 1,456 | 490 | 1,078 ms | 0 |
+| Ten network namespaces, 340 s | 49 | 3,543,223 | 1,254 | 19 | 1,256 ms | 0 |
+| Ten machines, 340 s | 16 | 508,729 | 449 | 301 | 995 ms | 0 |
 
-The ten machines were 5 memory servers, 4 compute servers and the recorder, with a token, a password and up to
-250 MiB in use. In the first run, servers of each kind were paused, cut off in each direction and in both, killed, and
-restarted empty. One link was cut, two members were cut off for 11 s, and a memory server was killed beside a paused
-compute server. At the end `add --replace` moved a member to an eleventh machine while a compute server was killed.
-The second run drew such single faults at random, 3 to 9 s apart. `check` was clean after each. The second history
-needed [a faster search](#mistakes-in-the-audit), and was read back from a restored dump of its pool.
-
-In the mixed run, the memory servers and two of the compute servers were those of 0.2.0.
+The ten machines were 5 memory servers, 4 compute servers and the recorder, with a token and a password. Servers of each kind were
+paused, cut off in each direction and in both, and killed with and without closing their connections, and restarted empty. One link was cut, two
+members were cut off for 11 s, and a memory server was killed beside a paused compute server. At the end `add --replace` moved a
+member to an eleventh machine while a compute server was killed. `check` was clean afterwards.
 
 | Earlier commit | One machine | Ten machines |
 | --- | --- | --- |
@@ -50,6 +44,9 @@ In the mixed run, the memory servers and two of the compute servers were those o
 | c35ecae | 4 runs, 6.4 million writes, no violation | 527,000 writes. **One pipeline took 2,003 ms**, see below. |
 | c35ecae with the three fixes below | 4 runs, 5.9 million writes, no violation | 603,000 writes, no violation |
 | 4882dc1 | 4 runs, 5.5 million writes, no violation | 502,000 writes, no violation |
+| a8881b5 (0.3.0) | 5 runs, 8.1 million writes, and one mixed with 0.2.0, no violation | 2 runs, 1.8 million writes, no violation. The second had 96 connections, and needed [a faster search](#mistakes-in-the-audit). |
+| f816d3d | 4 runs, 7.1 million writes, no violation | 656,000 writes, no violation |
+| 85d071b | 4 runs and one in namespaces, 10.7 million writes, no violation | |
 
 | Simulator | Seeds | Failures |
 | --- | --- | --- |
@@ -57,36 +54,35 @@ In the mixed run, the memory servers and two of the compute servers were those o
 | 4882dc1 | 830,000: 15,000 from 1,180,000, 240,000 from 2,000,000, 320,000 from 3,000,000, 255,000 from 4,000,000 | 3, all of progress: 1183790, 2234507, 3304218 |
 | a8881b5 | 1,282,000: 108,000 from 0, and the rest in blocks from 50,300,000 and from 61,100,000 | 1, of progress: 64476 |
 | a8881b5 | The 10 seeds that had failed most recently | 5 still fail: 10102454, 41114366, 42812322, 43415715, 43904139. These pass: 1183790, 2234507, 3304218, 20714437, 43304666. |
+| f816d3d | 673,000 | None |
+| 9c183a7 | 100,000 from 0 | None |
 
-On a8881b5, a seed has 1,387 acknowledged operations, 10.8 unknown outcomes and 3.4 faults on average. The seeds
-reached 71 of the 75 coverage marks. The other four have scripted tests: `change_awaits_backlog`,
-`check_round_repeated`, `configuration_damaged` and `eviction_refused`. A replayed seed that passes proves little,
+On 9c183a7, a seed has 1,339 acknowledged operations, 10.8 unknown outcomes and 3.4 faults on average. The seeds
+reached 77 coverage marks, and a test requires a script for each of the others. A replayed seed that passes proves little,
 since any change of timing makes it another run.
 
-`farleaf chaos --rate 125k --duration 15min` on 4882dc1 and 8 cores completed 108 million operations through
-179 faults, with no violation. Locks were free within 1,145 ms. After one memory fault, the longest read took
-813 ms and the longest write 825 ms. After two successive losses they took 3.4 s and 4.1 s.
+[Thirty minutes of chaos](../docs/benchmarks.md#thirty-minutes-of-chaos) on 9c183a7 completed 258 million operations through 376 faults, with no violation.
 
 ## Promises and evidence
 
 Each name is a `Promise` of the checker, and has a test with a seeded violation. The evidence is the sum of the
-seven runs of a8881b5 alone.
+six runs of 9c183a7.
 
 | Promise | Check | Evidence |
 | --- | --- | --- |
-| An acknowledged write survives the loss of one memory server. | `Durability`: all keys are read through every compute server, and on one machine from a dump. | 6.2 million keys |
-| Single-key operations are linearizable, and reads are never stale, also during re-replication and moves. | `Linearizability` | 9.9 million writes, 4.5 million lookups |
-| An operation on a crashed server applies whole, and once or never. | `Linearizability`, `NoTornValue` | 9,485 unknown outcomes, 1,259 operations without a reply |
-| A write that is not applied never will be. | `NoUnappliedValue` | 2,601 refused operations, and every failed condition |
-| A scan is ordered, has no duplicate or torn value, and misses no key. | `ScanOrder`, `NoTornValue`, `ScanContents` | 451,000 scans |
-| A dump of a pool in use has the guarantee of a scan. | The same checks | 75 dumps, each started just before a memory fault |
-| Locks are free within 2 s. | `LockBound`: no write at another server waits longer, or fails later. | 141 compute faults, at most 1,252 ms |
-| A server that is cut off is fenced. An unknown outcome is settled within 2 s. | `Fencing`: it acknowledges no write, and no unknown write applies later. | The same faults, with held frames delivered after 3.5 s. **The simulator breaks the 2 s** in [seed 41114366](#open-on-a8881b5). |
+| An acknowledged write survives the loss of one memory server. | `Durability`: all keys are read through every compute server, and on one machine from a dump. | 6.7 million keys |
+| Single-key operations are linearizable, and reads are never stale, also during re-replication and moves. | `Linearizability` | 10.7 million writes, 4.9 million lookups |
+| An operation on a crashed server applies whole, and once or never. | `Linearizability`, `NoTornValue` | 7,366 unknown outcomes, 1,036 operations without a reply |
+| A write that is not applied never will be. | `NoUnappliedValue` | 2,495 refused operations, and every failed condition |
+| A scan is ordered, has no duplicate or torn value, and misses no key. | `ScanOrder`, `NoTornValue`, `ScanContents` | 487,000 scans |
+| A dump of a pool in use has the guarantee of a scan. | The same checks | A dump just before each of 61 memory faults |
+| Locks are free within 2 s. | `LockBound`: no write at another server waits longer, or fails later. | 131 compute faults, at most 1,256 ms |
+| A server that is cut off is fenced. An unknown outcome is settled within 2 s. | `Fencing`: it acknowledges no write, and no unknown write applies later. | The same faults, with held frames delivered after 3.5 s. |
 | A write that timed out cannot overwrite a later write. | `Fencing` | Two members silent for more than twice the timeout. Writes that time out with an unknown outcome were not counted, and may not have occurred. |
 | Commands of a pipeline on one key take effect in order, and combined ones get the replies that they would get alone. | `PipelineOrder`, and `Linearizability` on contended keys | 7% of the pipelines |
-| `DELRANGE` returns the number of keys deleted, also when overlapping ones are combined. | `DeletedCount` | 511,000 range deletes, and 14,401 segments with an exact sum |
+| `DELRANGE` returns the number of keys deleted, also when overlapping ones are combined. | `DeletedCount` | 551,000 range deletes, and 13,561 segments with an exact sum |
 | Replies and error codes are the documented ones. | `ValidReply` | Every reply |
-| Servers rejoin by themselves, two silent members only stop the pool, and no lock, leak or unfinished split remains. | `Recovery`: `status` after each fault, and `check` at the end | 288 scenarios on one machine |
+| Servers rejoin by themselves, two silent members only stop the pool, and no lock, leak or unfinished split remains. | `Recovery`: `status` after each fault, and `check` at the end | 284 scenarios on one machine |
 
 Checked by hand on a8881b5, against a model of the contents, with keys of 0 to 256 bytes and values up to 64 KiB:
 
@@ -115,15 +111,15 @@ connections, and any rate, including that of an overloaded cluster. Locks are se
 
 ## Faults found
 
-### Open on a8881b5
+### Fixed in 0.4.0
 
-The simulator found all of them. None loses an acknowledged write. [progress.md](progress.md) has the fixes that were made since.
+The simulator found all of them. None lost an acknowledged write. [progress.md](progress.md) has the options and the scripts. Independent [reviews](review.md) of the code found more.
 
-| Seeds | Fault | Cause | Proposed fix |
+| Seeds | Fault | Cause | Fix |
 | --- | --- | --- | --- |
-| 41114366 | **A write of a crashed worker takes effect more than 2 s after the crash.** The manual of 0.2.0 promised 2 s, and now names this exception. | Its holder's commit waits 2.36 s for nodes, because the refill waits 2.68 s for the lock of one allocation table. The crash explains only about 1.2 s of that: the lease is rolled back after 1.33 s. For the rest, other tasks take the lock first, also those of the same worker, since each polls it by itself. | Queue the updates of a worker per table, and apply them under one lock. Allocate before a batch is applied, and then drop the operations of ended senders. |
-| 42812322 | An ended lease is not released within 40 s. Its locks were rolled back. | `recover_lease` repairs its 56 intents one after another, at 0.77 s each in a tree with 4 entries per node, no useful cache and a round trip of 5 ms. A new recoverer starts again at the first, and was at the 52nd when the check ended. | Repair them concurrently, as `settle_claims` does. |
-| 64476, 10102454, 43415715, 43904139 | A request loses its lease after the last fault, and correctly reports an unknown outcome. | The simulator sees a healthy pool just before an eviction is chosen, 0.1 to 0.2 s after the fault has healed. So the readmission falls into the final requests. In the first two seeds, it ends a lease 1.05 and 1.13 s after it was chosen: the write outlasts the 1 s for which a planned change waits. The other two are range deletes or loads, and were traced only as far as the readmission. | [Fixed in the simulator](progress.md#an-eviction-after-the-last-fault) since, and `membership.md` is corrected. |
+| 41114366 | **A write of a crashed worker takes effect more than 2 s after the crash.** | Its holder's commit waits 2.36 s for nodes, because the refill waits 2.68 s for the lock of one allocation table. The crash explains only about 1.2 s of that: the lease is rolled back after 1.33 s. For the rest, other tasks take the lock first, also those of the same worker, since each polls it by itself. | One task per table commits the updates of a worker. A commit checks its senders after the allocation. |
+| 42812322 | An ended lease is not released within 40 s. Its locks were rolled back. | `recover_lease` repairs its 56 intents one after another, at 0.77 s each in a tree with 4 entries per node, no useful cache and a round trip of 5 ms. A new recoverer starts again at the first, and was at the 52nd when the check ended. | It repairs 64 nodes at a time. |
+| 64476, 10102454, 43415715, 43904139 | A request loses its lease after the last fault, and correctly reports an unknown outcome. | The simulator sees a healthy pool just before an eviction is chosen, 0.1 to 0.2 s after the fault has healed. So the readmission falls into the final requests. In the first two seeds, it ends a lease 1.05 and 1.13 s after it was chosen: the write outlasts the 1 s for which a planned change waits. The other two are range deletes or loads, and were traced only as far as the readmission. | [In the simulator](progress.md#an-eviction-after-the-last-fault), and in `membership.md`. |
 
 ### Fixed in 0.2.0
 

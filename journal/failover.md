@@ -153,11 +153,12 @@ machine, agreed on the whole: writes resumed after 716, 758 and 1,449 ms without
 after 1,646, 1,713 and 2,181 ms against 1,174, 1,177 and 1,232 after a pause. Reads after a kill took 110 to 253 ms in every variant.
 
 The first version ordered every session in this way. A worker that had been paused for 3 s then took about 2.5 s longer to clear its own backlog, in
-each of three runs, and the switches showed that the delay of its writes was the cause. It now applies to a new epoch only.
+each of three runs, and the switches showed that the delay of its writes was the cause. It now applies to a new epoch only, and three runs with a kill and a pause
+averaged 6.6M to 6.7M ops/s again, against 5.7M.
 
 ## Open
 
-At peak load, reads need about 200 ms after a kill, and the last writes about 1.5 s after a pause. Both wait for about 1 GB of
+At peak load, reads need 150 to 290 ms after a kill, and the last writes about 1.4 s after a pause. Both wait for about 1 GB of
 copies that share saturated cores with the backlog. Writing to a shard while it is copied would remove that wait, and was not built.
 
 After a second loss without a reserve, some shards have no backup, and their writes wait until a server returns. Reads used to
