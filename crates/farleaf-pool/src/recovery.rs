@@ -120,7 +120,7 @@ impl Session {
             );
         }
         self.fabric.sleep(SETTLEMENT_TURN * turn as u32).await;
-        if !self.check_stage(id, RecoveryStage::Settled).await {
+        if self.acquire_settlement(id).await {
             let (slots, records) = self.read_lock_lists(id).await;
             let intents = records.into_iter().filter_map(|record| match record {
                 Record::Intent(pointer) => Some(pointer),
@@ -142,6 +142,40 @@ impl Session {
         if !self.list_slots(id).is_empty() {
             self.directory.call_everywhere(&Call::Release { lease: id }).await;
         }
+    }
+
+    /// Returns `false` once `id` is settled, and `true` if this worker should settle it, since no other
+    /// live one does. Recoverers of one lease need the same locks, so each would slow the others.
+    ///
+    /// The recoverer stores `id` XOR its own lease id in one of the flags. That is neither a set flag nor,
+    /// in a reused slot, the id of a live lease. If the recoverer fails, the next one replaces it.
+    async fn acquire_settlement(&self, id: LeaseId) -> bool {
+        while !self.check_stage(id, RecoveryStage::Settled).await {
+            let slots = self.list_slots(id);
+            let Some(&(member, slot)) = slots.get(id.0 as usize % slots.len().max(1)) else {
+                break;
+            };
+            let (link, address) =
+                (&self.lease.links[member], self.scratch.locate_flag(slot, RecoveryStage::Settled));
+            let read_flag = async || wait_for_reply(link.read(address, 8)).await.get_word(0);
+            let flag = read_flag().await;
+            let recoverer = LeaseId(flag ^ id.0);
+            if flag == id.0 || recoverer == self.lease.id {
+                return true;
+            }
+            if !self.directory.check_live(recoverer).await {
+                let swap = link.compare_and_swap(address, flag, id.0 ^ self.lease.id.0);
+                if wait_for_reply(swap).await.get_word(0) == flag {
+                    return true;
+                }
+                continue;
+            }
+            self.fabric.count_event("settlement_awaited");
+            while self.directory.is_live(recoverer) && read_flag().await == flag {
+                self.fabric.sleep(SETTLEMENT_TURN).await;
+            }
+        }
+        false
     }
 
     fn list_slots(&self, id: LeaseId) -> Vec<(usize, u32)> {

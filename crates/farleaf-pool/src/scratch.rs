@@ -27,7 +27,8 @@ const MAX_LOCK_LIST_ENTRIES: u64 = 8192;
 pub(crate) enum RecoveryStage {
     /// No lock is held, and the replicas of every node that was locked are equal.
     RolledBack = 0,
-    /// Splits and merges are finished, and no node is claimed.
+    /// Splits and merges are finished, and no node is claimed. Until then, the flag on one member names
+    /// the recoverer.
     Settled = 1,
 }
 

@@ -1,4 +1,5 @@
-//! The client for code without an executor. Each method blocks the calling thread.
+//! The client for code without an executor. Each method blocks the calling thread, and panics
+//! inside an executor of the `futures` crate.
 //!
 //! ```
 //! # let cluster = farleaf::testing::TestCluster::start();

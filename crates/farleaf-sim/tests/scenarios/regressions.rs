@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use farleaf_fabric::{Address, LeaseId, Region};
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load};
@@ -41,6 +42,23 @@ fn a_slow_scan_returns_short_pages_instead_of_timing_out() {
     assert_eq!(cluster.scan_all(reader).len(), 500);
 }
 
+/// Erases the record of the worker that settles `ended`, which workers of version 0.4.0 ignore.
+fn erase_recoverer(cluster: &Cluster, ended: LeaseId) {
+    let live: Vec<_> =
+        cluster.get_workers().iter().filter_map(|&it| cluster.get_lease(it)).collect();
+    for server in cluster.get_servers() {
+        let memory = cluster.network.get_memory(server).unwrap();
+        for slot in 0..8 {
+            let offset = slot * u64::from(memory.get_options().scratch_slot_bytes) + 8;
+            let flag =
+                &memory.get_words(Address { region: Region::Scratch, offset }, 8).unwrap()[0];
+            if live.contains(&LeaseId(flag.load(Relaxed) ^ ended.0)) {
+                flag.store(0, Relaxed);
+            }
+        }
+    }
+}
+
 #[test]
 fn two_recoverers_never_post_a_leaf_that_was_not_linked() {
     for seed in 0..300 {
@@ -54,9 +72,12 @@ fn two_recoverers_never_post_a_leaf_that_was_not_linked() {
         cluster.run_verbs(victim, 40);
         // The victim recovers its own lease, and so does the other worker if the first turn is its.
         // Both rejoin at the same time, so that they contend for the unlinked leaves.
-        let server = cluster.get_servers()[0];
+        let (server, lease) = (cluster.get_servers()[0], cluster.get_lease(victim).unwrap());
         workers.iter().for_each(|&worker| cluster.network.reset_connections(worker, server));
-        cluster.run_for(Duration::from_secs(2));
+        _ = cluster.run_until(Duration::from_secs(2), |cluster| {
+            erase_recoverer(cluster, lease);
+            false
+        });
         cluster.finish();
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_sim::requests::{ALL_KEYS, create_delete};
+use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
 use farleaf_sim::{Cluster, Crash, HostId};
 use farleaf_tree::{Request, Response};
 
@@ -112,5 +112,45 @@ fn a_scan_over_many_empty_leaves_does_not_time_out() {
     let start = cluster.network.get_time();
     assert_eq!(cluster.scan_all(reader).len(), 1);
     assert!(cluster.network.get_time() - start > cluster.engine_options.timeout);
+    cluster.finish();
+}
+
+/// Returns a cluster in which the turns of all 11 live workers have come, and a lease is not yet settled.
+fn start_long_settlement() -> Cluster {
+    let mut options = create_options(Some(16), 64);
+    options.network.round_trip = Duration::from_millis(40);
+    options.network.memory.scratch_slot_bytes = 2 << 20;
+    let mut cluster = Cluster::new(1, options);
+    let victim = cluster.connect_workers(12)[0];
+    load_entries(&mut cluster, victim, 0..100);
+    for index in 100..6000 {
+        cluster.submit(victim, create_put(&create_key(index), b""));
+    }
+    cluster.wait_until(|cluster| cluster.get_statistics(victim).splits > 200);
+    cluster.kill_host(victim, Crash::Immediate);
+    cluster.run_for(Duration::from_secs(7));
+    assert_eq!(cluster.network.get_event_count("lease_settled"), 0);
+    cluster
+}
+
+#[test]
+fn only_one_live_worker_settles_an_ended_lease() {
+    let mut cluster = start_long_settlement();
+    cluster.wait_until(|cluster| cluster.network.get_event_count("lease_settled") > 0);
+    let retry_count = cluster.network.get_event_count("lock_retried");
+    assert!(retry_count < 100, "retry_count is {retry_count}");
+    assert_eq!(cluster.network.get_event_count("settlement_awaited"), 10);
+    cluster.finish();
+}
+
+#[test]
+fn a_waiting_worker_replaces_a_recoverer_that_crashes() {
+    let mut cluster = start_long_settlement();
+    let get_commit_count = |worker: &HostId| cluster.get_statistics(*worker).commits;
+    let recoverer = cluster.get_workers().into_iter().max_by_key(get_commit_count).unwrap();
+    cluster.kill_host(recoverer, Crash::Machine);
+    // The sweep would take minutes to post the remaining leaves.
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.check_pool().unfinished_splits, 0);
     cluster.finish();
 }
