@@ -20,17 +20,17 @@ one memory server alone starts 0.1 s after a `farleaf dump`, which must succeed 
 
 ## Runs
 
-The final code is that of 9c183a7 (0.4.0). The runs on one machine had 7 cores for 240 s each, even seeds with
+The final code is that of 6b7c16d (0.4.1). The runs on one machine had 7 cores for 240 s each, even seeds with
 `--torn-reads`.
 
-| Run on 9c183a7 | Fault scenarios | Acknowledged writes | Unknown | Not applied | Longest write during a compute fault | Violations |
+| Run on 6b7c16d | Fault scenarios | Acknowledged writes | Unknown | Not applied | Longest write during a compute fault | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
-| Seed 81 | 60 | 1,644,975 | 1,583 | 636 | 1,085 ms | 0 |
-| Seed 82 | 51 | 1,642,814 | 1,214 | 484 | 1,114 ms | 0 |
-| Seed 83 | 64 | 1,664,606 | 1,410 | 565 | 1,076 ms | 0 |
-| Seed 84 | 60 | 1,687,806 | 1,456 | 490 | 1,078 ms | 0 |
-| Ten network namespaces, 340 s | 49 | 3,543,223 | 1,254 | 19 | 1,256 ms | 0 |
-| Ten machines, 340 s | 16 | 508,729 | 449 | 301 | 995 ms | 0 |
+| Seed 101 | 58 | 1,688,675 | 1,421 | 491 | 1,075 ms | 0 |
+| Seed 102 | 51 | 1,577,578 | 1,246 | 579 | 1,089 ms | 0 |
+| Seed 103 | 63 | 1,610,631 | 1,509 | 453 | 1,067 ms | 0 |
+| Seed 104 | 53 | 1,608,404 | 1,326 | 557 | 1,159 ms | 0 |
+| Ten network namespaces, 340 s | 49 | 3,475,479 | 1,220 | 26 | 1,467 ms | 0 |
+| Ten machines, 340 s | 16 | 633,123 | 432 | 284 | 745 ms | 0 |
 
 The ten machines were 5 memory servers, 4 compute servers and the recorder, with a token and a password. Servers of each kind were
 paused, cut off in each direction and in both, and killed with and without closing their connections, and restarted empty. One link was cut, two
@@ -47,6 +47,7 @@ member to an eleventh machine while a compute server was killed. `check` was cle
 | a8881b5 (0.3.0) | 5 runs, 8.1 million writes, and one mixed with 0.2.0, no violation | 2 runs, 1.8 million writes, no violation. The second had 96 connections, and needed [a faster search](#mistakes-in-the-audit). |
 | f816d3d | 4 runs, 7.1 million writes, no violation | 656,000 writes, no violation |
 | 85d071b | 4 runs and one in namespaces, 10.7 million writes, no violation | |
+| 9c183a7 (0.4.0) | 4 runs and one in namespaces, 10.2 million writes, no violation | 509,000 writes, no violation |
 
 | Simulator | Seeds | Failures |
 | --- | --- | --- |
@@ -56,60 +57,69 @@ member to an eleventh machine while a compute server was killed. `check` was cle
 | a8881b5 | The 10 seeds that had failed most recently | 5 still fail: 10102454, 41114366, 42812322, 43415715, 43904139. These pass: 1183790, 2234507, 3304218, 20714437, 43304666. |
 | f816d3d | 673,000 | None |
 | 9c183a7 | 100,000 from 0 | None |
+| 6b7c16d | 100,000 from 0 | None |
 
-On 9c183a7, a seed has 1,339 acknowledged operations, 10.8 unknown outcomes and 3.4 faults on average. The seeds
-reached 77 coverage marks, and a test requires a script for each of the others. A replayed seed that passes proves little,
+On 6b7c16d, a seed has 1,340 acknowledged operations, 10.9 unknown outcomes and 3.4 faults on average. The seeds
+reached 78 coverage marks, and a test requires a script for each of the others. A replayed seed that passes proves little,
 since any change of timing makes it another run.
 
-[Thirty minutes of chaos](../docs/benchmarks.md#thirty-minutes-of-chaos) on 9c183a7 completed 258 million operations through 376 faults, with no violation.
+[Thirty minutes of chaos](../docs/benchmarks.md#thirty-minutes-of-chaos) on 6b7c16d completed 257 million operations through 366 faults, with no violation.
 
 ## Promises and evidence
 
 Each name is a `Promise` of the checker, and has a test with a seeded violation. The evidence is the sum of the
-six runs of 9c183a7.
+six runs of 6b7c16d.
 
 | Promise | Check | Evidence |
 | --- | --- | --- |
-| An acknowledged write survives the loss of one memory server. | `Durability`: all keys are read through every compute server, and on one machine from a dump. | 6.7 million keys |
-| Single-key operations are linearizable, and reads are never stale, also during re-replication and moves. | `Linearizability` | 10.7 million writes, 4.9 million lookups |
-| An operation on a crashed server applies whole, and once or never. | `Linearizability`, `NoTornValue` | 7,366 unknown outcomes, 1,036 operations without a reply |
-| A write that is not applied never will be. | `NoUnappliedValue` | 2,495 refused operations, and every failed condition |
-| A scan is ordered, has no duplicate or torn value, and misses no key. | `ScanOrder`, `NoTornValue`, `ScanContents` | 487,000 scans |
-| A dump of a pool in use has the guarantee of a scan. | The same checks | A dump just before each of 61 memory faults |
-| Locks are free within 2 s. | `LockBound`: no write at another server waits longer, or fails later. | 131 compute faults, at most 1,256 ms |
+| An acknowledged write survives the loss of one memory server. | `Durability`: all keys are read through every compute server, and on one machine from a dump. | 6.6 million keys |
+| Single-key operations are linearizable, and reads are never stale, also during re-replication and moves. | `Linearizability` | 10.6 million writes, 4.8 million lookups |
+| An operation on a crashed server applies whole, and once or never. | `Linearizability`, `NoTornValue` | 7,154 unknown outcomes, 956 operations without a reply |
+| A write that is not applied never will be. | `NoUnappliedValue` | 2,390 refused operations, and every failed condition |
+| A scan is ordered, has no duplicate or torn value, and misses no key. | `ScanOrder`, `NoTornValue`, `ScanContents` | 480,000 scans |
+| A dump of a pool in use has the guarantee of a scan. | The same checks | A dump just before each of 59 memory faults |
+| Locks are free within 2 s. | `LockBound`: no write at another server waits longer, or fails later. | 124 compute faults, at most 1,467 ms |
 | A server that is cut off is fenced. An unknown outcome is settled within 2 s. | `Fencing`: it acknowledges no write, and no unknown write applies later. | The same faults, with held frames delivered after 3.5 s. |
 | A write that timed out cannot overwrite a later write. | `Fencing` | Two members silent for more than twice the timeout. Writes that time out with an unknown outcome were not counted, and may not have occurred. |
 | Commands of a pipeline on one key take effect in order, and combined ones get the replies that they would get alone. | `PipelineOrder`, and `Linearizability` on contended keys | 7% of the pipelines |
-| `DELRANGE` returns the number of keys deleted, also when overlapping ones are combined. | `DeletedCount` | 551,000 range deletes, and 13,561 segments with an exact sum |
+| `DELRANGE` returns the number of keys deleted, also when overlapping ones are combined. | `DeletedCount` | 544,000 range deletes, and 13,483 segments with an exact sum |
 | Replies and error codes are the documented ones. | `ValidReply` | Every reply |
-| Servers rejoin by themselves, two silent members only stop the pool, and no lock, leak or unfinished split remains. | `Recovery`: `status` after each fault, and `check` at the end | 284 scenarios on one machine |
+| Servers rejoin by themselves, two silent members only stop the pool, and no lock, leak or unfinished split remains. | `Recovery`: `status` after each fault, and `check` at the end | 274 scenarios on one machine |
 
-Checked by hand on a8881b5, against a model of the contents, with keys of 0 to 256 bytes and values up to 64 KiB:
+Checked with separate scripts on 0.4.0, against a model of the contents, with keys of 0 to 256 bytes and values up to 64 KiB:
 
 | Promise | Evidence |
 | --- | --- |
-| Pools and dumps of 0.1.0 and 0.2.0 open. | For each, 191,676 entries: equal scans in both directions, a clean `check`, a new dump with the same bytes, and restores in both directions. The new compute server rewrote every key with `IFEQ` after the restart of an old memory server, and the old binary read the result. |
-| 0.2.0 is upgraded one process at a time. | 3 compute and 5 memory servers were replaced in 19 s under the recorder: 551,513 writes, no violation. |
-| Parallel `scan` and `dump` are ordered and complete. | 391,842 uneven keys, 1 to 8 threads, both directions. 12 scans beside splits and merges, and 9 dumps. Two in three ran with the restart or the pause of a memory server. Limits gave the exact prefix. |
-| Parallel `delete` (`bulk_delete`) removes exactly its range, and counts it. | 9 ranges, 6 of them with such a fault. Seven counts were exact. Two deletes reported an unknown outcome, and a repetition finished them. A bound of 257 bytes was refused with nothing deleted. |
-| `restore` (`bulk_load`) can be repeated. | 3 of 9 were interrupted by the restart of a memory server, and said so. Each final dump had the original bytes. |
-| On one machine, overload alone evicts nobody. | 200 connections with 1,000 pending writes each, for 12 s: the epoch stayed 1, and another client's write and lookup took at most 0.6 s together. |
-| A backlog defers a readmission by up to 40 s, and never the copies. | Under that load, redundancy was back at the first look, 0.5 s after a restart, and the member after 42.3 s. 2,024 writes were each visible at the other compute server. |
-| A connection that does not read takes bounded memory. | With 5,000 unread lookups of 64 KiB, the peak resident size was 371 MiB, against 945 MiB in 0.2.0. That is far above the 64 MiB of values and 16 MiB of replies that the limits count. With 100 or 400 such connections, one thread took 2.0 to 2.7 GiB, about as in 0.2.0. |
+| Pools and dumps of 0.1.0, 0.2.0 and 0.3.0 open. | For each, 191,022 entries: equal scans in both directions, a clean `check`, a new dump with the same bytes, and restores in both directions. The new compute server rewrote every key with `IFEQ` after the restart of an old memory server, and the old binary read the result. |
+| 0.3.0 is upgraded one process at a time. | 3 compute and 5 memory servers were replaced in 25 s under the recorder: 733,169 writes, no violation, and a clean `check`. |
+| Parallel `scan` and `dump` are ordered and complete. | 380,960 uneven keys, 1 to 8 threads, both directions. 12 scans beside splits and merges, and 9 dumps. Two in three ran with the restart or the pause of a memory server. 16 limits gave the exact prefix. |
+| Parallel `delete` (`bulk_delete`) removes exactly its range, and counts it. | 9 ranges, 6 of them with such a fault. The three counts without a fault were exact. The other six reported an unknown outcome, and one repetition finished each. A bound of 257 bytes was refused with nothing deleted. |
+| `restore` (`bulk_load`) can be repeated. | 6 of 9 were interrupted by the restart or the pause of a memory server, and said so. Each final dump had the original bytes. |
+| On one machine, overload alone evicts nobody. | 200 connections with 1,000 pending writes each, for 12 s: the epoch stayed 1, and another client's write and lookup took at most 0.32 s together. |
+| A backlog defers a readmission by up to 40 s, and never the copies. | Under that load, redundancy was back 0.5 s after a restart, and the member after 42.9 s. Its moves had not finished at 90 s. 188 writes were each visible at the other compute server. |
+| A connection that does not read takes bounded memory. | With 5,000 unread lookups of 64 KiB, the peak resident size was 292 and 336 MiB. That is far above the 64 MiB of values and 16 MiB of replies that the limits count. With 100 and 400 such connections, one thread took 2.0 and 1.3 GiB, against 3.2 and 2.6 GiB in 0.3.0, in one run each. |
 | Commands of a pipeline on overlapping keys or ranges take effect in order. | 60,000 pipelined `SET`, `MGET`, `EXISTS`, `DEL`, `RANGE` and `DELRANGE` commands on 60 keys got the replies of a serial run. |
-| A full pool refuses growth, and reads and deletes go on. | It held exactly the 11,772 acknowledged of 40,000 writes, also after the restart of a member. The others got `OOM`. After `delete --all` it took a write again. |
-| Lost data is never reported as absent. | With three of four members killed, a lookup got `TRYAGAIN`. |
-| `bench --fault` injects and reports each fault. | All five kinds at 150,000 operations per second, with no wrong answer and a clean `check`. Reads stalled for 559 ms at the pause of a memory server, and writes for 1,029 ms at that of a compute server. |
-| Limits and endpoints | Keys, values, `MGET` and connections past their limits got errors. `/ready` went to 503 and back, `/metrics` did not show a key that was read, and `SIGTERM` gave exit status 0. |
+| A full pool refuses growth, and reads and deletes go on. | It held exactly the 19,368 acknowledged of 40,000 writes, also after the restart of a member. The others got `OOM`. After `delete --all` it took a write again. |
+| Lost data is never reported as absent. | With three of four members killed, a lookup and a scan got `TRYAGAIN`. So did a lookup after their empty restart. |
+| `bench --fault` injects and reports each fault. | All five kinds at 150,000 operations per second, with no wrong answer and a clean `check`. Reads stalled for 581 ms at the pause of a memory server, and writes for 1,027 ms at that of a compute server. |
+| Limits and endpoints | Keys, values, requests, `MGET` and connections past their limits got errors. An unauthenticated connection was closed after 30 s. `/ready` went to 503 and back, `/metrics` did not show a key that was read, and `SIGTERM` and `SIGINT` gave exit status 0. |
+| The manual | Its examples ran, and its options, defaults, exit statuses and metric names were compared with the binary. A truncated dump and a second `init` were refused, and no process outlived `up`. |
 
-Checked by hand on 4882dc1 only: during `add --replace` on ten machines, the longest lookup of one client took 60 ms.
-On 0.1.0 only: the examples of `commands.md`, `operations.md` and `library.md`, the refusal of a truncated dump and of
-a second `init`, and that no process outlives `up`.
+On 4882dc1 only: during `add --replace` on ten machines, the longest lookup of one client took 60 ms.
 
-Not checked from the outside: the library other than through the commands, version mismatches, the timeouts of idle
+Not checked from the outside: the library other than through the commands and the examples, version mismatches, the timeouts of idle
 connections, and any rate, including that of an overloaded cluster. Locks are seen only through the writes that need them.
 
 ## Faults found
+
+### Fixed in 0.4.1
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| On 200 machines, loads stalled after their sessions had ended. | Ever more recoverers contended for the locks of one recovery. | [One settles the lease](settlement.md). |
+| `farleaf put KEY -h` prints the help and stores nothing, although the manual said that any printed value can be pasted back. | The value is taken for an option. | The manual says to put `--` before it. Escaping the `-` in the output would change what scripts read. |
+| `admin::dump` panics inside an executor of the `futures` crate. | The blocking client runs such an executor, and they cannot nest. | Documented only |
+| The manual was wrong or incomplete on `farleaf_pool_up`, `/ready`, the capacity after `add`, and the error for a shard without a backup. | | Corrected |
 
 ### Fixed in 0.4.0
 

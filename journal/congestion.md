@@ -70,6 +70,8 @@ joined the previous pool just before it was replaced, so their entries were neve
 
 ## Open
 
+- **A failover with little headroom still collapses,** more slowly than before: [3M ops/s on machines that ran 3.5M](large-clusters.md#version-041) rose to
+  2,100 bytes per operation and ended 94 more sessions.
 - **Depots that share a parent** post their leaves slowly when the round trip is long, because the lock of the parent moves among their
   holders. Readers then follow long chains of left links. In the simulator, an overloaded tree of 100,000 entries completed 15,000 to 34,000 ops/s, and
   one of a million 42,000 to 49,000. The unloaded pool above, offered 2.6M ops/s from its first entry on, never caught up and lost

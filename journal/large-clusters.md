@@ -90,7 +90,7 @@ re-replication took 21 s.
 ![Throughput and p99 of `a8881b5` through three kills at 10 s, a cut at 19 s and the loss of a memory machine at 32 s](images/cluster-faults.svg)
 
 With congestion control, `f816d3d` ran 4.2M and 8M ops/s on clusters of these sizes, and cleared the backlog of a loss at 3M in about 12 s.
-The [benchmarks](../docs/benchmarks.md#many-machines) have those runs. 1,000 machines started for it, but the time for them ran out before any load.
+The [benchmarks](../docs/benchmarks.md#many-machines) have those runs, and [worse ones](#version-041) of later code. 1,000 machines started for it, but the time for them ran out before any load.
 In the simulator, 976 workers on links like these held about 2.7M ops/s.
 
 ### Scaling of `0b6eedd`
@@ -105,6 +105,36 @@ million, and those with 3 and 6 memory machines shared the network with the load
 
 25 compute machines saturated at about 2.5M ops/s, with the links half used. From 50 on, 12 memory machines
 saturated at about 4.5M, and more compute machines only lengthened the round trip: 50 ran 3.2M ops/s at p99 129 ms.
+
+## Version 0.4.1
+
+Two more clusters of 200 compute machines were slower than that of `f816d3d`. They loaded 22 and 23 million entries/s instead of 28, and the
+24 memory machines of the first carried 6.0 GB/s instead of 9.8.
+
+| Cluster | Code | Run | Result |
+| --- | --- | --- | --- |
+| First | 0.4.0 | 3.5M and 4.2M ops/s on 12 memory machines | p99 2.4 and 10 s. At 3.5M, all failed attempts were on 7 generators. |
+| | | Then 3M, and a pause of a memory server | It fell behind, and 196 generators were stopped. |
+| | | A load of 500 million entries on 24 | One memory machine fell silent to 42 loaders, and 43 had not finished after 90 s. The [cause](settlement.md) is fixed. The run on that incomplete pool is void. |
+| Second | 0.4.1 | As in the [benchmarks](../docs/benchmarks.md#many-machines) | It fell behind after the pause, and all generators finished. |
+| | 0.4.0 | 3M and the pause | It fell behind, and 133 generators were stopped 116 s after the pause. |
+
+The scans after two stopped runs reported 308 and 430 wrong pages, because `verify` requires every scheduled write, sent or not. Each names an entry that was due in
+the step that was stopped, the 308 after the pause. They neither show a loss nor rule one out.
+
+The generators with failed attempts were not the same ones from run to run, and had loaded at the usual speed. So they are probably not slow machines, but workers whose
+[window](congestion.md) fell below their demand. That was not traced.
+
+To separate the code from the machines, both commits ran alternately on 64 compute and 4 memory machines, with 50 million entries and steps of 12 s. No operation failed.
+
+| Three runs each, in ms | `f816d3d` | 0.4.1 |
+| --- | --- | --- |
+| Insert p99 at 1.1M ops/s | 101, 122, 81 | 119, 125, 94 |
+| Insert p50 at 1.4M | 53, 52, 48 | 65, 67, 50 |
+| Insert p99 at 1.4M | 112, 120, 103 | 125, 124, 98 |
+| Lookup p99 at 1.4M | 37, 40, 32 | 41, 39, 30 |
+
+The ranges overlap, although the medians of 0.4.1 are higher. These rates did not saturate the cluster, and no fault was injected, so a regression there is not ruled out.
 
 ## Faults of the benchmark
 
