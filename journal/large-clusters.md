@@ -115,7 +115,7 @@ Two more clusters of 200 compute machines were slower than that of `f816d3d`. Th
 | --- | --- | --- | --- |
 | First | 0.4.0 | 3.5M and 4.2M ops/s on 12 memory machines | p99 2.4 and 10 s. At 3.5M, all failed attempts were on 7 generators. |
 | | | Then 3M, and a pause of a memory server | It fell behind, and 196 generators were stopped. |
-| | | A load of 500 million entries on 24 | One memory machine fell silent to 42 loaders, and 43 had not finished after 90 s. The [cause](settlement.md) is fixed. The run on that incomplete pool is void. |
+| | | A load of 500 million entries on 24 | 43 loaders had not finished after 90 s. 42 of them had lost their sessions to one silent memory machine. The [probable cause](settlement.md) is fixed. The run on that incomplete pool is void. |
 | Second | 0.4.1 | As in the [benchmarks](../docs/benchmarks.md#many-machines) | It fell behind after the pause, and all generators finished. |
 | | 0.4.0 | 3M and the pause | It fell behind, and 133 generators were stopped 116 s after the pause. |
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-During a load on 200 machines, 42 loaders lost their sessions, and none of them finished in the next minute. A loader has hundreds of
+During a load on 200 machines, 43 loaders were a minute late, and 42 of them had lost their sessions. The simulator reproduced that. A loader has hundreds of
 unposted leaves, and at a round trip of 10 ms it takes seconds to post them. Every 500 ms the turn of one more worker came, and it began the same
 work. They all locked the same leaves in the same order as the loader did, so each made the recovery longer, and that let more of them join.
 
