@@ -1,4 +1,4 @@
-//! Workloads, answer checks and reports for Farleaf, and a launcher of local clusters.
+//! Workloads, answer checks and reports for Farleaf.
 //!
 //! [`Arguments`] is the whole of `farleaf bench`, with its subcommands. It starts the current
 //! executable as `memory`, `serve`, `check` and `bench generator`, so it belongs in the `farleaf`
@@ -16,7 +16,6 @@ mod fault;
 mod generator;
 mod hash;
 mod histogram;
-pub mod launcher;
 mod limits;
 mod local;
 mod pace;
@@ -39,6 +38,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
+use farleaf_launcher as launcher;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 /// The command line of `farleaf bench`.

@@ -1,32 +1,8 @@
 //! Parsers for the quantities on the command line.
 
-use std::time::Duration;
+pub use farleaf_launcher::units::{parse_capacity, parse_duration, parse_size};
 
-use bytesize::ByteSize;
-
-const MIN_CAPACITY: ByteSize = ByteSize::mib(16);
 const MAX_COUNT: f64 = 1e12;
-
-/// Parses a size such as `256MiB` or `1.5GB`.
-pub fn parse_size(text: &str) -> Result<u64, String> {
-    let size = text.trim().parse::<ByteSize>();
-    size.map(|size| size.as_u64()).map_err(|_| "expected a size such as 256MiB or 1.5GB".to_owned())
-}
-
-/// Parses the capacity of a memory server, which is 16 MiB or more.
-pub fn parse_capacity(text: &str) -> Result<u64, String> {
-    match parse_size(text)? {
-        byte_count if byte_count < MIN_CAPACITY.as_u64() => {
-            Err(format!("{byte_count} bytes are below the minimum of 16MiB"))
-        }
-        byte_count => Ok(byte_count),
-    }
-}
-
-/// Parses a duration such as `60s` or `1.5ms`.
-pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
-    humantime::parse_duration(&text.trim().to_lowercase())
-}
 
 /// Parses a whole number from 1 to 10^12, such as `100_000`, `1e5`, `100k`, `1.5M` or `3B`.
 pub fn parse_count(text: &str) -> Result<u64, String> {

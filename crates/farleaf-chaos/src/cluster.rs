@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use farleaf::{Options, TOKEN_VARIABLE, admin};
-use farleaf_bench::launcher::{Launcher, MemorySettings, Node, Process};
+use farleaf_launcher::{Launcher, MemorySettings, Node, Process};
 use tracing::level_filters::LevelFilter;
 
 use crate::faults::{Disruption, Target};

@@ -1,7 +1,7 @@
 //! The parsers of argument values, and the error for an invalid one.
 
 use farleaf::{Options, OptionsError};
-pub(crate) use farleaf_bench::units::{parse_capacity, parse_duration, parse_size};
+pub(crate) use farleaf_launcher::units::{parse_capacity, parse_duration, parse_size};
 
 /// An argument is invalid. The exit status is 2.
 #[derive(Debug, thiserror::Error)]

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use farleaf::{ConnectError, Options, Worker};
 use farleaf_fabric::Token;
-use farleaf_socket::{Acceptor, InboxSender, bind_listener, create_inbox};
+use farleaf_socket::{Acceptor, HttpServer, InboxSender, bind_listener, create_inbox};
 
 use crate::event_loop::EventLoop;
-use crate::http::HttpServer;
+use crate::http::Endpoints;
 use crate::metrics::Snapshot;
 
 /// The environment variable that holds the password of RESP clients.
@@ -134,8 +134,9 @@ impl Server {
         let max_connections = shared.options.max_connections;
         server.acceptor =
             Some(Acceptor::start(listener, inboxes, max_connections, CONNECTION_REFUSAL)?);
-        server.http_server =
-            http_listener.map(|listener| HttpServer::start(listener, shared)).transpose()?;
+        server.http_server = http_listener
+            .map(|listener| HttpServer::start(listener, Endpoints::new(shared)))
+            .transpose()?;
         Ok(server)
     }
 

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use anyhow::Result;
 use clap::{Args, value_parser};
 use farleaf::{MEMORY_VARIABLE, Options, TOKEN_VARIABLE, admin};
-use farleaf_bench::launcher::{Launcher, MemorySettings, Node, list_addresses};
+use farleaf_launcher::{Launcher, MemorySettings, Node, list_addresses};
 
 use crate::arguments::{UsageError, parse_capacity};
 use crate::output::print_line;

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use farleaf::keys;
-use farleaf_bench::launcher::Process;
+use farleaf_launcher::Process;
 
 use crate::support::*;
 

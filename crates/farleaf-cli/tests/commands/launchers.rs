@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use farleaf_bench::launcher::Process;
+use farleaf_launcher::Process;
 use redis::Commands;
 
 use crate::support::*;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use farleaf_bench::launcher::{Node, list_addresses};
+use farleaf_launcher::{Node, list_addresses};
 
 use crate::support::*;
 

@@ -4,9 +4,9 @@ use std::io::{self, Write};
 use std::net::TcpListener;
 use std::{fs, thread};
 
-use farleaf_bench::launcher::list_addresses;
 use farleaf_fabric::handshake::ServerHandshake;
 use farleaf_fabric::wire::WIRE_VERSION;
+use farleaf_launcher::list_addresses;
 
 use crate::support::*;
 

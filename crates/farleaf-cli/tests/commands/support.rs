@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use farleaf::{Options, blocking};
-use farleaf_bench::launcher::{Launcher, MemorySettings, Node, list_addresses};
+use farleaf_launcher::{Launcher, MemorySettings, Node, list_addresses};
 use serde_json::Value;
 
 /// Bounds each wait, generously enough for a small, busy machine.

@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use farleaf_bench::launcher::{Launcher, Node, Process, list_addresses};
+use farleaf_launcher::{Launcher, Node, Process, list_addresses};
 
 /// Prints its `--listen` argument, with the process id in place of port 0.
 const SERVER_SCRIPT: &str = r#"echo "listening on $2" | sed "s/:0$/:$$/"; exec sleep 60"#;

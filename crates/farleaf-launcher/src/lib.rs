@@ -3,7 +3,7 @@
 //! Dropping a [`Node`] kills its process, and the kernel kills it if this process dies first.
 //!
 //! ```no_run
-//! # use farleaf_bench::launcher::{Launcher, MemorySettings};
+//! # use farleaf_launcher::{Launcher, MemorySettings};
 //! let launcher = Launcher::new(std::env::current_exe()?);
 //! let mut nodes = launcher.start_memory_servers(3, &MemorySettings::new(256 << 20), None)?;
 //! nodes[0].restart()?;
@@ -11,6 +11,7 @@
 //! ```
 
 mod process;
+pub mod units;
 
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader};
