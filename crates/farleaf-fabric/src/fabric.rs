@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::congestion::CongestionWindow;
 use crate::link::{Link, LinkShared};
+use crate::purpose::{Purpose, PurposeTraffic};
 use crate::time::{Clock, Sleep, Timestamp};
 
 /// A deliberate violation of one protocol rule, which the simulator must detect.
@@ -108,6 +109,12 @@ impl Fabric {
     /// Returns the traffic totals.
     pub fn get_traffic(&self) -> Traffic {
         *self.shared.traffic.borrow()
+    }
+
+    /// Returns the traffic of every purpose. Once each frame has its reply, the sums equal
+    /// [`Fabric::get_traffic`].
+    pub fn get_traffic_by_purpose(&self) -> BTreeMap<Purpose, PurposeTraffic> {
+        self.shared.purposes.list_totals()
     }
 
     /// Counts an uncommon event. The counts are metrics, and coverage marks in the simulator.

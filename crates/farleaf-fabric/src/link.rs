@@ -10,6 +10,7 @@ use crate::congestion::CongestionWindow;
 use crate::control::{Answer, Call};
 use crate::fabric::Traffic;
 use crate::peak::DecayingPeak;
+use crate::purpose::{Purpose, PurposeCounters};
 use crate::round::Round;
 use crate::tasks::Notify;
 use crate::ticket::{Frame, Ticket};
@@ -39,6 +40,7 @@ pub enum LinkError {
 pub(crate) struct LinkShared {
     pub(crate) clock: Rc<Clock>,
     pub(crate) traffic: RefCell<Traffic>,
+    pub(crate) purposes: PurposeCounters,
     pub(crate) round_trip_ns: Cell<u64>,
     pub(crate) peak_round_trip: DecayingPeak,
     pub(crate) round: Round,
@@ -52,6 +54,7 @@ impl LinkShared {
         Self {
             clock,
             traffic,
+            purposes: PurposeCounters::default(),
             round_trip_ns: Cell::new(200_000),
             peak_round_trip: DecayingPeak::default(),
             round,
@@ -194,7 +197,10 @@ impl Link {
         let pending = unsent.back_mut().expect("a frame with room was pushed");
         let start = pending.reply_length.unwrap_or(0);
         let length = verb.map_or(0, |verb| {
+            let request_start = pending.request.len();
             verb.encode(&mut pending.request);
+            let byte_count = pending.request.len() - request_start + verb.get_reply_length();
+            self.shared.purposes.add_traffic(Purpose::get_current(), 1, byte_count);
             pending.verb_count += 1;
             // A store that misses the cache would stall the caller's next store forwarding.
             let length = if matches!(verb, Verb::Write { .. }) { 512 } else { 64 };
@@ -310,6 +316,10 @@ impl Link {
         traffic.frame_count += 1;
         traffic.verb_count += pending.verb_count;
         traffic.sent_bytes += request.len() as u64;
+        self.shared.purposes.add_traffic(Purpose::FrameHeader, 0, RequestHeader::BYTES);
+        if header.is_control {
+            self.shared.purposes.add_traffic(Purpose::Other, 0, header.body_length);
+        }
         pending.byte_count = request.len().max(pending.reply_length.unwrap_or(0));
         pending.sent_at = self.shared.clock.now.get();
         pending.expected_round_trip_ns = self.shared.round_trip_ns.get();
@@ -349,7 +359,10 @@ impl Link {
         };
         self.shared.round.remove_frame(pending.round_number, pending.verb_count);
         self.shared.traffic.borrow_mut().received_bytes += reply.len() as u64;
-        if pending.reply_length.is_some() {
+        self.shared.purposes.add_traffic(Purpose::FrameHeader, 0, ReplyHeader::BYTES);
+        if pending.reply_length.is_none() {
+            self.shared.purposes.add_traffic(Purpose::Other, 0, reply.len() - ReplyHeader::BYTES);
+        } else {
             let now = self.shared.clock.now.get();
             self.shared.peak_round_trip.add_sample(now - pending.sent_at, now);
             self.window.add_sample(now.0 - pending.sent_at.0, now);

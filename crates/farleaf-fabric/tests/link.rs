@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use farleaf_fabric::control::{Answer, Call};
 use farleaf_fabric::wire::{MAX_BODY_BYTES, MAX_VERB_BYTES, ReplyHeader};
-use farleaf_fabric::{Address, Fabric, Link, LinkError, Region, Ticket, Traffic};
+use farleaf_fabric::{Address, Fabric, Link, LinkError, Purpose, Region, Ticket, Traffic};
 use futures::FutureExt;
 
 const ADDRESS: Address = Address { region: Region::Data, offset: 8 };
@@ -152,4 +152,35 @@ fn only_a_busy_round_waits_for_its_slowest_link() {
         assert!(fast.is_frame_due());
         assert_eq!(fabric.get_next_deadline(), None);
     }
+}
+
+#[test]
+fn traffic_is_counted_under_the_innermost_purpose() {
+    let fabric = Fabric::new(1);
+    let link = fabric.connect("server");
+    let mut commit = Box::pin(Purpose::Commit.instrument(async {
+        link.write(ADDRESS, &[0; 24]);
+        let lock_guard = Purpose::Lock.enter();
+        let swap = link.compare_and_swap(ADDRESS, 0, 1);
+        drop(lock_guard);
+        swap.await.unwrap();
+        link.write_word(ADDRESS, 2);
+    }));
+    assert_eq!(commit.as_mut().now_or_never(), None);
+    link.read(ADDRESS, 16);
+    link.take_request().unwrap();
+    link.deliver_reply(encode_reply(&[0; 24], false));
+    assert_eq!(commit.now_or_never(), Some(()));
+    drop(link.call(&Call::ListLeases));
+    for body in [&[][..], &[0; 5]] {
+        link.take_request().unwrap();
+        link.deliver_reply(encode_reply(body, false));
+    }
+
+    let (totals, traffic) = (fabric.get_traffic_by_purpose(), fabric.get_traffic());
+    let counts = [Purpose::Commit, Purpose::Lock, Purpose::FrameHeader, Purpose::Other]
+        .map(|purpose| (totals[&purpose].verb_count, totals[&purpose].wire_bytes));
+    assert_eq!(counts, [(2, 48), (1, 32), (0, 36), (1, 30)]);
+    let wire_bytes: u64 = totals.values().map(|total| total.wire_bytes).sum();
+    assert_eq!(wire_bytes, traffic.sent_bytes + traffic.received_bytes);
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{Notify, Timestamp};
+use farleaf_fabric::{Notify, Purpose, Timestamp};
 use futures::future::join_all;
 
 use crate::layout::{GROUP_NODES, NodeId, Pointer};
@@ -87,7 +87,10 @@ impl Allocator {
             full_until: Cell::default(),
             changed: Notify::default(),
         });
-        allocator.session.spawner.spawn(allocator.clone().tidy_periodically());
+        allocator
+            .session
+            .spawner
+            .spawn(Purpose::Allocation.instrument(allocator.clone().tidy_periodically()));
         allocator
     }
 
@@ -198,7 +201,7 @@ impl Allocator {
         }
         let allocator = self.clone();
         self.session.spawner.spawn(async move {
-            allocator.refill_stock().await;
+            Purpose::Allocation.instrument(allocator.refill_stock()).await;
             allocator.is_refilling.set(false);
             allocator.changed.notify_all();
         });

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use farleaf_fabric::{Address, LeaseId, ReplyData, SeededBug, Ticket};
+use farleaf_fabric::{Address, LeaseId, Purpose, ReplyData, SeededBug, Ticket};
 
 use crate::layout::{NODE_BYTES, NodeId};
 use crate::lock_list::{ListedRecord, Record};
@@ -33,6 +33,7 @@ impl Lock {
 
 impl Drop for Lock {
     fn drop(&mut self) {
+        let _purpose = Purpose::Lock.enter();
         let session = &self.record.session;
         session.swap_lock_word(self.node, session.lease.id.0, 0);
     }

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
-use farleaf_fabric::LeaseId;
+use farleaf_fabric::{LeaseId, Purpose};
 use futures::channel::oneshot;
 
 use crate::layout::{NODE_BYTES, NodeId, Pointer};
@@ -74,7 +74,10 @@ impl Session {
         queues.get(&table_node).and_then(Weak::upgrade).unwrap_or_else(|| {
             let queue = Rc::default();
             queues.insert(table_node, Rc::downgrade(&queue));
-            self.spawner.spawn(self.clone().write_updates(table_node, Rc::clone(&queue)));
+            self.spawner.spawn(
+                Purpose::Allocation
+                    .instrument(self.clone().write_updates(table_node, Rc::clone(&queue))),
+            );
             queue
         })
     }

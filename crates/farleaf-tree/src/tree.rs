@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{Fabric, LeaseId, Spawner};
+use farleaf_fabric::{Fabric, LeaseId, Purpose, Spawner};
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::{Allocator, Mailbox, Session};
 
@@ -87,7 +87,7 @@ impl Tree {
         tree.spawner.spawn(tree.clone().balance_delegation());
         tree.spawner.spawn(tree.clone().sweep_periodically());
         if tree.worker.options.preload_cache && !tree.worker.is_preloaded.get() {
-            tree.spawner.spawn(tree.clone().preload_cache());
+            tree.spawner.spawn(Purpose::Hint.instrument(tree.clone().preload_cache()));
         }
         tree
     }
@@ -119,7 +119,9 @@ impl Tree {
                 drop(request);
                 self.start_range_delete(id, span);
             }
-            Request::Load(_) => self.spawner.spawn(self.clone().load_entries(id)),
+            Request::Load(_) => {
+                self.spawner.spawn(Purpose::Commit.instrument(self.clone().load_entries(id)))
+            }
         }
     }
 

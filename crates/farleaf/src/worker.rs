@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 use std::{io, iter};
 
-use farleaf_fabric::Traffic;
+use farleaf_fabric::{Purpose, PurposeTraffic, Traffic};
 use farleaf_pool::cluster::JoinError;
 use farleaf_tree::{Bytes, Completion, Engine, EngineState, KeyRange, Request, Statistics};
 use futures::channel::oneshot;
@@ -47,6 +47,8 @@ pub struct Metrics {
     pub statistics: Statistics,
     /// Frames, verbs and bytes.
     pub traffic: Traffic,
+    /// Verbs and bytes by the work that caused them.
+    pub traffic_by_purpose: BTreeMap<Purpose, PurposeTraffic>,
     /// Retries and recovery steps, by name.
     pub event_counts: BTreeMap<&'static str, u64>,
     /// The moving average of the frame round trip.
@@ -201,6 +203,7 @@ impl Worker {
         Metrics {
             statistics: self.engine.get_statistics(),
             traffic: fabric.get_traffic(),
+            traffic_by_purpose: fabric.get_traffic_by_purpose(),
             event_counts: fabric.get_event_counts(),
             round_trip: fabric.get_round_trip(),
         }

@@ -246,7 +246,8 @@ impl Transfers {
         if !self.running.borrow_mut().insert(index) {
             return Ok(false);
         }
-        let is_complete = self.copy_under_lock(index).await?;
+        let is_complete =
+            farleaf_fabric::Purpose::Copy.instrument(self.copy_under_lock(index)).await?;
         self.running.borrow_mut().remove(&index);
         if is_complete {
             self.mark_complete(index);

@@ -19,7 +19,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Notify, Ticket, Timestamp};
+use farleaf_fabric::{LeaseId, Notify, Purpose, Ticket, Timestamp};
 use rustc_hash::FxHashMap;
 
 use self::outbox::Outbox;
@@ -96,7 +96,9 @@ impl Mailbox {
 
     /// Starts delivering to `receiver`.
     pub fn start(self: &Rc<Self>, receiver: Rc<dyn Receiver>) {
-        self.session.spawner.spawn(self.clone().poll_doorbells(receiver.clone()));
+        self.session
+            .spawner
+            .spawn(Purpose::Mailbox.instrument(self.clone().poll_doorbells(receiver.clone())));
         self.session.spawner.spawn(self.clone().watch_peers(receiver));
     }
 

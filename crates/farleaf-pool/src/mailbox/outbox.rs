@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use farleaf_fabric::{LeaseId, Link, SeededBug, Ticket};
+use farleaf_fabric::{LeaseId, Link, Purpose, SeededBug, Ticket};
 
 use super::ring::{CHUNK_HEADER_BYTES, MAX_CHUNK_BYTES, Ring, StreamId};
 use super::{Mailbox, Receiver};
@@ -118,6 +118,7 @@ impl Mailbox {
     }
 
     fn write_chunks(&self, outbox: &Outbox, state: &mut OutboxState) {
+        let _purpose = Purpose::Mailbox.enter();
         let (session, link) = (&self.session, self.get_home_link(outbox));
         if state.target.is_none() {
             let peer_count = session.directory.get_lease_count() / session.get_member_count();

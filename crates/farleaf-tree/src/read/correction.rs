@@ -3,6 +3,8 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use farleaf_fabric::Purpose;
+
 use super::attempt::{Attempt, Reply, View};
 use super::guess::{Demand, ESTIMATE_MARGIN, Guess, GuessKind, UNKNOWN_BOTTOM};
 use super::reader::{Progress, Reader, Step};
@@ -59,6 +61,7 @@ impl Tree {
         reply: &Reply<'_>,
         route: Option<&Route>,
     ) -> Step {
+        let _purpose = Purpose::Misdirected.enter();
         let (probe, demand) = (reader.job.get_probe(), reader.job.get_demand());
         let (progress, attempt) = (&mut reader.progress, reply.attempt);
         let leaf_miss_count = std::mem::take(&mut progress.leaf_miss_count) + 1;

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use farleaf_fabric::{SeededBug, prefetch};
+use farleaf_fabric::{Purpose, SeededBug, prefetch};
 
 use super::attempt::{Attempt, Reply};
 use super::guess::{Demand, Guess};
@@ -137,8 +137,16 @@ impl Tree {
     #[inline(always)]
     pub(super) fn start_reader(self: &Rc<Self>, mut reader: Reader, guess: Option<Guess>) {
         let attempt = match (guess, &mut reader.job) {
-            (Some(guess), Job::Lookup(_)) => self.post_attempt(guess, Demand::One, false),
-            (Some(guess), Job::Scan(scan)) => self.post_scan_reads(scan, guess, false),
+            (Some(guess), Job::Lookup(_)) => {
+                let is_first = reader.progress.round_trips == 0;
+                let _purpose =
+                    if is_first { Purpose::Lookup } else { Purpose::Misdirected }.enter();
+                self.post_attempt(guess, Demand::One, false)
+            }
+            (Some(guess), Job::Scan(scan)) => {
+                let _purpose = Purpose::Scan.enter();
+                self.post_scan_reads(scan, guess, false)
+            }
             (None, _) => return self.take_step(reader, Step::ReadParent),
         };
         self.wait_for_attempt(reader, attempt);
@@ -148,7 +156,9 @@ impl Tree {
     fn wait_for_attempt(self: &Rc<Self>, mut reader: Reader, mut attempt: Attempt) {
         reader.progress.round_trips += 1;
         if attempt.guess.needs_parent {
-            return self.spawner.spawn(self.clone().wait_with_parent(reader, attempt));
+            return self.spawner.spawn(
+                Purpose::Misdirected.instrument(self.clone().wait_with_parent(reader, attempt)),
+            );
         }
         let member = self.session.get_primary_index(attempt.guess.child.pointer.node);
         let mut posted = self.reads.posted.borrow_mut();
@@ -216,7 +226,10 @@ impl Tree {
         }
         let step = match &mut reader.job {
             Job::Lookup(lookup) => self.advance_lookup(lookup, reader.progress, reply),
-            Job::Scan(scan) => self.advance_scan(scan, &mut reader.progress, reply),
+            Job::Scan(scan) => {
+                let _purpose = Purpose::Scan.enter();
+                self.advance_scan(scan, &mut reader.progress, reply)
+            }
         };
         step.unwrap_or_else(|| self.correct_read(reader, reply, route))
     }
@@ -234,13 +247,19 @@ impl Tree {
             Step::Wait(attempt) => self.wait_for_attempt(reader, attempt),
             Step::ReadParent => {
                 self.reads.deferred.borrow_mut().descending_count += 1;
-                self.spawner.spawn(self.clone().route_by_fresh_parent(reader));
+                self.spawner.spawn(
+                    Purpose::Misdirected.instrument(self.clone().route_by_fresh_parent(reader)),
+                );
             }
-            Step::AskHolder(link) => self.spawner.spawn(self.clone().ask_holder(reader, link)),
-            Step::ReadValue(id, reference) => {
-                self.spawner.spawn(self.clone().finish_large_lookup(reader, id, reference))
+            Step::AskHolder(link) => self
+                .spawner
+                .spawn(Purpose::Misdirected.instrument(self.clone().ask_holder(reader, link))),
+            Step::ReadValue(id, reference) => self.spawner.spawn(
+                Purpose::Lookup.instrument(self.clone().finish_large_lookup(reader, id, reference)),
+            ),
+            Step::ReadPageValues => {
+                self.spawner.spawn(Purpose::Scan.instrument(self.clone().finish_large_page(reader)))
             }
-            Step::ReadPageValues => self.spawner.spawn(self.clone().finish_large_page(reader)),
             Step::Resume(_) | Step::Finish => {}
         }
     }

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use farleaf_fabric::Purpose;
 use futures::channel::oneshot;
 
 use super::held::{RunnerState, Slot};
@@ -173,7 +174,9 @@ impl Tree {
             }
         }
         if !unrouted.is_empty() {
-            self.spawner.spawn(self.clone().route_by_parent(unrouted, link));
+            self.spawner.spawn(
+                Purpose::Misdirected.instrument(self.clone().route_by_parent(unrouted, link)),
+            );
         }
     }
 

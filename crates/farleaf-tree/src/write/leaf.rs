@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use farleaf_fabric::{LeaseId, Timestamp};
+use farleaf_fabric::{LeaseId, Purpose, Timestamp};
 use farleaf_pool::{PoolFull, Priority};
 use futures::channel::oneshot;
 use smallvec::SmallVec;
@@ -29,7 +29,7 @@ impl Tree {
     #[inline]
     pub(super) fn spawn_runner(self: &Rc<Self>, slot: Rc<Slot>) {
         slot.runner.set(RunnerState::Starting);
-        self.spawner.spawn(self.clone().run_leaf(slot));
+        self.spawner.spawn(Purpose::Commit.instrument(self.clone().run_leaf(slot)));
     }
 
     /// Locks the leaf of `slot` and commits its queue, until the queue is empty or deferred.
@@ -61,7 +61,8 @@ impl Tree {
             if slot.queue.borrow().is_empty() {
                 break;
             }
-            match self.try_lock_node(self.wait_for_turn(slot.clone()).await).await {
+            let turn = self.wait_for_turn(slot.clone()).await;
+            match Purpose::Lock.instrument(self.try_lock_node(turn)).await {
                 LockOutcome::Locked(guard) if guard.node.is_frozen => {
                     _ = Box::pin(self.help_merge(guard)).await;
                     self.reroute_operations(slot.queue.take(), None);
@@ -90,7 +91,10 @@ impl Tree {
                     self.divert_queue(&slot, holder, &image);
                     drop(image);
                     if !slot.queue.borrow().is_empty()
-                        && !Box::pin(self.wait_for_leaf(&slot, holder, attempt)).await
+                        && !Box::pin(
+                            Purpose::Lock.instrument(self.wait_for_leaf(&slot, holder, attempt)),
+                        )
+                        .await
                     {
                         self.reroute_operations(slot.queue.take(), None);
                     }

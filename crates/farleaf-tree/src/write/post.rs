@@ -9,7 +9,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use farleaf_fabric::Notify;
+use farleaf_fabric::{Notify, Purpose};
 use farleaf_pool::Priority;
 use farleaf_pool::layout::NodeId;
 use farleaf_pool::table::NodeState;
@@ -64,7 +64,8 @@ impl Tree {
         };
         self.posts.posts.borrow_mut().extend(guards.iter().map(create_post));
         let highs = guards.iter().map(|guard| guard.node.high.clone()).collect();
-        self.spawner.spawn(self.clone().post_nodes(first.node.level, highs));
+        self.spawner
+            .spawn(Purpose::Downlink.instrument(self.clone().post_nodes(first.node.level, highs)));
     }
 
     /// Waits while so many nodes are unposted that more splits would fill the lock lists.

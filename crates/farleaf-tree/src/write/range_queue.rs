@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::Timestamp;
+use farleaf_fabric::{Purpose, Timestamp};
 use farleaf_pool::PoolFull;
 
 use crate::key::Probe;
@@ -152,7 +152,7 @@ impl Tree {
         }
         let pass = Rc::new(Pass::new(requests));
         self.range_deletes.running.borrow_mut().push(pass.clone());
-        self.spawner.spawn(self.clone().run_pass(pass));
+        self.spawner.spawn(Purpose::Commit.instrument(self.clone().run_pass(pass)));
     }
 
     async fn run_pass(self: Rc<Self>, pass: Rc<Pass>) {
