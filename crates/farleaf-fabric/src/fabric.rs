@@ -38,6 +38,8 @@ pub struct Fabric {
     new_links: RefCell<Vec<Rc<Link>>>,
     /// By address.
     windows: RefCell<BTreeMap<String, Rc<CongestionWindow>>>,
+    /// By address: until when a connection waited for the first DNS lookup of its name.
+    first_lookup_ends: RefCell<BTreeMap<String, Timestamp>>,
     events: RefCell<BTreeMap<&'static str, u64>>,
     enabled_bug: Cell<Option<SeededBug>>,
 }
@@ -50,6 +52,7 @@ impl Fabric {
             random: RefCell::new(fastrand::Rng::with_seed(seed)),
             new_links: RefCell::default(),
             windows: RefCell::default(),
+            first_lookup_ends: RefCell::default(),
             events: RefCell::default(),
             enabled_bug: Cell::new(None),
         })
@@ -94,6 +97,17 @@ impl Fabric {
         let link = Rc::new(Link::new(address, self.shared.clone(), window));
         self.new_links.borrow_mut().push(link.clone());
         link
+    }
+
+    /// Returns whether a connection to `address` has waited for the first DNS lookup of its name at
+    /// some time after `start`. The silence of that period is no evidence against the server.
+    pub fn has_awaited_lookup(&self, address: &str, start: Timestamp) -> bool {
+        self.first_lookup_ends.borrow().get(address).is_some_and(|&end| end > start)
+    }
+
+    /// For the driver: sets the end of that wait, which is the maximum while it lasts.
+    pub fn set_first_lookup_end(&self, address: &str, end: Timestamp) {
+        self.first_lookup_ends.borrow_mut().insert(address.to_owned(), end);
     }
 
     /// Returns the moving average of the frame round trip over all links.

@@ -1,12 +1,27 @@
 //! A formatted pool inside the test process, reached over loopback TCP. It needs the `testing`
 //! feature. Every function panics on failure.
 
-use std::sync::Mutex;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 
 use farleaf_memory::Server;
 pub use farleaf_memory::ServerOptions;
 
 use crate::{Options, admin};
+
+/// Resolves the `HOST:PORT` string `address` with `lookup` instead of DNS, in the whole process.
+pub fn override_lookup(
+    address: &str,
+    lookup: impl Fn() -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static,
+) {
+    crate::transport::resolver::set_lookup_function(address, Arc::new(lookup));
+}
+
+/// Discards the last known addresses of the `HOST:PORT` string `address`.
+pub fn clear_cached_addresses(address: &str) {
+    crate::transport::resolver::clear_cached_addresses(address);
+}
 
 /// Memory servers on threads of this process. Dropping the cluster stops them.
 pub struct TestCluster {

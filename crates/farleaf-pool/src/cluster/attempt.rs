@@ -260,7 +260,16 @@ impl<'a> Attempt<'a> {
             missing.iter().all(|&member| self.failures.borrow()[member].count > 0)
         };
         let timeout = 2 * get_silence_timeout(self.fabric);
-        self.fabric.run_with_timeout(timeout, self.changed.wait_until(is_settled)).await;
+        let configuration = self.lease.borrow().configuration.clone();
+        loop {
+            let started_at = self.fabric.get_time();
+            self.fabric.run_with_timeout(timeout, self.changed.wait_until(is_settled)).await;
+            let has_awaited_lookup =
+                |member: &Member| self.fabric.has_awaited_lookup(&member.address, started_at);
+            if is_settled() || !configuration.members.iter().any(has_awaited_lookup) {
+                return;
+            }
+        }
     }
 
     async fn observe(&self) -> Result<Lease, JoinError> {
@@ -326,7 +335,11 @@ impl<'a> Attempt<'a> {
         let mut elapsed = Duration::ZERO;
         loop {
             // Sleeps are counted instead of time, so a pause of this worker does not count.
+            let started_at = self.fabric.get_time();
             self.fabric.sleep(POLL_INTERVAL).await;
+            if self.fabric.has_awaited_lookup(&address, started_at) {
+                continue;
+            }
             elapsed += POLL_INTERVAL;
             let failures = self.failures.borrow()[member].clone();
             let has_failed = match failures.latest {

@@ -1,5 +1,6 @@
 //! Control calls, and connections that have no lease yet.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -84,14 +85,22 @@ pub(super) fn get_request_timeout(fabric: &Fabric) -> Duration {
     MIN_REQUEST_TIMEOUT + 40 * fabric.get_round_trip()
 }
 
-/// Fails `request`, which goes to `address`, after the request timeout.
+/// Fails `request`, which goes to `address`, after the request timeout. The first DNS lookup of
+/// `address` does not count.
 pub(super) async fn limit_request<T>(
     fabric: &Fabric,
     address: &str,
     request: impl Future<Output = Result<T, JoinError>>,
 ) -> Result<T, JoinError> {
-    let result = fabric.run_with_timeout(get_request_timeout(fabric), request).await;
-    result.unwrap_or_else(|| Err(JoinError::from_silence(address)))
+    let mut request = pin!(request);
+    loop {
+        let started_at = fabric.get_time();
+        match fabric.run_with_timeout(get_request_timeout(fabric), &mut request).await {
+            Some(result) => return result,
+            None if fabric.has_awaited_lookup(address, started_at) => {}
+            None => return Err(JoinError::from_silence(address)),
+        }
+    }
 }
 
 /// A connection to a server that has described itself.

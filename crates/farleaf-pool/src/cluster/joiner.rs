@@ -11,9 +11,7 @@ use futures::stream::FuturesUnordered;
 
 use super::attempt::{Attempt, Mode};
 use super::configuration::Configuration;
-use super::contact::{
-    Contact, generate_lease_id, get_request_timeout, limit_request, release_lease, sleep_randomly,
-};
+use super::contact::{Contact, generate_lease_id, limit_request, release_lease, sleep_randomly};
 use super::error::{JoinError, SessionEnd};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::RecordSlot;
@@ -262,7 +260,8 @@ impl Joiner {
         };
         let mut replies: FuturesUnordered<_> = addresses.iter().enumerate().map(connect).collect();
         let (mut contacts, mut error) = (Vec::<Contact>::new(), JoinError::NoAddress);
-        let mut deadline = self.fabric.get_time() + 2 * get_request_timeout(&self.fabric);
+        // Each connection has a timeout of its own.
+        let mut deadline = self.fabric.get_time() + Duration::MAX;
         while let Some(Some((index, reply))) =
             self.fabric.run_with_timeout(deadline - self.fabric.get_time(), replies.next()).await
         {

@@ -4,9 +4,10 @@
 //! tools that post verbs or control calls themselves.
 
 mod connection;
+mod connector;
 mod framing;
 mod poller;
-mod resolver;
+pub(crate) mod resolver;
 mod signal;
 
 use std::io;
@@ -59,11 +60,12 @@ impl Driver {
     /// Creates a driver whose connections authenticate with `token`. Its fabric has a random seed.
     pub fn new(token: Option<&[u8]>) -> io::Result<Self> {
         let poller = Poller::new()?;
+        let fabric = Fabric::new(getrandom::u64()?);
         Ok(Self {
-            fabric: Fabric::new(getrandom::u64()?),
             token: token.and_then(Token::new),
             task_waker: poller.signal.clone().into(),
-            resolver: Resolver::new(WorkerWaker(poller.signal.clone())),
+            resolver: Resolver::new(WorkerWaker(poller.signal.clone()), fabric.clone()),
+            fabric,
             poller,
             connections: Slab::new(),
             spin_policy: SpinPolicy::default(),
@@ -204,7 +206,7 @@ impl Driver {
         for event in &self.poller.events {
             let index = event.token().0.checked_sub(FIRST_RESERVED_TOKEN.0);
             if let Some(connection) = index.and_then(|index| self.connections.get_mut(index)) {
-                connection.handle_event(event, self.poller.get_registry(), self.token.as_ref());
+                connection.handle_event(event, self.poller.get_registry());
             }
         }
     }

@@ -3,6 +3,7 @@
 mod admin;
 mod client;
 mod concurrency;
+mod dns;
 mod model;
 mod space;
 

@@ -1,0 +1,152 @@
+//! Establishes a connection to one of the addresses of a name, handshake included.
+//!
+//! As in RFC 8305, the next address is tried when the previous one fails or after a delay, and the
+//! earlier attempts continue. An address that drops packets therefore hides no other.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::handshake::{ClientHandshake, MESSAGE_BYTES, Message, Token};
+use farleaf_fabric::{Fabric, LinkError, Sleep};
+use mio::net::TcpStream;
+use mio::{Interest, Registry};
+
+use super::framing::create_closed_error;
+use super::resolver::{Resolution, has_expired};
+
+/// The time between the starts of two attempts. Several fit into the probe of a suspected member.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(50);
+const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
+
+pub(super) struct Connector {
+    fabric: Rc<Fabric>,
+    /// All attempts share this token.
+    poll_token: mio::Token,
+    /// `None` once the addresses are known.
+    resolution: Option<Resolution>,
+    untried_addresses: VecDeque<SocketAddr>,
+    handshakes: Vec<Handshake>,
+    /// Delays the next attempt.
+    attempt_timer: Option<Sleep>,
+    error: LinkError,
+}
+
+impl Connector {
+    pub(super) fn new(resolution: Resolution, poll_token: mio::Token) -> Self {
+        Self {
+            fabric: resolution.fabric.clone(),
+            poll_token,
+            resolution: Some(resolution),
+            untried_addresses: VecDeque::new(),
+            handshakes: Vec::new(),
+            attempt_timer: None,
+            error: LinkError::Disconnected("the host name has no address".to_owned()),
+        }
+    }
+
+    /// Starts the attempts that are due. It fails when every address has failed.
+    pub(super) fn start_attempts(
+        &mut self,
+        registry: &Registry,
+        token: Option<&Token>,
+    ) -> Result<(), LinkError> {
+        if let Some(resolution) = &mut self.resolution {
+            let Some(result) = resolution.poll_result() else { return Ok(()) };
+            self.untried_addresses = result.map_err(LinkError::Disconnected)?.into();
+            self.resolution = None;
+        }
+        while !self.untried_addresses.is_empty()
+            && self.attempt_timer.as_mut().is_none_or(has_expired)
+            && let Some(address) = self.untried_addresses.pop_front()
+        {
+            match Handshake::start(address, registry, self.poll_token, token) {
+                Ok(handshake) => {
+                    self.handshakes.push(handshake);
+                    self.attempt_timer = Some(self.fabric.sleep(ATTEMPT_DELAY));
+                }
+                Err(error) => self.record_failure(convert_error(error)),
+            }
+        }
+        if self.handshakes.is_empty() { Err(self.error.clone()) } else { Ok(()) }
+    }
+
+    /// Handles the bytes that have arrived, and returns the first stream to complete its handshake.
+    pub(super) fn advance_handshakes(&mut self, registry: &Registry) -> Option<TcpStream> {
+        for mut handshake in std::mem::take(&mut self.handshakes) {
+            match handshake.advance() {
+                Ok(false) => self.handshakes.push(handshake),
+                // The end of the stream may have come with this event. Registering repeats it.
+                Ok(true) => {
+                    match registry.reregister(&mut handshake.stream, self.poll_token, INTEREST) {
+                        Ok(()) => return Some(handshake.stream),
+                        Err(error) => self.record_failure(convert_error(error)),
+                    }
+                }
+                Err(error) => self.record_failure(error),
+            }
+        }
+        None
+    }
+
+    /// Keeps the latest error, except that a refusal by a server outranks an unreachable address.
+    fn record_failure(&mut self, error: LinkError) {
+        self.attempt_timer = None;
+        if !matches!(self.error, LinkError::Incompatible(_)) {
+            self.error = error;
+        }
+    }
+}
+
+pub(super) fn convert_error(error: io::Error) -> LinkError {
+    LinkError::Disconnected(error.to_string())
+}
+
+/// Includes connecting: the server sends first, so the first read reports a failed connect.
+struct Handshake {
+    stream: TcpStream,
+    protocol: ClientHandshake,
+    message: Message,
+    received_length: usize,
+}
+
+impl Handshake {
+    fn start(
+        address: SocketAddr,
+        registry: &Registry,
+        poll_token: mio::Token,
+        token: Option<&Token>,
+    ) -> io::Result<Self> {
+        let mut stream = TcpStream::connect(address)?;
+        stream.set_nodelay(true)?;
+        registry.register(&mut stream, poll_token, INTEREST)?;
+        let mut nonce = [0; _];
+        getrandom::fill(&mut nonce)?;
+        let protocol = ClientHandshake::new(token.cloned(), nonce);
+        Ok(Self { stream, protocol, message: [0; MESSAGE_BYTES], received_length: 0 })
+    }
+
+    /// Handles the bytes that have arrived, and returns whether the handshake is complete.
+    fn advance(&mut self) -> Result<bool, LinkError> {
+        loop {
+            match self.stream.read(&mut self.message[self.received_length..]) {
+                Ok(0) => return Err(convert_error(create_closed_error())),
+                Ok(length) => self.received_length += length,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                Err(error) => return Err(convert_error(error)),
+            }
+            if self.received_length < MESSAGE_BYTES {
+                continue;
+            }
+            self.received_length = 0;
+            match self.protocol.handle_message(&self.message) {
+                // The send buffer of a new socket has room for one message.
+                Ok(Some(message)) => self.stream.write_all(&message).map_err(convert_error)?,
+                Ok(None) => return Ok(true),
+                Err(error) => return Err(LinkError::Incompatible(error.to_string())),
+            }
+        }
+    }
+}
