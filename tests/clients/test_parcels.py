@@ -31,7 +31,7 @@ def test_both_examples_use_the_same_keys(cluster: Cluster) -> None:
     for scan_id in (recent_scan, old_scan, other_depot_scan):
         parcels.record_scan(scan_id, "loaded")
 
-    output = cluster.run_program(BUILD_DIRECTORY / "examples/parcels")
+    output = cluster.run_program(BUILD_DIRECTORY / "examples/parcels", cluster.memory_servers)
     expected_ids = [1000, recent_scan.parcel_id, *range(1001, 1011)]
     assert parse_pages(output) == expected_ids
     assert output.endswith("trimmed: 5\n")

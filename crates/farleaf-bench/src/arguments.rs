@@ -13,7 +13,7 @@ use crate::plan::Plan;
 use crate::report::Environment;
 use crate::units::{parse_count, parse_duration, parse_event_time, parse_size};
 use crate::view::Victims;
-use crate::workload::{Mix, Workload};
+use crate::workload::{Mix, TimeLimit, Workload};
 
 const DEFAULT_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -124,13 +124,14 @@ impl RunArguments {
         }
         let history_length = self.workload.get_history_length(entry_count);
         let start = self.start.unwrap_or(history_length);
-        ensure!(
-            start.max(history_length) <= self.workload.get_max_time(entry_count),
-            "--entries or --start is too large for {}",
-            self.workload.name
-        );
+        TimeLimit::new(&self.workload, entry_count)
+            .validate_time(start.max(history_length), "--entries and --start")?;
         let retention = match (&self.workload.mix, self.keep) {
-            (_, Some(0.0)) => bail!("--keep must be above 0"),
+            // A shorter retention would take more than 8 range deletes per insert.
+            (Mix::Parcel(mix), Some(keep)) if keep * mix.event_rate < mix.depot_count as f64 => {
+                let min = mix.depot_count as f64 / mix.event_rate;
+                bail!("--keep is {keep:?}, and must be at least depot_count / event_rate = {min:?}")
+            }
             (Mix::Parcel(mix), keep) => keep.map(|max_age| Retention::new(mix, max_age)),
             (Mix::Ycsb(_), None)
                 if self.driver != DriverName::Valkey && start >= history_length =>

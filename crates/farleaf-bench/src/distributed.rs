@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum, value_parser};
-use farleaf::{MEMORY_VARIABLE, admin};
+use farleaf::admin;
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
@@ -55,8 +55,8 @@ pub(crate) struct ProcessArguments {
     /// The phase to run. Give every process and phase the same options otherwise
     #[arg(long, ignore_case = true)]
     phase: Phase,
-    /// Members of the pool
-    #[arg(long, value_name = "ADDRS", value_delimiter = ',', env = MEMORY_VARIABLE, required = true)]
+    /// Members of the pool that receives the test data. FARLEAF_MEMORY is ignored
+    #[arg(long, value_name = "ADDRS", value_delimiter = ',', required = true)]
     memory: Vec<String>,
     /// The index of this process, from 0
     #[arg(long, value_name = "N")]

@@ -2,14 +2,14 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::pace::{Pace, Step};
 use crate::parcel::{ParcelScenario, Retention};
 use crate::scenario::{Scenario, Share};
 use crate::view::Victims;
-use crate::workload::{Mix, Workload};
+use crate::workload::{Mix, TimeLimit, Workload};
 use crate::ycsb::YcsbScenario;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,12 +99,8 @@ impl Plan {
             step.event_start = Pace::new(&self.workload, &step).get_event_end();
             step.wall_start += step.get_length() + self.get_visibility_delay();
         }
-        ensure!(
-            step.event_start <= self.workload.get_max_time(self.entry_count),
-            "the run inserts more entries than {} allows with --entries {}",
-            self.workload.name,
-            self.entry_count
-        );
+        TimeLimit::new(&self.workload, self.entry_count)
+            .validate_time(step.event_start, "--rate and --duration")?;
         steps.iter_mut().for_each(|earlier| earlier.schedule_end = Some(step.event_start));
         Ok(steps)
     }

@@ -1,5 +1,6 @@
 //! Workload files, and the workloads that are built into the binary.
 
+mod limits;
 mod parcel;
 mod ycsb;
 
@@ -10,9 +11,9 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::MAX_INDEX;
-use crate::ycsb::{KEY_BYTES, SLOTS_PER_RECORD};
+use crate::ycsb::KEY_BYTES;
 
+pub(crate) use limits::TimeLimit;
 pub(crate) use parcel::ParcelMix;
 pub(crate) use ycsb::{Distribution, YcsbMix};
 
@@ -82,7 +83,9 @@ impl Workload {
         let mix = if text.parse::<toml::Table>()?.contains_key("ycsb") {
             Mix::Ycsb(YcsbMix::parse(text)?)
         } else {
-            Mix::Parcel(ParcelMix::parse(text)?)
+            let mix = ParcelMix::parse(text)?;
+            limits::validate_scale(&mix)?;
+            Mix::Parcel(mix)
         };
         Ok(Self { name: name.to_owned(), text: text.to_owned(), mix })
     }
@@ -120,18 +123,6 @@ impl Workload {
         }
     }
 
-    /// Returns the last event time that a history of `entry_count` entries can be continued to.
-    pub(crate) fn get_max_time(&self, entry_count: u64) -> f64 {
-        match &self.mix {
-            Mix::Parcel(mix) => MAX_INDEX as f64 / 2.0 / mix.event_rate,
-            Mix::Ycsb(mix) => {
-                let free_slots = entry_count * (SLOTS_PER_RECORD - 1);
-                let insert_rate = mix.insert_ratio * YcsbMix::OPERATION_DENSITY;
-                YcsbMix::HISTORY_LENGTH + free_slots as f64 / insert_rate
-            }
-        }
-    }
-
     /// Returns `burst_factor` and `burst_period_s`.
     pub(crate) fn get_burst(&self) -> (f64, f64) {
         match &self.mix {
@@ -157,20 +148,20 @@ impl From<Workload> for (String, String) {
 
 fn validate_range<T>(key: &str, value: T, range: RangeInclusive<T>) -> Result<()>
 where
-    T: PartialOrd + std::fmt::Display,
+    T: PartialOrd + std::fmt::Debug,
 {
     let (min, max) = (range.start(), range.end());
-    ensure!(range.contains(&value), "{key} is {value}, and must be {min} to {max}");
+    ensure!(range.contains(&value), "{key} is {value:?}, and must be {min:?} to {max:?}");
     Ok(())
 }
 
 fn validate_pair<T>(key: &str, [min, max]: [T; 2], range: RangeInclusive<T>) -> Result<()>
 where
-    T: PartialOrd + std::fmt::Display + Copy,
+    T: PartialOrd + std::fmt::Debug + Copy,
 {
     validate_range(&format!("the minimum of {key}"), min, range.clone())?;
     validate_range(&format!("the maximum of {key}"), max, range)?;
-    ensure!(min <= max, "{key} is [{min}, {max}], and its minimum exceeds its maximum");
+    ensure!(min <= max, "{key} is [{min:?}, {max:?}], and its minimum exceeds its maximum");
     Ok(())
 }
 
@@ -229,6 +220,10 @@ pub(crate) mod tests {
             ("scan_window_s = 0", "scan_window_s"),
             ("scan_page_count = [0, 1]", "scan_page_count"),
             ("burst_factor = 0.5", "burst_factor"),
+            ("burst_factor = 1e308", "burst_factor is 1e308"),
+            ("burst_period_s = 1e-320", "burst_period_s is 1e-320"),
+            ("event_rate = 1e300", "event_rate is 1e300"),
+            ("timestamp_resolution_us = 3_600_000_000", "timestamp_resolution_us is 3600000000"),
         ];
         for (change, expected) in cases {
             let message = modify_workload("parcel-mix", &[change]).unwrap_err().to_string();

@@ -1,16 +1,17 @@
 //! A small parcel API: record a scan, look one up, page the last ten minutes, trim old entries.
 //!
 //! A key is 18 big-endian bytes: the depot (2), the timestamp in microseconds (8) and the parcel id
-//! (8). The value is the status text.
+//! (8). The value is the status text. It writes and deletes keys of depot 7, so it takes the pool as
+//! an argument and not from `FARLEAF_MEMORY`.
 //!
 //! ```text
-//! FARLEAF_MEMORY=HOST:PORT cargo run -p farleaf --example parcels
+//! cargo run -p farleaf --example parcels HOST:PORT
 //! ```
 
 use std::error::Error;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use farleaf::{Bytes, Client, Options, keys};
+use farleaf::{Bytes, Client, Options, TOKEN_VARIABLE, keys};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -105,7 +106,9 @@ async fn run_example(options: &Options) -> Result<()> {
 }
 
 fn main() -> Result<()> {
-    futures::executor::block_on(run_example(&Options::from_env()?))
+    let addresses = std::env::args().nth(1).ok_or("usage: parcels HOST:PORT,...")?;
+    let token = std::env::var(TOKEN_VARIABLE).unwrap_or_default();
+    futures::executor::block_on(run_example(&Options::new(addresses.split(',')).with_token(token)))
 }
 
 #[test]

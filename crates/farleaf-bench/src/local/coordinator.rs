@@ -18,7 +18,7 @@ use crate::record::Record;
 use crate::report::{Report, ServerSamples, StepReport, measure_faults};
 use crate::search::{Timing, Verdict, search_rate};
 use crate::units::format_count;
-use crate::workload::Mix;
+use crate::workload::{Mix, TimeLimit};
 
 /// A step starts this long after its command, plus `START_DELAY_PER_PROCESS` for each process.
 const START_DELAY: Duration = Duration::from_millis(30);
@@ -124,7 +124,7 @@ impl<'a> Coordinator<'a> {
     /// Returns the number of operations whose inserts the pool and the workload have room for.
     fn count_possible_operations(&self) -> Result<f64> {
         let workload = &self.plan.workload;
-        let remaining_time = workload.get_max_time(self.plan.entry_count) - self.time;
+        let remaining_time = TimeLimit::new(workload, self.plan.entry_count).time - self.time;
         let count = remaining_time * workload.get_operation_density();
         let status = self.deployment.get_status()?.filter(|_| self.plan.retention.is_none());
         let free_bytes =

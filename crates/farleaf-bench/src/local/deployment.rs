@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use farleaf::admin::{self, CheckReport, Status};
-use farleaf::{MEMORY_VARIABLE, Options, TOKEN_VARIABLE};
+use farleaf::{Options, TOKEN_VARIABLE};
 
 use super::sizing::get_available_bytes;
 use super::valkey::ValkeyCluster;
@@ -26,8 +26,10 @@ const SERVER_SLACK_BYTES: f64 = (48 << 20) as f64;
 
 #[derive(Clone, Debug, Args)]
 pub(crate) struct ClusterArguments {
-    /// Use this existing pool instead of a local cluster
-    #[arg(long, value_name = "ADDRS", value_delimiter = ',', env = MEMORY_VARIABLE)]
+    /// Write the test data into this existing pool instead of a local cluster. FARLEAF_MEMORY is
+    /// ignored
+    #[arg(long, value_name = "ADDRS", value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["memory_servers", "capacity"])]
     memory: Vec<String>,
     /// The number of local memory servers [default: 3 to 12, by the cores]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
@@ -44,11 +46,8 @@ pub(crate) struct ClusterArguments {
 }
 
 impl ClusterArguments {
-    /// An option for local servers overrides `FARLEAF_MEMORY`.
     pub(crate) fn has_existing_pool(&self) -> bool {
         self.memory.iter().any(|address| !address.trim().is_empty())
-            && self.memory_servers.is_none()
-            && self.capacity.is_none()
     }
 
     /// Returns the number of memory servers that [`ClusterArguments::start_pool`] starts.
