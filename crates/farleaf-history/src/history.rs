@@ -55,16 +55,11 @@ impl<K: Ord + Clone + Debug> History<K> {
         condition: Condition,
         outcome: Outcome,
     ) {
-        let write = Operation {
-            interval,
-            requirement: Requirement::from_condition(condition),
-            effect: value.map_or(Effect::Delete, Effect::Store),
-            certainty: Certainty::NotApplied,
-            origin: Origin::Write,
-        };
+        let requirement = Requirement::from_condition(condition);
+        let effect = value.map_or(Effect::Delete, Effect::Store);
+        let write = Operation::from_write(interval, requirement, effect, outcome, Origin::Write);
         let operation = match outcome {
-            Outcome::NotApplied => write,
-            Outcome::Unknown => Operation { certainty: Certainty::Unknown, ..write },
+            Outcome::NotApplied | Outcome::Unknown | Outcome::Interrupted => write,
             Outcome::Written { applied, existed, previous } => {
                 let Some(requirement) =
                     Requirement::from_response(condition, applied, existed, previous)
@@ -73,10 +68,11 @@ impl<K: Ord + Clone + Debug> History<K> {
                     return self.report(ViolationKind::ContradictoryResponse, details);
                 };
                 if !applied {
-                    self.operations.push((key.clone(), write));
+                    let unapplied = Operation { certainty: Certainty::NotApplied, ..write };
+                    self.operations.push((key.clone(), unapplied));
                 }
                 let effect = if applied { write.effect } else { Effect::None };
-                Operation { requirement, effect, certainty: Certainty::Happened, ..write }
+                Operation { requirement, effect, ..write }
             }
         };
         self.operations.push((key, operation));
@@ -107,22 +103,20 @@ impl<K: Ord + Clone + Debug> History<K> {
         self.operations.extend(entries.into_iter().map(to_read));
     }
 
-    /// Records a range delete that succeeded, or that may have deleted some keys if `is_complete`
-    /// is false. One that failed as not applied is not recorded.
+    /// Records a range delete. `outcome` applies to each key, and the fields of
+    /// [`Outcome::Written`] are ignored.
     pub fn record_delete_range(
         &mut self,
         interval: Interval,
         range: (Bound<K>, Bound<K>),
-        is_complete: bool,
+        outcome: Outcome,
     ) {
-        let operation = Operation {
-            interval,
-            requirement: Requirement::Any,
-            effect: Effect::Delete,
-            certainty: if is_complete { Certainty::Happened } else { Certainty::Unknown },
-            origin: Origin::DeleteRange,
-        };
-        self.ranges.push(RangeOperation { range, operation });
+        if outcome != Outcome::NotApplied {
+            let (requirement, origin) = (Requirement::Any, Origin::DeleteRange);
+            let operation =
+                Operation::from_write(interval, requirement, Effect::Delete, outcome, origin);
+            self.ranges.push(RangeOperation { range, operation });
+        }
     }
 
     pub(crate) fn report(&mut self, kind: ViolationKind, details: String) {

@@ -4,7 +4,10 @@
 //! keys, each of which must be linearizable:
 //!
 //! - A write that failed as *not applied* must never be visible.
-//! - A write with an *unknown outcome* takes effect once, within its interval, or never.
+//! - A write that returned an *unknown outcome* takes effect once or never. It may do so after it
+//!   has returned, but not after a write to its key that began after it returned. A write whose
+//!   condition fails is a read, and a range delete is a write only to the keys that it finds.
+//! - An *interrupted* write, which never returned, takes effect once within its interval, or never.
 //! - A scan page is a read of every key in the range that it covers, absent keys included. The
 //!   reads need not share an instant. This implies the scan promise.
 //! - A range delete is a delete of every key in its range.

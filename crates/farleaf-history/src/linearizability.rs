@@ -9,13 +9,16 @@
 //! - Of pending writes that nothing can tell apart, only the one that ends first is tried.
 //! - A write with an unknown outcome is tried only if it enables another operation or is about to
 //!   expire.
+//!
+//! A write *supersedes* the pending writes that returned an unknown outcome before it began: once it
+//! is in the order, they can no longer take effect.
 
 use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::operation::{Certainty, Effect, Operation, Requirement, State, ValueId};
+use crate::operation::{Certainty, Effect, Operation, Origin, Requirement, State, ValueId};
 use crate::violation::{Violation, ViolationKind};
 
 /// The search gives up after this many steps, plus [`STEPS_PER_OPERATION`] for each operation.
@@ -52,8 +55,15 @@ pub(crate) fn check_key(operations: &mut Vec<Operation>) -> Result<(), Violation
         }
     }
     operations.retain(|operation| operation.certainty != Certainty::NotApplied);
-    let mut search = Search::new(operations, values);
-    search.run().map_err(|kind| describe(kind, operations, search.furthest_blocked.1))
+    let mut search = Search::new(operations, values.clone());
+    let Err(mut kind) = search.run() else { return Ok(()) };
+    let remove_return = |&operation| Operation { returned_at: u64::MAX, ..operation };
+    let without_returns: Vec<_> = operations.iter().map(remove_return).collect();
+    if kind == ViolationKind::NotLinearizable && Search::new(&without_returns, values).run().is_ok()
+    {
+        kind = ViolationKind::LateWrite;
+    }
+    Err(describe(kind, operations, search.furthest_blocked.1))
 }
 
 fn get_observed_value(operation: &Operation) -> Option<ValueId> {
@@ -116,6 +126,8 @@ struct Step {
     alternative: usize,
     previous_state: State,
     previous_admitted_count: usize,
+    /// The indexes of the writes that `chosen` removed from the pending set.
+    superseded: Vec<usize>,
 }
 
 struct Search<'a> {
@@ -183,6 +195,14 @@ impl<'a> Search<'a> {
         self.pending.iter().map(|&(_, index)| (index, &self.operations[index]))
     }
 
+    /// Returns the pending writes that returned an unknown outcome before `write` began.
+    fn iterate_superseded(
+        &self,
+        write: &Operation,
+    ) -> impl Iterator<Item = (usize, &'a Operation)> {
+        self.iterate_pending().filter(|(_, other)| other.returned_at < write.interval.start)
+    }
+
     /// Returns the move at position `alternative` among those worth trying in this state.
     fn get_move(&self, alternative: usize) -> Option<Move> {
         let enabled =
@@ -199,13 +219,24 @@ impl<'a> Search<'a> {
         };
         let mut tried_classes = Vec::new();
         let writes = enabled().filter(|&(index, write)| {
-            let class = (write.requirement, self.get_effect_class(write), write.certainty);
+            let superseded_count = self.iterate_superseded(write).count();
+            let class = (
+                (write.requirement, self.get_effect_class(write), write.certainty),
+                (superseded_count, superseded_count > 0 && write.origin == Origin::DeleteRange),
+            );
+            let is_preferred = |&(other_class, returned_at): &(_, u64)| {
+                other_class == class && returned_at <= write.returned_at
+            };
+            let supersedes_observed = superseded_count > 0
+                && write.is_write_in(self.state)
+                && self.iterate_superseded(write).any(|(_, other)| self.is_observed(other));
             if remaining_observers > usize::from(get_observed_value(write).is_some())
-                || tried_classes.contains(&class)
+                || supersedes_observed
+                || tried_classes.iter().any(is_preferred)
             {
                 return false;
             }
-            tried_classes.push(class);
+            tried_classes.push((class, write.returned_at));
             write.certainty == Certainty::Happened
                 || index == first_index
                 || self.is_observed(write)
@@ -232,19 +263,30 @@ impl<'a> Search<'a> {
     fn enables_another(&self, write: &Operation) -> bool {
         let next_state = write.effect.apply(self.state);
         self.iterate_pending().any(|(_, other)| {
-            other.requirement.accepts(next_state) && !other.requirement.accepts(self.state)
+            (other.requirement.accepts(next_state) && !other.requirement.accepts(self.state))
+                // A range delete that finds no key supersedes nothing.
+                || (other.is_write_in(self.state)
+                    && !other.is_write_in(next_state)
+                    && self.iterate_superseded(other).next().is_some())
         })
     }
 
     fn apply(&mut self, chosen: Move, alternative: usize) -> Step {
+        let operation = &self.operations[chosen.index];
+        let mut superseded = Vec::new();
+        if !chosen.is_skipped && operation.is_write_in(self.state) {
+            superseded.extend(self.iterate_superseded(operation).map(|(index, _)| index));
+        }
+        superseded.iter().for_each(|&index| self.toggle_pending(index));
         let step = Step {
             chosen,
             alternative,
             previous_state: self.state,
             previous_admitted_count: self.admitted_count,
+            superseded,
         };
         if !chosen.is_skipped {
-            self.state = self.operations[chosen.index].effect.apply(self.state);
+            self.state = operation.effect.apply(self.state);
         }
         self.add_observers(chosen.index, -1);
         self.toggle_pending(chosen.index);
@@ -258,6 +300,7 @@ impl<'a> Search<'a> {
         }
         self.admitted_count = step.previous_admitted_count;
         self.toggle_pending(step.chosen.index);
+        step.superseded.iter().for_each(|&index| self.toggle_pending(index));
         self.add_observers(step.chosen.index, 1);
         self.state = step.previous_state;
     }

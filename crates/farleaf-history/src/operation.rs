@@ -8,8 +8,8 @@ use std::fmt;
 pub struct Interval {
     /// No later than the submission.
     pub start: u64,
-    /// No earlier than the completion. For an unknown outcome it is the time by which the write is
-    /// settled, or `u64::MAX`.
+    /// No earlier than the completion. For [`Outcome::Interrupted`] it is the time by which the
+    /// write is settled, or `u64::MAX`.
     pub end: u64,
 }
 
@@ -57,8 +57,11 @@ pub enum Outcome {
     },
     /// The write failed as not applied.
     NotApplied,
-    /// The write failed with an unknown outcome, or its caller crashed.
+    /// The call returned an unknown outcome. The write may take effect at any later time, but not
+    /// after a write to its key that began after the end of its interval.
     Unknown,
+    /// The call never returned, because its caller crashed or stopped waiting.
+    Interrupted,
 }
 
 /// A value, or `None` for an absent key.
@@ -170,7 +173,10 @@ pub(crate) enum Origin {
 /// One atomic step on one key.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Operation {
+    /// The period in which the operation can take effect.
     pub(crate) interval: Interval,
+    /// When the call returned an unknown outcome. Otherwise `u64::MAX`.
+    pub(crate) returned_at: u64,
     pub(crate) requirement: Requirement,
     pub(crate) effect: Effect,
     pub(crate) certainty: Certainty,
@@ -179,18 +185,50 @@ pub(crate) struct Operation {
 
 impl Operation {
     pub(crate) fn from_read(interval: Interval, state: State, origin: Origin) -> Self {
-        let requirement = Requirement::from_state(state);
-        Self { interval, requirement, effect: Effect::None, certainty: Certainty::Happened, origin }
+        Self {
+            interval,
+            returned_at: u64::MAX,
+            requirement: Requirement::from_state(state),
+            effect: Effect::None,
+            certainty: Certainty::Happened,
+            origin,
+        }
+    }
+
+    pub(crate) fn from_write(
+        interval: Interval,
+        requirement: Requirement,
+        effect: Effect,
+        outcome: Outcome,
+        origin: Origin,
+    ) -> Self {
+        let (certainty, end, returned_at) = match outcome {
+            Outcome::Written { .. } => (Certainty::Happened, interval.end, u64::MAX),
+            Outcome::NotApplied => (Certainty::NotApplied, interval.end, u64::MAX),
+            Outcome::Unknown => (Certainty::Unknown, u64::MAX, interval.end),
+            Outcome::Interrupted => (Certainty::Unknown, interval.end, u64::MAX),
+        };
+        let interval = Interval { end, ..interval };
+        Self { interval, returned_at, requirement, effect, certainty, origin }
+    }
+
+    /// Returns whether the operation writes its key if it runs in `state`. A range delete writes
+    /// only the keys that it finds.
+    pub(crate) fn is_write_in(&self, state: State) -> bool {
+        self.effect != Effect::None && (self.origin != Origin::DeleteRange || state.is_some())
     }
 }
 
 impl fmt::Display for Operation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { interval: Interval { start, end }, requirement, effect, certainty, origin } =
-            self;
+        let Self { interval, returned_at, requirement, effect, certainty, origin } = self;
+        let (start, end) = (interval.start, interval.end.min(*returned_at));
         write!(formatter, "[{start}, {end}] {origin:?} found {requirement:?}")?;
         if *effect != Effect::None {
             write!(formatter, ", effect {effect:?} ({certainty:?})")?;
+        }
+        if *returned_at != u64::MAX {
+            write!(formatter, ", returned")?;
         }
         Ok(())
     }

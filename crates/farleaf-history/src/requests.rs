@@ -2,21 +2,42 @@
 
 use std::fmt::Debug;
 
-use farleaf_tree::{Entries, Error, KeyRange, Request, Response, Write};
+use farleaf_tree::{Cause, Entries, Error, KeyRange, Request, Response, Write};
 
 use crate::history::{History, ScanPage};
 use crate::operation::{Condition, Interval, Outcome, ValueId};
 use crate::violation::ViolationKind;
 
 impl<K: Ord + Clone + Debug> History<K> {
-    /// Records `request` with its `result`. `convert_key` must preserve the order of keys.
-    ///
-    /// Pass [`Error::OutcomeUnknown`] for a request whose caller crashed.
+    /// Records `request` with the `result` that it returned. `convert_key` must preserve the order
+    /// of keys.
     pub fn record_request(
         &mut self,
         interval: Interval,
         request: &Request,
         result: &Result<Response, Error>,
+        convert_key: impl Fn(&[u8]) -> K,
+    ) {
+        self.record_outcome(interval, request, result, convert_result(result), convert_key);
+    }
+
+    /// Records a request that never returned. See [`Outcome::Interrupted`].
+    pub fn record_interrupted_request(
+        &mut self,
+        interval: Interval,
+        request: &Request,
+        convert_key: impl Fn(&[u8]) -> K,
+    ) {
+        let result = Err(Error::OutcomeUnknown(Cause::Closed));
+        self.record_outcome(interval, request, &result, Outcome::Interrupted, convert_key);
+    }
+
+    fn record_outcome(
+        &mut self,
+        interval: Interval,
+        request: &Request,
+        result: &Result<Response, Error>,
+        outcome: Outcome,
         convert_key: impl Fn(&[u8]) -> K,
     ) {
         let convert_range = |KeyRange { start, end }: &KeyRange| {
@@ -27,16 +48,6 @@ impl<K: Ord + Clone + Debug> History<K> {
                 .iter()
                 .map(|(key, value)| (convert_key(key), ValueId::from_bytes(value)))
                 .collect()
-        };
-        let outcome = match result {
-            Ok(Response::Written { applied, existed, previous }) => Outcome::Written {
-                applied: *applied,
-                existed: Some(*existed),
-                previous: previous.as_deref().map(ValueId::from_bytes),
-            },
-            Ok(_) => Outcome::Written { applied: true, existed: None, previous: None },
-            Err(error) if error.may_have_applied() => Outcome::Unknown,
-            Err(_) => Outcome::NotApplied,
         };
         match (request, result) {
             (Request::Get(_) | Request::Scan { .. }, Err(_)) => {}
@@ -59,9 +70,7 @@ impl<K: Ord + Clone + Debug> History<K> {
                 self.record_scan(interval, page);
             }
             (Request::DeleteRange(range), Ok(Response::Deleted(_)) | Err(_)) => {
-                if outcome != Outcome::NotApplied {
-                    self.record_delete_range(interval, convert_range(range), result.is_ok());
-                }
+                self.record_delete_range(interval, convert_range(range), outcome);
             }
             (Request::Load(entries), Ok(Response::Loaded) | Err(_)) => {
                 for (key, value) in convert_entries(entries) {
@@ -73,6 +82,19 @@ impl<K: Ord + Clone + Debug> History<K> {
                 self.report(ViolationKind::ContradictoryResponse, details);
             }
         }
+    }
+}
+
+fn convert_result(result: &Result<Response, Error>) -> Outcome {
+    match result {
+        Ok(Response::Written { applied, existed, previous }) => Outcome::Written {
+            applied: *applied,
+            existed: Some(*existed),
+            previous: previous.as_deref().map(ValueId::from_bytes),
+        },
+        Ok(_) => Outcome::Written { applied: true, existed: None, previous: None },
+        Err(error) if error.may_have_applied() => Outcome::Unknown,
+        Err(_) => Outcome::NotApplied,
     }
 }
 

@@ -12,6 +12,9 @@ pub enum ViolationKind {
     /// No order of the operations on one key explains their results.
     #[error("not linearizable")]
     NotLinearizable,
+    /// A write took effect after a write to its key that began after its call had returned.
+    #[error("a write that had returned took effect after a later write")]
+    LateWrite,
     /// A page is unordered, repeats a key, leaves its range or exceeds its limit.
     #[error("malformed scan page")]
     MalformedPage,

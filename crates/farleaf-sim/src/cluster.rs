@@ -55,6 +55,12 @@ pub struct OutcomeCounts {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Key(Bytes);
 
+impl Key {
+    fn from_bytes(bytes: &[u8]) -> Self {
+        Self(Bytes::from_slice(bytes))
+    }
+}
+
 impl fmt::Debug for Key {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.chunk_by(u8::eq).try_for_each(|run| match run.len() {
@@ -323,8 +329,8 @@ impl Cluster {
     /// Declares that the requests of killed workers can no longer take effect.
     pub fn settle_killed_requests(&mut self) {
         for pending in std::mem::take(&mut self.unsettled) {
-            let end = self.take_stamp();
-            self.record(&pending, end, &Err(Error::OutcomeUnknown(Cause::LeaseLost)));
+            let interval = Interval { start: pending.start, end: self.take_stamp() };
+            self.history.record_interrupted_request(interval, &pending.request, Key::from_bytes);
         }
     }
 
@@ -353,14 +359,14 @@ impl Cluster {
             }
             Err(_) => self.counts.not_applied += 1,
         }
-        self.record(&pending, end, &completion.result);
-        self.completions.insert(completion.tag, completion);
-    }
-
-    fn record(&mut self, pending: &PendingRequest, end: u64, result: &Result<Response, Error>) {
         let interval = Interval { start: pending.start, end };
-        let convert_key = |key: &[u8]| Key(Bytes::from_slice(key));
-        self.history.record_request(interval, &pending.request, result, convert_key);
+        self.history.record_request(
+            interval,
+            &pending.request,
+            &completion.result,
+            Key::from_bytes,
+        );
+        self.completions.insert(completion.tag, completion);
     }
 
     fn take_stamp(&mut self) -> u64 {
@@ -395,7 +401,7 @@ fn run_worker(
 fn describe_completion(Completion { tag, result, .. }: &Completion) -> String {
     match result {
         Ok(Response::Page { entries, is_last }) => {
-            let keys: Vec<_> = entries.iter().map(|(key, _)| Key(Bytes::from_slice(key))).collect();
+            let keys: Vec<_> = entries.iter().map(|(key, _)| Key::from_bytes(key)).collect();
             format!("completed tag={tag} is_last={is_last} {keys:?}")
         }
         _ => format!("completed tag={tag} {:.300}", format!("{result:x?}")),
