@@ -1,7 +1,7 @@
 //! The clients: they load every compute server, reconnect after failures, and record a history.
 
-use std::sync::RwLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, RwLock};
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -55,6 +55,8 @@ pub struct Recorder {
     is_stopped: AtomicBool,
     next_value: AtomicU64,
     tails: [AtomicU64; TAIL_COUNT as usize],
+    /// The server and the key of each `UNKNOWN` reply that no client has followed with a write yet.
+    unknown_writes: Mutex<Vec<(usize, Key)>>,
 }
 
 impl Recorder {
@@ -69,6 +71,7 @@ impl Recorder {
             is_stopped: AtomicBool::new(false),
             next_value: AtomicU64::new(ABSENT + 1),
             tails: Default::default(),
+            unknown_writes: Mutex::default(),
         })
     }
 
@@ -124,10 +127,19 @@ impl Client<'_> {
                 continue;
             };
             let start = Instant::now();
-            let completed = open_connection.run_pipeline(self.generate_pipeline());
+            let requests =
+                self.generate_overwrites(server).unwrap_or_else(|| self.generate_pipeline());
+            let completed = open_connection.run_pipeline(requests);
             for operation in &completed {
                 match (&operation.request, &operation.outcome) {
                     (_, Outcome::NoReply) => connection = None,
+                    // The checks of these partitions need one connection or one write per key.
+                    (&(Request::Set { key, .. } | Request::Delete(key)), Outcome::Unknown)
+                        if ![PIPELINE_PARTITION, RETENTION_PARTITION]
+                            .contains(&get_partition(key)) =>
+                    {
+                        self.recorder.unknown_writes.lock().unwrap().push((server, key));
+                    }
                     (&Request::Get(key), &Outcome::Value(value))
                         if get_partition(key) == SHARED_PARTITION =>
                     {
@@ -140,6 +152,21 @@ impl Client<'_> {
             operations.extend(completed);
         }
         operations
+    }
+
+    /// Returns writes to keys for which a server other than `server` has replied `UNKNOWN`, if any.
+    fn generate_overwrites(&mut self, server: usize) -> Option<Vec<Request>> {
+        let is_only_server = self.recorder.addresses.read().unwrap().len() == 1;
+        let mut unknown_writes = self.recorder.unknown_writes.lock().unwrap();
+        let requests: Vec<_> = unknown_writes
+            .extract_if(.., |(sender, _)| *sender != server || is_only_server)
+            .take(MAX_PIPELINE_LENGTH)
+            .map(|(_, key)| match self.rng.u8(..4) {
+                0 => Request::Delete(key),
+                _ => self.generate_set(key, Condition::Always),
+            })
+            .collect();
+        (!requests.is_empty()).then_some(requests)
     }
 
     fn generate_pipeline(&mut self) -> Vec<Request> {

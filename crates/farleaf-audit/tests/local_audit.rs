@@ -22,14 +22,18 @@ fn build_farleaf() -> PathBuf {
     Path::new(env!("CARGO_BIN_EXE_farleaf-audit")).with_file_name("farleaf")
 }
 
-fn run_audit(farleaf: PathBuf, duration: Duration) -> (History, Report) {
-    let options = local::Options {
+fn create_options(farleaf: PathBuf, duration: Duration) -> local::Options {
+    local::Options {
         workload: workload::Options { duration, rate: 2000, connections: 3, seed: 1 },
         capacity: "64MiB".into(),
         torn_reads: true,
+        late_writes: false,
         farleaf: Some(farleaf),
-    };
-    local::run_audit(&options, tempfile::tempdir().unwrap().path()).unwrap()
+    }
+}
+
+fn run_audit(options: &local::Options) -> (History, Report) {
+    local::run_audit(options, tempfile::tempdir().unwrap().path()).unwrap()
 }
 
 #[test]
@@ -39,13 +43,14 @@ fn reports_a_failed_structure_check() {
     let script = "#!/bin/sh\n[ \"$1\" != check ] && exec";
     fs::write(&wrapper, format!("{script} '{}' \"$@\"", build_farleaf().display())).unwrap();
     fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o755)).unwrap();
-    let (_, report) = run_audit(wrapper, Duration::ZERO);
+    let (_, report) = run_audit(&create_options(wrapper, Duration::ZERO));
     assert!(report.violations[&Promise::Recovery][0].contains("check"), "{report}");
 }
 
 #[test]
 fn keeps_every_promise_under_faults() {
-    let (mut history, report) = run_audit(build_farleaf(), Duration::from_secs(15));
+    let (mut history, report) =
+        run_audit(&create_options(build_farleaf(), Duration::from_secs(15)));
     assert!(report.violations.is_empty(), "{report}");
 
     // The same history is rejected if the final dump lacks one key in ten.

@@ -15,12 +15,14 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::clock::Clock;
+use crate::protocol::Reply;
 use crate::recorder::{Record, Recorder, create_interval};
-use crate::workload::{DEPOT_COUNT, Value, get_generation_range};
+use crate::workload::{DEPOT_COUNT, Operation, Value, get_generation_range};
 
 /// The pool must answer a repeated request within this time.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+const OVERWRITE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const PAGE_ENTRIES: usize = 10_000;
 /// Entries that are stored before the first fault and read after the last. Their shards may see no
 /// write in between, so only re-replication keeps them.
@@ -98,6 +100,31 @@ impl<'a> Auditor<'a> {
         Ok(())
     }
 
+    /// Writes to the key of each write that returns an unknown outcome, which must then not take
+    /// effect any more. Returns once `is_load_stopped` is set and no such write is left.
+    pub(crate) fn overwrite_unknown_writes(&self, is_load_stopped: &AtomicBool) {
+        // No compute server uses these values.
+        let mut values = (0..u64::MAX).rev().map(Value);
+        let execute_overwrite = async |operation: Operation| {
+            let start = self.clock.get_time();
+            let result = self.client.as_async().execute(operation.to_request()).await;
+            let is_unknown = result.as_ref().is_err_and(Error::may_have_applied);
+            let interval = create_interval(start, self.clock.get_time(), is_unknown);
+            Record { interval, operation, reply: Reply::from_result(result) }
+        };
+        loop {
+            let is_final = is_load_stopped.load(Ordering::Acquire);
+            let writes = self.recorder.list_unknown_writes().into_iter().zip(&mut values);
+            let overwrites =
+                writes.map(|(write, value)| execute_overwrite(write.to_overwrite(value)));
+            self.recorder.record_overwrites(block_on(join_all(overwrites)));
+            if is_final {
+                return;
+            }
+            thread::sleep(OVERWRITE_POLL_INTERVAL);
+        }
+    }
+
     /// Audits generations as they complete, and all the others once `is_load_stopped` is set.
     pub(crate) fn audit_generations(&self, is_load_stopped: &AtomicBool) -> Result<()> {
         loop {
@@ -105,7 +132,7 @@ impl<'a> Auditor<'a> {
             let now = if is_final { Duration::MAX } else { self.clock.get_time() };
             match self.recorder.take_complete_generation(now) {
                 Some((generation, records)) => self.audit_generation(generation, records)?,
-                None if is_final => return Ok(()),
+                None if is_final && self.recorder.get_generation_count() == 0 => return Ok(()),
                 None => thread::sleep(RETRY_DELAY),
             }
         }

@@ -74,6 +74,7 @@ pub fn run_chaos(settings: &Settings) -> Result<Report> {
         for _ in 0..AUDIT_THREAD_COUNT {
             scope.spawn(|| auditor.report_failure(auditor.audit_generations(&is_load_stopped)));
         }
+        scope.spawn(|| auditor.overwrite_unknown_writes(&is_load_stopped));
         let (cluster, faults) = (&mut cluster, &mut faults);
         let mut controller =
             Controller { settings, clock, cluster, recorder: &recorder, auditor, faults };

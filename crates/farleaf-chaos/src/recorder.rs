@@ -43,6 +43,8 @@ pub(crate) struct Recorder {
 struct State {
     generations: BTreeMap<u32, Vec<Record>>,
     streams: BTreeMap<u32, Progress>,
+    /// The writes that returned an unknown outcome, and whose overwrite is not recorded yet.
+    unknown_writes: Vec<Operation>,
     /// `Some` while a fault is being measured.
     samples: Option<Vec<Sample>>,
     timeline: Timeline,
@@ -62,6 +64,7 @@ impl Recorder {
         let state = State {
             generations: BTreeMap::new(),
             streams: BTreeMap::new(),
+            unknown_writes: Vec::new(),
             samples: None,
             timeline,
             totals: Totals::default(),
@@ -85,6 +88,9 @@ impl Recorder {
             for (tag, reply) in finished {
                 let (start, operation) = pending.remove(&tag).context("unknown operation tag")?;
                 state.measure_operation(stream, operation.get_class(), start, time, &reply);
+                if matches!(reply, Reply::Failed { may_have_applied: true, .. }) {
+                    state.unknown_writes.push(operation);
+                }
                 state.store_record(operation, start, time, reply);
             }
             for operation in started {
@@ -103,6 +109,20 @@ impl Recorder {
         Ok(())
     }
 
+    /// Returns the writes that returned an unknown outcome and have not been overwritten.
+    pub(crate) fn list_unknown_writes(&self) -> Vec<Operation> {
+        self.state.lock().unknown_writes.clone()
+    }
+
+    /// Records one overwrite for each operation that [`Recorder::list_unknown_writes`] returned.
+    pub(crate) fn record_overwrites(&self, overwrites: Vec<Record>) {
+        let mut state = self.state.lock();
+        state.unknown_writes.drain(..overwrites.len());
+        for record in overwrites {
+            state.generations.entry(record.operation.key.generation).or_default().push(record);
+        }
+    }
+
     /// Removes the oldest generation if no process can use it any more. Only processes that start
     /// after `now` may be unannounced.
     pub(crate) fn take_complete_generation(&self, now: Duration) -> Option<(u32, Vec<Record>)> {
@@ -110,6 +130,8 @@ impl Recorder {
         let complete_until =
             state.streams.values().map(|progress| progress.complete_until).fold(now, Duration::min);
         let oldest_active = get_generation(complete_until.saturating_sub(ACTIVE_PERIOD));
+        let overwritten = state.unknown_writes.iter().map(|write| write.key.generation);
+        let oldest_active = overwritten.fold(oldest_active, u32::min);
         let oldest = state.generations.first_entry()?;
         (*oldest.key() < oldest_active).then(|| oldest.remove_entry())
     }
@@ -211,5 +233,24 @@ mod tests {
         let (_, records) = recorder.take_complete_generation(ACTIVE_PERIOD * 2).unwrap();
         let ends: Vec<u64> = records.iter().map(|record| record.interval.end).collect();
         assert_eq!(ends, [1_000_000, u64::MAX]);
+    }
+
+    #[test]
+    fn a_generation_is_incomplete_until_its_unknown_writes_are_overwritten() {
+        let time = Duration::from_millis(1);
+        let started = vec![Generator::new(1, 1, 1000.0).draw_operation(time)];
+        let finished = vec![(0, Reply::Failed { may_have_applied: true, message: String::new() })];
+        let mut output = Vec::new();
+        write_message(&mut output, &Batch { time, finished: Vec::new(), started }).unwrap();
+        write_message(&mut output, &Batch { time, finished, started: Vec::new() }).unwrap();
+
+        let recorder = Recorder::new(Timeline::new(Duration::from_secs(1)));
+        recorder.open_stream(1, Duration::ZERO);
+        recorder.read_stream(1, &output[..]).unwrap();
+        assert!(recorder.take_complete_generation(Duration::MAX).is_none());
+        let [operation] = recorder.list_unknown_writes()[..] else { panic!("expected one write") };
+        let interval = create_interval(time, time, false);
+        recorder.record_overwrites(vec![Record { interval, operation, reply: Reply::Value(None) }]);
+        assert_eq!(recorder.take_complete_generation(Duration::MAX).unwrap().1.len(), 2);
     }
 }

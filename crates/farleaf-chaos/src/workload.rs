@@ -115,6 +115,13 @@ impl Operation {
         }
     }
 
+    /// Returns an unconditional store of `value` to a key that this operation writes.
+    pub(crate) fn to_overwrite(self, value: Value) -> Self {
+        // The key of a range delete is the exclusive end of its range.
+        let slot = self.key.slot.saturating_sub((self.get_class() == Class::RangeDelete).into());
+        Self { key: Key { slot, ..self.key }, action: Action::Put(value) }
+    }
+
     pub(crate) fn to_request(self) -> Request {
         let key = self.key.encode();
         let create_write = |value: Option<Value>, condition, return_previous| {

@@ -1,11 +1,13 @@
 //! Closed-loop clients that submit a workload to the workers of a cluster.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use farleaf_tree::Completion;
+use farleaf_tree::{Completion, Error, Request};
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
+use crate::network::HostId;
 use crate::workload::{KeyOrder, Workload, WorkloadShape};
 
 /// Submits requests as long as it has a budget, to random workers that have room.
@@ -18,13 +20,26 @@ pub struct Load {
     pub budget: usize,
     /// The completions so far. The caller may drain them.
     pub completions: Vec<Completion>,
+    /// Whether [`Load::run_until`] follows each unknown outcome at once with a write to the same key
+    /// from another worker. Those writes ignore `budget` and `concurrency`.
+    pub overwrites_unknown_outcomes: bool,
+    /// The worker and the request of each tag whose unknown outcome would be overwritten.
+    submitted: BTreeMap<u64, (HostId, Request)>,
 }
 
 impl Load {
     /// Creates a load without a budget.
     pub fn new(shape: WorkloadShape, concurrency: usize, mut random: Rng) -> Self {
         let workload = Workload::new(shape, random.fork());
-        Self { workload, random, concurrency, budget: 0, completions: Vec::new() }
+        Self {
+            workload,
+            random,
+            concurrency,
+            budget: 0,
+            completions: Vec::new(),
+            overwrites_unknown_outcomes: false,
+            submitted: BTreeMap::new(),
+        }
     }
 
     /// Creates a load that only stores small entries.
@@ -59,7 +74,10 @@ impl Load {
                 is_met = condition(cluster);
                 is_met || cluster.get_pending_count(None) != pending_count
             });
-            self.completions.extend(cluster.take_completions());
+            for completion in cluster.take_completions() {
+                self.overwrite_unknown_outcome(cluster, &completion);
+                self.completions.push(completion);
+            }
             if is_met || !is_in_time {
                 return is_met;
             }
@@ -83,6 +101,21 @@ impl Load {
         self.completions.extend(cluster.take_completions());
     }
 
+    fn overwrite_unknown_outcome(&mut self, cluster: &mut Cluster, completion: &Completion) {
+        if let Some((sender, request)) = self.submitted.remove(&completion.tag)
+            && completion.result.as_ref().is_err_and(Error::may_have_applied)
+            && let Some(overwrite) = self.workload.generate_overwrite(&request)
+        {
+            let mut workers = cluster.get_workers();
+            if workers.len() > 1 {
+                workers.retain(|&worker| worker != sender);
+            }
+            if let Some(worker) = self.random.choice(workers) {
+                cluster.submit(worker, overwrite);
+            }
+        }
+    }
+
     fn submit_requests(&mut self, cluster: &mut Cluster) {
         if self.budget == 0 {
             return;
@@ -91,7 +124,13 @@ impl Load {
         while self.budget > 0 && !workers.is_empty() {
             let index = self.random.usize(..workers.len());
             if cluster.get_pending_count(Some(workers[index])) < self.concurrency {
-                cluster.submit(workers[index], self.workload.generate_request());
+                let request = self.workload.generate_request();
+                if self.overwrites_unknown_outcomes {
+                    let tag = cluster.submit(workers[index], request.clone());
+                    self.submitted.insert(tag, (workers[index], request));
+                } else {
+                    cluster.submit(workers[index], request);
+                }
                 self.budget -= 1;
             } else {
                 workers.swap_remove(index);

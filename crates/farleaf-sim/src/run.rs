@@ -74,6 +74,7 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
         recovered_epoch: 0,
         eviction_window: None,
     };
+    run.load.overwrites_unknown_outcomes = true;
     (0..plan.worker_count).for_each(|_| _ = run.cluster.start_worker());
     if let Some(free_value_count) = plan.free_value_count {
         let worker = run.cluster.get_workers()[0];

@@ -1,6 +1,6 @@
 //! Random requests in the patterns that stress a tree differently.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 
 use farleaf_tree::{
     Bytes, Condition, Entries, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Write,
@@ -113,6 +113,23 @@ impl Workload {
             Some(4) => Request::DeleteRange(self.generate_range(partition, 12)),
             _ => Request::Load(self.generate_load(partition)),
         }
+    }
+
+    /// Returns an unconditional store or delete of one of the keys that `request` writes.
+    pub fn generate_overwrite(&mut self, request: &Request) -> Option<Request> {
+        let key = match request {
+            Request::Write(write) => write.key.clone(),
+            Request::Load(entries) => entries.get_key(self.random.choice(0..entries.len())?).into(),
+            Request::DeleteRange(range) => {
+                let partition = self.random.u8(..self.shape.partition_count);
+                let mut keys = (0..8).map(|_| self.choose_known_key(partition));
+                keys.find(|key| (range.start.as_ref(), range.end.as_ref()).contains(key))?
+            }
+            Request::Get(_) | Request::Scan { .. } => return None,
+        };
+        let value = (self.random.u8(..4) != 0).then(|| self.generate_value());
+        let (condition, return_previous) = (Condition::Always, self.random.bool());
+        Some(Request::Write(Write { key, value, condition, return_previous }))
     }
 
     fn generate_write(&mut self, partition: u8, is_delete: bool) -> Request {

@@ -7,6 +7,7 @@ use anyhow::Result;
 use fastrand::Rng;
 use rustix::process::Signal;
 
+use super::Options;
 use super::cluster::{COMPUTE_SERVER_COUNT, Cluster, MEMORY_SERVER_COUNT};
 use super::proxy::{Cut, Direction};
 use crate::history::{ComputeFault, Operation};
@@ -18,6 +19,12 @@ const LONG_FAULT: Duration = Duration::from_millis(3500);
 const BEYOND_TIMEOUT: Duration = Duration::from_millis(5500);
 /// Long enough for writes that are on their way, which wait for twice the timeout, to fail too.
 const BEYOND_WRITE_TIMEOUT: Duration = Duration::from_millis(10_500);
+/// Long enough for a compute server to abandon its session, and shorter than its lease.
+const WITHIN_LEASE: Duration = Duration::from_millis(800);
+/// Too short to end a session.
+const WITHIN_SESSION: Duration = Duration::from_millis(300);
+/// The time in which writes are sent to a delayed compute server before the reset of their sender.
+const RESET_DELAY: Duration = Duration::from_millis(15);
 const FAULT_GAP: Duration = Duration::from_millis(400);
 /// A dump starts this long before its fault, so that the fault interrupts its scan.
 const DUMP_LEAD_TIME: Duration = Duration::from_millis(100);
@@ -42,7 +49,26 @@ const ACTIONS: [Action; 5] = [
 enum Fault {
     Compute(usize, Action),
     Memory(usize, Action),
-    Link { compute: usize, memory: usize },
+    Link {
+        compute: usize,
+        memory: usize,
+    },
+    /// Holds the replies to `holder`, and closes the connections of `sender` to `memory`.
+    Reset {
+        holder: usize,
+        sender: usize,
+        memory: usize,
+    },
+}
+
+/// Returns scenarios in which a write fails while it is on its way to the holder of its leaf.
+fn generate_late_write_round(rng: &mut Rng) -> Vec<(Vec<Fault>, Duration)> {
+    let (sender, memory) = (rng.usize(..COMPUTE_SERVER_COUNT), rng.usize(..MEMORY_SERVER_COUNT));
+    let holder = (sender + rng.usize(1..COMPUTE_SERVER_COUNT)) % COMPUTE_SERVER_COUNT;
+    vec![
+        (vec![Fault::Compute(sender, Action::Cut(Some(Direction::Requests)))], WITHIN_LEASE),
+        (vec![Fault::Reset { holder, sender, memory }], WITHIN_SESSION),
+    ]
 }
 
 /// Returns one round of scenarios: lists of overlapping faults, each with its duration. No scenario
@@ -77,6 +103,7 @@ fn generate_round(rng: &mut Rng) -> Vec<(Vec<Fault>, Duration)> {
         BEYOND_WRITE_TIMEOUT,
     ));
     round.push((vec![Fault::Memory(memory, Action::Kill)], Duration::ZERO));
+    round.extend(generate_late_write_round(rng));
     rng.shuffle(&mut round);
     round
 }
@@ -90,18 +117,22 @@ pub struct Injector<'a> {
 }
 
 impl Injector<'_> {
-    /// Injects faults for `duration`, and waits for redundancy after each scenario.
-    pub fn inject_faults(&mut self, seed: u64, duration: Duration) -> Result<()> {
-        let (start, mut rng) = (Instant::now(), Rng::with_seed(seed));
+    /// Injects faults for the duration of the workload, and waits for redundancy after each scenario.
+    pub fn inject_faults(&mut self, options: &Options) -> Result<()> {
+        let (start, mut rng) = (Instant::now(), Rng::with_seed(options.workload.seed));
         let (clock, mut round) = (self.recorder.clock, Vec::new());
         loop {
             thread::sleep(FAULT_GAP);
             self.cluster.wait_until_redundant()?;
-            if start.elapsed() >= duration {
+            if start.elapsed() >= options.workload.duration {
                 return Ok(());
             }
             if round.is_empty() {
-                round = generate_round(&mut rng);
+                round = if options.late_writes {
+                    generate_late_write_round(&mut rng)
+                } else {
+                    generate_round(&mut rng)
+                };
             }
             let (faults, fault_duration) = round.remove(0);
             let mut dump = None;
@@ -154,10 +185,15 @@ impl Injector<'_> {
             Fault::Compute(index, Action::Cut(direction)) => (Some(index), None, direction),
             Fault::Memory(index, Action::Cut(direction)) => (None, Some(index), direction),
             Fault::Link { compute, memory } => (Some(compute), Some(memory), None),
+            Fault::Reset { holder, .. } => (Some(holder), None, Some(Direction::Replies)),
         };
         let compute_pid = compute.map(|index| compute_nodes[index].get_pid());
         network
             .update_routes(|routes| routes.cuts.push(Cut { compute_pid, memory_index, direction }));
+        if let Fault::Reset { sender, memory, .. } = fault {
+            thread::sleep(RESET_DELAY);
+            network.reset_connections(compute_nodes[sender].get_pid(), memory);
+        }
         Ok(())
     }
 

@@ -36,6 +36,9 @@ pub struct Options {
     /// Make the memory servers tear reads.
     #[arg(long)]
     pub torn_reads: bool,
+    /// Inject only the faults after which a write that has failed can reach its leaf late.
+    #[arg(long)]
+    pub late_writes: bool,
     /// The binary to audit [default: `farleaf` in the directory of this program].
     #[arg(long)]
     pub farleaf: Option<PathBuf>,
@@ -60,8 +63,7 @@ pub fn run_audit(options: &Options, directory: &Path) -> Result<(History, Report
         compute_faults: Vec::new(),
         dumps: Vec::new(),
     };
-    let (mut history, result) = recorder
-        .record_during(|| injector.inject_faults(options.workload.seed, options.workload.duration));
+    let (mut history, result) = recorder.record_during(|| injector.inject_faults(options));
     history.compute_faults = injector.compute_faults;
     history.operations.extend(injector.dumps);
     history.read_back_index = history.operations.len();

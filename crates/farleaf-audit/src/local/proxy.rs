@@ -5,7 +5,7 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, Weak};
 use std::thread;
 
 use anyhow::Result;
@@ -39,6 +39,8 @@ pub struct Routes {
 pub struct Network {
     routes: Mutex<Routes>,
     routes_changed: Condvar,
+    /// The client side of each connection.
+    clients: Mutex<Vec<(Link, Weak<TcpStream>)>>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,15 +64,29 @@ impl Network {
             for client in listener.incoming().flatten() {
                 let network = Arc::clone(&network);
                 // An error closes the connection, as a dead memory server would.
-                thread::spawn(move || network.forward_connection(&client, memory_index));
+                thread::spawn(move || network.forward_connection(&Arc::new(client), memory_index));
             }
         });
         Ok(address)
     }
 
-    fn forward_connection(&self, client: &TcpStream, memory_index: usize) -> Result<()> {
+    /// Closes the connections of one compute server to one memory server. New ones work.
+    pub fn reset_connections(&self, compute_pid: u32, memory_index: usize) {
+        for (link, client) in self.clients.lock().unwrap().iter() {
+            if (link.compute_pid, link.memory_index) == (Some(compute_pid), memory_index) {
+                // The peer may have closed the socket already.
+                _ = client.upgrade().map(|client| client.shutdown(Shutdown::Both));
+            }
+        }
+    }
+
+    fn forward_connection(&self, client: &Arc<TcpStream>, memory_index: usize) -> Result<()> {
         let pids = self.routes.lock().unwrap().compute_pids.clone();
         let link = Link { compute_pid: find_peer_pid(client, &pids)?, memory_index };
+        let mut clients = self.clients.lock().unwrap();
+        clients.retain(|(_, client)| client.strong_count() > 0);
+        clients.push((link, Arc::downgrade(client)));
+        drop(clients);
         self.wait_until_open(link, Direction::Requests);
         let Some(address) = self.routes.lock().unwrap().memory_addresses[memory_index].clone()
         else {
