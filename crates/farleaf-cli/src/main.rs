@@ -6,6 +6,7 @@ mod commands;
 mod encoding;
 mod logging;
 mod output;
+mod output_queue;
 mod pool;
 mod secrets;
 mod signals;
@@ -18,6 +19,7 @@ use clap::Parser;
 use crate::arguments::UsageError;
 use crate::commands::Command;
 use crate::logging::LogArguments;
+use crate::output_queue::STANDARD_ERROR;
 
 /// A replicated, ordered key index on passive memory servers.
 #[derive(Debug, Parser)]
@@ -33,15 +35,17 @@ fn main() -> ExitCode {
     allocator::keep_huge_pages();
     let Arguments { command, log } = Arguments::parse();
     log.install_subscriber(command.get_default_log_level());
-    match command.run() {
+    let exit_code = match command.run() {
         Ok(exit_code) => exit_code,
         // The reader of standard output, such as `head`, has all that it asked for.
         Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            STANDARD_ERROR.push_line(format_args!("error: {error:#}"));
             if error.is::<UsageError>() { ExitCode::from(2) } else { ExitCode::FAILURE }
         }
-    }
+    };
+    STANDARD_ERROR.wait_until_written();
+    exit_code
 }
 
 fn is_broken_pipe(error: &anyhow::Error) -> bool {

@@ -2,11 +2,14 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Args;
 use serde::Serialize;
+
+use crate::output_queue::STANDARD_OUTPUT;
 
 #[derive(Debug, Args)]
 pub(crate) struct OutputArguments {
@@ -35,4 +38,12 @@ impl OutputArguments {
 /// Unlike `println!`, returns an error if standard output is closed.
 pub(crate) fn print_line(text: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Prints the addresses of a server, without blocking or failing.
+pub(crate) fn announce_addresses(address: SocketAddr, metrics_address: Option<SocketAddr>) {
+    STANDARD_OUTPUT.push_line(format_args!("listening on {address}"));
+    if let Some(address) = metrics_address {
+        STANDARD_OUTPUT.push_line(format_args!("metrics on {address}"));
+    }
 }

@@ -1,15 +1,28 @@
-//! The signals that ask a server to stop.
+//! The signals that ask a server to stop, and those that must not stop it.
 
 use std::io;
 
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGTTOU, SIGUSR1, SIGUSR2, SIGXFSZ};
 use signal_hook::iterator::Signals;
+
+/// By default each of these ends or suspends a process, and one cause sends it to many servers: a
+/// closed terminal, log rotation, a log write to a terminal from the background, and a log file at
+/// the file size limit.
+const IGNORED_SIGNALS: [i32; 5] = [SIGHUP, SIGUSR1, SIGUSR2, SIGTTOU, SIGXFSZ];
 
 /// While this value exists, `SIGINT` and `SIGTERM` are queued and do not end the process.
 pub(crate) struct StopSignals(Signals);
 
 impl StopSignals {
+    /// Also ignores [`IGNORED_SIGNALS`] for the rest of the process.
     pub(crate) fn register() -> io::Result<Self> {
+        for signal in IGNORED_SIGNALS {
+            #[expect(unsafe_code, reason = "a handler for SIGTTOU would repeat the write forever")]
+            // SAFETY: `SIG_IGN` runs no code, and no library of this process handles these signals.
+            unsafe {
+                libc::signal(signal, libc::SIG_IGN)
+            };
+        }
         Signals::new([SIGINT, SIGTERM]).map(Self)
     }
 

@@ -8,7 +8,7 @@ use clap::Args;
 use farleaf_memory::{Server, ServerOptions};
 
 use crate::arguments::{parse_address, parse_capacity, parse_duration};
-use crate::output::print_line;
+use crate::output::announce_addresses;
 use crate::secrets::TokenArguments;
 use crate::signals::StopSignals;
 
@@ -49,7 +49,7 @@ impl Arguments {
             ..defaults
         })?;
         let mut signals = StopSignals::register()?;
-        print_line(format!("listening on {}", server.get_address()))?;
+        announce_addresses(server.get_address(), None);
         signals.wait_for_signal();
         Ok(())
     }

@@ -9,7 +9,7 @@ use clap::Args;
 use farleaf_resp::{PASSWORD_VARIABLE, Server, ServerOptions};
 
 use crate::arguments::{parse_address, parse_size};
-use crate::output::print_line;
+use crate::output::announce_addresses;
 use crate::pool::PoolArguments;
 use crate::secrets::read_secret;
 use crate::signals::StopSignals;
@@ -56,9 +56,7 @@ impl Arguments {
             max_connections: self.max_connections.map_or(defaults.max_connections, usize::from),
             ..defaults
         })?;
-        let mut lines = format!("listening on {}", server.get_address());
-        lines.extend(server.get_metrics_address().map(|address| format!("\nmetrics on {address}")));
-        print_line(lines)?;
+        announce_addresses(server.get_address(), server.get_metrics_address());
         signals.wait_for_signal();
         server.shutdown();
         Ok(())

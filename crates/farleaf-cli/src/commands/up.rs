@@ -9,7 +9,7 @@ use farleaf::{MEMORY_VARIABLE, Options, TOKEN_VARIABLE, admin};
 use farleaf_launcher::{Launcher, MemorySettings, Node, list_addresses};
 
 use crate::arguments::{UsageError, parse_capacity};
-use crate::output::print_line;
+use crate::output_queue::STANDARD_OUTPUT;
 use crate::secrets::TokenArguments;
 use crate::signals::StopSignals;
 
@@ -58,7 +58,7 @@ impl Arguments {
         )?;
 
         let mut signals = StopSignals::register()?;
-        print_line(describe_cluster(&memory_nodes, &compute_nodes))?;
+        STANDARD_OUTPUT.push_line(describe_cluster(&memory_nodes, &compute_nodes));
         signals.wait_for_signal();
         // The RESP servers need the memory servers to finish their operations.
         compute_nodes.iter_mut().for_each(|node| node.terminate());

@@ -7,3 +7,4 @@ mod launchers;
 mod maintenance;
 mod refusals;
 mod support;
+mod survival;

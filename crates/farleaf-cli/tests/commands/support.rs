@@ -72,6 +72,14 @@ pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
     }
 }
 
+/// Returns the first of `count` consecutive free loopback ports. They are below the ephemeral range,
+/// so no outgoing connection takes one before the server listens or while it restarts.
+pub fn find_free_ports(count: u16) -> u16 {
+    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut candidates = std::iter::repeat_with(|| fastrand::u16(10_000..32_000));
+    candidates.find(|&first| (first..first + count).all(is_free)).unwrap()
+}
+
 /// Runs `run_step` repeatedly on each of `thread_count` threads, for as long as `action` runs.
 pub fn run_with_load<T>(
     thread_count: usize,
