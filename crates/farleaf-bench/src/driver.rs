@@ -8,7 +8,9 @@ mod pipeline;
 mod resp;
 mod valkey;
 
-use std::time::Duration;
+use std::future::poll_fn;
+use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use farleaf::{Completion, Options, Request, WriteMode};
@@ -24,6 +26,8 @@ pub(crate) use valkey::read_valkey_info;
 pub(crate) const SERVED_COUNTER: &str = "delegated_served";
 /// The counters of uncommon events start with this.
 pub(crate) const EVENT_PREFIX: &str = "event:";
+/// The counters of wire bytes and of verbs by purpose start with these.
+pub(crate) const PURPOSE_PREFIXES: [&str; 2] = ["purpose_bytes:", "purpose_verbs:"];
 
 /// A connection that the calling thread drives.
 pub(crate) trait Driver {
@@ -32,6 +36,16 @@ pub(crate) trait Driver {
 
     /// Sends, waits for at most `timeout`, and receives.
     fn poll(&mut self, timeout: Duration) -> Result<()>;
+
+    /// A driver in virtual time cannot block, so its `poll` only starts the wait that this ends.
+    fn poll_turn_end(&mut self, _context: &mut Context<'_>) -> Poll<()> {
+        Poll::Ready(())
+    }
+
+    /// Returns the time of a simulator, or `None` if the driver runs in real time.
+    fn get_virtual_time(&self) -> Option<SystemTime> {
+        None
+    }
 
     /// Returns a request whose reply arrived before the last `poll` returned.
     fn pop_completion(&mut self) -> Option<Completion>;
@@ -45,6 +59,15 @@ pub(crate) trait Driver {
     fn get_counters(&self) -> Counters;
 
     fn close(self: Box<Self>) {}
+}
+
+impl dyn Driver + '_ {
+    /// Runs [`Driver::poll`] to its end. It is pending only in virtual time.
+    pub(crate) async fn run_turn(&mut self, timeout: Duration) -> Result<()> {
+        self.poll(timeout)?;
+        poll_fn(|context| self.poll_turn_end(context)).await;
+        Ok(())
+    }
 }
 
 /// How a compute server joins a pool.

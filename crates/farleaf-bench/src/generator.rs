@@ -11,6 +11,7 @@ mod tests;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use crate::driver::Driver;
@@ -72,13 +73,23 @@ impl Generator {
         })
     }
 
+    /// Runs `command` with a driver that blocks.
     pub(crate) fn execute(&mut self, command: Command) -> Result<Record> {
+        self.run_command(command).now_or_never().expect("the driver blocks")
+    }
+
+    /// Returns the event time before which all writes are complete.
+    pub(crate) fn get_event_time(&self) -> f64 {
+        self.time
+    }
+
+    pub(crate) async fn run_command(&mut self, command: Command) -> Result<Record> {
         match command {
-            Command::Inspect => self.inspect_depots(),
-            Command::Clear => self.trim_depots(f64::INFINITY),
-            Command::Load => self.load_entries(),
+            Command::Inspect => self.inspect_depots().await,
+            Command::Clear => self.trim_depots(f64::INFINITY).await,
+            Command::Load => self.load_entries().await,
             Command::Run(step) => {
-                let record = step::run_step(self, &step)?;
+                let record = step::run_step(self, &step).await?;
                 self.finish_step(&step);
                 Ok(record)
             }
@@ -93,9 +104,9 @@ impl Generator {
                     required_before: cutoff,
                     settled_before: self.time,
                 };
-                self.trim_depots(cutoff)
+                self.trim_depots(cutoff).await
             }
-            Command::Verify => self.verify_depots(),
+            Command::Verify => self.verify_depots().await,
         }
     }
 

@@ -28,6 +28,7 @@ pub mod recovery;
 mod report;
 mod scenario;
 mod search;
+pub mod simulation;
 pub mod units;
 mod view;
 mod wheel;

@@ -11,7 +11,7 @@ use anyhow::Result;
 use farleaf::admin::CheckReport;
 use serde::{Deserialize, Serialize};
 
-use crate::driver::EVENT_PREFIX;
+use crate::driver::{EVENT_PREFIX, PURPOSE_PREFIXES};
 use crate::pace::{Pace, Step};
 use crate::plan::Plan;
 use crate::record::{KindRecord, Record};
@@ -87,6 +87,8 @@ pub(crate) struct StepReport {
     wire_bytes_per_op: f64,
     frames_per_op: f64,
     verbs_per_op: f64,
+    wire_bytes_by_purpose: BTreeMap<String, f64>,
+    verbs_by_purpose: BTreeMap<String, f64>,
     splits_per_second: f64,
     cpu_seconds: f64,
     cpu_seconds_by_role: CpuSeconds,
@@ -108,6 +110,12 @@ pub(crate) struct ServerSamples {
     pub(crate) cpu_seconds: CpuSeconds,
     /// The used bytes of the pool at the end of each second, if they were read.
     pub(crate) used_bytes: Vec<Option<u64>>,
+}
+
+/// Removes the `counters` whose names start with `prefix`, and returns them without the prefix.
+fn extract_counters(counters: &mut BTreeMap<String, u64>, prefix: &str) -> BTreeMap<String, u64> {
+    let extracted = counters.extract_if(.., |name, _| name.starts_with(prefix));
+    extracted.map(|(name, count)| (name[prefix.len()..].to_owned(), count)).collect()
 }
 
 fn convert_to_ms(microseconds: u64) -> f64 {
@@ -202,13 +210,13 @@ impl Report {
         let get_latency =
             |quantile| map_kinds(&|kind| convert_to_ms(kind.latency_us.get_quantile(quantile)));
         let get_counter = |name: &str| record.counters.get(name).copied().unwrap_or(0) as f64;
-        let (mut counters, mut events) = (BTreeMap::new(), BTreeMap::new());
-        for (name, &count) in record.counters.iter().filter(|(_, count)| **count > 0) {
-            match name.strip_prefix(EVENT_PREFIX) {
-                Some(name) => events.insert(name.to_owned(), count),
-                None => counters.insert(name.clone(), count),
-            };
-        }
+        let mut counters = record.counters.clone();
+        let [wire_bytes_by_purpose, verbs_by_purpose] = PURPOSE_PREFIXES.map(|prefix| {
+            let totals = extract_counters(&mut counters, prefix).into_iter();
+            totals.map(|(purpose, total)| (purpose, total as f64 / operation_count)).collect()
+        });
+        counters.retain(|_, count| *count > 0);
+        let events = extract_counters(&mut counters, EVENT_PREFIX);
         let mut cpu_seconds_by_role = servers.cpu_seconds.clone();
         cpu_seconds_by_role.insert("generator", record.cpu_seconds);
         let cpu_seconds: f64 = cpu_seconds_by_role.values().sum();
@@ -241,6 +249,8 @@ impl Report {
                 / operation_count,
             frames_per_op: get_counter("frame_count") / operation_count,
             verbs_per_op: get_counter("verb_count") / operation_count,
+            wire_bytes_by_purpose,
+            verbs_by_purpose,
             splits_per_second: get_counter("splits") / record.elapsed_seconds,
             cpu_seconds,
             cpu_seconds_by_role,

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::fmt;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -74,6 +75,13 @@ impl Purpose {
     #[inline]
     pub(crate) fn get_current() -> Self {
         CURRENT_PURPOSE.get()
+    }
+}
+
+/// Prints the name in snake case, as in reports.
+impl fmt::Display for Purpose {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
     }
 }
 

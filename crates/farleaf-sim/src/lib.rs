@@ -8,33 +8,40 @@
 //! | [`Network`] | Hosts, memory servers, faults, and a check of fencing on every verb |
 //! | [`Cluster`] | A formatted pool, workers, and checks of their history and of the pool |
 //! | [`Load`] | Random requests |
-//! | [`ParcelLoad`] | An open loop of millions of requests, without a history |
+//! | [`WorkloadRunner`] | The open loop and the answer checks of `farleaf bench`, with the cost of each step |
+//! | [`run_benchmark`] | The reference networks |
 //! | [`run_seed`] | A random shape and random faults |
 //! | [`Campaign`] | Many seeds on many threads |
 //!
 //! A broken promise is a panic, as is any failed assertion in the production code.
 
+mod benchmark;
 mod campaign;
 mod cluster;
+mod cost;
 mod fault;
 mod health;
 mod load;
 mod network;
-mod parcels;
 mod plan;
 pub mod requests;
 mod run;
+mod runner;
 mod scale;
 mod workload;
 
+pub use benchmark::{BenchmarkOptions, BenchmarkReport, NetworkProfile, run_benchmark};
 pub use campaign::{Campaign, Failure, Summary};
 pub use cluster::{Cluster, ClusterOptions, OutcomeCounts};
+pub use cost::{Counters, StepCost};
+pub use farleaf_bench::simulation::FleetOptions;
 pub use health::LOCK_RECOVERY_TIME;
 pub use load::Load;
 pub use network::{
-    Crash, Cut, Direction, HostId, LinkSpeed, LockWord, Network, NetworkOptions, ServerId,
+    Crash, Cut, Direction, HostId, LinkSpeed, LinkVariation, LockWord, Network, NetworkOptions,
+    ServerId,
 };
-pub use parcels::{ParcelCounts, ParcelLoad, ParcelShape};
 pub use run::{RunReport, run_seed};
+pub use runner::WorkloadRunner;
 pub use scale::{PhaseCost, run_at_scale};
 pub use workload::{KeyOrder, Workload, WorkloadShape};

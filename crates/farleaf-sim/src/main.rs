@@ -1,12 +1,16 @@
-//! Runs a range of simulator seeds, or replays one.
+//! Runs a range of simulator seeds, replays one, or measures the cost of a workload.
 
 use std::num::NonZero;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use clap::Parser;
+use clap::{Args, Parser};
+use farleaf_bench::units::{parse_count, parse_duration};
 use farleaf_fabric::SeededBug;
-use farleaf_sim::{Campaign, run_at_scale};
+use farleaf_sim::{BenchmarkOptions, Campaign, NetworkProfile, run_at_scale, run_benchmark};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs Farleaf on a simulated network under random faults, and checks its promises.
 #[derive(Parser)]
@@ -32,6 +36,59 @@ struct Arguments {
     /// Log faults and recoveries (info), requests too (debug), or every verb too (trace).
     #[arg(long, value_name = "LEVEL")]
     log: Option<tracing::Level>,
+    /// Instead of seeds, run this workload file or built-in workload, and print its cost.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["scale", "count"])]
+    workload: Option<String>,
+    #[command(flatten)]
+    benchmark: BenchmarkArguments,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Options of --workload, whose defaults depend on --network")]
+#[group(requires = "workload")]
+struct BenchmarkArguments {
+    /// The reference setup [default: fast].
+    #[arg(long, ignore_case = true)]
+    network: Option<NetworkProfile>,
+    /// The number of compute servers.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=1300))]
+    workers: Option<u64>,
+    /// The number of memory servers.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..))]
+    memory_servers: Option<u8>,
+    /// Operations per second.
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    rate: Option<u64>,
+    /// The virtual time before the measurement.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    warmup: Option<Duration>,
+    /// The virtual time of the measurement.
+    #[arg(long, value_parser = parse_duration)]
+    duration: Option<Duration>,
+    /// The entries that are loaded first.
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    entries: Option<u64>,
+    /// Replace a key of the workload, such as depot_count=16. It may be repeated.
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Kill a memory server when the measurement starts.
+    #[arg(long)]
+    lose_server: bool,
+}
+
+impl BenchmarkArguments {
+    fn create_options(self, workload: &str) -> BenchmarkOptions {
+        let network = self.network.unwrap_or(NetworkProfile::Fast);
+        let mut options = BenchmarkOptions::new(workload, network);
+        options.fleet.overrides = self.set;
+        options.fleet.worker_count = self.workers.unwrap_or(options.fleet.worker_count);
+        options.fleet.entry_count = self.entries.unwrap_or(options.fleet.entry_count);
+        options.server_count = self.memory_servers.map_or(options.server_count, usize::from);
+        options.rate = self.rate.map_or(options.rate, |rate| rate as f64);
+        options.warmup = self.warmup.unwrap_or(options.warmup);
+        options.duration = self.duration.unwrap_or(options.duration);
+        BenchmarkOptions { loses_server: self.lose_server, ..options }
+    }
 }
 
 fn main() -> ExitCode {
@@ -39,6 +96,17 @@ fn main() -> ExitCode {
     if let Some(level) = arguments.log {
         let format = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
         format.with_max_level(level).init();
+    }
+    let seeded_bug = arguments.bug.map(|name| SeededBug(name.leak()));
+    if let Some(workload) = &arguments.workload {
+        let options = arguments.benchmark.create_options(workload);
+        let result =
+            run_benchmark(&BenchmarkOptions { seed: arguments.seed, seeded_bug, ..options });
+        match &result {
+            Ok(report) => print!("{report}"),
+            Err(error) => eprintln!("error: {error:#}"),
+        }
+        return ExitCode::from(u8::from(result.is_err()));
     }
     if let Some(worker_count) = arguments.scale {
         for round_trip in [Duration::from_micros(2), Duration::from_millis(5)] {
@@ -54,7 +122,7 @@ fn main() -> ExitCode {
         seeds: arguments.seed..arguments.seed.saturating_add(arguments.count),
         thread_count: thread_count.map_or(1, NonZero::get),
         max_failures: arguments.max_failures,
-        seeded_bug: arguments.bug.map(|name| SeededBug(name.leak())),
+        seeded_bug,
     };
     let summary = campaign.run();
     println!("{summary}");

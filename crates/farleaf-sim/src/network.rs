@@ -4,6 +4,7 @@ mod clock;
 mod faults;
 mod fencing;
 mod host;
+mod link_speed;
 mod server;
 
 use std::cell::Cell;
@@ -21,6 +22,7 @@ pub use self::faults::{Crash, Cut, Direction};
 use self::fencing::FencingMonitor;
 pub use self::fencing::LockWord;
 use self::host::Host;
+pub use self::link_speed::{LinkSpeed, LinkVariation};
 use self::server::Server;
 
 /// [`Network::run_task`] fails after this much virtual time.
@@ -44,15 +46,6 @@ impl ServerId {
     pub fn from_address(address: &str) -> Option<Self> {
         address.strip_prefix("memory-")?.parse().ok().map(Self)
     }
-}
-
-/// The speed of the link of a server. The messages of both directions queue for it in order.
-#[derive(Clone, Copy, Debug)]
-pub struct LinkSpeed {
-    /// The time that a message takes, whatever its length.
-    pub message_time: Duration,
-    /// The rate at which its bytes pass.
-    pub bytes_per_second: u64,
 }
 
 /// The timing of a [`Network`] and the size of its servers. The default has no randomness.
@@ -148,6 +141,8 @@ pub struct Network {
     servers: Vec<Server>,
     pipes: Slab<Pipe>,
     cuts: Vec<Cut>,
+    /// With the time at which it was set.
+    link_variation: Option<(LinkVariation, Timestamp)>,
     fencing: FencingMonitor,
     fingerprint: u64,
 }
@@ -165,6 +160,7 @@ impl Network {
             servers: Vec::new(),
             pipes: Slab::new(),
             cuts: Vec::new(),
+            link_variation: None,
             fencing: FencingMonitor::default(),
             fingerprint: 0,
         };

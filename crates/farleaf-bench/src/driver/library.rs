@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use farleaf::{Completion, ConnectError, Metrics, Options, Request, Worker};
 
-use super::{Driver, EVENT_PREFIX};
+use super::{Driver, EVENT_PREFIX, PURPOSE_PREFIXES};
 use crate::record::Counters;
 
 /// Hundreds of processes may start together on a few cores.
@@ -29,6 +29,10 @@ pub(super) fn list_counters(metrics: &Metrics) -> Counters {
     counters.append(&mut convert(serde_json::to_value(metrics.traffic)));
     let events = metrics.event_counts.iter();
     counters.extend(events.map(|(name, count)| (format!("{EVENT_PREFIX}{name}"), *count)));
+    for (purpose, traffic) in &metrics.traffic_by_purpose {
+        let names = PURPOSE_PREFIXES.map(|prefix| format!("{prefix}{purpose}"));
+        counters.extend(names.into_iter().zip([traffic.wire_bytes, traffic.verb_count]));
+    }
     counters
 }
 

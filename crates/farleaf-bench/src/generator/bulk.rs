@@ -81,7 +81,10 @@ trait Lane {
     fn handle_response(&mut self, response: Response, record: &mut Record) -> Result<()>;
 }
 
-fn run_lanes<L: Lane>(driver: &mut dyn Driver, lanes: impl Iterator<Item = L>) -> Result<Record> {
+async fn run_lanes<L: Lane>(
+    driver: &mut dyn Driver,
+    lanes: impl Iterator<Item = L>,
+) -> Result<Record> {
     let (start, mut record) = (Instant::now(), Record::default());
     let mut lanes: Vec<_> = lanes.map(|lane| (lane, 0)).collect();
     let mut ready: Vec<_> = (0..lanes.len()).collect();
@@ -97,7 +100,7 @@ fn run_lanes<L: Lane>(driver: &mut dyn Driver, lanes: impl Iterator<Item = L>) -
             record.elapsed_seconds = start.elapsed().as_secs_f64();
             return Ok(record);
         }
-        driver.poll(POLL_TIMEOUT)?;
+        driver.run_turn(POLL_TIMEOUT).await?;
         while let Some(completion) = driver.pop_completion() {
             let (lane, failure_count) = &mut lanes[completion.tag as usize];
             match completion.result {
@@ -215,7 +218,7 @@ impl Generator {
         Layout::new(self.scenario.list_extents(self.trim.permitted_before..self.time))
     }
 
-    pub(super) fn load_entries(&mut self) -> Result<Record> {
+    pub(super) async fn load_entries(&mut self) -> Result<Record> {
         let (layout, scenario, time) = (&self.create_layout(), &*self.scenario, self.time);
         let create_lane = |positions| LoadLane {
             scenario,
@@ -226,25 +229,27 @@ impl Generator {
             chunk_length: 0,
         };
         run_lanes(&mut *self.driver, layout.list_lanes(self.own_writes.share).map(create_lane))
+            .await
     }
 
-    pub(super) fn inspect_depots(&mut self) -> Result<Record> {
-        self.scan_depots(-DISTANT_TIME..DISTANT_TIME, TrimBounds::NONE)
+    pub(super) async fn inspect_depots(&mut self) -> Result<Record> {
+        self.scan_depots(-DISTANT_TIME..DISTANT_TIME, TrimBounds::NONE).await
     }
 
-    pub(super) fn verify_depots(&mut self) -> Result<Record> {
-        self.scan_depots(self.time..self.time, self.trim)
+    pub(super) async fn verify_depots(&mut self) -> Result<Record> {
+        self.scan_depots(self.time..self.time, self.trim).await
     }
 
     /// Scans every depot. The writes before `times` are required, and those within it permitted.
-    fn scan_depots(&mut self, times: Range<f64>, trim: TrimBounds) -> Result<Record> {
+    async fn scan_depots(&mut self, times: Range<f64>, trim: TrimBounds) -> Result<Record> {
         let (layout, scenario) = (&self.create_layout(), &*self.scenario);
         let view = &View::for_quiet_index(times, trim, &self.own_writes);
         let create_lane = |positions| ScanLane { scenario, layout, view, positions, current: None };
         run_lanes(&mut *self.driver, layout.list_lanes(self.own_writes.share).map(create_lane))
+            .await
     }
 
-    pub(super) fn trim_depots(&mut self, cutoff: f64) -> Result<Record> {
+    pub(super) async fn trim_depots(&mut self, cutoff: f64) -> Result<Record> {
         let (layout, share) = (self.create_layout(), self.own_writes.share);
         let scenario = &*self.scenario;
         let create_lane = |lane: u64| {
@@ -252,6 +257,6 @@ impl Generator {
             let extents = extents.step_by((LANE_COUNT * share.count) as usize);
             TrimLane { scenario, cutoff, depots: extents.map(|extent| extent.depot).collect() }
         };
-        run_lanes(&mut *self.driver, (0..LANE_COUNT).map(create_lane))
+        run_lanes(&mut *self.driver, (0..LANE_COUNT).map(create_lane)).await
     }
 }

@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use super::Generator;
 use super::request::{check_response, create_request};
 use super::table::Table;
-use crate::driver::SERVED_COUNTER;
+use crate::driver::{Driver, SERVED_COUNTER};
 use crate::pace::{Pace, Step, StepClock};
 use crate::record::{Counters, Record, SecondRecord};
 use crate::scenario::{Kind, Operation, Scan, WriteId};
@@ -89,17 +89,21 @@ struct StepRunner<'a> {
 }
 
 /// Runs `step` until all of its operations have finished.
-pub(super) fn run_step(generator: &mut Generator, step: &Step) -> Result<Record> {
+pub(super) async fn run_step(generator: &mut Generator, step: &Step) -> Result<Record> {
     let (warmup, length) = (step.warmup.as_secs_f64(), step.get_length().as_secs_f64());
     let batch_interval = generator.plan.batch_interval.as_secs_f64();
     let mut runner = StepRunner::new(generator, step);
     let clock = StepClock::new(step.wall_start);
-    while clock.get_seconds() < 0.0 {
-        runner.generator.driver.poll(get_poll_timeout(-clock.get_seconds()))?;
+    let get_seconds = |driver: &dyn Driver| match driver.get_virtual_time() {
+        Some(time) => time.duration_since(step.wall_start).unwrap_or_default().as_secs_f64(),
+        None => clock.get_seconds(),
+    };
+    while let seconds @ ..0.0 = get_seconds(&*runner.generator.driver) {
+        runner.generator.driver.run_turn(get_poll_timeout(-seconds)).await?;
     }
     let mut baseline = None;
     loop {
-        runner.advance_clock(clock.get_seconds());
+        runner.advance_clock(get_seconds(&*runner.generator.driver));
         if runner.now >= warmup && baseline.is_none() {
             runner.is_timed = true;
             baseline = Some((runner.generator.driver.get_counters(), get_process_cpu_seconds()));
@@ -111,7 +115,7 @@ pub(super) fn run_step(generator: &mut Generator, step: &Step) -> Result<Record>
             break;
         }
         let timeout = runner.get_idle_seconds(batch_interval);
-        runner.generator.driver.poll(get_poll_timeout(timeout))?;
+        runner.generator.driver.run_turn(get_poll_timeout(timeout)).await?;
     }
     let (initial_counters, initial_cpu_seconds) = baseline.expect("the warm-up is over");
     let mut record = runner.record;

@@ -21,7 +21,7 @@ pub(super) struct Server {
     pub(super) clock: Clock,
     pub(super) is_paused: bool,
     /// When the messages that are queued for its link will have passed.
-    link_free_at: Timestamp,
+    pub(super) link_free_at: Timestamp,
 }
 
 impl Network {
@@ -53,16 +53,6 @@ impl Network {
 
     pub(super) fn get_server_time(&self, server: ServerId) -> Timestamp {
         self.servers[server.0].clock.get_local_time(self.now)
-    }
-
-    /// Queues a message for the link of `server`, and returns when it will have passed.
-    pub(super) fn occupy_link(&mut self, server: ServerId, byte_count: usize) -> Timestamp {
-        let Some(speed) = self.options.server_link else { return self.now };
-        let byte_time =
-            Duration::from_nanos(byte_count as u64 * 1_000_000_000 / speed.bytes_per_second);
-        let free_at = &mut self.servers[server.0].link_free_at;
-        *free_at = self.now.max(*free_at) + speed.message_time + byte_time;
-        *free_at
     }
 
     pub(super) fn serve_pipe(&mut self, index: usize) {

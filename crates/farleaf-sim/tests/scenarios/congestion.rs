@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, ClusterOptions, HostId, LinkSpeed, ParcelLoad, ParcelShape};
+use farleaf_sim::{
+    Cluster, ClusterOptions, Counters, FleetOptions, HostId, LinkSpeed, StepCost, WorkloadRunner,
+};
 use farleaf_tree::Request;
 use fastrand::Rng;
 
@@ -34,31 +36,40 @@ fn an_overload_of_the_links_levels_off_and_ends_no_session() {
     let mut options = create_distant_options(None);
     options.engine.preload_cache = true;
     let mut cluster = Cluster::new(1, options);
-    let shape = ParcelShape {
-        worker_count: 24,
-        depot_count: 16,
+    let fleet = FleetOptions {
+        workload: "parcel-mix".to_owned(),
+        // Event time equals virtual time at the usual rate.
+        overrides: vec!["depot_count = 16".to_owned(), "event_rate = 7500".to_owned()],
         // Each depot then has a parent of its own.
-        initial_count: 1_000_000,
+        entry_count: 1_000_000,
+        worker_count: 24,
         max_outstanding: 4096,
+        write_timeout: SECOND,
+        batch_interval: 4 * MILLISECOND,
     };
-    let load = ParcelLoad::start(&mut cluster, shape);
-    load.run_for(&mut cluster, 0.0, SECOND);
+    WorkloadRunner::load_history(&mut cluster, &fleet).unwrap();
+    let runner = WorkloadRunner::start_workers(&mut cluster, &fleet).unwrap();
+    cluster.run_for(SECOND);
     limit_links(&mut cluster, 12_000_000);
-    load.run_for(&mut cluster, USUAL_RATE, 2 * SECOND);
+    let mut run_step = |rate, timing| runner.run_step(&mut cluster, rate, timing, |_| {}).unwrap();
+    run_step(USUAL_RATE, [Duration::ZERO, 2 * SECOND]);
 
     // This is about 1.6 times what the links can carry.
-    let overload = load.run_for(&mut cluster, 3.0 * USUAL_RATE, 10 * SECOND);
+    let overload = run_step(3.0 * USUAL_RATE, [Duration::ZERO, 10 * SECOND]);
 
-    assert!(overload.completed_count as f64 > 10.0 * 1.4 * USUAL_RATE, "{overload:?}");
-    assert!(overload.failed_count * 80 < overload.completed_count, "{overload:?}");
-    assert!(overload.commit_count * 8 < overload.insert_count, "{overload:?}");
+    let Counters { operation_count, statistics, .. } = &overload.counters;
+    assert!(overload.get_throughput() > 1.4 * USUAL_RATE, "{overload}");
+    assert!(overload.summary.failed_count * 80 < *operation_count, "{overload}");
+    assert!(statistics["commits"] * 8 < operation_count * 3 / 10, "{overload}");
+    let get_max_latency = |step: &StepCost| {
+        step.summary.operations.values().map(|summary| summary.latencies[3]).max().unwrap()
+    };
+    assert!(get_max_latency(&overload) < 40 * SECOND, "the backlog lasts too long: {overload}");
 
-    let is_drained = |_| load.run_for(&mut cluster, 0.0, 2 * SECOND).completed_count == 0;
-    assert!((0..20).any(is_drained), "the backlog does not end");
-    load.run_for(&mut cluster, USUAL_RATE, 3 * SECOND);
-    let recovered = load.run_for(&mut cluster, USUAL_RATE, 2 * SECOND);
+    let recovered = run_step(USUAL_RATE, [3 * SECOND, 2 * SECOND]);
 
-    assert!(recovered.max_latency < SECOND && recovered.failed_count == 0, "{recovered:?}");
+    assert!(get_max_latency(&recovered) < SECOND, "{recovered}");
+    assert_eq!(recovered.summary.failed_count, 0, "{recovered}");
     assert_eq!(cluster.network.get_event_count("session_failed"), 0);
 }
 

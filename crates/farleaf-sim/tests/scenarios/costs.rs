@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use farleaf_fabric::{Purpose, SeededBug};
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, HostId, KeyOrder, Load};
+use farleaf_sim::{
+    BenchmarkOptions, Cluster, HostId, KeyOrder, Load, NetworkProfile, run_benchmark,
+};
 use farleaf_tree::{Request, Response};
 use fastrand::Rng;
 
@@ -121,4 +124,50 @@ fn a_contended_insert_takes_few_round_trips_and_bytes() {
     assert!(median <= 7 && p95 <= 10 && p99 <= 24, "median {median}, p95 {p95}, p99 {p99}");
     assert!(wire_bytes <= 800, "{wire_bytes} bytes per insert");
     cluster.finish();
+}
+
+/// Returns the fast network at a small scale.
+fn create_small_benchmark(workload: &str) -> BenchmarkOptions {
+    let mut options = BenchmarkOptions::new(workload, NetworkProfile::Fast);
+    (options.fleet.worker_count, options.fleet.entry_count) = (6, 500_000);
+    BenchmarkOptions { server_count: 4, rate: 500_000.0, ..options }
+}
+
+#[test]
+fn the_traffic_of_the_parcel_mix_has_a_purpose() {
+    let report = run_benchmark(&create_small_benchmark("parcel-mix")).unwrap();
+
+    let get_bytes = |purpose| report.step.get_wire_bytes(&[purpose]);
+    assert!((report.step.get_throughput() / 500_000.0 - 1.0).abs() < 0.05, "{report}");
+    // The keys and values that the operations return or store are lower bounds.
+    assert!(get_bytes(Purpose::Lookup) > 0.5 * 16.0, "{report}");
+    assert!(get_bytes(Purpose::Scan) > 0.08 * 50.0 * 24.0, "{report}");
+    assert!(get_bytes(Purpose::Commit) > 0.3 * 2.0 * 24.0, "{report}");
+    assert!(get_bytes(Purpose::Mailbox) > 0.2 * 24.0, "{report}");
+    assert!(get_bytes(Purpose::Other) < 2.0 && get_bytes(Purpose::Copy) == 0.0, "{report}");
+}
+
+#[test]
+fn a_benchmark_counts_the_copies_after_the_loss_of_a_memory_server() {
+    let options = BenchmarkOptions {
+        loses_server: true,
+        rate: 50_000.0,
+        duration: Duration::from_secs(1),
+        ..create_small_benchmark("parcel-mix")
+    };
+    let report = run_benchmark(&options).unwrap();
+
+    let copied_bytes = report.step.counters.traffic[&Purpose::Copy].wire_bytes;
+    // A quarter of the replicas are read once and written once.
+    assert!(copied_bytes > 500_000 * 24, "{report}");
+}
+
+#[test]
+fn a_benchmark_fails_on_a_wrong_answer() {
+    let seeded_bug = Some(SeededBug("mismatch-means-absent"));
+    let options = BenchmarkOptions { seeded_bug, ..create_small_benchmark("parcel-mix") };
+
+    let message = run_benchmark(&options).unwrap_err().to_string();
+
+    assert!(message.contains("wrong lookup answer"), "{message}");
 }

@@ -1,0 +1,188 @@
+//! A workload on a reference network: load, run, verify, and report the cost.
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use farleaf_bench::simulation::FleetOptions;
+use farleaf_fabric::SeededBug;
+
+use crate::cluster::{Cluster, ClusterOptions};
+use crate::cost::StepCost;
+use crate::network::{LinkSpeed, LinkVariation, ServerId};
+use crate::runner::WorkloadRunner;
+
+/// The round trip of the phases that are not measured.
+const SETUP_ROUND_TRIP: Duration = Duration::from_micros(500);
+/// The time for the workers to join and to fill their caches.
+const PRELOAD_TIME: Duration = Duration::from_millis(300);
+
+/// A reference setup. Its links have the costs that were measured on real machines
+/// (journal/simulated-costs.md). Workers take no CPU time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum NetworkProfile {
+    /// One machine: 24 workers, 12 memory servers, 0.6 ms, 4 µs per frame and 3 GB/s.
+    Fast,
+    /// A cluster: 200 workers, 12 memory servers, 3 ms, 50 µs per frame and 0.43 GB/s.
+    Slow,
+    /// As slow, with 24 memory servers whose rates vary between 0.15 and 0.93 GB/s.
+    Uneven,
+}
+
+/// The parameters of [`run_benchmark`].
+#[derive(Clone, Debug)]
+pub struct BenchmarkOptions {
+    /// The workload and the number of workers.
+    pub fleet: FleetOptions,
+    /// The number of memory servers.
+    pub server_count: usize,
+    /// The least time from a request to its reply.
+    pub round_trip: Duration,
+    /// The highest speed of the link of each memory server.
+    pub link_speed: LinkSpeed,
+    /// Without one, every link has `link_speed`.
+    pub link_variation: Option<LinkVariation>,
+    /// Offered operations per second.
+    pub rate: f64,
+    /// The time at `rate` before the measurement.
+    pub warmup: Duration,
+    /// The time of the measurement.
+    pub duration: Duration,
+    /// Whether a memory server is killed when the measurement starts.
+    pub loses_server: bool,
+    /// The seed of the network.
+    pub seed: u64,
+    /// The bug that is enabled in the workers.
+    pub seeded_bug: Option<SeededBug>,
+}
+
+impl BenchmarkOptions {
+    /// Returns the reference setup `network` for a workload file or a built-in workload.
+    pub fn new(workload: &str, network: NetworkProfile) -> Self {
+        let create_speed = |message_us, bytes_per_second| LinkSpeed {
+            message_time: Duration::from_micros(message_us),
+            bytes_per_second,
+        };
+        let fast = Self {
+            fleet: FleetOptions {
+                workload: workload.to_owned(),
+                overrides: Vec::new(),
+                entry_count: 20_000_000,
+                worker_count: 24,
+                max_outstanding: 32_768,
+                write_timeout: Duration::from_millis(50),
+                batch_interval: Duration::from_micros(200),
+            },
+            server_count: 12,
+            round_trip: Duration::from_micros(600),
+            link_speed: create_speed(2, 3_000_000_000),
+            link_variation: None,
+            rate: 7e6,
+            warmup: Duration::from_millis(100),
+            duration: Duration::from_millis(100),
+            loses_server: false,
+            seed: 0,
+            seeded_bug: None,
+        };
+        let (write_timeout, batch_interval) = (Duration::from_secs(1), Duration::from_millis(2));
+        let slow = Self {
+            fleet: FleetOptions {
+                worker_count: 200,
+                write_timeout,
+                batch_interval,
+                ..fast.fleet.clone()
+            },
+            round_trip: Duration::from_millis(3),
+            link_speed: create_speed(25, 430_000_000),
+            rate: 3.5e6,
+            warmup: Duration::from_millis(600),
+            duration: Duration::from_millis(300),
+            ..fast.clone()
+        };
+        let variation =
+            LinkVariation { min_fraction: 0.15 / 0.93, interval: Duration::from_secs(2), seed: 0 };
+        match network {
+            NetworkProfile::Fast => fast,
+            NetworkProfile::Slow => slow,
+            NetworkProfile::Uneven => Self {
+                server_count: 24,
+                link_speed: create_speed(25, 930_000_000),
+                link_variation: Some(variation),
+                ..slow
+            },
+        }
+    }
+
+    fn create_cluster(&self) -> Cluster {
+        let mut options = ClusterOptions { server_count: self.server_count, ..Default::default() };
+        options.network.round_trip = SETUP_ROUND_TRIP;
+        options.network.jitter_percent = 30;
+        options.network.batches_frames = true;
+        // Only the pages that are written take memory.
+        options.network.memory.capacity_bytes = (12 << 30) / self.server_count as u64;
+        options.network.memory.scratch_slot_count = 2048;
+        options.network.memory.scratch_slot_bytes = 2 << 20;
+        options.engine.preload_cache = true;
+        Cluster::new(self.seed, options)
+    }
+}
+
+/// The result of [`run_benchmark`].
+#[derive(Clone, Debug)]
+pub struct BenchmarkReport {
+    /// The measurement.
+    pub step: StepCost,
+    /// The used bytes of both copies per entry, at the end.
+    pub pool_bytes_per_entry: f64,
+    /// The growth of the used bytes per entry that the run added, if it added any.
+    pub pool_bytes_per_added_entry: Option<f64>,
+}
+
+impl fmt::Display for BenchmarkReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}\nPool bytes per entry: {:.1}", self.step, self.pool_bytes_per_entry)?;
+        match self.pool_bytes_per_added_entry {
+            Some(byte_count) => writeln!(formatter, ", per added entry: {byte_count:.1}"),
+            None => writeln!(formatter),
+        }
+    }
+}
+
+fn read_used_bytes(cluster: &mut Cluster) -> Result<u64> {
+    Ok(cluster.get_status().context("the pool is unavailable")?.used_bytes)
+}
+
+/// Loads the history, runs one step and scans every entry. A wrong answer is an error.
+pub fn run_benchmark(options: &BenchmarkOptions) -> Result<BenchmarkReport> {
+    let mut cluster = options.create_cluster();
+    let loaded_count = WorkloadRunner::load_history(&mut cluster, &options.fleet)?;
+    let loaded_bytes = read_used_bytes(&mut cluster)?;
+    tracing::info!(loaded_count, "loaded the history");
+
+    cluster.network.options.seeded_bug = options.seeded_bug;
+    let runner = WorkloadRunner::start_workers(&mut cluster, &options.fleet)?;
+    cluster.run_for(PRELOAD_TIME);
+    tracing::info!("started the workers");
+
+    cluster.network.options.round_trip = options.round_trip;
+    cluster.network.options.server_link = Some(options.link_speed);
+    cluster.network.set_link_variation(options.link_variation);
+    let lost_server = options.loses_server.then_some(ServerId(options.server_count / 2));
+    let timing = [options.warmup, options.duration];
+    let step = runner.run_step(&mut cluster, options.rate, timing, |cluster| {
+        lost_server.inspect(|&server| cluster.network.kill_server(server));
+    })?;
+    tracing::info!("finished the step");
+
+    cluster.network.options.server_link = None;
+    let entry_count = runner.verify_and_close(&mut cluster)?;
+    let used_bytes = read_used_bytes(&mut cluster)?;
+    tracing::info!(entry_count, "verified the entries");
+    let added_bytes = used_bytes as f64 - loaded_bytes as f64;
+    Ok(BenchmarkReport {
+        step,
+        pool_bytes_per_entry: used_bytes as f64 / entry_count.max(1) as f64,
+        pool_bytes_per_added_entry: (entry_count > loaded_count)
+            .then(|| added_bytes / (entry_count - loaded_count) as f64),
+    })
+}

@@ -1,0 +1,64 @@
+//! The queue in front of each memory server.
+
+use std::time::Duration;
+
+use farleaf_fabric::Timestamp;
+use fastrand::Rng;
+
+use super::{Network, ServerId};
+
+/// The speed of the link of a server. The messages of both directions queue for it in order.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkSpeed {
+    /// The time that a request or a reply takes, whatever its length.
+    pub message_time: Duration,
+    /// The rate at which its bytes pass.
+    pub bytes_per_second: u64,
+}
+
+/// Makes links unequal. Each server draws a new rate once per `interval`, at a phase of its own.
+/// The rates depend on nothing but these fields, so two versions of the code meet the same links.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkVariation {
+    /// A rate is log-uniform between [`LinkSpeed::bytes_per_second`] and this fraction of it.
+    pub min_fraction: f64,
+    /// The time for which a server keeps a rate.
+    pub interval: Duration,
+    /// Selects the phases and the rates.
+    pub seed: u64,
+}
+
+impl LinkVariation {
+    fn get_fraction(&self, server: ServerId, elapsed: Duration) -> f64 {
+        let mut random = Rng::with_seed(Rng::with_seed(self.seed).u64(..) ^ server.0 as u64);
+        let interval_index = (elapsed.div_duration_f64(self.interval) + random.f64()) as u64;
+        self.min_fraction.powf(Rng::with_seed(random.u64(..) ^ interval_index).f64())
+    }
+}
+
+impl Network {
+    /// Varies the rate of `options.server_link` by server and over time, from now on.
+    pub fn set_link_variation(&mut self, variation: Option<LinkVariation>) {
+        self.link_variation = variation.map(|variation| (variation, self.now));
+    }
+
+    /// Returns the current speed of the link of `server`, or `None` if it is unlimited.
+    pub fn get_link_speed(&self, server: ServerId) -> Option<LinkSpeed> {
+        let mut speed = self.options.server_link?;
+        if let Some((variation, start)) = &self.link_variation {
+            let fraction = variation.get_fraction(server, self.now - *start);
+            speed.bytes_per_second = (speed.bytes_per_second as f64 * fraction).ceil() as u64;
+        }
+        Some(speed)
+    }
+
+    /// Queues a message for the link of `server`, and returns when it will have passed.
+    pub(super) fn occupy_link(&mut self, server: ServerId, byte_count: usize) -> Timestamp {
+        let Some(speed) = self.get_link_speed(server) else { return self.now };
+        let byte_time =
+            Duration::from_nanos(byte_count as u64 * 1_000_000_000 / speed.bytes_per_second);
+        let free_at = &mut self.servers[server.0].link_free_at;
+        *free_at = self.now.max(*free_at) + speed.message_time + byte_time;
+        *free_at
+    }
+}
