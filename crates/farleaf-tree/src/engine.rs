@@ -129,7 +129,7 @@ impl Engine {
     pub fn new(fabric: Rc<Fabric>, options: EngineOptions) -> Self {
         let joiner = Rc::new(Joiner::new(fabric.clone(), options.memory_servers.clone()));
         let worker = Rc::new(WorkerState {
-            pending: PendingTable::new(fabric.clone(), options.timeout),
+            pending: PendingTable::new(fabric.clone(), options.timeout, options.outcome_timeout),
             cache: RefCell::new(Cache::new(options.cache_bytes)),
             is_preloaded: false.into(),
             held_tails: RefCell::default(),

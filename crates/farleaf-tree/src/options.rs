@@ -36,6 +36,9 @@ pub struct EngineOptions {
     /// Time after which an operation fails. A write that is in flight by then has as long
     /// again to report its outcome.
     pub timeout: Duration,
+    /// Replaces that second timeout. A server sets it to reply before the timeouts of its clients
+    /// (journal/resp-overload.md). It is `None` because a shorter one leaves more outcomes unknown.
+    pub outcome_timeout: Option<Duration>,
     /// Operations beyond this many pending ones are refused.
     pub max_pending: usize,
     /// Splits nodes above this many entries, at least 4, so that tests reach deep trees with few
@@ -51,6 +54,7 @@ impl Default for EngineOptions {
             cache_bytes: 512 << 20,
             preload_cache: false,
             timeout: Duration::from_secs(5),
+            outcome_timeout: None,
             max_pending: 1 << 18,
             max_node_entries: None,
         }

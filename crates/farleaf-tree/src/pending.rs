@@ -61,9 +61,9 @@ impl PendingRequest {
 
     /// A write in flight is given a second timeout to arrive. Its caller then nearly always
     /// learns the outcome, and cannot repeat a write that is still to take effect.
-    fn get_deadline(&self, timeout: Duration) -> Timestamp {
+    fn get_deadline(&self, timeout: Duration, outcome_timeout: Duration) -> Timestamp {
         let is_in_flight = self.may_have_applied && self.is_single_write();
-        self.started_at + timeout.saturating_mul(1 + u32::from(is_in_flight))
+        self.started_at + timeout + if is_in_flight { outcome_timeout } else { Duration::ZERO }
     }
 }
 
@@ -99,12 +99,18 @@ impl State {
 pub(crate) struct PendingTable {
     fabric: Rc<Fabric>,
     timeout: Duration,
+    outcome_timeout: Duration,
     state: RefCell<State>,
 }
 
 impl PendingTable {
-    pub(crate) fn new(fabric: Rc<Fabric>, timeout: Duration) -> Self {
-        Self { fabric, timeout, state: RefCell::default() }
+    pub(crate) fn new(
+        fabric: Rc<Fabric>,
+        timeout: Duration,
+        outcome_timeout: Option<Duration>,
+    ) -> Self {
+        let outcome_timeout = outcome_timeout.unwrap_or(timeout);
+        Self { fabric, timeout, outcome_timeout, state: RefCell::default() }
     }
 
     pub(crate) fn get_request_count(&self) -> usize {
@@ -272,8 +278,10 @@ impl PendingTable {
     /// Fails the requests that have timed out, and returns whether there were any.
     pub(crate) fn fail_timed_out(&self) -> bool {
         let now = self.fabric.get_time();
-        let expired =
-            self.state.borrow().list_ids(|pending| now >= pending.get_deadline(self.timeout));
+        let expired = self
+            .state
+            .borrow()
+            .list_ids(|pending| now >= pending.get_deadline(self.timeout, self.outcome_timeout));
         expired.iter().for_each(|&id| self.fail(id, Cause::Timeout));
         if self.get_request_count() == 0 {
             self.state.borrow_mut().requests = SlotTable::default();

@@ -27,6 +27,7 @@ pub struct Options {
     pub(crate) engine: EngineOptions,
     token: Option<Token>,
     pub(crate) thread_count: usize,
+    connect_timeout: Option<Duration>,
 }
 
 /// Why [`Options`] cannot be used.
@@ -58,7 +59,7 @@ impl Options {
             .filter(|address| !address.is_empty())
             .collect();
         let engine = EngineOptions { memory_servers, ..EngineOptions::default() };
-        Self { engine, token: None, thread_count: 1 }
+        Self { engine, token: None, thread_count: 1, connect_timeout: None }
     }
 
     /// Creates default options from `FARLEAF_MEMORY` and, if it is set, `FARLEAF_TOKEN`.
@@ -107,6 +108,21 @@ impl Options {
         self
     }
 
+    /// Sets how much longer a write that is in flight at its timeout may take to report its outcome.
+    /// The default is the timeout. A shorter one bounds the latency, and leaves more outcomes unknown.
+    #[must_use]
+    pub fn with_outcome_timeout(mut self, outcome_timeout: Duration) -> Self {
+        self.engine.outcome_timeout = Some(outcome_timeout);
+        self
+    }
+
+    /// Sets the time after which connecting fails. The default is the timeout.
+    #[must_use]
+    pub fn with_connect_timeout(mut self, connect_timeout: Duration) -> Self {
+        self.connect_timeout = Some(connect_timeout);
+        self
+    }
+
     /// Sets the reaction to a locked leaf. The default is [`WriteMode::Delegate`].
     #[must_use]
     pub fn with_write_mode(mut self, write_mode: WriteMode) -> Self {
@@ -148,6 +164,10 @@ impl Options {
     /// Returns the timeout of an operation.
     pub fn get_timeout(&self) -> Duration {
         self.engine.timeout
+    }
+
+    pub(crate) fn get_connect_timeout(&self) -> Duration {
+        self.connect_timeout.unwrap_or(self.engine.timeout)
     }
 
     /// Checks every setting. Connecting does so too.

@@ -109,6 +109,7 @@ impl Worker {
         let timeout = options.get_timeout();
         let mut worker =
             Self { engine, driver, next_completion: None, is_time_current: false, timeout };
+        let timeout = options.get_connect_timeout();
         let is_permanent = |error: &JoinError| match error {
             // If any server has answered, the pool may be about to evict the unreachable one.
             JoinError::Unreachable { .. } => fabric.get_traffic().received_bytes == 0,
