@@ -21,6 +21,7 @@ mod resumption;
 mod retention;
 mod scale;
 mod space;
+mod stale_state;
 mod stalls;
 mod support;
 mod takeover;

@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use farleaf_fabric::{Address, LeaseId, Region};
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load};
@@ -40,46 +39,6 @@ fn a_slow_scan_returns_short_pages_instead_of_timing_out() {
     cluster.engine_options.timeout = Duration::from_millis(400);
     let reader = cluster.connect_worker();
     assert_eq!(cluster.scan_all(reader).len(), 500);
-}
-
-/// Erases the record of the worker that settles `ended`, which workers of version 0.4.0 ignore.
-fn erase_recoverer(cluster: &Cluster, ended: LeaseId) {
-    let live: Vec<_> =
-        cluster.get_workers().iter().filter_map(|&it| cluster.get_lease(it)).collect();
-    for server in cluster.get_servers() {
-        let memory = cluster.network.get_memory(server).unwrap();
-        for slot in 0..8 {
-            let offset = slot * u64::from(memory.get_options().scratch_slot_bytes) + 8;
-            let flag =
-                &memory.get_words(Address { region: Region::Scratch, offset }, 8).unwrap()[0];
-            if live.contains(&LeaseId(flag.load(Relaxed) ^ ended.0)) {
-                flag.store(0, Relaxed);
-            }
-        }
-    }
-}
-
-#[test]
-fn two_recoverers_never_post_a_leaf_that_was_not_linked() {
-    for seed in 0..300 {
-        let mut cluster = create_unsteady_cluster(seed);
-        let workers = cluster.connect_workers(2);
-        let victim = workers[0];
-        let mut entries = Entries::default();
-        (0..90).for_each(|index| entries.push(&create_key(index), b""));
-        cluster.submit(victim, Request::Load(entries));
-        cluster.wait_until(|cluster| cluster.get_statistics(victim).splits > 0);
-        cluster.run_verbs(victim, 40);
-        // The victim recovers its own lease, and so does the other worker if the first turn is its.
-        // Both rejoin at the same time, so that they contend for the unlinked leaves.
-        let (server, lease) = (cluster.get_servers()[0], cluster.get_lease(victim).unwrap());
-        workers.iter().for_each(|&worker| cluster.network.reset_connections(worker, server));
-        _ = cluster.run_until(Duration::from_secs(2), |cluster| {
-            erase_recoverer(cluster, lease);
-            false
-        });
-        cluster.finish();
-    }
 }
 
 #[test]

@@ -1,0 +1,168 @@
+//! A worker acts on what it has kept in memory, while other workers have changed the pool.
+
+use std::time::Duration;
+
+use farleaf_sim::requests::{create_delete, create_put};
+use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, LOCK_RECOVERY_TIME};
+use farleaf_tree::{Condition, Request, Response, Write};
+
+use crate::support::{
+    create_key, create_options, create_value, execute_all, get_value, load_entries,
+    replace_every_server,
+};
+
+/// No pause in these tests ends a lease with this timeout.
+const LONG_LEASE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Submits overlapping writes to `holder` for several commits, so that it keeps the only leaf locked.
+fn start_holding_leaf(cluster: &mut Cluster, holder: HostId) {
+    for index in 0..10 {
+        let puts = (0..4).map(|key| create_put(&[key], &create_value(index)));
+        execute_all(cluster, holder, puts);
+    }
+}
+
+#[test]
+fn a_fenced_holder_does_not_answer_from_its_copy_of_the_leaf() {
+    let insert = Write {
+        key: b"deleted"[..].into(),
+        value: Some(b"inserted"[..].into()),
+        condition: Condition::Absent,
+        return_previous: true,
+    };
+    // In the copy of the holder, neither of these changes anything.
+    for request in [Request::Write(insert), create_delete(b"stored")] {
+        let mut cluster = Cluster::new(1, create_options(None, 4));
+        let [holder, other] = cluster.connect_workers(2)[..] else { unreachable!() };
+        execute_all(&mut cluster, holder, [create_put(b"deleted", b"old")]);
+        start_holding_leaf(&mut cluster, holder);
+        // With this clock, the holder neither unlocks its idle leaf nor notices the cut.
+        cluster.network.set_host_clock_speed(holder, 1);
+        let cut = Cut { host: Some(holder), server: None, direction: None };
+        cluster.network.add_cut(cut);
+        let lease = cluster.get_lease(holder).unwrap();
+        assert!(cluster.list_lock_holders().contains(&lease));
+        execute_all(
+            &mut cluster,
+            other,
+            [create_delete(b"deleted"), create_put(b"stored", b"new")],
+        );
+        assert_eq!(cluster.get_lease(holder), Some(lease));
+
+        let tag = cluster.submit(holder, request);
+        cluster.run_for(Duration::from_millis(500));
+        cluster.network.heal_cut(cut);
+        cluster.network.set_host_clock_speed(holder, 100);
+        let result = cluster.wait_for_completion(tag).result;
+        let is_current = matches!(result, Ok(Response::Written { applied: true, .. }) | Err(_));
+        assert!(is_current, "{result:?}");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_write_does_not_run_again_after_the_slot_of_its_dead_holder_is_reused() {
+    let mut options = create_options(None, 4);
+    options.network.memory.lease_timeout = LONG_LEASE_TIMEOUT;
+    options.engine.timeout = LONG_LEASE_TIMEOUT;
+    let mut cluster = Cluster::new(1, options);
+    let [holder, sender, other] = cluster.connect_workers(3)[..] else { unreachable!() };
+    // Each worker lists the leases of the others in this time.
+    cluster.run_for(Duration::from_secs(1));
+    start_holding_leaf(&mut cluster, holder);
+    let tag = cluster.submit(sender, create_put(b"parcel", b"first"));
+    cluster.wait_until(|cluster| cluster.get_statistics(holder).delegated_served > 0);
+    cluster.network.set_host_paused(sender, true);
+    cluster.run_for(Duration::from_millis(20));
+    assert_eq!(get_value(&mut cluster, other, b"parcel").as_deref(), Some(&b"first"[..]));
+
+    cluster.kill_host(holder, Crash::Immediate);
+    execute_all(&mut cluster, other, [create_put(b"parcel", b"second")]);
+    cluster.wait_for_released_leases();
+    // The first free slot is that of the holder. It had the answer and the proof of the delivery.
+    cluster.connect_worker();
+    assert!(cluster.is_pending(tag));
+    cluster.network.set_host_paused(sender, false);
+    cluster.wait_for_completion(tag);
+    assert_eq!(get_value(&mut cluster, other, b"parcel").as_deref(), Some(&b"second"[..]));
+    cluster.finish();
+}
+
+/// A recoverer posts the leaves of a crashed worker while its sweep merges one of them away. Both wait
+/// for the parent, and get its lock in a random order.
+#[test]
+fn a_post_that_waited_for_its_parent_does_not_revive_a_merged_leaf() {
+    for seed in 0..60 {
+        let mut options = create_options(Some(4), 4);
+        options.network.memory.lease_timeout = LONG_LEASE_TIMEOUT;
+        options.network.round_trip = Duration::from_micros(100);
+        options.network.jitter_percent = 50;
+        let mut cluster = Cluster::new(seed, options);
+        let [creator, merger] = cluster.connect_workers(2)[..] else { unreachable!() };
+        load_entries(&mut cluster, creator, 0..6);
+        // The claims on the new leaves are still open, so their recovery posts them again.
+        cluster.run_for(Duration::from_millis(2));
+        cluster.network.set_host_paused(creator, true);
+        for index in 0..5 {
+            cluster.submit(merger, create_delete(&create_key(index)));
+        }
+        cluster.wait_until(|cluster| cluster.network.get_event_count("merge_marked") > 0);
+        // The unlock of the parent never arrives.
+        cluster.network.add_cut(Cut { host: Some(merger), ..Cut::default() });
+        cluster.network.set_host_paused(merger, true);
+        cluster.kill_host(creator, Crash::Immediate);
+
+        cluster.connect_worker();
+        cluster.run_for(LOCK_RECOVERY_TIME);
+        cluster.kill_host(merger, Crash::Immediate);
+        cluster.run_for(Duration::from_millis(300));
+        let report = cluster.check_pool();
+        assert!(report.ok, "seed {seed}: {report:?}");
+        cluster.finish();
+    }
+}
+
+/// No member knows the lease that has claimed the leaves, so the sweep of each worker recovers them.
+#[test]
+fn two_recoverers_never_post_a_leaf_that_was_not_linked() {
+    let mut contended_count = 0;
+    for seed in 0..20 {
+        let mut options = create_options(Some(4), 4);
+        options.network.memory.lease_timeout = LONG_LEASE_TIMEOUT;
+        let mut cluster = Cluster::new(seed, options);
+        let victim = cluster.connect_worker();
+        load_entries(&mut cluster, victim, 0..8);
+        cluster.run_for(Duration::from_secs(1));
+        let initial = cluster.get_statistics(victim);
+        for index in 8..100 {
+            cluster.submit(victim, create_put(&create_key(index), b""));
+        }
+        cluster.wait_until(|cluster| cluster.get_statistics(victim).splits > initial.splits);
+        // The frames with the new leaves arrive, and the commit that links them is never sent.
+        cluster.run_for(cluster.network.options.round_trip / 2);
+        cluster.network.set_host_paused(victim, true);
+        cluster.run_for(Duration::from_millis(10));
+        assert_eq!(cluster.get_statistics(victim).commits, initial.commits);
+        cluster.kill_host(victim, Crash::Immediate);
+        replace_every_server(&mut cluster);
+
+        let workers = cluster.connect_workers(3);
+        workers[1..].iter().for_each(|&worker| cluster.network.set_host_paused(worker, true));
+        let lease = cluster.get_lease(workers[0]).unwrap();
+        let find_lock = |cluster: &Cluster| {
+            cluster.network.list_lock_words().into_iter().find(|word| word.holder == lease)
+        };
+        cluster.wait_until(|cluster| find_lock(cluster).is_some());
+        // The first recoverer receives the requests for its locks before the reply that grants them.
+        let server = find_lock(&cluster).map(|word| word.server);
+        let cut = Cut { host: Some(workers[0]), server, direction: Some(Direction::Replies) };
+        cluster.network.add_cut(cut);
+        workers[1..].iter().for_each(|&worker| cluster.network.set_host_paused(worker, false));
+        cluster.run_for(Duration::from_millis(400));
+        cluster.network.heal_cut(cut);
+        contended_count += u32::from(cluster.network.get_event_count("lock_retried") > 0);
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(cluster.finish().entries, 8, "seed {seed}");
+    }
+    assert!(contended_count > 0, "no two recoverers needed the same leaf");
+}
