@@ -25,6 +25,7 @@ mod load;
 mod network;
 mod plan;
 pub mod requests;
+mod required_event;
 mod run;
 mod runner;
 mod scale;
@@ -41,6 +42,7 @@ pub use network::{
     Crash, Cut, Direction, HostId, LinkSpeed, LinkVariation, LockWord, Network, NetworkOptions,
     ServerId,
 };
+pub use required_event::RequiredEvent;
 pub use run::{RunReport, run_seed};
 pub use runner::WorkloadRunner;
 pub use scale::{PhaseCost, run_at_scale};

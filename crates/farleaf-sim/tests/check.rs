@@ -3,7 +3,9 @@
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 
-use farleaf_sim::{Cluster, ClusterOptions, Crash, Load, NetworkOptions, WorkloadShape};
+use farleaf_sim::{
+    Cluster, ClusterOptions, Crash, Load, NetworkOptions, RequiredEvent, WorkloadShape,
+};
 use farleaf_tree::{CheckOptions, CheckReport, EngineOptions, check_pool};
 use fastrand::Rng;
 
@@ -19,7 +21,7 @@ fn run_check(cluster: &mut Cluster, load: &mut Load, options: CheckOptions) -> C
 
 #[test]
 fn a_pool_that_splits_and_merges_is_never_called_corrupt() {
-    let mut repeated_count = 0;
+    let mut event = RequiredEvent::new("check_round_repeated");
     for seed in 0..24 {
         println!("seed {seed}");
         let mut random = Rng::with_seed(seed);
@@ -64,8 +66,6 @@ fn a_pool_that_splits_and_merges_is_never_called_corrupt() {
             (report.leaked_nodes, report.locked_nodes, report.unverified_findings),
             (0, 0, 0)
         );
-        repeated_count +=
-            cluster.network.get_event_counts().get("check_round_repeated").unwrap_or(&0);
+        event.observe_network(&cluster.network);
     }
-    assert!(repeated_count > 0, "no check met a concurrent change");
 }

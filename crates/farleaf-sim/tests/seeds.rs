@@ -11,26 +11,40 @@ const MAX_SEEDS: u64 = 3000;
 const SEEDS_PER_BATCH: u64 = 40;
 const THREAD_COUNT: usize = 2;
 
-/// Returns the contents of the Rust files in `directories`, which are relative to this crate.
+const PRODUCTION_DIRECTORIES: &[&str] = &["../farleaf-pool/src", "../farleaf-tree/src"];
+
+/// Returns the Rust files in `directories`, which are relative to this crate, without comment lines
+/// and without this file.
 fn read_sources(directories: &[&str]) -> String {
     let root = Path::new(env!("CARGO_MANIFEST_DIR"));
     let entries = directories.iter().flat_map(|it| walkdir::WalkDir::new(root.join(it)));
-    let files = entries.map(Result::unwrap).filter(|entry| entry.file_type().is_file());
-    files.map(|entry| std::fs::read_to_string(entry.path()).unwrap()).collect()
+    let paths = entries.map(|entry| entry.unwrap().into_path());
+    let files = paths.filter(|path| path.is_file() && !path.ends_with(file!()));
+    let text: String = files.map(|path| std::fs::read_to_string(path).unwrap()).collect();
+    text.split_inclusive('\n').filter(|line| !line.trim_start().starts_with("//")).collect()
 }
 
-/// Returns the string literals in the calls of `function` in the production code, without those
-/// that a scripted test names.
-fn list_unscripted_arguments(function: &str) -> BTreeSet<String> {
-    let sources = read_sources(&["../farleaf-pool/src", "../farleaf-tree/src"]);
-    let scripts = read_sources(&["tests"]);
-    let call = format!("{function}(");
-    let arguments = sources.split(&call).skip(1).filter_map(|rest| rest.split(';').next());
-    let literals = arguments.flat_map(|text| {
-        let end = text.find("\")").map_or(text.len(), |index| index + 1);
-        text[..end].split('"').skip(1).step_by(2)
-    });
-    literals.filter(|name| !scripts.contains(&format!("\"{name}\""))).map(String::from).collect()
+/// Returns the string literals in `sources` between each `opening` and the next `closing`.
+fn list_literals(sources: &str, opening: &str, closing: char) -> BTreeSet<String> {
+    let mut literals = BTreeSet::new();
+    for rest in sources.split(opening).skip(1) {
+        let mut depth = 0;
+        let is_end = |character| {
+            depth += i32::from("({".contains(character)) - i32::from(")}".contains(character));
+            character == closing && depth < i32::from(!opening.ends_with('('))
+        };
+        let text = &rest[..rest.find(is_end).unwrap()];
+        literals.extend(text.split('"').skip(1).step_by(2).map(String::from));
+    }
+    literals
+}
+
+/// Returns the names of the coverage marks. A name is a literal in a call of `count_event`, or in a
+/// function `get_event_name`.
+fn list_events() -> BTreeSet<String> {
+    let sources = read_sources(PRODUCTION_DIRECTORIES);
+    &list_literals(&sources, "count_event(", ')')
+        | &list_literals(&sources, "fn get_event_name", '}')
 }
 
 fn run_seeds(seeds: std::ops::Range<u64>, seeded_bug: Option<SeededBug>) -> Summary {
@@ -46,11 +60,16 @@ fn a_seed_always_gives_the_same_run() {
 
 #[test]
 fn seeds_pass_and_reach_every_coverage_mark() {
-    let mut unreached = list_unscripted_arguments("count_event");
+    // A test that names one of these fails unless the event occurs.
+    let required = list_literals(&read_sources(&["tests"]), "RequiredEvent::new(", ')');
+    let mut unreached = &list_events() - &required;
     assert!(unreached.len() > 20, "{unreached:?}");
     let (mut seed_count, mut acknowledged_count, mut fault_count) = (0, 0, 0);
     while !unreached.is_empty() {
-        assert!(seed_count < MAX_SEEDS, "no seed and no script reaches {unreached:?}");
+        assert!(
+            seed_count < MAX_SEEDS,
+            "no seed reaches {unreached:?}, and no test has a RequiredEvent for them"
+        );
         let summary = run_seeds(seed_count..seed_count + SEEDS_PER_BATCH, None);
         assert!(summary.failures.is_empty(), "{summary}");
         unreached.retain(|name| !summary.coverage.contains_key(name.as_str()));
@@ -61,9 +80,17 @@ fn seeds_pass_and_reach_every_coverage_mark() {
     assert!(acknowledged_count >= 500 * seed_count && fault_count >= 2 * seed_count);
 }
 
+/// The count of a deleted or misspelled event is always 0, so a check of it could never fail.
+#[test]
+fn every_event_that_the_simulator_reads_exists() {
+    let read = list_literals(&read_sources(&["src", "tests"]), "get_event_count(", ')');
+    assert_eq!(&read - &list_events(), BTreeSet::new());
+}
+
 #[test]
 fn seeds_catch_every_seeded_bug() {
-    let names = list_unscripted_arguments("SeededBug");
+    let list_bugs = |directories| list_literals(&read_sources(directories), "SeededBug(", ')');
+    let names = &list_bugs(PRODUCTION_DIRECTORIES) - &list_bugs(&["tests"]);
     assert!(names.len() > 5, "{names:?}");
     for name in names {
         let bug = SeededBug(name.leak());

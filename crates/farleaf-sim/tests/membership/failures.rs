@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::{ChangeError, JoinError, Joiner, MemberState};
-use farleaf_sim::{Crash, Cut, Direction, NetworkOptions, ServerId};
+use farleaf_sim::{Crash, Cut, Direction, NetworkOptions, RequiredEvent, ServerId};
 
 use crate::harness::{Pool, milliseconds};
 
@@ -144,7 +144,7 @@ fn the_only_complete_copy_is_not_evicted() {
     let mut pool = lose_two_servers(None);
     let refusal = ChangeError::OnlyCopy { address: "memory-1".to_owned() };
     assert_eq!(pool.workers[0].1.get_last_error(), Some(JoinError::CannotEvict(refusal)));
-    assert!(pool.get_event_count("eviction_refused") > 0);
+    RequiredEvent::new("eviction_refused").observe_network(&pool.network);
     pool.network.set_server_paused(ServerId(1), false);
     pool.check_writes();
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{ALL_KEYS, create_put};
-use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load};
+use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load, RequiredEvent};
 use farleaf_tree::Request;
 
 use crate::support::{
@@ -52,7 +52,7 @@ fn create_stalled_commit(seed: u64) -> (Cluster, HostId, Vec<HostId>) {
 
 #[test]
 fn a_stalled_commit_does_not_publish_the_writes_of_a_crashed_sender() {
-    let mut cancelled_count = 0;
+    let mut event = RequiredEvent::new("commit_cancelled");
     for (seed, crash) in (0..6).zip([Crash::Immediate, Crash::Machine].into_iter().cycle()) {
         let (mut cluster, _, senders) = create_stalled_commit(seed);
         let reader = cluster.connect_worker();
@@ -65,9 +65,8 @@ fn a_stalled_commit_does_not_publish_the_writes_of_a_crashed_sender() {
         cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
         assert!(cluster.take_completions().all(|completion| completion.result.is_ok()));
         cluster.finish();
-        cancelled_count += cluster.network.get_event_count("commit_cancelled");
+        event.observe_network(&cluster.network);
     }
-    assert!(cancelled_count > 0);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_pool::cluster::drain_server;
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, Crash, HostId, Load, WorkloadShape};
+use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, WorkloadShape};
 use farleaf_tree::{Entries, Request};
 use fastrand::Rng;
 
@@ -101,9 +101,8 @@ fn splits_below_a_parent_without_a_backup_block_no_other_write() {
         assert!(insert_count > 0, "no insert succeeded in round {round}");
     }
     assert!(overwrite_each_leaf(&mut cluster, worker).0 >= overwrite_count);
-    for event in ["commit_refused_without_backup", "split_refused"] {
-        assert!(cluster.network.get_event_count(event) > 0, "{event}");
-    }
+    RequiredEvent::new("commit_refused_without_backup").observe_network(&cluster.network);
+    RequiredEvent::new("split_refused").observe_network(&cluster.network);
     cluster.check_history();
 }
 
@@ -122,6 +121,7 @@ fn loads_that_have_timed_out_end_and_keep_no_lock() {
     cluster.run_for(Duration::from_secs(2));
     assert_eq!(cluster.list_lock_holders(), []);
     assert_eq!(cluster.network.get_event_count("shard_wait_timed_out"), 300 - success_count);
+    RequiredEvent::new("shard_wait_timed_out").observe_network(&cluster.network);
     cluster.check_history();
 }
 
@@ -181,7 +181,7 @@ fn create_interrupted_merges(commit_count: u64) -> Cluster {
 
 #[test]
 fn a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf() {
-    let mut timeout_count = 0;
+    let mut event = RequiredEvent::new("merge_wait_timed_out");
     for commit_count in [5, 10, 20, 40, 60, 80] {
         let mut cluster = create_interrupted_merges(commit_count);
         let worker = cluster.connect_worker();
@@ -192,15 +192,14 @@ fn a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf() {
         let helped_count = cluster.network.get_event_count("merge_helped");
         cluster.run_for(Duration::from_secs(5));
         assert_eq!(cluster.network.get_event_count("merge_helped"), helped_count);
-        timeout_count += cluster.network.get_event_count("merge_wait_timed_out");
+        event.observe_network(&cluster.network);
         cluster.check_history();
     }
-    assert!(timeout_count > 0);
 }
 
 #[test]
 fn a_write_that_joins_the_runner_of_a_read_keeps_no_leaf_locked() {
-    let mut restart_count = 0;
+    let mut event = RequiredEvent::new("runner_restarted");
     for server_index in 0..4 {
         let (mut cluster, _) = create_long_chain(4);
         // For some of these orders, the last leaf loses its backup.
@@ -215,12 +214,12 @@ fn a_write_that_joins_the_runner_of_a_read_keeps_no_leaf_locked() {
         let initial_count = get_request_count(&cluster);
         cluster.submit(worker, create_get(linked_key));
         cluster.wait_until(|cluster| get_request_count(cluster) > initial_count);
+        RequiredEvent::new("read_sent_to_holder").observe_network(&cluster.network);
         _ = cluster.execute(worker, create_put(linked_key, b""));
         cluster.run_for(Duration::from_secs(1));
         assert!(check_unlocked(&mut cluster), "server_index is {server_index}");
-        restart_count += cluster.network.get_event_count("runner_restarted");
+        event.observe_network(&cluster.network);
     }
-    assert!(restart_count > 0);
 }
 
 #[test]

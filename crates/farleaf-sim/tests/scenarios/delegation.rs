@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_get, create_put};
-use farleaf_sim::{Cluster, ClusterOptions, Crash, Cut, Direction, HostId, KeyOrder, Load};
+use farleaf_sim::{
+    Cluster, ClusterOptions, Crash, Cut, Direction, HostId, KeyOrder, Load, RequiredEvent,
+};
 use farleaf_tree::{Cause, Completion, Error, Request, Response};
 
 use crate::support::{create_options, get_value};
@@ -160,7 +162,7 @@ fn a_holder_of_several_hot_leaves_hands_one_off() {
     let mut cluster = Cluster::new(1, create_options(None, 16));
     cluster.connect_workers(4);
     Load::from_inserts(KeyOrder::Ascending, 5, 128).run_requests(&mut cluster, 30_000);
-    assert!(cluster.network.get_event_count("leaf_handed_off") > 0);
+    RequiredEvent::new("leaf_handed_off").observe_network(&cluster.network);
     assert_eq!(cluster.get_counts().acknowledged, 30_000);
     cluster.finish();
 }

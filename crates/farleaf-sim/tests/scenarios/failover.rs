@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, Network, ServerId};
+use farleaf_sim::{Cluster, Network, RequiredEvent, ServerId};
 use farleaf_tree::WriteMode;
 
 use crate::support::{create_key, create_options, create_value, execute_all, load_entries};
@@ -136,7 +136,7 @@ fn a_readmission_waits_for_a_backlog_for_a_bounded_time() {
         cluster.network.get_event_count("admission_chosen")
     };
     assert_eq!(run_backlog(cluster, Duration::from_secs(38)), 0);
-    assert!(cluster.network.get_event_count("change_awaits_backlog") > 0);
+    RequiredEvent::new("change_awaits_backlog").observe_network(&cluster.network);
     assert_eq!(run_backlog(cluster, Duration::from_secs(6)), 1);
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
     scenario.finish();
@@ -144,7 +144,8 @@ fn a_readmission_waits_for_a_backlog_for_a_bounded_time() {
 
 #[test]
 fn a_backlog_at_a_tail_waits_for_the_copy_of_its_parent() {
-    let count_waits = |server| {
+    let mut event = RequiredEvent::new("leaf_awaits_parent");
+    for server in 0..5 {
         let Scenario { mut cluster, .. } = Scenario::start(1, Duration::from_micros(500));
         cluster.network.kill_server(ServerId(server));
         cluster.wait_until(|cluster| cluster.network.get_event_count("suspect_reported") > 0);
@@ -152,11 +153,9 @@ fn a_backlog_at_a_tail_waits_for_the_copy_of_its_parent() {
         let create_insert = |index| create_put(&create_key(index), &create_value(index));
         execute_all(&mut cluster, worker, (1 << 32..).take(3000).map(create_insert));
         cluster.network.restart_server(ServerId(server));
-        let wait_count = cluster.network.get_event_count("leaf_awaits_parent");
+        event.observe_network(&cluster.network);
         cluster.finish();
-        wait_count
-    };
-    assert!((0..5).map(count_waits).sum::<u64>() > 0);
+    }
 }
 
 #[test]

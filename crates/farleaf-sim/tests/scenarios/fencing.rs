@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, LOCK_RECOVERY_TIME};
+use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, LOCK_RECOVERY_TIME, RequiredEvent};
 use farleaf_tree::{Error, Response};
 
 use crate::support::{create_key, create_options, execute_all, get_value};
@@ -61,7 +61,7 @@ fn a_worker_that_loses_its_replies_after_a_stall_frees_its_locks() {
         assert!(cluster.list_lock_holders().contains(&lease), "no lock after {stall_ms} ms");
         cluster.run_for(LOCK_RECOVERY_TIME - Duration::from_millis(200));
         assert!(!cluster.list_lock_holders().contains(&lease), "a lock after {stall_ms} ms");
-        assert!(cluster.network.get_event_count("worker_isolated") > 0);
+        RequiredEvent::new("worker_isolated").observe_network(&cluster.network);
         execute_all(&mut cluster, other, [create_put(b"parcel", b"third")]);
         cluster.network.heal_cut(cut);
         cluster.finish();

@@ -6,13 +6,14 @@ use std::time::Duration;
 use farleaf_fabric::wire::METADATA_REGION_BYTES;
 use farleaf_fabric::{Address, Region};
 use farleaf_sim::requests::{create_delete, create_put};
-use farleaf_sim::{Cluster, ClusterOptions, Crash};
+use farleaf_sim::{Cluster, ClusterOptions, Crash, RequiredEvent};
 
 use crate::support::{create_key, create_options, execute_all, load_entries};
 
 #[test]
 fn a_reader_repairs_an_inner_node_that_a_crash_left_unreadable() {
-    let is_repaired = |verb_count| {
+    let mut event = RequiredEvent::new("image_repaired");
+    for verb_count in 0..100 {
         let mut cluster = Cluster::new(1, create_options(Some(4), 3));
         let victim = cluster.connect_worker();
         load_entries(&mut cluster, victim, 0..16);
@@ -21,9 +22,8 @@ fn a_reader_repairs_an_inner_node_that_a_crash_left_unreadable() {
         cluster.run_verbs(victim, verb_count);
         cluster.kill_host(victim, Crash::Immediate);
         assert!(cluster.finish().entries >= 16);
-        cluster.network.get_event_count("image_repaired") > 0
-    };
-    assert!((0..100).any(is_repaired));
+        event.observe_network(&cluster.network);
+    }
 }
 
 #[test]
@@ -39,7 +39,7 @@ fn leaves_stay_reachable_when_no_node_is_free_for_their_parents() {
         cluster.submit(worker, create_put(&[&create_key(index)[..], b"+"].concat(), b""));
     }
     cluster.finish();
-    assert!(cluster.network.get_event_count("post_abandoned") > 0);
+    RequiredEvent::new("post_abandoned").observe_network(&cluster.network);
 }
 
 #[test]
@@ -52,7 +52,7 @@ fn a_worker_joins_although_some_copies_of_the_configuration_are_damaged() {
         words.iter().for_each(|word| word.store(0, Relaxed));
     }
     cluster.connect_workers(8);
-    assert!(cluster.network.get_event_count("configuration_damaged") > 0);
+    RequiredEvent::new("configuration_damaged").observe_network(&cluster.network);
     cluster.finish();
 }
 
@@ -63,6 +63,6 @@ fn a_planned_change_waits_until_every_worker_can_get_a_second_slot() {
     let restarted = cluster.get_servers()[0];
     cluster.network.restart_server(restarted);
     cluster.wait_for_recovery();
-    assert!(cluster.network.get_event_count("change_awaits_slots") > 0);
+    RequiredEvent::new("change_awaits_slots").observe_network(&cluster.network);
     cluster.finish();
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{create_delete, create_get, create_put};
-use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load};
+use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load, RequiredEvent};
 use farleaf_tree::{Entries, Request};
 
 use crate::support::{
@@ -56,6 +56,7 @@ fn an_allocation_passes_over_a_free_node_that_is_still_locked() {
     cluster.close_worker(worker);
     cluster.wait_for_exit(&[worker]);
     assert_eq!(cluster.network.get_event_count("close_timed_out"), 1);
+    RequiredEvent::new("close_timed_out").observe_network(&cluster.network);
     set_lock_words(&cluster, 0);
     cluster.finish();
 }
@@ -79,7 +80,7 @@ fn claims_are_freed_after_every_server_that_knew_their_lease_has_left() {
     assert!(cluster.check_pool().leaked_nodes > 0);
     replace_every_server(&mut cluster);
     assert_eq!(cluster.finish().entries, 20);
-    assert!(cluster.network.get_event_count("orphaned_claims_found") > 0);
+    RequiredEvent::new("orphaned_claims_found").observe_network(&cluster.network);
 }
 
 #[test]
@@ -167,12 +168,12 @@ fn a_leaf_that_its_freeze_splits_is_frozen_before_it_is_absorbed() {
     cluster.network.set_host_paused(reader, false);
     execute_all(&mut cluster, reader, (0..72).map(|index| create_get(&create_grouped_key(index))));
     cluster.finish();
-    assert!(cluster.network.get_event_count("freeze_split_node") > 0);
+    RequiredEvent::new("freeze_split_node").observe_network(&cluster.network);
 }
 
 #[test]
 fn a_holder_drops_the_rerouted_writes_of_a_crashed_sender() {
-    let mut declined_count = 0;
+    let mut event = RequiredEvent::new("stale_detour_declined");
     for seed in 0..8 {
         let mut options = create_options(Some(4), 8);
         options.network.round_trip = Duration::from_millis(5);
@@ -192,7 +193,6 @@ fn a_holder_drops_the_rerouted_writes_of_a_crashed_sender() {
         cluster.scan_all(holder);
         cluster.run_for(Duration::from_secs(10));
         cluster.finish();
-        declined_count += cluster.network.get_event_count("stale_detour_declined");
+        event.observe_network(&cluster.network);
     }
-    assert!(declined_count > 0);
 }

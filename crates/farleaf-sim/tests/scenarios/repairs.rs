@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
-use farleaf_sim::{Cluster, Crash, HostId};
+use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent};
 use farleaf_tree::{Request, Response};
 
 use crate::support::{
@@ -21,7 +21,7 @@ fn an_ascending_scan_follows_a_chain_of_unposted_leaves_in_linear_time() {
     let round_trips = u64::from(completion.round_trips);
     assert!(matches!(completion.result, Ok(Response::Page { is_last: true, .. })));
     assert!(round_trips <= 4 * unposted_count, "{round_trips} for {unposted_count} leaves");
-    assert!(cluster.network.get_event_count("read_followed_abandoned_chain") > 0);
+    RequiredEvent::new("read_followed_abandoned_chain").observe_network(&cluster.network);
     cluster.finish();
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, HostId};
+use farleaf_sim::{Cluster, HostId, RequiredEvent};
 use fastrand::Rng;
 
 use crate::support::{create_options, create_value};
@@ -76,7 +76,8 @@ fn a_read_that_has_stopped_waiting_for_its_holder_is_not_retried() {
     assert!(cluster.execute(reader, create_get(&[0])).is_ok());
     cluster.run_for(Duration::from_secs(2));
     let timeout_count = cluster.network.get_event_count("holder_read_timed_out");
-    assert!(timeout_count > 0);
+    RequiredEvent::new("holder_read_timed_out").observe_network(&cluster.network);
+    RequiredEvent::new("abandoned_read_dropped").observe_network(&cluster.network);
     assert_eq!(cluster.network.get_event_count("abandoned_read_dropped"), timeout_count);
     cluster.network.set_host_paused(holder, false);
     cluster.finish();
