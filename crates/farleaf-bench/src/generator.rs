@@ -3,6 +3,7 @@
 mod bulk;
 mod group;
 mod request;
+mod samples;
 mod step;
 mod table;
 #[cfg(test)]

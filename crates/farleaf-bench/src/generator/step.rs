@@ -10,6 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::Generator;
 use super::request::{check_response, create_request};
+use super::samples::SampleBuffer;
 use super::table::Table;
 use crate::driver::{Driver, SERVED_COUNTER};
 use crate::pace::{Pace, Step, StepClock};
@@ -85,6 +86,7 @@ struct StepRunner<'a> {
     pending: Table<Pending>,
     retries: VecDeque<(f64, usize)>,
     reads: ReadGenerations,
+    samples: SampleBuffer,
     record: Record,
 }
 
@@ -105,6 +107,7 @@ pub(super) async fn run_step(generator: &mut Generator, step: &Step) -> Result<R
     loop {
         runner.advance_clock(get_seconds(&*runner.generator.driver));
         if runner.now >= warmup && baseline.is_none() {
+            runner.flush_samples();
             runner.is_timed = true;
             baseline = Some((runner.generator.driver.get_counters(), get_process_cpu_seconds()));
         }
@@ -118,6 +121,7 @@ pub(super) async fn run_step(generator: &mut Generator, step: &Step) -> Result<R
         runner.generator.driver.run_turn(get_poll_timeout(timeout)).await?;
     }
     let (initial_counters, initial_cpu_seconds) = baseline.expect("the warm-up is over");
+    runner.flush_samples();
     let mut record = runner.record;
     record.elapsed_seconds = runner.now - warmup;
     record.counters = subtract_counters(generator.driver.get_counters(), &initial_counters);
@@ -169,6 +173,7 @@ impl<'a> StepRunner<'a> {
             pending: Table::new(Pending::UNUSED, plan.get_table_capacity()),
             retries: VecDeque::new(),
             reads: ReadGenerations::default(),
+            samples: SampleBuffer::default(),
             record: Record::default(),
             generator,
         }
@@ -177,7 +182,14 @@ impl<'a> StepRunner<'a> {
     /// Times order acknowledgements and reads, so no two turns may share one.
     fn advance_clock(&mut self, now: f64) {
         self.now = now.max(self.now.next_up());
-        self.record.timeline.resize_with(self.now as usize + 1, SecondRecord::default);
+        if self.samples.is_full() || self.now as usize >= self.record.timeline.len() {
+            self.flush_samples();
+            self.record.timeline.resize_with(self.now as usize + 1, SecondRecord::default);
+        }
+    }
+
+    fn flush_samples(&mut self) {
+        self.samples.flush_into(&mut self.record, self.is_timed);
     }
 
     fn has_room(&self) -> bool {
@@ -330,7 +342,8 @@ impl<'a> StepRunner<'a> {
             }
             _ => {}
         }
-        self.record_latency(kind, due_at, completion.round_trips);
+        self.samples.push(kind, self.now - due_at, completion.round_trips);
+        self.record_attempt(kind, due_at, true);
         Ok(())
     }
 
@@ -375,36 +388,17 @@ impl<'a> StepRunner<'a> {
     }
 
     #[inline]
-    fn record_latency(&mut self, kind: Kind, due_at: f64, round_trips: u32) {
-        let latency_us = ((self.now - due_at) * 1e6) as u32;
-        if kind != Kind::Trim {
-            self.get_current_second().latency_us.record(latency_us.into());
-            self.record_attempt(kind, due_at, true);
-        }
-        if self.is_timed {
-            let record = &mut self.record.kinds[kind as usize];
-            record.latency_us.record(latency_us.into());
-            record.round_trips.record(round_trips.into());
-        }
-    }
-
-    #[inline]
     fn record_attempt(&mut self, kind: Kind, due_at: f64, is_ok: bool) {
-        if self.generator.plan.records_intervals {
+        if self.generator.plan.records_intervals && (kind != Kind::Trim || !is_ok) {
             let is_read = matches!(kind, Kind::Lookup | Kind::Scan);
             self.record.add_to_intervals(is_read, due_at, self.now, is_ok);
         }
     }
 
-    #[inline]
-    fn get_current_second(&mut self) -> &mut SecondRecord {
-        self.record.timeline.last_mut().expect("advance_clock adds the current second")
-    }
-
     /// Counts a failure. A write is always retried, since later answers depend on it.
     #[cold]
     fn handle_failure(&mut self, tag: usize, error: &Error) -> Result<()> {
-        self.get_current_second().failure_count += 1;
+        self.record.timeline[self.now as usize].failure_count += 1;
         let kind = self.pending[tag].operation.get_kind();
         self.record_attempt(kind, self.pending[tag].due_at, false);
         let pending = &mut self.pending[tag];
