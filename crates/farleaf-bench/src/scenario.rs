@@ -39,16 +39,19 @@ pub(crate) struct Extent {
 pub(crate) struct Scan {
     pub(crate) extent: Extent,
     pub(crate) reverse: bool,
-    pub(crate) page_limit: usize,
+    pub(crate) page_limit: u32,
     /// The entries that the current page still lacks. A reply may end early at its size limit.
-    pub(crate) missing_count: usize,
+    pub(crate) missing_count: u32,
     pub(crate) page_count: u32,
 }
 
 impl Scan {
+    const UNLIMITED: u32 = u32::MAX;
+
     /// Returns a scan of all of `extent`, in pages of any length.
     pub(crate) fn for_extent(extent: Extent, reverse: bool) -> Self {
-        Self { extent, reverse, page_limit: usize::MAX, missing_count: usize::MAX, page_count: 1 }
+        let page_limit = Self::UNLIMITED;
+        Self { extent, reverse, page_limit, missing_count: page_limit, page_count: 1 }
     }
 }
 
@@ -238,7 +241,7 @@ impl<'a, F: Fn(Range<u64>) -> Result<(), Violation>> PageCheck<'a, F> {
     ) -> Result<Self, Violation> {
         let remaining = scan.extent.indexes.clone();
         let check = Self { scan, remaining, entry_count, is_last, check_gap };
-        if entry_count > check.scan.missing_count || (entry_count == 0 && !is_last) {
+        if entry_count > check.scan.missing_count as usize || (entry_count == 0 && !is_last) {
             return Err(check.report_problem(Problem::PageLength, check.remaining.start));
         }
         Ok(check)
@@ -277,7 +280,9 @@ impl<'a, F: Fn(Range<u64>) -> Result<(), Violation>> PageCheck<'a, F> {
             (self.check_gap)(self.remaining.clone())?;
         }
         self.scan.extent.indexes = self.remaining;
-        self.scan.missing_count -= self.entry_count;
+        if self.scan.page_limit != Scan::UNLIMITED {
+            self.scan.missing_count -= self.entry_count as u32;
+        }
         Ok(())
     }
 }

@@ -37,7 +37,7 @@ pub(super) fn create_request(
             if let Some(key) = last_key.filter(|_| !scan.reverse) {
                 range.start = Bound::Excluded(Bytes::from_slice(key));
             }
-            Request::Scan { range, reverse: scan.reverse, limit: scan.missing_count }
+            Request::Scan { range, reverse: scan.reverse, limit: scan.missing_count as usize }
         }
         Operation::Trim { depot, cutoff } => {
             Request::DeleteRange(scenario.get_depot_range(depot, cutoff))

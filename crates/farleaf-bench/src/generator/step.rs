@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use farleaf::{Completion, Error, Response};
 use farleaf_fabric::prefetch;
+use rustc_hash::FxHashSet;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Generator;
@@ -28,41 +29,54 @@ const RETRY_DELAY_SECONDS: f64 = 0.02;
 /// A failure ends the run if no write was acknowledged for this long beyond the write timeout.
 const RETRY_TIMEOUT_SECONDS: f64 = 30.0;
 
-/// An operation that is due and not finished. Times are wall-clock seconds of the step.
+/// An operation that is due and not finished, in one cache line. Times are wall-clock seconds of
+/// the step.
 #[derive(Clone)]
+#[repr(align(64))]
 struct Pending {
     operation: Operation,
-    due_at: f64,
     sent_at: f64,
     /// The event time up to which operations had been started when this one was sent.
     issued_before: f64,
+    /// The time from being due to `sent_at`.
+    lag: f32,
     /// Of a write.
     log_position: LogPosition,
-    generation: u8,
-    /// Whether a failed attempt may have been applied.
-    is_repeated: bool,
 }
+
+const _: () = assert!(size_of::<Pending>() == 64);
 
 impl Pending {
     /// The content of a slot that has never been used.
     const UNUSED: Self = Self {
         operation: Operation::Trim { depot: 0, cutoff: 0.0 },
-        due_at: 0.0,
         sent_at: 0.0,
         issued_before: 0.0,
+        lag: 0.0,
         log_position: 0,
-        generation: 0,
-        is_repeated: false,
     };
+
+    #[inline]
+    fn get_due_time(&self) -> f64 {
+        self.sent_at - f64::from(self.lag)
+    }
 }
 
 /// The outstanding reads, in two generations. When the older has none left, every outstanding read
-/// was sent at `start` or later, and the generations swap.
+/// was sent at `start` or later, and the newer becomes the older.
 #[derive(Default)]
 struct ReadGenerations {
+    /// The reads that were sent before `start`, and the others.
     counts: [usize; 2],
-    current: u8,
     start: f64,
+}
+
+impl ReadGenerations {
+    #[inline]
+    fn remove_operation(&mut self, pending: &Pending) {
+        self.counts[usize::from(pending.sent_at >= self.start)] -=
+            usize::from(pending.operation.is_read());
+    }
 }
 
 struct StepRunner<'a> {
@@ -82,9 +96,12 @@ struct StepRunner<'a> {
     event_end: f64,
     slice_length: f64,
     due: Vec<(f64, Operation)>,
-    completions: Vec<Completion>,
+    /// The group that is being handled, and the next one.
+    completions: [Vec<Completion>; 2],
     pending: Table<Pending>,
     retries: VecDeque<(f64, usize)>,
+    /// The tags of the writes of which a failed attempt may have been applied.
+    repeated_tags: FxHashSet<usize>,
     reads: ReadGenerations,
     samples: SampleBuffer,
     record: Record,
@@ -111,8 +128,8 @@ pub(super) async fn run_step(generator: &mut Generator, step: &Step) -> Result<R
             runner.is_timed = true;
             baseline = Some((runner.generator.driver.get_counters(), get_process_cpu_seconds()));
         }
-        runner.handle_completions()?;
         runner.forget_acknowledgements();
+        runner.handle_completions()?;
         runner.start_due_operations();
         if runner.has_started_all() && runner.pending.is_empty() && runner.now >= length {
             break;
@@ -169,9 +186,10 @@ impl<'a> StepRunner<'a> {
             event_end: pace.get_event_end(),
             slice_length: OPERATIONS_PER_SLICE.min(plan.max_outstanding as f64) / density,
             due: Vec::new(),
-            completions: Vec::new(),
+            completions: Default::default(),
             pending: Table::new(Pending::UNUSED, plan.get_table_capacity()),
             retries: VecDeque::new(),
+            repeated_tags: FxHashSet::default(),
             reads: ReadGenerations::default(),
             samples: SampleBuffer::default(),
             record: Record::default(),
@@ -211,11 +229,11 @@ impl<'a> StepRunner<'a> {
         (self.pace.get_wall_time(next_time) - self.now).max(batch_interval)
     }
 
+    /// Call it before any read of the turn is sent.
     fn forget_acknowledgements(&mut self) {
-        let reads = &mut self.reads;
-        if reads.counts[usize::from(reads.current ^ 1)] == 0 {
-            self.generator.own_writes.forget_writes(reads.start);
-            (reads.current, reads.start) = (reads.current ^ 1, self.now);
+        if let ReadGenerations { counts: [0, newer_count], start } = self.reads {
+            self.generator.own_writes.forget_writes(start);
+            self.reads = ReadGenerations { counts: [newer_count, 0], start: self.now };
         }
     }
 
@@ -244,8 +262,13 @@ impl<'a> StepRunner<'a> {
         self.due = due;
     }
 
-    /// Starts `operation`. A further page of a scan continues after `last_key`.
-    #[inline]
+    /// Starts an operation that an answer made due. A further page continues after `last_key`.
+    #[inline(never)]
+    fn start_follow_up(&mut self, operation: Operation, due_at: f64, last_key: Option<&[u8]>) {
+        self.start_operation(operation, due_at, last_key);
+    }
+
+    #[inline(always)]
     fn start_operation(&mut self, operation: Operation, due_at: f64, last_key: Option<&[u8]>) {
         let Generator { scenario, driver, own_writes, .. } = &mut *self.generator;
         let tag = self.pending.get_next_index();
@@ -261,16 +284,13 @@ impl<'a> StepRunner<'a> {
         if !is_queued {
             driver.submit(tag as u64, create_request(&**scenario, &operation, last_key));
         }
-        let generation = self.reads.current;
-        self.reads.counts[usize::from(generation)] += usize::from(operation.is_read());
+        self.reads.counts[1] += usize::from(operation.is_read());
         self.pending.insert(Pending {
             operation,
-            due_at,
             sent_at: self.now,
             issued_before: self.issued_before,
+            lag: (self.now - due_at) as f32,
             log_position,
-            generation,
-            is_repeated: false,
         });
     }
 
@@ -279,65 +299,75 @@ impl<'a> StepRunner<'a> {
         self.generator.driver.submit(tag as u64, request);
     }
 
-    /// Handles all completions, in groups whose cache misses overlap.
+    /// Handles all completions in groups. The data of one group is prefetched while the group before
+    /// it is handled.
     fn handle_completions(&mut self) -> Result<()> {
-        let mut group = std::mem::take(&mut self.completions);
+        let permitted_before = match self.later_steps {
+            Some((start, event_end)) if self.now >= start => event_end,
+            _ => self.pace.get_event_time(self.now + self.clock_error),
+        };
+        let [mut group, mut next_group] = std::mem::take(&mut self.completions);
         loop {
-            self.generator.driver.pop_completions(&mut group, COMPLETIONS_PER_GROUP);
-            if group.is_empty() {
-                self.completions = group;
+            self.generator.driver.pop_completions(&mut next_group, COMPLETIONS_PER_GROUP);
+            if group.is_empty() && next_group.is_empty() {
+                self.completions = [group, next_group];
                 return Ok(());
             }
-            for completion in &group {
-                prefetch(&self.pending[completion.tag as usize]);
-                if let Ok(Response::Page { entries, .. }) = &completion.result {
-                    entries.prefetch();
+            for index in 0..group.len().max(next_group.len()) {
+                if let Some(completion) = next_group.get(index) {
+                    prefetch(&self.pending[completion.tag as usize]);
+                    if let Ok(Response::Page { entries, .. }) = &completion.result {
+                        entries.prefetch();
+                    }
+                }
+                if let Some(completion) = group.get(index) {
+                    self.handle_completion(completion, permitted_before)?;
                 }
             }
-            group.iter().try_for_each(|completion| self.handle_completion(completion))?;
             group.clear();
+            std::mem::swap(&mut group, &mut next_group);
         }
     }
 
     #[inline]
-    fn handle_completion(&mut self, completion: &Completion) -> Result<()> {
+    fn handle_completion(&mut self, completion: &Completion, permitted_before: f64) -> Result<()> {
         let tag = completion.tag as usize;
         let response = match &completion.result {
             Ok(response) => response,
             Err(error) => return self.handle_failure(tag, error),
         };
-        let mut pending = self.remove_pending(tag);
-        let kind = pending.operation.get_kind();
-        let result = self.check_answer(&mut pending, response);
+        let result = self.check_answer(tag, response, permitted_before);
+        let pending = &*self.pending.remove(tag);
+        self.reads.remove_operation(pending);
+        let (kind, due_at) = (pending.operation.get_kind(), pending.get_due_time());
         if let Err(violation) = result {
             self.record.findings.add_violation(kind, violation);
         }
-        let Pending { operation, due_at, log_position, .. } = pending;
-        let is_late = !operation.is_read() && self.now - due_at > self.write_timeout;
-        self.record.findings.late_writes += u64::from(is_late);
-        if !operation.is_read() {
+        if !pending.operation.is_read() {
+            self.record.findings.late_writes += u64::from(self.now - due_at > self.write_timeout);
             self.acknowledged_at = self.now;
         }
-        match (operation, response) {
+        match (&pending.operation, response) {
             (Operation::Write { id, .. }, _) => {
-                let own_writes = &mut self.generator.own_writes;
-                if let Some(next) = own_writes.acknowledge_write(id.entry, log_position, self.now) {
+                let (own_writes, position) = (&mut self.generator.own_writes, pending.log_position);
+                if let Some(next) = own_writes.acknowledge_write(id.entry, position, self.now) {
                     self.send_pending(next);
                 }
             }
-            (Operation::ReadModifyWrite { entry, version }, _) => {
-                self.start_operation(Operation::Overwrite { entry, version }, self.now, None);
+            (&Operation::ReadModifyWrite { entry, version }, _) => {
+                self.start_follow_up(Operation::Overwrite { entry, version }, self.now, None);
             }
             (Operation::Scan(scan), Response::Page { entries, is_last }) if result.is_ok() => {
+                let scan = scan.clone();
                 self.record.entry_count += if self.is_timed { entries.len() as u64 } else { 0 };
                 if scan.missing_count > 0 && !is_last {
-                    self.start_operation(Operation::Scan(scan), due_at, entries.get_last_key());
+                    self.start_follow_up(Operation::Scan(scan), due_at, entries.get_last_key());
                     return Ok(());
                 }
                 if scan.missing_count == 0 && scan.page_count > 1 && !self.has_started_all() {
                     let (missing_count, page_count) = (scan.page_limit, scan.page_count - 1);
                     let next = Operation::Scan(Scan { missing_count, page_count, ..scan });
-                    self.start_operation(next, self.now, entries.get_last_key());
+                    self.start_follow_up(next, self.now, entries.get_last_key());
                 }
             }
             _ => {}
@@ -348,25 +378,15 @@ impl<'a> StepRunner<'a> {
     }
 
     #[inline]
-    fn remove_pending(&mut self, tag: usize) -> Pending {
-        let pending = self.pending.remove(tag);
-        let read_count = &mut self.reads.counts[usize::from(pending.generation)];
-        *read_count -= usize::from(pending.operation.is_read());
-        pending
-    }
-
-    #[inline]
     fn check_answer(
         &mut self,
-        pending: &mut Pending,
+        tag: usize,
         response: &Response,
+        permitted_before: f64,
     ) -> Result<(), Violation> {
+        let pending = &mut self.pending[tag];
         let required_before =
             self.pace.get_event_time(pending.sent_at - self.write_timeout - self.clock_error);
-        let permitted_before = match self.later_steps {
-            Some((start, event_end)) if self.now >= start => event_end,
-            _ => self.pace.get_event_time(self.now + self.clock_error),
-        };
         let view = View {
             settled_before: self.pace.event_start,
             others_settled_before: match self.later_steps {
@@ -384,7 +404,8 @@ impl<'a> StepRunner<'a> {
         if let Operation::Overwrite { entry, .. } = pending.operation {
             scenario.record_overwrite(entry, &view, self.now);
         }
-        check_response(scenario, &mut pending.operation, pending.is_repeated, response, &view)
+        let is_repeated = !self.repeated_tags.is_empty() && self.repeated_tags.remove(&tag);
+        check_response(scenario, &mut pending.operation, is_repeated, response, &view)
     }
 
     #[inline]
@@ -400,24 +421,24 @@ impl<'a> StepRunner<'a> {
     fn handle_failure(&mut self, tag: usize, error: &Error) -> Result<()> {
         self.record.timeline[self.now as usize].failure_count += 1;
         let kind = self.pending[tag].operation.get_kind();
-        self.record_attempt(kind, self.pending[tag].due_at, false);
-        let pending = &mut self.pending[tag];
+        self.record_attempt(kind, self.pending[tag].get_due_time(), false);
+        let pending = &self.pending[tag];
         self.record.findings.add_failure(kind, error);
         if pending.operation.is_read() {
-            self.remove_pending(tag);
+            self.reads.remove_operation(self.pending.remove(tag));
         } else if *error == Error::PoolFull && !self.generator.plan.tolerates_faults {
             bail!("the pool is full: raise --capacity, or lower --entries, --rate or --duration");
         } else if self.now - pending.sent_at.max(self.acknowledged_at)
             > self.write_timeout + RETRY_TIMEOUT_SECONDS
         {
             let writes = self.pending.list_values().filter(|pending| !pending.operation.is_read());
-            let due_at = writes.map(|write| write.due_at).fold(self.now, f64::min);
+            let due_at = writes.map(Pending::get_due_time).fold(self.now, f64::min);
             let event_time = self.pace.get_event_time(due_at).min(self.issued_before);
             bail!(
                 "one {kind} kept failing: {error}. The writes before event time {event_time} are complete"
             );
         } else {
-            pending.is_repeated |= error.may_have_applied();
+            self.repeated_tags.extend(error.may_have_applied().then_some(tag));
             self.retries.push_back((self.now + RETRY_DELAY_SECONDS, tag));
         }
         Ok(())

@@ -53,11 +53,11 @@ impl<T: Clone> Table<T> {
         self.slots.iter().zip(is_used).filter_map(|(value, is_used)| is_used.then_some(value))
     }
 
-    /// Frees `index`, which must be in use, and returns its value.
+    /// Frees `index`, which must be in use. Its value stays valid until the next insert.
     #[inline]
-    pub(super) fn remove(&mut self, index: usize) -> T {
+    pub(super) fn remove(&mut self, index: usize) -> &mut T {
         self.free_indexes.push(index as u32);
-        self.slots[index].clone()
+        &mut self.slots[index]
     }
 }
 

@@ -95,8 +95,8 @@ impl ReadSchedule {
         Operation::Scan(Scan {
             extent: Extent { depot: depot.id, indexes },
             reverse: self.draw_fraction() < mix.scan_reverse_ratio,
-            page_limit: mix.scan_limit,
-            missing_count: mix.scan_limit,
+            page_limit: mix.scan_limit as u32,
+            missing_count: mix.scan_limit as u32,
             page_count: self.random.random_range(mix.scan_page_count[0]..=mix.scan_page_count[1]),
         })
     }

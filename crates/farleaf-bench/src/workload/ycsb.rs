@@ -25,7 +25,7 @@ pub(crate) struct YcsbMix {
     pub(crate) read_modify_write_ratio: f64,
     pub(crate) distribution: Distribution,
     pub(crate) value_bytes: usize,
-    pub(crate) scan_limit: usize,
+    pub(crate) scan_limit: u32,
 }
 
 #[derive(Deserialize)]
