@@ -77,10 +77,10 @@ impl Scenario for ParcelScenario {
     }
 
     fn list_extents(&self, times: Range<f64>) -> Vec<Extent> {
-        let mut depots: Vec<_> = self.history.depots.iter().collect();
+        let mut depots: Vec<_> = self.history.list_depots().collect();
         depots.sort_by_key(|depot| depot.key_prefix);
         let deleted_before = self.history.get_all_deleted_time(times.end);
-        let create_extent = |depot: &depot::Depot| {
+        let create_extent = |depot: depot::Depot| {
             let end = depot.find_first_after(times.end - self.history.insert_delay.start);
             let start = depot.find_first_at(times.start.max(deleted_before));
             Extent { depot: depot.id, indexes: start.min(end)..end }
@@ -89,7 +89,7 @@ impl Scenario for ParcelScenario {
     }
 
     fn append_entries(&self, extent: &Extent, time: f64, entries: &mut Entries) {
-        let depot = self.history.get_depot(extent.depot);
+        let depot = &self.history.get_depot(extent.depot);
         if self.history.is_settled(depot.get_entry(extent.indexes.end), time)
             && self.batch.borrow_mut().append_inserts(depot, extent.indexes.clone(), entries)
         {
@@ -120,8 +120,8 @@ impl Scenario for ParcelScenario {
         value: Option<&[u8]>,
         view: &View<'_>,
     ) -> Result<(), Violation> {
-        let checker = Checker::new(&self.history, entry.depot, view);
-        let depot = self.history.get_depot(entry.depot);
+        let depot = &self.history.get_depot(entry.depot);
+        let checker = Checker::new(&self.history, depot, view);
         match value {
             Some(value) => checker.check_present(entry.index, depot.get_hashes(entry.index), value),
             None => checker.check_absent(depot.get_entry(entry.index)),
@@ -140,8 +140,8 @@ impl Scenario for ParcelScenario {
         is_last: bool,
         view: &View<'_>,
     ) -> Result<(), Violation> {
-        let depot = self.history.get_depot(scan.extent.depot);
-        let checker = Checker::new(&self.history, depot.id, view);
+        let depot = &self.history.get_depot(scan.extent.depot);
+        let checker = Checker::new(&self.history, depot, view);
         let suspects = checker.find_suspects();
         let check_gap = |gap| checker.check_gap(gap, &suspects);
         let mut check = PageCheck::start(scan, page.len(), is_last, check_gap)?;

@@ -27,8 +27,7 @@ pub(super) struct Checker<'a> {
 
 impl<'a> Checker<'a> {
     #[inline]
-    pub(super) fn new(history: &'a History, depot: u16, view: &'a View<'a>) -> Self {
-        let depot = history.get_depot(depot);
+    pub(super) fn new(history: &'a History, depot: &'a Depot, view: &'a View<'a>) -> Self {
         let mut settled = 0..0;
         if history.is_insert_only {
             settled.end =

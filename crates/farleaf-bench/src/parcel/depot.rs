@@ -77,6 +77,7 @@ pub(super) struct Depot {
 }
 
 impl Depot {
+    #[inline(always)]
     pub(super) fn new(workload: &ParcelMix, id: u16, weight: f64) -> Self {
         let rate = workload.event_rate * weight;
         Self {

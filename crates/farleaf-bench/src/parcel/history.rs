@@ -42,7 +42,9 @@ pub(super) struct History {
     pub(super) mix: ParcelMix,
     /// `H`.
     pub(super) length: f64,
-    pub(super) depots: Vec<Depot>,
+    /// `w(d)` for each depot. A [`Depot`] is computed from it, since a table of them would not stay
+    /// in the processor's cache beside the engine.
+    pub(super) weights: Vec<f64>,
     pub(super) tick_seconds: f64,
     /// Bounds on the time from the timestamp of an entry to its insert.
     pub(super) insert_delay: Range<f64>,
@@ -55,10 +57,9 @@ pub(super) struct History {
 impl History {
     pub(super) fn new(mix: &ParcelMix, length: f64) -> Self {
         let mix = mix.clamp_durations(length);
-        let create_depot = |(id, weight)| Depot::new(&mix, id as u16, weight);
         let mut history = Self {
             length,
-            depots: mix.list_weights().enumerate().map(create_depot).collect(),
+            weights: mix.list_weights().collect(),
             tick_seconds: mix.timestamp_resolution_us as f64 / 1e6,
             insert_delay: 0.0..0.0,
             is_insert_only: mix.update_ratio + mix.delete_ratio == 0.0,
@@ -72,9 +73,13 @@ impl History {
         history
     }
 
-    #[inline]
-    pub(super) fn get_depot(&self, id: u16) -> &Depot {
-        &self.depots[usize::from(id)]
+    #[inline(always)]
+    pub(super) fn get_depot(&self, id: u16) -> Depot {
+        Depot::new(&self.mix, id, self.weights[usize::from(id)])
+    }
+
+    pub(super) fn list_depots(&self) -> impl Iterator<Item = Depot> {
+        (0..self.weights.len()).map(|id| self.get_depot(id as u16))
     }
 
     /// Returns bounds on the time from timestamp to insert, for the late entries or the others.

@@ -26,10 +26,9 @@ impl ReadSchedule {
         let [min_pages, max_pages] = mix.scan_page_count.map(f64::from);
         let arrival_ratio = mix.lookup_ratio + mix.scan_ratio * 2.0 / (min_pages + max_pages);
         let arrival_rate = mix.event_rate * arrival_ratio / mix.insert_ratio / share.count as f64;
-        let weights = history.depots.iter().map(|depot| depot.rate / mix.event_rate).collect();
         let mut schedule = Self {
             random: share.create_random(mix.seed),
-            depots: WeightedAliasIndex::new(weights).expect("the weights sum to 1"),
+            depots: WeightedAliasIndex::new(history.weights.clone()).expect("the weights sum to 1"),
             next_time: start,
             mean_interval: 1.0 / arrival_rate,
             lookup_share: mix.lookup_ratio / arrival_ratio,
@@ -60,7 +59,7 @@ impl ReadSchedule {
         due: &mut Vec<(f64, Operation)>,
     ) {
         while self.next_time < end {
-            let depot = &history.depots[self.random.sample(&self.depots)];
+            let depot = &history.get_depot(self.random.sample(&self.depots) as u16);
             let operation = if self.draw_fraction() < self.lookup_share {
                 self.draw_lookup(history, depot)
             } else {

@@ -170,7 +170,7 @@ fn batch_creates_and_identifies_exactly_the_unchanged_inserts() {
         &["event_rate = 900_000", "value_bytes = [9, 40]", "parcel_id_bytes = [8, 20]"],
     ] {
         let history = History::new(&create_mix("single-tail", changes), 1.0);
-        let (depot, mut batch) = (history.get_depot(0), Batch::EMPTY);
+        let (depot, mut batch) = (&history.get_depot(0), Batch::EMPTY);
         let (mut created, mut expected) = (Entries::default(), Entries::default());
         if batch.append_inserts(depot, 0..10_000, &mut created) {
             for entry in (0..10_000).map(|index| depot.get_entry(index)) {

@@ -84,7 +84,7 @@ impl WriteSchedule {
         let span =
             if source.is_delete { history.get_lifetime() } else { history.get_update_span() };
         let max_delay = history.get_insert_delay(source.is_late).end + span;
-        for depot in &history.depots {
+        for depot in history.list_depots() {
             let index = depot.find_first_at(self.start - max_delay);
             let mut entry = EntryId { depot: depot.id, index };
             entry.index = self.share.find_own_index(entry);

@@ -119,6 +119,7 @@ impl ParcelMix {
     }
 
     /// Returns the first two bytes of the keys of `depot`.
+    #[inline]
     pub(crate) fn get_key_prefix(&self, depot: u16) -> u16 {
         depot.wrapping_mul(40503).wrapping_add(self.seed as u16)
     }
