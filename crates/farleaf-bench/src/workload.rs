@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ycsb::KEY_BYTES;
 
-pub(crate) use limits::TimeLimit;
+pub(crate) use limits::{MAX_EVENT_SECONDS, TimeLimit};
 pub(crate) use parcel::ParcelMix;
 pub(crate) use ycsb::{Distribution, YcsbMix};
 

@@ -1,15 +1,55 @@
 //! The lookups and scans of one generator: a Poisson process in event time.
 
+use std::array::from_fn;
+
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand_distr::Exp1;
 use rand_distr::weighted::WeightedAliasIndex;
 
-use super::depot::Depot;
 use super::history::History;
-use crate::scenario::{EntryId, Extent, Operation, Scan, Share};
+use crate::scenario::{EntryId, Extent, MAX_INDEX, Operation, Scan, Share};
+use crate::workload::MAX_EVENT_SECONDS;
+
+/// Reads are drawn this many at a time, which loads the tables of the distributions once for all.
+const BLOCK_LENGTH: usize = 256;
 
 pub(super) struct ReadSchedule {
+    source: ReadSource,
+    /// Drawn reads by ascending time. Those from `position` on are not yet taken.
+    block: Vec<(f64, Operation)>,
+    position: usize,
+}
+
+impl ReadSchedule {
+    pub(super) fn new(history: &History, share: Share, start: f64) -> Self {
+        Self { source: ReadSource::new(history, share, start), block: Vec::new(), position: 0 }
+    }
+
+    pub(super) fn get_next_time(&self) -> f64 {
+        self.block.get(self.position).map_or(self.source.next_time, |(time, _)| *time)
+    }
+
+    pub(super) fn take_due(
+        &mut self,
+        history: &History,
+        end: f64,
+        due: &mut Vec<(f64, Operation)>,
+    ) {
+        while self.get_next_time() < end {
+            if self.position == self.block.len() {
+                self.source.draw_block(history, &mut self.block);
+                self.position = 0;
+            }
+            let rest = &self.block[self.position..];
+            let count = rest.iter().take_while(|(time, _)| *time < end).count();
+            due.extend_from_slice(&rest[..count]);
+            self.position += count;
+        }
+    }
+}
+
+struct ReadSource {
     random: Xoshiro256PlusPlus,
     depots: WeightedAliasIndex<f64>,
     next_time: f64,
@@ -20,13 +60,13 @@ pub(super) struct ReadSchedule {
     recent_age_span: f64,
 }
 
-impl ReadSchedule {
-    pub(super) fn new(history: &History, share: Share, start: f64) -> Self {
+impl ReadSource {
+    fn new(history: &History, share: Share, start: f64) -> Self {
         let mix = &history.mix;
         let [min_pages, max_pages] = mix.scan_page_count.map(f64::from);
         let arrival_ratio = mix.lookup_ratio + mix.scan_ratio * 2.0 / (min_pages + max_pages);
         let arrival_rate = mix.event_rate * arrival_ratio / mix.insert_ratio / share.count as f64;
-        let mut schedule = Self {
+        let mut source = Self {
             random: share.create_random(mix.seed),
             depots: WeightedAliasIndex::new(history.weights.clone()).expect("the weights sum to 1"),
             next_time: start,
@@ -34,8 +74,8 @@ impl ReadSchedule {
             lookup_share: mix.lookup_ratio / arrival_ratio,
             recent_age_span: (mix.lookup_recent_age_s[1] / mix.lookup_recent_age_s[0]).ln(),
         };
-        schedule.draw_arrival();
-        schedule
+        source.draw_arrival();
+        source
     }
 
     #[inline]
@@ -48,43 +88,40 @@ impl ReadSchedule {
         self.random.random()
     }
 
-    pub(super) fn get_next_time(&self) -> f64 {
-        self.next_time
-    }
-
-    pub(super) fn take_due(
-        &mut self,
-        history: &History,
-        end: f64,
-        due: &mut Vec<(f64, Operation)>,
-    ) {
-        while self.next_time < end {
-            let depot = &history.get_depot(self.random.sample(&self.depots) as u16);
-            let operation = if self.draw_fraction() < self.lookup_share {
-                self.draw_lookup(history, depot)
+    /// Replaces `block` by the next reads. Each pass has independent iterations and few branches.
+    fn draw_block(&mut self, history: &History, block: &mut Vec<(f64, Operation)>) {
+        let mix = &history.mix;
+        let depots: [u16; BLOCK_LENGTH] = from_fn(|_| self.random.sample(&self.depots) as u16);
+        let fractions: [f64; BLOCK_LENGTH] = from_fn(|_| self.draw_fraction());
+        let recent_ages = fractions
+            .map(|fraction| mix.lookup_recent_age_s[0] * (fraction * self.recent_age_span).exp());
+        block.clear();
+        for ((depot, fraction), recent_age) in depots.into_iter().zip(fractions).zip(recent_ages) {
+            let (time, depot) = (self.next_time, history.get_depot(depot));
+            // With a very low rate of reads, the later ones of a block are beyond any run.
+            if time >= MAX_EVENT_SECONDS.min(MAX_INDEX as f64 / mix.event_rate) {
+                self.next_time = f64::INFINITY;
+                break;
+            }
+            if self.draw_fraction() < self.lookup_share {
+                let is_cold = self.draw_fraction() < mix.lookup_cold_ratio;
+                let age = [recent_age, fraction * history.length][usize::from(is_cold)];
+                let index = (((time - age) * depot.rate) as i64).max(0) as u64;
+                let is_miss = self.draw_fraction() < mix.lookup_miss_ratio;
+                block.push((
+                    time,
+                    Operation::Lookup { entry: EntryId { depot: depot.id, index }, is_miss },
+                ));
             } else {
-                self.draw_scan(history, depot)
-            };
-            due.push((self.next_time, operation));
+                block.push((time, self.draw_scan(history, depot.id)));
+            }
             self.draw_arrival();
         }
     }
 
-    #[inline]
-    fn draw_lookup(&mut self, history: &History, depot: &Depot) -> Operation {
-        let fraction = self.draw_fraction();
-        let age = if self.draw_fraction() < history.mix.lookup_cold_ratio {
-            fraction * history.length
-        } else {
-            history.mix.lookup_recent_age_s[0] * (fraction * self.recent_age_span).exp()
-        };
-        let entry =
-            EntryId { depot: depot.id, index: ((self.next_time - age) * depot.rate) as u64 };
-        Operation::Lookup { entry, is_miss: self.draw_fraction() < history.mix.lookup_miss_ratio }
-    }
-
-    fn draw_scan(&mut self, history: &History, depot: &Depot) -> Operation {
-        let mix = &history.mix;
+    #[inline(never)]
+    fn draw_scan(&mut self, history: &History, depot: u16) -> Operation {
+        let (mix, depot) = (&history.mix, history.get_depot(depot));
         let mut newest = self.next_time;
         if self.draw_fraction() < mix.scan_cold_ratio {
             newest -= self.draw_fraction() * (history.length - mix.scan_window_s);

@@ -9,7 +9,7 @@ use crate::ycsb::SLOTS_PER_RECORD;
 /// The entries of a tick arrive in random order, so the generators hold a whole tick in memory.
 const MAX_ENTRIES_PER_TICK: f64 = 2e7;
 /// About 32 years. A timestamp in microseconds is then an exact `f64`.
-const MAX_EVENT_SECONDS: f64 = 1e9;
+pub(crate) const MAX_EVENT_SECONDS: f64 = 1e9;
 /// Beyond this many operations since event time 0, their mean interval nears the rounding error of
 /// an event time, and a schedule stops advancing.
 const MAX_OPERATION_COUNT: f64 = (1u64 << 50) as f64;
