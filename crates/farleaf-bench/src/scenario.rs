@@ -27,6 +27,25 @@ pub(crate) struct WriteId {
     pub(crate) number: u16,
 }
 
+/// A [`WriteId`] in one word: 39 bits for the index, 16 for the depot and 9 for the number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct PackedWrite(u64);
+
+impl From<WriteId> for PackedWrite {
+    #[inline]
+    fn from(write: WriteId) -> Self {
+        Self(write.entry.index << 25 | u64::from(write.entry.depot) << 9 | u64::from(write.number))
+    }
+}
+
+impl From<PackedWrite> for WriteId {
+    #[inline]
+    fn from(PackedWrite(word): PackedWrite) -> Self {
+        let entry = EntryId { depot: (word >> 9) as u16, index: word >> 25 };
+        Self { entry, number: word as u16 % (1 << 9) }
+    }
+}
+
 /// Consecutive entries of one depot.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Extent {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::{EntryId, Share, WriteId};
+use crate::scenario::{EntryId, PackedWrite, Share, WriteId};
 
 /// What is wrong with an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -71,16 +71,9 @@ pub(crate) type LogPosition = u32;
 
 #[derive(Clone, Copy, Default)]
 struct LoggedWrite {
-    /// See [`pack_write`].
-    key: u64,
+    write: PackedWrite,
     /// Infinite until the acknowledgement.
     acknowledged_at: f64,
-}
-
-/// Packs a write into a word: 9 bits for the number, 16 for the depot and 39 for the index.
-#[inline]
-fn pack_write(write: WriteId) -> u64 {
-    write.entry.index << 25 | u64::from(write.entry.depot) << 9 | u64::from(write.number)
 }
 
 impl OwnWrites {
@@ -111,7 +104,7 @@ impl OwnWrites {
         if self.slices.back().is_none_or(|&(end, _)| end != slice_end) {
             self.slices.push_back((slice_end, position));
         }
-        self.log.push_back(LoggedWrite { key: pack_write(write), acknowledged_at: f64::INFINITY });
+        self.log.push_back(LoggedWrite { write: write.into(), acknowledged_at: f64::INFINITY });
         position
     }
 
@@ -121,8 +114,8 @@ impl OwnWrites {
         let start = self.get_offset(self.slices.get(slice)?.1);
         let next = self.slices.get(slice + 1);
         let end = next.map_or(self.log.len(), |&(_, position)| self.get_offset(position));
-        let key = pack_write(write);
-        Some(start + self.log.range(start..end).position(|logged| logged.key == key)?)
+        let write = PackedWrite::from(write);
+        Some(start + self.log.range(start..end).position(|logged| logged.write == write)?)
     }
 
     /// Returns whether `write`, which is due at `time`, is outstanding. If so, its

@@ -18,7 +18,7 @@ pub(crate) struct Wheel<T> {
     distant: BTreeMap<i64, Vec<(f64, T)>>,
 }
 
-impl<T> Wheel<T> {
+impl<T: Copy> Wheel<T> {
     pub(crate) fn new(origin: f64, buckets_per_second: f64) -> Self {
         let buckets = (0..BUCKET_COUNT).map(|_| Vec::new()).collect();
         Self { origin, buckets_per_second, current: 0, buckets, distant: BTreeMap::new() }
@@ -44,19 +44,12 @@ impl<T> Wheel<T> {
         self.distant.entry(bucket / GROUP_BUCKETS).or_default()
     }
 
-    /// Removes an event whose time is below `end`.
+    /// Moves the events whose time is below `end` to `events`. Returns whether `events` has any.
     #[inline]
-    pub(crate) fn pop_before(&mut self, end: f64) -> Option<(f64, T)> {
+    pub(crate) fn take_before(&mut self, end: f64, events: &mut Vec<(f64, T)>) -> bool {
         let last = self.locate_bucket(end);
-        loop {
-            let bucket = &mut self.buckets[self.current as usize % BUCKET_COUNT as usize];
-            if self.current == last {
-                let position = bucket.iter().rposition(|(time, _)| *time < end)?;
-                return Some(bucket.swap_remove(position));
-            }
-            if let Some(event) = bucket.pop() {
-                return Some(event);
-            }
+        while self.current < last {
+            events.append(&mut self.buckets[self.current as usize % BUCKET_COUNT as usize]);
             self.current += 1;
             if self.current % GROUP_BUCKETS == 0 {
                 let group = (self.current + BUCKET_COUNT) / GROUP_BUCKETS - 1;
@@ -65,6 +58,19 @@ impl<T> Wheel<T> {
                 }
             }
         }
+        // A partition without branches: each event is stored on both sides, and counted on one.
+        let bucket = &mut self.buckets[last as usize % BUCKET_COUNT as usize];
+        let (mut taken_count, mut kept_count) = (events.len(), 0);
+        events.extend_from_slice(bucket);
+        for position in 0..bucket.len() {
+            let event = bucket[position];
+            (events[taken_count], bucket[kept_count]) = (event, event);
+            taken_count += usize::from(event.0 < end);
+            kept_count += usize::from(event.0 >= end);
+        }
+        events.truncate(taken_count);
+        bucket.truncate(kept_count);
+        taken_count > 0
     }
 
     /// Returns the time of the earliest event, or an earlier time if that event is not near.
@@ -91,8 +97,9 @@ mod tests {
         (0..20_000).for_each(|index| wheel.push(get_time(index), index));
         let (mut start, mut popped_count) = (0.0, 0);
         for end in (0..3000).map(|index| 5.0 + f64::from(index) * 0.037) {
-            let next_time = wheel.get_next_time();
-            while let Some((time, index)) = wheel.pop_before(end) {
+            let (next_time, mut events) = (wheel.get_next_time(), Vec::new());
+            wheel.take_before(end, &mut events);
+            for (time, index) in events {
                 assert!(time == get_time(index) && (start..end).contains(&time));
                 assert!(next_time <= time);
                 popped_count += 1;

@@ -13,7 +13,7 @@ use super::depot::{Depot, EntryHead};
 /// The number of entries that are identified together.
 pub(super) const BATCH_LENGTH: usize = 64;
 /// The words of a vector register.
-const LANE_COUNT: usize = 8;
+pub(super) const LANE_COUNT: usize = 8;
 
 /// The fields of [`EntryHead`] for each entry of a batch, and the results.
 #[repr(align(64))]

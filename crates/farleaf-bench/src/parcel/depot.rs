@@ -106,7 +106,7 @@ impl Depot {
     /// Returns the tick of an entry before it is rounded down. Conversions go through `i64`, which
     /// takes one instruction where `u64` takes several.
     #[inline]
-    fn get_exact_tick(&self, index: u64, hashes: HashStream) -> f64 {
+    pub(super) fn get_exact_tick(&self, index: u64, hashes: HashStream) -> f64 {
         let ticks = (index as i64 as f64 + hashes.get_fraction(0)) / self.rate * 1e6;
         if self.resolution_us == 1 { ticks } else { ticks / self.resolution_us as i64 as f64 }
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::depot::{Depot, Entry};
+use crate::hash::HashStream;
 use crate::workload::ParcelMix;
 
 /// Widens each bound on a write time by more than the rounding error of any event time.
@@ -114,17 +115,23 @@ impl History {
     }
 
     #[inline]
-    pub(super) fn is_late(&self, entry: Entry) -> bool {
-        self.mix.late_ratio > 0.0 && entry.hashes.get_fraction(5) < self.mix.late_ratio
+    pub(super) fn is_late(&self, hashes: HashStream) -> bool {
+        self.mix.late_ratio > 0.0 && hashes.get_fraction(5) < self.mix.late_ratio
+    }
+
+    /// Returns the time of the insert of an entry if it is not late. It has no branch.
+    #[inline(always)]
+    pub(super) fn get_punctual_time(&self, tick: f64, hashes: HashStream) -> f64 {
+        let resolution_us = self.mix.timestamp_resolution_us as i64 as f64;
+        (tick + hashes.get_fraction(3)) * resolution_us / 1e6
+            + hashes.get_fraction(4) * self.mix.jitter_s
     }
 
     #[inline]
     pub(super) fn get_write_times(&self, entry: Entry) -> WriteTimes {
         let get_fraction = |position| entry.hashes.get_fraction(position);
-        let resolution_us = self.mix.timestamp_resolution_us as i64 as f64;
-        let mut insert_at = (entry.tick as f64 + get_fraction(3)) * resolution_us / 1e6
-            + get_fraction(4) * self.mix.jitter_s;
-        if self.is_late(entry) {
+        let mut insert_at = self.get_punctual_time(entry.tick as f64, entry.hashes);
+        if self.is_late(entry.hashes) {
             let [min, max] = self.mix.late_delay_s;
             insert_at += min + get_fraction(6) * (max - min);
         }

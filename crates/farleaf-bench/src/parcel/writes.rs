@@ -4,16 +4,19 @@
 //! before they can be due. Late entries and deletes have cursors of their own, so the wheel holds
 //! only the writes within the spread of each delay, and never the whole history.
 
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
+use super::batch::LANE_COUNT;
+use super::depot::Depot;
 use super::history::History;
-use crate::scenario::{EntryId, Operation, Share, WriteId};
+use crate::scenario::{EntryId, Operation, PackedWrite, Share, WriteId};
 use crate::wheel::Wheel;
 use crate::workload::ParcelMix;
 
 const WRITES_PER_BUCKET: f64 = 32.0;
 /// A cursor visits this many entries each time that it is due.
-const CURSOR_BATCH: u64 = 4;
+const CURSOR_BATCH: usize = LANE_COUNT;
 /// A range delete removes this many entries of an average depot.
 const ENTRIES_PER_TRIM: f64 = 2000.0;
 
@@ -42,16 +45,34 @@ struct Source {
 
 #[derive(Clone, Copy)]
 enum Task {
-    Write { number: u16, is_delete: bool },
     AdvanceCursor(Source),
     Trim,
 }
 
 pub(super) struct WriteSchedule {
-    wheel: Wheel<(EntryId, Task)>,
+    tasks: Wheel<(EntryId, Task)>,
+    /// The inserts and updates, and then the deletes.
+    writes: [Wheel<PackedWrite>; 2],
+    /// Buffers for the events that are due.
+    due_tasks: Vec<(f64, (EntryId, Task))>,
+    due_writes: Vec<(f64, PackedWrite)>,
     share: Share,
     start: f64,
     retention: Option<Retention>,
+}
+
+/// Sets `times` to the punctual insert times of the entries at `indexes`.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2+bmi2"))]
+fn compute_punctual_times(
+    history: &History,
+    depot: &Depot,
+    indexes: &[u64; CURSOR_BATCH],
+    times: &mut [f64],
+) {
+    for (time, &index) in times.iter_mut().zip(indexes) {
+        let hashes = depot.get_hashes(index);
+        *time = history.get_punctual_time(depot.get_exact_tick(index, hashes).floor(), hashes);
+    }
 }
 
 impl WriteSchedule {
@@ -64,8 +85,16 @@ impl WriteSchedule {
         let mix = &history.mix;
         let write_ratio = mix.insert_ratio + mix.update_ratio + mix.delete_ratio;
         let write_rate = mix.event_rate * write_ratio / mix.insert_ratio / share.count as f64;
-        let wheel = Wheel::new(start, write_rate / WRITES_PER_BUCKET);
-        let mut schedule = Self { wheel, share, start, retention };
+        let bucket_rate = write_rate / WRITES_PER_BUCKET;
+        let mut schedule = Self {
+            tasks: Wheel::new(start, bucket_rate / 2.0),
+            writes: [Wheel::new(start, bucket_rate), Wheel::new(start, bucket_rate)],
+            due_tasks: Vec::new(),
+            due_writes: Vec::new(),
+            share,
+            start,
+            retention,
+        };
         for (is_late, is_delete) in [(false, false), (true, false), (false, true), (true, true)] {
             if (!is_late || mix.late_ratio > 0.0) && (!is_delete || mix.delete_ratio > 0.0) {
                 schedule.add_cursors(history, Source { is_late, is_delete });
@@ -74,7 +103,7 @@ impl WriteSchedule {
         if let Some(Retention { interval, .. }) = retention {
             for depot in (share.index as usize..mix.depot_count).step_by(share.count as usize) {
                 let time = start + interval * depot as f64 / mix.depot_count as f64;
-                schedule.wheel.push(time, (EntryId { depot: depot as u16, index: 0 }, Task::Trim));
+                schedule.tasks.push(time, (EntryId { depot: depot as u16, index: 0 }, Task::Trim));
             }
         }
         schedule
@@ -99,14 +128,14 @@ impl WriteSchedule {
     #[inline]
     fn schedule_cursor(&mut self, history: &History, source: Source, entry: EntryId) {
         let time = get_earliest_time(history, source, entry);
-        self.wheel.push(time, (entry, Task::AdvanceCursor(source)));
+        self.tasks.push(time, (entry, Task::AdvanceCursor(source)));
     }
 
     /// Schedules the first write of `id` that belongs to `source` and does not precede the start.
     #[inline]
     fn schedule_entry(&mut self, history: &History, source: Source, id: EntryId) {
         let entry = history.get_depot(id.depot).get_entry(id.index);
-        if history.is_late(entry) != source.is_late {
+        if history.is_late(entry.hashes) != source.is_late {
             return;
         }
         let times = history.get_write_times(entry);
@@ -114,15 +143,65 @@ impl WriteSchedule {
         let number = if source.is_delete { first.max(times.update_count + 1) } else { first };
         let is_delete = number > times.update_count;
         if let Some(time) = times.get_time(number).filter(|_| is_delete == source.is_delete) {
-            self.wheel.push(time, (id, Task::Write { number, is_delete }));
+            self.writes[usize::from(is_delete)].push(time, WriteId { entry: id, number }.into());
         }
     }
 
-    fn schedule_update(&mut self, history: &History, id: EntryId, number: u16) {
-        let times = history.get_write_times(history.get_depot(id.depot).get_entry(id.index));
-        if let Some(time) = times.get_time(number).filter(|_| number <= times.update_count) {
-            self.wheel.push(time, (id, Task::Write { number, is_delete: false }));
+    /// Schedules the next entries of a cursor from `first` on, and then the cursor itself.
+    #[inline]
+    fn advance_cursor(&mut self, history: &History, source: Source, first: EntryId) {
+        let stride = self.share.count;
+        let get_entry = |index| EntryId { index, ..first };
+        let indexes = std::array::from_fn(|position| first.index + position as u64 * stride);
+        if source.is_late || source.is_delete {
+            indexes
+                .iter()
+                .for_each(|&index| self.schedule_entry(history, source, get_entry(index)));
+        } else {
+            // No write of these entries precedes the start, so each begins with its insert.
+            let (depot, mut times) = (history.get_depot(first.depot), [0.0; CURSOR_BATCH]);
+            compute_punctual_times(history, &depot, &indexes, &mut times);
+            for (index, time) in indexes.into_iter().zip(times) {
+                if !history.is_late(depot.get_hashes(index)) {
+                    self.writes[0]
+                        .push(time, WriteId { entry: get_entry(index), number: 0 }.into());
+                }
+            }
         }
+        self.schedule_cursor(
+            history,
+            source,
+            get_entry(first.index + CURSOR_BATCH as u64 * stride),
+        );
+    }
+
+    /// Schedules the update that follows `write`, if there is one.
+    fn schedule_update(&mut self, history: &History, WriteId { entry, number }: WriteId) {
+        let times = history.get_write_times(history.get_depot(entry.depot).get_entry(entry.index));
+        if let Some(time) = times.get_time(number + 1).filter(|_| number < times.update_count) {
+            self.writes[0].push(time, WriteId { entry, number: number + 1 }.into());
+        }
+    }
+
+    fn run_tasks(&mut self, history: &History, end: f64, due: &mut Vec<(f64, Operation)>) {
+        let mut tasks = std::mem::take(&mut self.due_tasks);
+        while self.tasks.take_before(end, &mut tasks) {
+            for (time, (entry, task)) in tasks.drain(..) {
+                match task {
+                    Task::AdvanceCursor(source) => self.advance_cursor(history, source, entry),
+                    Task::Trim => {
+                        let Retention { max_age, interval } =
+                            self.retention.expect("set with a trim");
+                        due.push((
+                            time,
+                            Operation::Trim { depot: entry.depot, cutoff: time - max_age },
+                        ));
+                        self.tasks.push(time + interval, (entry, task));
+                    }
+                }
+            }
+        }
+        self.due_tasks = tasks;
     }
 
     pub(super) fn take_due(
@@ -131,42 +210,27 @@ impl WriteSchedule {
         end: f64,
         due: &mut Vec<(f64, Operation)>,
     ) {
-        let first_position = due.len();
-        while let Some((time, (mut entry, task))) = self.wheel.pop_before(end) {
-            match task {
-                Task::Write { number, is_delete } => {
-                    due.push((time, Operation::Write { id: WriteId { entry, number }, is_delete }));
-                    if history.mix.update_ratio > 0.0 && !is_delete {
-                        self.schedule_update(history, entry, number + 1);
-                    }
+        self.run_tasks(history, end, due);
+        let mut writes = std::mem::take(&mut self.due_writes);
+        // A delete follows the other writes of its entry, even within one bucket.
+        for is_delete in [false, true] {
+            while self.writes[usize::from(is_delete)].take_before(end, &mut writes) {
+                let create_operation = |&(time, write): &(f64, PackedWrite)| {
+                    (time, Operation::Write { id: write.into(), is_delete })
+                };
+                due.extend(writes.iter().map(create_operation));
+                if is_delete || history.mix.update_ratio == 0.0 {
+                    writes.clear();
+                    break;
                 }
-                Task::AdvanceCursor(source) => {
-                    for _ in 0..CURSOR_BATCH {
-                        self.schedule_entry(history, source, entry);
-                        entry.index += self.share.count;
-                    }
-                    self.schedule_cursor(history, source, entry);
-                }
-                Task::Trim => {
-                    let Retention { max_age, interval } = self.retention.expect("set with a trim");
-                    due.push((
-                        time,
-                        Operation::Trim { depot: entry.depot, cutoff: time - max_age },
-                    ));
-                    self.wheel.push(time + interval, (entry, task));
-                }
+                writes.drain(..).for_each(|(_, write)| self.schedule_update(history, write.into()));
             }
         }
-        if history.mix.delete_ratio > 0.0 {
-            // A delete comes from another cursor than the writes before it, and may share a bucket.
-            let is_delete =
-                |due: &(_, _)| matches!(due.1, Operation::Write { is_delete: true, .. });
-            due[first_position..].sort_by_key(is_delete);
-        }
+        self.due_writes = writes;
     }
 
     pub(super) fn get_next_time(&self) -> f64 {
-        self.wheel.get_next_time()
+        self.writes.iter().map(Wheel::get_next_time).fold(self.tasks.get_next_time(), f64::min)
     }
 }
 
