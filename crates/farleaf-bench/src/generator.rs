@@ -2,7 +2,6 @@
 
 mod bulk;
 mod group;
-mod request;
 mod samples;
 mod step;
 mod table;

@@ -26,6 +26,7 @@ mod progress;
 mod record;
 pub mod recovery;
 mod report;
+mod request;
 mod scenario;
 mod search;
 pub mod simulation;

@@ -12,8 +12,9 @@ mod writes;
 use std::cell::RefCell;
 use std::ops::{Bound, Range};
 
-use farleaf::{Bytes, Entries, KeyRange};
+use farleaf::{Bytes, Condition, Entries, KeyRange, Request};
 
+use crate::request::{create_request, create_write};
 use crate::scenario::{EntryId, Extent, Operation, PageCheck, Scan, Scenario, Share, WriteId};
 use crate::view::{View, Violation};
 use crate::workload::ParcelMix;
@@ -68,6 +69,35 @@ impl Scenario for ParcelScenario {
     fn create_key(&self, entry: EntryId, is_miss: bool) -> Bytes {
         let depot = self.history.get_depot(entry.depot);
         depot.create_key(depot.get_entry(entry.index), is_miss)
+    }
+
+    fn create_requests(&self, due: &[(f64, Operation)], requests: &mut Vec<Request>) {
+        let (mut batch, history) = (self.batch.borrow_mut(), &self.history);
+        let get_entry = |(_, operation): &(f64, Operation)| match *operation {
+            Operation::Lookup { entry, .. }
+            | Operation::Write { id: WriteId { entry, .. }, .. } => entry,
+            _ => EntryId { depot: 0, index: 0 },
+        };
+        for chunk in due.chunks(BATCH_LENGTH) {
+            let get_head = batch.create_heads(history, chunk.iter().map(get_entry));
+            requests.extend(chunk.iter().enumerate().map(|(position, due)| {
+                let depot = history.get_depot(get_entry(due).depot);
+                match (&due.1, get_head(position)) {
+                    (Operation::Lookup { is_miss: false, .. }, Some(head))
+                        if depot.has_short_keys() =>
+                    {
+                        Request::Get(depot.create_head_key(head))
+                    }
+                    (Operation::Write { id: WriteId { number: 0, .. }, .. }, Some(head))
+                        if depot.is_head_complete() =>
+                    {
+                        let value = Some(depot.create_head_value(head));
+                        create_write(depot.create_head_key(head), value, Condition::Absent)
+                    }
+                    (operation, _) => create_request(self, operation, None),
+                }
+            }));
+        }
     }
 
     fn create_entry(&self, write: WriteId) -> (Bytes, Bytes) {

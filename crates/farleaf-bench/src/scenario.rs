@@ -2,12 +2,13 @@
 
 use std::ops::{Bound, Range};
 
-use farleaf::{Bytes, Entries, KeyRange};
+use farleaf::{Bytes, Entries, KeyRange, Request};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 
 use crate::hash::HashStream;
+use crate::request::create_request;
 use crate::view::{Problem, View, Violation};
 
 /// Every index is below this.
@@ -186,6 +187,11 @@ pub(crate) trait Scenario {
     fn get_write_time(&self, write: WriteId) -> f64;
 
     fn create_key(&self, entry: EntryId, is_miss: bool) -> Bytes;
+
+    /// Appends the result of [`create_request`] for each of the `due` operations.
+    fn create_requests(&self, due: &[(f64, Operation)], requests: &mut Vec<Request>) {
+        requests.extend(due.iter().map(|(_, operation)| create_request(self, operation, None)));
+    }
 
     /// Returns the key and the value of an insert or an update.
     fn create_entry(&self, write: WriteId) -> (Bytes, Bytes);

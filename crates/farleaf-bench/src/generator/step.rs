@@ -1,28 +1,30 @@
 //! The open loop of a step: submit what is due, poll, and check what has completed.
 
 use std::collections::VecDeque;
+use std::mem::{swap, take};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use farleaf::{Completion, Error, Response};
+use farleaf::{Completion, Error, Request, Response};
 use farleaf_fabric::prefetch;
 use rustc_hash::FxHashSet;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Generator;
-use super::request::{check_response, create_request};
 use super::samples::SampleBuffer;
 use super::table::Table;
 use crate::driver::{Driver, SERVED_COUNTER};
 use crate::pace::{Pace, Step, StepClock};
 use crate::record::{Counters, Record, SecondRecord};
+use crate::request::{check_response, create_request};
 use crate::scenario::{Kind, Operation, Scan, WriteId};
 use crate::view::{LogPosition, View, Violation};
 
-/// The loop checks the bound on outstanding operations after about this many.
-const OPERATIONS_PER_SLICE: f64 = 256.0;
+/// The loop checks the bound on outstanding operations after about this many. Their requests fit
+/// in the first-level cache.
+const OPERATIONS_PER_SLICE: f64 = 112.0;
 /// After this many slices it polls, even if it is behind.
-const SLICES_PER_TURN: usize = 16;
+const SLICES_PER_TURN: usize = 36;
 const COMPLETIONS_PER_GROUP: usize = 32;
 const MAX_POLL_SECONDS: f64 = 0.02;
 const RETRY_DELAY_SECONDS: f64 = 0.02;
@@ -96,6 +98,7 @@ struct StepRunner<'a> {
     event_end: f64,
     slice_length: f64,
     due: Vec<(f64, Operation)>,
+    requests: Vec<Request>,
     /// The group that is being handled, and the next one.
     completions: [Vec<Completion>; 2],
     pending: Table<Pending>,
@@ -186,6 +189,7 @@ impl<'a> StepRunner<'a> {
             event_end: pace.get_event_end(),
             slice_length: OPERATIONS_PER_SLICE.min(plan.max_outstanding as f64) / density,
             due: Vec::new(),
+            requests: Vec::new(),
             completions: Default::default(),
             pending: Table::new(Pending::UNUSED, plan.get_table_capacity()),
             retries: VecDeque::new(),
@@ -242,7 +246,7 @@ impl<'a> StepRunner<'a> {
             self.send_pending(tag);
         }
         let event_time = self.pace.get_event_time(self.now);
-        let mut due = std::mem::take(&mut self.due);
+        let (mut due, mut requests) = (take(&mut self.due), take(&mut self.requests));
         for _ in 0..SLICES_PER_TURN {
             if self.issued_before >= event_time || !self.has_room() {
                 break;
@@ -251,25 +255,27 @@ impl<'a> StepRunner<'a> {
             self.is_dropping_reads |= lag > self.max_lag;
             self.issued_before = event_time.min(self.issued_before + self.slice_length);
             self.generator.scenario.take_due(self.issued_before, &mut due);
-            for (time, operation) in due.drain(..) {
-                if self.is_dropping_reads && operation.is_read() {
-                    self.record.findings.dropped_reads += 1;
-                } else {
-                    self.start_operation(operation, self.pace.get_wall_time(time), None);
-                }
+            if self.is_dropping_reads {
+                let reads = due.extract_if(.., |(_, operation)| operation.is_read());
+                self.record.findings.dropped_reads += reads.count() as u64;
+            }
+            self.generator.scenario.create_requests(&due, &mut requests);
+            for ((time, operation), request) in due.drain(..).zip(requests.drain(..)) {
+                self.start_operation(operation, self.pace.get_wall_time(time), request);
             }
         }
-        self.due = due;
+        (self.due, self.requests) = (due, requests);
     }
 
     /// Starts an operation that an answer made due. A further page continues after `last_key`.
     #[inline(never)]
     fn start_follow_up(&mut self, operation: Operation, due_at: f64, last_key: Option<&[u8]>) {
-        self.start_operation(operation, due_at, last_key);
+        let request = create_request(&*self.generator.scenario, &operation, last_key);
+        self.start_operation(operation, due_at, request);
     }
 
     #[inline(always)]
-    fn start_operation(&mut self, operation: Operation, due_at: f64, last_key: Option<&[u8]>) {
+    fn start_operation(&mut self, operation: Operation, due_at: f64, request: Request) {
         let Generator { scenario, driver, own_writes, .. } = &mut *self.generator;
         let tag = self.pending.get_next_index();
         let (mut log_position, mut is_queued) = (0, false);
@@ -282,7 +288,7 @@ impl<'a> StepRunner<'a> {
             log_position = own_writes.add_write(id, self.issued_before);
         }
         if !is_queued {
-            driver.submit(tag as u64, create_request(&**scenario, &operation, last_key));
+            driver.submit(tag as u64, request);
         }
         self.reads.counts[1] += usize::from(operation.is_read());
         self.pending.insert(Pending {
@@ -306,7 +312,7 @@ impl<'a> StepRunner<'a> {
             Some((start, event_end)) if self.now >= start => event_end,
             _ => self.pace.get_event_time(self.now + self.clock_error),
         };
-        let [mut group, mut next_group] = std::mem::take(&mut self.completions);
+        let [mut group, mut next_group] = take(&mut self.completions);
         loop {
             self.generator.driver.pop_completions(&mut next_group, COMPLETIONS_PER_GROUP);
             if group.is_empty() && next_group.is_empty() {
@@ -325,7 +331,7 @@ impl<'a> StepRunner<'a> {
                 }
             }
             group.clear();
-            std::mem::swap(&mut group, &mut next_group);
+            swap(&mut group, &mut next_group);
         }
     }
 

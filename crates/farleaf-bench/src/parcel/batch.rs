@@ -1,4 +1,4 @@
-//! Identifies the entries of a page, and creates those of a load, a batch at a time.
+//! Identifies the entries of a page, and creates those of loads and requests, a batch at a time.
 //!
 //! Finding the entry of one key is a long chain of dependent hashes and divisions. The chains of
 //! different keys are independent, so a batch is split into columns and the compiler vectorizes them.
@@ -9,6 +9,9 @@ use farleaf::Entries;
 use multiversion::multiversion;
 
 use super::depot::{Depot, EntryHead};
+use super::history::History;
+use crate::scenario::EntryId;
+use crate::workload::ParcelMix;
 
 /// The number of entries that are identified together.
 pub(super) const BATCH_LENGTH: usize = 64;
@@ -22,8 +25,10 @@ pub(super) struct Batch {
     ids: [u64; BATCH_LENGTH],
     first_value_words: [u64; BATCH_LENGTH],
     second_value_words: [u64; BATCH_LENGTH],
-    /// The result of [`Depot::identify_head`] for each entry.
+    /// The result of [`Depot::identify_head`] for each entry, or the argument of `create_head`.
     indexes: [i64; BATCH_LENGTH],
+    depots: [u64; BATCH_LENGTH],
+    weights: [f64; BATCH_LENGTH],
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2+bmi2"))]
@@ -40,6 +45,17 @@ fn create_heads(batch: &mut Batch, depot: &Depot, first_index: u64) {
     }
 }
 
+/// Creates the head of the entry at each of `batch.indexes`, in the depot of the same position.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2+bmi2"))]
+fn create_scattered_heads(batch: &mut Batch, mix: &ParcelMix, length: usize) {
+    for position in 0..length.next_multiple_of(LANE_COUNT).min(BATCH_LENGTH) {
+        let depot = Depot::new(mix, batch.depots[position] as u16, batch.weights[position]);
+        let head = depot.create_head(batch.indexes[position] as u64);
+        let tick = if depot.has_short_ticks() { head.tick } else { -1 };
+        batch.set_head(position, EntryHead { tick, ..head });
+    }
+}
+
 impl Batch {
     pub(super) const EMPTY: Self = Self {
         ticks: [0; BATCH_LENGTH],
@@ -47,6 +63,8 @@ impl Batch {
         first_value_words: [0; BATCH_LENGTH],
         second_value_words: [0; BATCH_LENGTH],
         indexes: [0; BATCH_LENGTH],
+        depots: [0; BATCH_LENGTH],
+        weights: [1.0; BATCH_LENGTH],
     };
 
     #[inline(always)]
@@ -79,6 +97,23 @@ impl Batch {
             }
         }
         true
+    }
+
+    /// Returns a function from the position of each of at most [`BATCH_LENGTH`] `entries` to the
+    /// head of its version 0, or to `None` if the depot has long ticks.
+    #[inline]
+    pub(super) fn create_heads(
+        &mut self,
+        history: &History,
+        entries: impl ExactSizeIterator<Item = EntryId>,
+    ) -> impl Fn(usize) -> Option<EntryHead> {
+        let length = entries.len();
+        for (position, EntryId { depot, index }) in (0..BATCH_LENGTH).zip(entries) {
+            (self.depots[position], self.indexes[position]) = (depot.into(), index as i64);
+            self.weights[position] = history.weights[usize::from(depot)];
+        }
+        create_scattered_heads(self, &history.mix, length);
+        |position| Some(self.get_head(position)).filter(|head| head.tick >= 0)
     }
 
     /// Returns, for each of at most [`BATCH_LENGTH`] `entries`, its index if it is byte for byte

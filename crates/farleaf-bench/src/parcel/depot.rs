@@ -223,13 +223,17 @@ impl Depot {
         (entry.tick == tick && group.get_id(entry, false) == id).then_some(entry)
     }
 
+    /// Returns whether an [`EntryHead`] holds all of a key.
+    #[inline]
+    pub(super) fn has_short_keys(&self) -> bool {
+        PREFIX_BYTES + self.parcel_id_bytes[1] == MIN_KEY_BYTES
+    }
+
     /// Returns whether an [`EntryHead`] is all of an entry.
     #[inline]
     pub(super) fn is_head_complete(&self) -> bool {
         let [min, max] = self.value_bytes;
-        PREFIX_BYTES + self.parcel_id_bytes[1] == MIN_KEY_BYTES
-            && min == max
-            && max <= VALUE_HEAD_BYTES
+        self.has_short_keys() && min == max && max <= VALUE_HEAD_BYTES
     }
 
     /// Returns `None` if no entry of the depot has such a prefix or such lengths.
@@ -287,7 +291,7 @@ impl Depot {
         let get_tick = |index| self.get_exact_tick(index, self.get_hashes(index)).floor();
         let (tick, hashes) = (get_tick(index), self.get_hashes(index));
         let is_second = (get_tick(index.wrapping_sub(1)) == tick) & (index > 0);
-        let is_shared = is_second | (get_tick(index + 1) == tick);
+        let is_shared = is_second | (get_tick(index.wrapping_add(1)) == tick);
         self.assemble_head(convert_integer(tick) as i64, hashes, is_shared, is_second)
     }
 
@@ -311,15 +315,26 @@ impl Depot {
         EntryHead { tick, id, value_words: [first >> 8, (first << 56 | second >> 8) & mask] }
     }
 
+    /// Returns the key that `head` holds all of.
+    #[inline(always)]
+    pub(super) fn create_head_key(&self, head: EntryHead) -> Bytes {
+        let words = [self.get_timestamp(head.tick), head.id];
+        join_words::<2>(self.key_prefix.into(), MIN_KEY_BYTES, |number| words[number as usize])
+    }
+
+    /// Returns the value that `head` holds all of.
+    #[inline(always)]
+    pub(super) fn create_head_value(&self, head: EntryHead) -> Bytes {
+        let [first, second] = head.value_words;
+        let words = [first, second, 0].map(u64::to_be_bytes);
+        let buffer = words.as_flattened().try_into().expect("3 words");
+        Bytes::from_buf_and_len(buffer, self.value_bytes[0])
+    }
+
     /// Appends the entry that `head` is all of.
     #[inline]
     pub(super) fn append_head(&self, head: EntryHead, entries: &mut Entries) {
-        let mut key = [0; MIN_KEY_BYTES];
-        key[..2].copy_from_slice(&self.key_prefix.to_be_bytes());
-        key[2..PREFIX_BYTES].copy_from_slice(&self.get_timestamp(head.tick).to_be_bytes());
-        key[PREFIX_BYTES..].copy_from_slice(&head.id.to_be_bytes());
-        let value = head.value_words.map(u64::to_be_bytes);
-        entries.push(&key, &value.as_flattened()[..self.value_bytes[0]]);
+        entries.push(&self.create_head_key(head), &self.create_head_value(head));
     }
 
     /// Returns whether `key`, whose head is that of entry `index`, and `value` are its version 0.

@@ -2,21 +2,23 @@
 
 use std::ops::Bound;
 
-use farleaf::{Bytes, Condition, Request, Response, Write};
+use farleaf::{Bytes, Condition, KeyRange, Request, Response, Write};
 
-use crate::scenario::{EntryId, Operation, Scenario};
+use crate::scenario::{EntryId, Extent, Operation, Scenario};
 use crate::view::{Problem, View, Violation};
 
-/// Returns the request of `operation`. A further page of a scan continues after `last_key`.
 #[inline]
-pub(super) fn create_request(
-    scenario: &dyn Scenario,
+pub(crate) fn create_write(key: Bytes, value: Option<Bytes>, condition: Condition) -> Request {
+    Request::Write(Write { key, value, condition, return_previous: false })
+}
+
+/// Returns the request of `operation`. A further page of a scan continues after `last_key`.
+#[inline(never)]
+pub(crate) fn create_request(
+    scenario: &(impl Scenario + ?Sized),
     operation: &Operation,
     last_key: Option<&[u8]>,
 ) -> Request {
-    let create_write = |key, value, condition| {
-        Request::Write(Write { key, value, condition, return_previous: false })
-    };
     match *operation {
         Operation::Lookup { entry, is_miss } => Request::Get(scenario.create_key(entry, is_miss)),
         Operation::ReadModifyWrite { entry, .. } => Request::Get(scenario.create_key(entry, false)),
@@ -33,10 +35,15 @@ pub(super) fn create_request(
             create_write(key, Some(value), Condition::Present)
         }
         Operation::Scan(ref scan) => {
-            let mut range = scenario.create_range(&scan.extent);
-            if let Some(key) = last_key.filter(|_| !scan.reverse) {
-                range.start = Bound::Excluded(Bytes::from_slice(key));
-            }
+            let Extent { depot, ref indexes } = scan.extent;
+            let create_key = |index| scenario.create_key(EntryId { depot, index }, false);
+            let range = match last_key.map(|key| Bound::Excluded(Bytes::from_slice(key))) {
+                None => scenario.create_range(&scan.extent),
+                Some(end) if scan.reverse => {
+                    KeyRange { start: Bound::Included(create_key(indexes.start)), end }
+                }
+                Some(start) => KeyRange { start, end: Bound::Excluded(create_key(indexes.end)) },
+            };
             Request::Scan { range, reverse: scan.reverse, limit: scan.missing_count as usize }
         }
         Operation::Trim { depot, cutoff } => {
@@ -47,7 +54,7 @@ pub(super) fn create_request(
 
 /// Checks `response`, and moves a scan past it. A write that `is_repeated` may meet its own effect.
 #[inline]
-pub(super) fn check_response(
+pub(crate) fn check_response(
     scenario: &dyn Scenario,
     operation: &mut Operation,
     is_repeated: bool,
