@@ -178,8 +178,11 @@ impl Scenario for ParcelScenario {
         let (mut batch, mut group) = (self.batch.borrow_mut(), TickGroup::NONE);
         for start in (0..page.len()).step_by(BATCH_LENGTH) {
             let positions = start..page.len().min(start + BATCH_LENGTH);
-            let entries = positions.map(|index| (page.get_key(index), page.get_value(index)));
-            for (position, &index) in (start..).zip(batch.identify_inserts(depot, entries)) {
+            let indexes = batch.identify_inserts(depot, page, positions);
+            if checker.are_settled(indexes) && check.add_adjacent_entries(indexes)? {
+                continue;
+            }
+            for (position, &index) in (start..).zip(indexes) {
                 if index >= 0 {
                     checker.check_version(index as u64, 0)?;
                     check.add_entry(index as u64)?;

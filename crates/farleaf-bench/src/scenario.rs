@@ -298,6 +298,26 @@ impl<'a, F: Fn(Range<u64>) -> Result<(), Violation>> PageCheck<'a, F> {
         if gap.is_empty() { Ok(()) } else { (self.check_gap)(gap) }
     }
 
+    /// Adds the entries with `indexes`, whose first and last are not negative, if each is next to
+    /// the one before. Returns whether it did.
+    #[inline]
+    pub(crate) fn add_adjacent_entries(&mut self, indexes: &[i64]) -> Result<bool, Violation> {
+        let &[first, .., last] = indexes else { return Ok(false) };
+        let step = if self.scan.reverse { -1 } else { 1 };
+        let pairs = indexes.iter().zip(&indexes[1..]);
+        let difference =
+            pairs.fold(0, |difference, (left, right)| difference | (right - left - step));
+        if difference != 0 || !self.remaining.contains(&(last as u64)) {
+            return Ok(false);
+        }
+        self.add_entry(first as u64)?;
+        match self.scan.reverse {
+            true => self.remaining.end = last as u64,
+            false => self.remaining.start = last as u64 + 1,
+        }
+        Ok(true)
+    }
+
     /// Ends the check, after every entry was added.
     #[inline]
     pub(crate) fn finish(self) -> Result<(), Violation> {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use farleaf::Entries;
 use multiversion::multiversion;
 
-use super::depot::{Depot, EntryHead};
+use super::depot::{Depot, EntryHead, HeadWords};
 use super::history::History;
 use crate::scenario::EntryId;
 use crate::workload::ParcelMix;
@@ -18,13 +18,11 @@ pub(super) const BATCH_LENGTH: usize = 64;
 /// The words of a vector register.
 pub(super) const LANE_COUNT: usize = 8;
 
-/// The fields of [`EntryHead`] for each entry of a batch, and the results.
+/// The entries of a batch, in columns.
 #[repr(align(64))]
 pub(super) struct Batch {
-    ticks: [i64; BATCH_LENGTH],
-    ids: [u64; BATCH_LENGTH],
-    first_value_words: [u64; BATCH_LENGTH],
-    second_value_words: [u64; BATCH_LENGTH],
+    /// A column for each field of an [`EntryHead`], or of [`HeadWords`].
+    words: [[u64; BATCH_LENGTH]; 4],
     /// The result of [`Depot::identify_head`] for each entry, or the argument of `create_head`.
     indexes: [i64; BATCH_LENGTH],
     depots: [u64; BATCH_LENGTH],
@@ -32,9 +30,14 @@ pub(super) struct Batch {
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2+bmi2"))]
-fn identify_heads(batch: &mut Batch, depot: &Depot, length: usize) {
+fn identify_heads(batch: &mut Batch, depot: &Depot, page: &Entries, positions: Range<usize>) {
+    let length = positions.len().min(BATCH_LENGTH);
+    for (position, index) in (0..length).zip(positions) {
+        let (key, value) = (page.get_key(index), page.get_value(index));
+        batch.set_words(position, depot.load_head_words(key, value).unwrap_or_default());
+    }
     for position in 0..length.next_multiple_of(LANE_COUNT).min(BATCH_LENGTH) {
-        batch.indexes[position] = depot.identify_head(batch.get_head(position));
+        batch.indexes[position] = depot.identify_head(depot.parse_head(batch.get_words(position)));
     }
 }
 
@@ -58,25 +61,32 @@ fn create_scattered_heads(batch: &mut Batch, mix: &ParcelMix, length: usize) {
 
 impl Batch {
     pub(super) const EMPTY: Self = Self {
-        ticks: [0; BATCH_LENGTH],
-        ids: [0; BATCH_LENGTH],
-        first_value_words: [0; BATCH_LENGTH],
-        second_value_words: [0; BATCH_LENGTH],
+        words: [[0; BATCH_LENGTH]; 4],
         indexes: [0; BATCH_LENGTH],
         depots: [0; BATCH_LENGTH],
         weights: [1.0; BATCH_LENGTH],
     };
 
     #[inline(always)]
+    fn get_words(&self, position: usize) -> HeadWords {
+        std::array::from_fn(|column| self.words[column][position])
+    }
+
+    #[inline(always)]
+    fn set_words(&mut self, position: usize, words: HeadWords) {
+        self.words.iter_mut().zip(words).for_each(|(column, word)| column[position] = word);
+    }
+
+    #[inline(always)]
     fn get_head(&self, position: usize) -> EntryHead {
-        let value_words = [self.first_value_words[position], self.second_value_words[position]];
-        EntryHead { tick: self.ticks[position], id: self.ids[position], value_words }
+        let [tick, id, value_words @ ..] = self.get_words(position);
+        EntryHead { tick: tick as i64, id, value_words }
     }
 
     #[inline(always)]
     fn set_head(&mut self, position: usize, head: EntryHead) {
-        (self.ticks[position], self.ids[position]) = (head.tick, head.id);
-        [self.first_value_words[position], self.second_value_words[position]] = head.value_words;
+        let [first, second] = head.value_words;
+        self.set_words(position, [head.tick as u64, head.id, first, second]);
     }
 
     /// Appends version 0 of the entries at `indexes`. Returns `false`, having appended nothing, if
@@ -116,24 +126,24 @@ impl Batch {
         |position| Some(self.get_head(position)).filter(|head| head.tick >= 0)
     }
 
-    /// Returns, for each of at most [`BATCH_LENGTH`] `entries`, its index if it is byte for byte
-    /// version 0 of a generated entry. A negative number means that it may or may not be one.
+    /// Returns, for the entry at each of at most [`BATCH_LENGTH`] `positions` of `page`, its index
+    /// if it is byte for byte version 0 of a generated entry. A negative number means that it may
+    /// or may not be one.
     #[inline]
-    pub(super) fn identify_inserts<'a>(
+    pub(super) fn identify_inserts(
         &mut self,
         depot: &Depot,
-        entries: impl ExactSizeIterator<Item = (&'a [u8], &'a [u8])> + Clone,
+        page: &Entries,
+        positions: Range<usize>,
     ) -> &[i64] {
-        let length = entries.len();
+        let length = positions.len();
         if !depot.has_short_ticks() {
             return &[-1; BATCH_LENGTH][..length];
         }
-        for (position, (key, value)) in (0..BATCH_LENGTH).zip(entries.clone()) {
-            self.set_head(position, depot.parse_head(key, value).unwrap_or(EntryHead::INVALID));
-        }
-        identify_heads(self, depot, length);
+        identify_heads(self, depot, page, positions.clone());
         if !depot.is_head_complete() {
-            for (index, (key, value)) in self.indexes.iter_mut().zip(entries) {
+            for (index, position) in self.indexes.iter_mut().zip(positions) {
+                let (key, value) = (page.get_key(position), page.get_value(position));
                 if *index >= 0 && !depot.matches_insert(*index as u64, key, value) {
                     *index = -1;
                 }

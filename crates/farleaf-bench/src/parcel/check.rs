@@ -66,6 +66,15 @@ impl<'a> Checker<'a> {
         }
     }
 
+    /// Returns whether version 0 is right for all indexes from the first of `indexes` to the last.
+    #[inline]
+    pub(super) fn are_settled(&self, indexes: &[i64]) -> bool {
+        [indexes.first(), indexes.last()]
+            .into_iter()
+            .flatten()
+            .all(|index| self.settled.contains(index))
+    }
+
     /// Checks that entry `index` may be present with `version`.
     #[inline(always)]
     pub(super) fn check_version(&self, index: u64, version: u8) -> Result<(), Violation> {

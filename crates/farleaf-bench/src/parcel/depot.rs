@@ -7,6 +7,8 @@ use crate::workload::ParcelMix;
 
 /// The timestamp of tick 0, in microseconds.
 const FIRST_TIMESTAMP: u64 = 1_800_000_000_000_000;
+/// This bound, 140 years, keeps the search for the group of a corrupt timestamp short.
+const MAX_TIMESTAMP_OFFSET: u64 = 1 << 52;
 /// The size of the depot prefix and the timestamp.
 const PREFIX_BYTES: usize = 10;
 /// The size of the prefix and the ordered part of the parcel id.
@@ -33,10 +35,9 @@ pub(super) struct EntryHead {
     pub(super) value_words: [u64; 2],
 }
 
-impl EntryHead {
-    /// The head of no entry.
-    pub(super) const INVALID: Self = Self { tick: -1, id: 0, value_words: [0; 2] };
-}
+/// The timestamp, the first word of the parcel id, and the first and the last word of the part of
+/// a value that is in an [`EntryHead`].
+pub(super) type HeadWords = [u64; 4];
 
 /// The entries that share a tick, and divide the 64-bit ids evenly among them.
 #[derive(Clone, Copy, Debug)]
@@ -202,8 +203,7 @@ impl Depot {
         let (timestamp, rest) = rest.split_first_chunk()?;
         let id = u64::from_be_bytes(*rest.first_chunk()?);
         let mut tick = u64::from_be_bytes(*timestamp).wrapping_sub(FIRST_TIMESTAMP);
-        // The bound, 140 years, keeps the search for the group of a corrupt timestamp short.
-        if u16::from_be_bytes(*prefix) != self.key_prefix || tick >= 1 << 52 {
+        if u16::from_be_bytes(*prefix) != self.key_prefix || tick >= MAX_TIMESTAMP_OFFSET {
             return None;
         }
         if self.resolution_us != 1 {
@@ -236,20 +236,42 @@ impl Depot {
         self.has_short_keys() && min == max && max <= VALUE_HEAD_BYTES
     }
 
-    /// Returns `None` if no entry of the depot has such a prefix or such lengths.
-    #[inline]
-    pub(super) fn parse_head(&self, key: &[u8], value: &[u8]) -> Option<EntryHead> {
-        let (tick, id) = self.parse_key(key)?;
+    /// Copies the words of an [`EntryHead`] from an entry. Returns `None` if no entry of the depot
+    /// has such a prefix or such lengths.
+    #[inline(always)]
+    pub(super) fn load_head_words(&self, key: &[u8], value: &[u8]) -> Option<HeadWords> {
         let [min_length, max_length] = self.value_bytes;
-        if key.len() > PREFIX_BYTES + self.parcel_id_bytes[1]
-            || !(min_length..=max_length).contains(&value.len())
-        {
-            return None;
+        let key_head = key.first_chunk::<MIN_KEY_BYTES>()?;
+        let value_head = value.get(..min_length.clamp(8, VALUE_HEAD_BYTES))?;
+        let is_valid = (key_head[..2] == self.key_prefix.to_be_bytes())
+            & (key.len() <= PREFIX_BYTES + self.parcel_id_bytes[1])
+            & (min_length..=max_length).contains(&value.len());
+        let words = [
+            key_head[2..].first_chunk()?,
+            key_head.last_chunk()?,
+            value_head.first_chunk()?,
+            value_head.last_chunk()?,
+        ];
+        is_valid.then_some(words.map(|word| u64::from_be_bytes(*word)))
+    }
+
+    /// Returns the head with `words`. Its tick is negative if the timestamp is none of a tick. It
+    /// has no branch that depends on `words`.
+    #[inline(always)]
+    pub(super) fn parse_head(&self, [timestamp, id, first, last]: HeadWords) -> EntryHead {
+        let offset = timestamp.wrapping_sub(FIRST_TIMESTAMP);
+        let mut tick = offset;
+        if self.resolution_us != 1 {
+            tick = convert_integer(offset as i64 as f64 / self.resolution_us as i64 as f64);
         }
-        let head = &value[..min_length.min(VALUE_HEAD_BYTES)];
-        let [first, last] = [head.first_chunk()?, head.last_chunk()?].map(|word| *word);
-        let second = u64::from_be_bytes(last).unbounded_shl(self.count_padding_bits());
-        Some(EntryHead { tick, id, value_words: [u64::from_be_bytes(first), second] })
+        let is_valid =
+            (offset < MAX_TIMESTAMP_OFFSET) & (self.get_timestamp(tick as i64) == timestamp);
+        let second = last.unbounded_shl(self.count_padding_bits());
+        EntryHead {
+            tick: if is_valid { tick as i64 } else { -1 },
+            id,
+            value_words: [first, second],
+        }
     }
 
     /// Returns the number of bits of an [`EntryHead`] that are beyond the shortest value.

@@ -178,8 +178,11 @@ fn batch_creates_and_identifies_exactly_the_unchanged_inserts() {
             }
         }
         assert!(created == expected && created.is_empty() != depot.is_head_complete());
-        let mut identify_insert =
-            |key: &[u8], value: &[u8]| batch.identify_inserts(depot, [(key, value)].into_iter())[0];
+        let mut identify_insert = |key: &[u8], value: &[u8]| {
+            let mut page = Entries::default();
+            page.push(key, value);
+            batch.identify_inserts(depot, &page, 0..1)[0]
+        };
         for index in (0..300).chain(3_000_000_000..3_000_000_100) {
             let entry = depot.get_entry(index);
             let (key, value) = (depot.create_key(entry, false), depot.create_value(entry, 0));
