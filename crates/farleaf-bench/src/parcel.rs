@@ -4,6 +4,7 @@ mod batch;
 mod check;
 mod depot;
 mod history;
+mod poisson;
 mod reads;
 #[cfg(test)]
 mod tests;

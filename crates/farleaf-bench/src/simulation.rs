@@ -20,7 +20,7 @@ use crate::pace::Step;
 use crate::plan::Plan;
 use crate::record::{Counters, KindRecord, Record};
 use crate::scenario::Kind;
-use crate::workload::Workload;
+use crate::workload::{Mix, Workload};
 
 /// The workload of a [`SimulatedFleet`].
 #[derive(Clone, Debug)]
@@ -31,6 +31,8 @@ pub struct FleetOptions {
     pub overrides: Vec<String>,
     /// The size of the history.
     pub entry_count: u64,
+    /// Sets `read_history_s` of a parcel workload that lacks it to the length of a history of this size.
+    pub read_history_entries: Option<u64>,
     /// The number of generators.
     pub worker_count: u64,
     /// The bound on unfinished operations per generator.
@@ -112,6 +114,11 @@ impl SimulatedFleet {
         keys.extend(options.overrides.join("\n").parse::<toml::Table>()?);
         let mut arguments = RunArguments::for_workload("parcel-mix");
         arguments.workload = Workload::parse(&name, &keys.to_string())?;
+        if let (Mix::Parcel(mix), Some(entry_count)) =
+            (&mut arguments.workload.mix, options.read_history_entries)
+        {
+            mix.read_history_s.get_or_insert(entry_count as f64 / mix.event_rate);
+        }
         arguments.write_timeout = Some(options.write_timeout);
         let plan = arguments.create_plan(options.entry_count, options.worker_count, CLOCK_ERROR)?;
         let FleetOptions { max_outstanding, batch_interval, .. } = *options;

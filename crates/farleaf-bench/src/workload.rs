@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::ycsb::KEY_BYTES;
 
 pub(crate) use limits::{MAX_EVENT_SECONDS, TimeLimit};
-pub(crate) use parcel::ParcelMix;
+pub(crate) use parcel::{ParcelMix, Spacing};
 pub(crate) use ycsb::{Distribution, YcsbMix};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -30,6 +30,7 @@ pub(crate) const BUILT_IN: &[(&str, &str)] = &list_built_in![
     "parcel-mix",
     "single-tail",
     "clustered-timestamps",
+    "poisson-timestamps",
     "churn",
     "late-arrivals",
     "large-values",

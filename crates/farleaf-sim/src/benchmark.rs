@@ -68,6 +68,7 @@ impl BenchmarkOptions {
                 workload: workload.to_owned(),
                 overrides: Vec::new(),
                 entry_count: 20_000_000,
+                read_history_entries: Some(3_000_000_000),
                 worker_count: 24,
                 max_outstanding: 32_768,
                 write_timeout: Duration::from_millis(50),

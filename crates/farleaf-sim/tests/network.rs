@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call};
 use farleaf_fabric::{Address, Fabric, LeaseId, Link, LinkError, Region};
-use farleaf_sim::{Crash, Cut, Direction, Network, NetworkOptions, ServerId};
+use farleaf_sim::{
+    Crash, Cut, Direction, LinkSpeed, LinkVariation, Network, NetworkOptions, ServerId,
+};
 
 const SERVER: ServerId = ServerId(0);
 const ADDRESS: Address = Address { region: Region::Data, offset: 0 };
@@ -114,4 +116,33 @@ fn timers_follow_the_clock_of_their_host() {
     network.set_host_clock_speed(host, 25);
     assert!(network.run_until(Duration::from_secs(9), |network| !network.is_host_running(host)));
     assert_eq!(network.get_time().0, 4_000_000_000);
+}
+
+#[test]
+fn links_differ_by_server_and_change_over_time() {
+    let speed = LinkSpeed { message_time: Duration::from_micros(25), bytes_per_second: 600_000 };
+    let options = NetworkOptions { server_link: Some(speed), ..Default::default() };
+    let (mut network, interval) = (create_network(options), Duration::from_secs(100));
+    let other_server = network.add_server();
+    network.set_link_variation(Some(LinkVariation { min_fraction: 1.0 / 6.0, interval, seed: 1 }));
+    let mut rates = Vec::new();
+    for _ in 0..20 {
+        let [rate, other_rate] = [SERVER, other_server]
+            .map(|server| network.get_link_speed(server).unwrap().bytes_per_second);
+        let elapsed = network.run_task(async |fabric| {
+            let link = open_link(&fabric).await;
+            let start = fabric.get_time();
+            let tickets = [(); 2].map(|()| link.read(ADDRESS, 4096));
+            futures::future::try_join_all(tickets).await.unwrap();
+            fabric.get_time() - start
+        });
+
+        // The frame has 8,220 bytes in both directions, and the round trip is 500 µs.
+        let expected_seconds = 8220.0 / rate as f64 + 550e-6;
+        assert!((elapsed.as_secs_f64() - expected_seconds).abs() < 1e-6, "{elapsed:?} at {rate}");
+        assert!((100_000..=600_000).contains(&rate) && rate != other_rate, "{rate}");
+        rates.push(rate);
+        network.run_for(interval);
+    }
+    assert!(rates.iter().max().unwrap() / rates.iter().min().unwrap() >= 3, "{rates:?}");
 }

@@ -28,13 +28,15 @@ pub(super) struct Checker<'a> {
 impl<'a> Checker<'a> {
     #[inline]
     pub(super) fn new(history: &'a History, depot: &'a Depot, view: &'a View<'a>) -> Self {
-        let mut settled = 0..0;
+        let (mut settled, displacement) = (0..0, depot.get_max_displacement() as i64);
         if history.is_insert_only {
-            settled.end =
-                ((view.permitted_before - history.insert_delay.end) * depot.rate) as i64 - 1;
+            settled.end = ((view.permitted_before - history.insert_delay.end) * depot.rate) as i64
+                - 1
+                - displacement;
         }
         if view.trim.required_before > 0.0 {
-            settled.start = ((view.trim.required_before * depot.rate) as i64).saturating_add(2);
+            settled.start =
+                ((view.trim.required_before * depot.rate) as i64).saturating_add(2 + displacement);
         }
         Self { history, depot, view, settled }
     }
@@ -120,7 +122,7 @@ impl<'a> Checker<'a> {
     /// Returns an index from which no insert precedes `time`.
     fn estimate_first_uninserted(&self, time: f64) -> u64 {
         let timestamp = time - self.history.insert_delay.start + self.history.tick_seconds;
-        ((timestamp * self.depot.rate) as u64).saturating_add(2)
+        ((timestamp * self.depot.rate) as u64).saturating_add(2 + self.depot.get_max_displacement())
     }
 
     pub(super) fn find_suspects(&self) -> Suspects {

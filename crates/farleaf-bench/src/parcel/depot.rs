@@ -2,8 +2,9 @@
 
 use farleaf::{Bytes, Entries};
 
+use super::poisson;
 use crate::hash::{HashStream, mix};
-use crate::workload::ParcelMix;
+use crate::workload::{ParcelMix, Spacing};
 
 /// The timestamp of tick 0, in microseconds.
 const FIRST_TIMESTAMP: u64 = 1_800_000_000_000_000;
@@ -71,6 +72,7 @@ pub(super) struct Depot {
     /// Entries per event second.
     pub(super) rate: f64,
     prefix_hash: u64,
+    spacing: Spacing,
     resolution_us: u64,
     entries_per_tick: f64,
     parcel_id_bytes: [usize; 2],
@@ -86,6 +88,7 @@ impl Depot {
             key_prefix: workload.get_key_prefix(id),
             rate,
             prefix_hash: mix(workload.seed.wrapping_add(id.into())),
+            spacing: workload.timestamp_spacing,
             resolution_us: workload.timestamp_resolution_us,
             entries_per_tick: rate * workload.timestamp_resolution_us as f64 / 1e6,
             parcel_id_bytes: workload.parcel_id_bytes,
@@ -96,7 +99,16 @@ impl Depot {
     /// Returns whether a tick overlaps the intervals of at most two indexes, rounding included.
     #[inline]
     pub(super) fn has_short_ticks(&self) -> bool {
-        self.entries_per_tick < 0.995
+        self.spacing == Spacing::Even && self.entries_per_tick < 0.995
+    }
+
+    /// Returns the `n` for which the time of each entry `i` is in `[i - n, i + 1 + n) / rate`.
+    #[inline]
+    pub(super) fn get_max_displacement(&self) -> u64 {
+        match self.spacing {
+            Spacing::Even => 0,
+            Spacing::Poisson => poisson::MAX_DISPLACEMENT,
+        }
     }
 
     #[inline]
@@ -104,24 +116,55 @@ impl Depot {
         HashStream::new(self.prefix_hash, index)
     }
 
-    /// Returns the tick of an entry before it is rounded down. Conversions go through `i64`, which
-    /// takes one instruction where `u64` takes several.
+    /// Returns the tick of an evenly spaced entry before it is rounded down. Conversions go
+    /// through `i64`, which takes one instruction where `u64` takes several.
     #[inline]
-    pub(super) fn get_exact_tick(&self, index: u64, hashes: HashStream) -> f64 {
-        let ticks = (index as i64 as f64 + hashes.get_fraction(0)) / self.rate * 1e6;
+    fn get_exact_tick(&self, index: u64, hashes: HashStream) -> f64 {
+        self.convert_to_ticks(index as i64 as f64 + hashes.get_fraction(0))
+    }
+
+    /// Returns the ticks of the entries at `indexes`, as integers.
+    #[inline(always)]
+    pub(super) fn get_ticks<const N: usize>(&self, indexes: &[u64; N]) -> [f64; N] {
+        let mut ticks = [0.0; N];
+        let pairs = ticks.iter_mut().zip(indexes);
+        match self.spacing {
+            Spacing::Even => pairs.for_each(|(tick, &index)| {
+                *tick = self.get_exact_tick(index, self.get_hashes(index)).floor();
+            }),
+            Spacing::Poisson => {
+                pairs.for_each(|(tick, &index)| *tick = self.get_entry(index).tick as f64);
+            }
+        }
+        ticks
+    }
+
+    #[inline]
+    fn convert_to_ticks(&self, position: f64) -> f64 {
+        let ticks = position / self.rate * 1e6;
         if self.resolution_us == 1 { ticks } else { ticks / self.resolution_us as i64 as f64 }
     }
 
     #[inline]
     pub(super) fn get_entry(&self, index: u64) -> Entry {
         let hashes = self.get_hashes(index);
-        Entry { index, hashes, tick: self.get_exact_tick(index, hashes) as i64 }
+        let tick = match self.spacing {
+            Spacing::Even => self.get_exact_tick(index, hashes),
+            Spacing::Poisson => {
+                self.convert_to_ticks(poisson::get_position(self.prefix_hash, index))
+            }
+        };
+        Entry { index, hashes, tick: tick as i64 }
     }
 
     /// Returns the first index whose tick is at least `tick`.
     fn find_first_index(&self, tick: i64) -> u64 {
-        // Entry `i` lies in `[i, i + 1) / entries_per_tick`. The factor outweighs rounding errors.
-        let mut index = (tick as f64 * self.entries_per_tick * (1.0 - 1e-14)) as u64;
+        // The factor outweighs rounding errors.
+        let position = tick as f64 * self.entries_per_tick * (1.0 - 1e-14);
+        let mut index = match self.spacing {
+            Spacing::Even => position as u64,
+            Spacing::Poisson => poisson::count_below(self.prefix_hash, position),
+        };
         while self.get_entry(index).tick < tick {
             index += 1;
         }
@@ -154,7 +197,9 @@ impl Depot {
         // Most ticks lie inside the interval of a single index, which takes no hash to establish.
         let start = tick as f64 * self.entries_per_tick;
         let first_index = (start * (1.0 - 1e-14)) as i64;
-        if (start + self.entries_per_tick) * (1.0 + 1e-14) < first_index as f64 + 1.0 {
+        if self.spacing == Spacing::Even
+            && (start + self.entries_per_tick) * (1.0 + 1e-14) < first_index as f64 + 1.0
+        {
             return TickGroup::for_single_entry(tick, first_index as u64);
         }
         self.find_group(tick)
@@ -182,8 +227,15 @@ impl Depot {
 
     #[inline]
     pub(super) fn create_key(&self, entry: Entry, is_miss: bool) -> Bytes {
-        // An entry that is more than a tick from both ends of its interval shares its tick with none.
-        let is_alone = (entry.hashes.get_fraction(0) - 0.5).abs() + self.entries_per_tick < 0.499;
+        let is_alone = match self.spacing {
+            // The entry is more than a tick from both ends of its interval.
+            Spacing::Even => {
+                (entry.hashes.get_fraction(0) - 0.5).abs() + self.entries_per_tick < 0.499
+            }
+            Spacing::Poisson => [entry.index.saturating_sub(1), entry.index + 1]
+                .iter()
+                .all(|&index| self.get_entry(index).tick != entry.tick),
+        };
         let group = match is_alone {
             true => TickGroup::for_single_entry(entry.tick, entry.index),
             false => self.get_group(entry.tick),

@@ -14,6 +14,9 @@ use crate::workload::MAX_EVENT_SECONDS;
 /// Reads are drawn this many at a time, which loads the tables of the distributions once for all.
 const BLOCK_LENGTH: usize = 256;
 
+/// A read of a time before 0 goes to this first share of the history, which has no recent entries.
+const WRAPPED_SHARE: f64 = 0.8;
+
 pub(super) struct ReadSchedule {
     source: ReadSource,
     /// Drawn reads by ascending time. Those from `position` on are not yet taken.
@@ -58,6 +61,8 @@ struct ReadSource {
     lookup_share: f64,
     /// The logarithm of the ratio between the bounds of `lookup_recent_age_s`.
     recent_age_span: f64,
+    /// The bound on the ages of reads.
+    read_history: f64,
 }
 
 impl ReadSource {
@@ -73,6 +78,7 @@ impl ReadSource {
             mean_interval: 1.0 / arrival_rate,
             lookup_share: mix.lookup_ratio / arrival_ratio,
             recent_age_span: (mix.lookup_recent_age_s[1] / mix.lookup_recent_age_s[0]).ln(),
+            read_history: mix.get_read_history(history.length),
         };
         source.draw_arrival();
         source
@@ -105,8 +111,9 @@ impl ReadSource {
             }
             if self.draw_fraction() < self.lookup_share {
                 let is_cold = self.draw_fraction() < mix.lookup_cold_ratio;
-                let age = [recent_age, fraction * history.length][usize::from(is_cold)];
-                let index = (((time - age) * depot.rate) as i64).max(0) as u64;
+                let age = [recent_age, fraction * self.read_history][usize::from(is_cold)];
+                let index =
+                    ((self.wrap_time(history, time - age) * depot.rate) as i64).max(0) as u64;
                 let is_miss = self.draw_fraction() < mix.lookup_miss_ratio;
                 block.push((
                     time,
@@ -119,18 +126,30 @@ impl ReadSource {
         }
     }
 
+    /// Maps a `time` before 0 to the loaded entries, if reads assume a longer history.
+    #[inline]
+    fn wrap_time(&self, history: &History, time: f64) -> f64 {
+        let is_wrapped = self.read_history > history.length && time < 0.0;
+        if is_wrapped { time.rem_euclid(WRAPPED_SHARE * history.length) } else { time }
+    }
+
     #[inline(never)]
     fn draw_scan(&mut self, history: &History, depot: u16) -> Operation {
         let (mix, depot) = (&history.mix, history.get_depot(depot));
         let mut newest = self.next_time;
         if self.draw_fraction() < mix.scan_cold_ratio {
-            newest -= self.draw_fraction() * (history.length - mix.scan_window_s);
+            newest -= self.draw_fraction() * (self.read_history - mix.scan_window_s);
         }
-        let indexes =
-            depot.find_first_at(newest - mix.scan_window_s)..depot.find_first_after(newest);
+        let reverse = self.draw_fraction() < mix.scan_reverse_ratio;
+        let mut oldest = newest - mix.scan_window_s;
+        let scan_start = if reverse { newest } else { oldest };
+        let shift = self.wrap_time(history, scan_start) - scan_start;
+        oldest += shift;
+        newest = self.next_time.min(newest + shift);
+        let indexes = depot.find_first_at(oldest.min(newest))..depot.find_first_after(newest);
         Operation::Scan(Scan {
             extent: Extent { depot: depot.id, indexes },
-            reverse: self.draw_fraction() < mix.scan_reverse_ratio,
+            reverse,
             page_limit: mix.scan_limit as u32,
             missing_count: mix.scan_limit as u32,
             page_count: self.random.random_range(mix.scan_page_count[0]..=mix.scan_page_count[1]),

@@ -6,8 +6,8 @@ use super::*;
 use crate::hash::mix;
 use crate::scenario::Kind;
 use crate::view::{OwnWrites, Problem, TrimBounds, Victims};
-use crate::workload::Mix;
 use crate::workload::tests::modify_workload;
+use crate::workload::{Mix, Spacing};
 
 /// A write: its time, and the new value of its key.
 type Writes = BTreeMap<Vec<u8>, Vec<(f64, Option<Vec<u8>>)>>;
@@ -28,7 +28,21 @@ fn list_reference_writes(workload: &ParcelMix, history: f64, times: Range<f64>) 
         let length =
             |i, n, [min, max]: [usize; 2]| min + (h(i, n) % (max - min + 1) as u64) as usize;
         let bytes = |i, n| (n..).flat_map(move |n| h(i, n).to_be_bytes());
-        let get_tick = |i| ((i as f64 + u(i, 0)) / r * 1e6 / resolution as f64).floor() as u64;
+        let create_pattern = |p| {
+            let mut offsets: Vec<_> = (0..1024).map(|n| mix(mix(p) + n) >> 32).collect();
+            offsets.sort_unstable();
+            offsets
+        };
+        let patterns = std::cell::LazyCell::new(|| (0..64).map(create_pattern).collect::<Vec<_>>());
+        let get_position = |i: u64| match workload.timestamp_spacing {
+            Spacing::Even => i as f64 + u(i, 0),
+            Spacing::Poisson => {
+                let first = i - i % 1024;
+                let p = mix(mix(workload.seed + d).wrapping_add(first)) % 64;
+                first as f64 + patterns[p as usize][i as usize % 1024] as f64 / 2f64.powi(22)
+            }
+        };
+        let get_tick = |i| (get_position(i) / r * 1e6 / resolution as f64).floor() as u64;
         let indexes: Vec<_> = (0..(4.0 * history * r) as u64 + 2).collect();
         for group in indexes.chunk_by(|&left, &right| get_tick(left) == get_tick(right)) {
             let (tick, q) = (get_tick(group[0]), u64::MAX / group.len() as u64);
@@ -86,6 +100,8 @@ fn generators_send_exactly_the_specified_writes() {
     for workload in [
         create_mix("parcel-mix", &[]),
         create_mix("single-tail", &[]),
+        create_mix("poisson-timestamps", &["depot_count = 3"]),
+        create_mix("poisson-timestamps", &["depot_count = 5", "event_rate = 1000"]),
         create_mix("churn", &late),
         create_mix("churn", &["timestamp_resolution_us = 333", "parcel_id_bytes = [8, 40]"]),
         create_mix("rolling-deletes", &["depot_count = 3", "event_rate = 12.5", "seed = 65535"]),
@@ -159,6 +175,31 @@ fn reads_follow_the_specified_distributions() {
     ] {
         assert!((counts[name] / expected - 1.0).abs() < 0.04, "{name}: {}", counts[name]);
     }
+}
+
+#[test]
+fn a_long_read_history_keeps_the_share_of_recent_reads_on_a_short_history() {
+    let (workload, history) = (create_mix("parcel-mix", &["read_history_s = 1000"]), 10.0);
+    let share = Share { index: 0, count: 100 };
+    let mut scenario = ParcelScenario::new(&workload, history, share, history, None);
+    let mut ages = Vec::new();
+    for (time, operation) in list_operations(&mut scenario, &(history..history + 1.0)) {
+        match operation {
+            Operation::Lookup { entry, .. } => {
+                let rate = scenario.history.get_depot(entry.depot).rate;
+                ages.push(time - entry.index as f64 / rate);
+            }
+            Operation::Scan(scan) => assert!(scan.extent.indexes.start <= scan.extent.indexes.end),
+            _ => {}
+        }
+    }
+    let get_share = |range: Range<f64>| {
+        ages.iter().filter(|age| range.contains(age)).count() as f64 / ages.len() as f64
+    };
+    let (recent_share, expected) = (get_share(0.0..1.0), 0.8 * 100f64.ln() / 6000f64.ln());
+    assert!((recent_share - expected).abs() < 0.01, "{recent_share}");
+    // Old reads spread over the entries, instead of all going to the first one.
+    assert!(get_share(history..history + 1.0) < 0.04);
 }
 
 #[test]

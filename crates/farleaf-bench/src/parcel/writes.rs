@@ -69,9 +69,8 @@ fn compute_punctual_times(
     indexes: &[u64; CURSOR_BATCH],
     times: &mut [f64],
 ) {
-    for (time, &index) in times.iter_mut().zip(indexes) {
-        let hashes = depot.get_hashes(index);
-        *time = history.get_punctual_time(depot.get_exact_tick(index, hashes).floor(), hashes);
+    for ((time, &index), tick) in times.iter_mut().zip(indexes).zip(depot.get_ticks(indexes)) {
+        *time = history.get_punctual_time(tick, depot.get_hashes(index));
     }
 }
 
@@ -238,8 +237,10 @@ impl WriteSchedule {
 /// smoothly with the index, so that the entries of a long tick are not all scheduled at once.
 #[inline]
 fn get_earliest_time(history: &History, source: Source, entry: EntryId) -> f64 {
-    let rate = history.get_depot(entry.depot).rate.max(f64::MIN_POSITIVE);
-    let timestamp = entry.index as i64 as f64 / rate - history.tick_seconds;
+    let depot = history.get_depot(entry.depot);
+    let position = entry.index.saturating_sub(depot.get_max_displacement());
+    let timestamp =
+        position as i64 as f64 / depot.rate.max(f64::MIN_POSITIVE) - history.tick_seconds;
     let lifetime = if source.is_delete { history.get_lifetime() } else { 0.0 };
     timestamp + history.get_insert_delay(source.is_late).start + lifetime
 }

@@ -6,6 +6,16 @@ use serde::{Deserialize, Deserializer};
 
 use super::{validate_pair, validate_range, validate_shares};
 
+/// How the timestamps of a depot are distributed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Spacing {
+    /// Each entry is at a random time within an interval of its own.
+    #[default]
+    Even,
+    Poisson,
+}
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct ParcelMix {
@@ -19,6 +29,8 @@ pub(crate) struct ParcelMix {
     pub(crate) depot_skew: f64,
     pub(crate) event_rate: f64,
     pub(crate) timestamp_resolution_us: u64,
+    #[serde(default)]
+    pub(crate) timestamp_spacing: Spacing,
     #[serde(deserialize_with = "deserialize_pair")]
     pub(crate) parcel_id_bytes: [usize; 2],
     #[serde(deserialize_with = "deserialize_pair")]
@@ -29,6 +41,7 @@ pub(crate) struct ParcelMix {
     pub(crate) late_delay_s: [f64; 2],
     pub(crate) update_interval_s: f64,
     pub(crate) retention: f64,
+    pub(crate) read_history_s: Option<f64>,
     pub(crate) lookup_cold_ratio: f64,
     #[serde(deserialize_with = "deserialize_pair")]
     pub(crate) lookup_recent_age_s: [f64; 2],
@@ -89,6 +102,7 @@ impl ParcelMix {
             ("lookup_miss_ratio", self.lookup_miss_ratio, 0.0..=1.0),
             ("scan_cold_ratio", self.scan_cold_ratio, 0.0..=1.0),
             ("scan_reverse_ratio", self.scan_reverse_ratio, 0.0..=1.0),
+            ("read_history_s", self.read_history_s.unwrap_or(0.0), 0.0..=1e9),
             ("burst_factor", self.burst_factor, 1.0..=INFINITY),
         ] {
             validate_range(key, value, range)?;
@@ -124,15 +138,21 @@ impl ParcelMix {
         depot.wrapping_mul(40503).wrapping_add(self.seed as u16)
     }
 
+    /// Returns the length of the history over which reads draw their ages.
+    pub(crate) fn get_read_history(&self, history_length: f64) -> f64 {
+        self.read_history_s.map_or(history_length, |length| length.max(history_length))
+    }
+
     /// Returns the workload with its durations clamped to a history of `history_length` seconds.
     pub(crate) fn clamp_durations(&self, history_length: f64) -> Self {
         let clamp = |duration: f64| duration.clamp(-history_length, history_length);
+        let read_history = self.get_read_history(history_length);
         Self {
             jitter_s: clamp(self.jitter_s),
             late_delay_s: self.late_delay_s.map(clamp),
             update_interval_s: clamp(self.update_interval_s),
-            lookup_recent_age_s: self.lookup_recent_age_s.map(clamp),
-            scan_window_s: clamp(self.scan_window_s),
+            lookup_recent_age_s: self.lookup_recent_age_s.map(|age| age.min(read_history)),
+            scan_window_s: self.scan_window_s.min(read_history),
             ..self.clone()
         }
     }

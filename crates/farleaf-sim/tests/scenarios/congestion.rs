@@ -42,6 +42,7 @@ fn an_overload_of_the_links_levels_off_and_ends_no_session() {
         overrides: vec!["depot_count = 16".to_owned(), "event_rate = 7500".to_owned()],
         // Each depot then has a parent of its own.
         entry_count: 1_000_000,
+        read_history_entries: None,
         worker_count: 24,
         max_outstanding: 4096,
         write_timeout: SECOND,
