@@ -86,6 +86,7 @@ pub(crate) struct StepReport {
     sessions_lost: u64,
     wire_bytes_per_op: f64,
     frames_per_op: f64,
+    frames_per_second: f64,
     verbs_per_op: f64,
     wire_bytes_by_purpose: BTreeMap<String, f64>,
     verbs_by_purpose: BTreeMap<String, f64>,
@@ -248,6 +249,7 @@ impl Report {
             wire_bytes_per_op: (get_counter("sent_bytes") + get_counter("received_bytes"))
                 / operation_count,
             frames_per_op: get_counter("frame_count") / operation_count,
+            frames_per_second: get_counter("frame_count") / record.elapsed_seconds,
             verbs_per_op: get_counter("verb_count") / operation_count,
             wire_bytes_by_purpose,
             verbs_by_purpose,

@@ -34,8 +34,10 @@ pub(crate) const BUILT_IN: &[(&str, &str)] = &list_built_in![
     "churn",
     "late-arrivals",
     "large-values",
+    "long-keys",
     "long-scans",
     "many-depots",
+    "small-depots",
     "rolling-deletes",
     "ycsb-a",
     "ycsb-b",
@@ -48,7 +50,7 @@ pub(crate) const BUILT_IN: &[(&str, &str)] = &list_built_in![
 /// The operations of a workload.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Mix {
-    Parcel(ParcelMix),
+    Parcel(Box<ParcelMix>),
     Ycsb(YcsbMix),
 }
 
@@ -86,7 +88,7 @@ impl Workload {
         } else {
             let mix = ParcelMix::parse(text)?;
             limits::validate_scale(&mix)?;
-            Mix::Parcel(mix)
+            Mix::Parcel(Box::new(mix))
         };
         Ok(Self { name: name.to_owned(), text: text.to_owned(), mix })
     }

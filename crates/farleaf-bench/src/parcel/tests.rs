@@ -14,7 +14,7 @@ type Writes = BTreeMap<Vec<u8>, Vec<(f64, Option<Vec<u8>>)>>;
 
 fn create_mix(name: &str, changes: &[&str]) -> ParcelMix {
     let Mix::Parcel(mix) = modify_workload(name, changes).unwrap().mix else { unreachable!() };
-    mix
+    *mix
 }
 
 /// Returns the writes within `times` of the entries that are generated up to four history lengths.
@@ -103,7 +103,7 @@ fn generators_send_exactly_the_specified_writes() {
         create_mix("poisson-timestamps", &["depot_count = 3"]),
         create_mix("poisson-timestamps", &["depot_count = 5", "event_rate = 1000"]),
         create_mix("churn", &late),
-        create_mix("churn", &["timestamp_resolution_us = 333", "parcel_id_bytes = [8, 40]"]),
+        create_mix("churn", &["timestamp_resolution_us = 333", "parcel_id_bytes = [8, 246]"]),
         create_mix("rolling-deletes", &["depot_count = 3", "event_rate = 12.5", "seed = 65535"]),
     ] {
         let history = 3000.0 / workload.event_rate;

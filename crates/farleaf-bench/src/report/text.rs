@@ -66,9 +66,15 @@ impl StepReport {
         let Self { wire_bytes_per_op, frames_per_op, verbs_per_op, .. } = self;
         let mut traffic = format!("{wire_bytes_per_op:.0} bytes/op");
         if *frames_per_op > 0.0 {
-            traffic += &format!(", {frames_per_op:.3} frames/op, {verbs_per_op:.2} verbs/op");
+            traffic += &format!(", {verbs_per_op:.2} verbs/op, {frames_per_op:.3} frames/op");
+            traffic += &format!(", {} frames/s", format_count(self.frames_per_second));
         }
         write_field(output, "Wire", traffic)?;
+        let purposes = self.wire_bytes_by_purpose.iter().filter(|(_, bytes)| **bytes >= 0.5);
+        let purposes: Vec<_> = purposes.map(|(name, bytes)| format!("{name} {bytes:.0}")).collect();
+        if !purposes.is_empty() {
+            write_field(output, "Bytes/op", purposes.join(", "))?;
+        }
         let roles =
             self.cpu_seconds_by_role.iter().map(|(role, seconds)| format!("{role} {seconds:.1} s"));
         let roles = roles.collect::<Vec<_>>().join(", ");

@@ -40,7 +40,8 @@ impl TimeLimit {
     /// Returns the limit of `workload` after a history of `entry_count` entries.
     pub(crate) fn new(workload: &Workload, entry_count: u64) -> Self {
         match &workload.mix {
-            Mix::Parcel(ParcelMix { event_rate, insert_ratio, .. }) => {
+            Mix::Parcel(mix) => {
+                let ParcelMix { event_rate, insert_ratio, .. } = **mix;
                 let time = MAX_EVENT_SECONDS.min(MAX_INDEX as f64 / 2.0 / event_rate);
                 let precise_time = MAX_OPERATION_COUNT / workload.get_operation_density();
                 let mut cause = format!("event_rate = {event_rate:?}");

@@ -1,6 +1,7 @@
 //! The keys of a parcel workload. docs/workloads.md defines each of them.
 
 use anyhow::{Result, ensure};
+use farleaf::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
@@ -118,8 +119,8 @@ impl ParcelMix {
         validate_range("timestamp_resolution_us", resolution, 1..=i64::MAX as u64)?;
         validate_range("depot_count", self.depot_count, 1..=65_536)?;
         validate_range("scan_limit", self.scan_limit, 1..=10_000)?;
-        validate_pair("parcel_id_bytes", self.parcel_id_bytes, 8..=40)?;
-        validate_pair("value_bytes", self.value_bytes, 8..=1024)?;
+        validate_pair("parcel_id_bytes", self.parcel_id_bytes, 8..=MAX_KEY_BYTES - 10)?;
+        validate_pair("value_bytes", self.value_bytes, 8..=MAX_VALUE_BYTES)?;
         validate_pair("late_delay_s", self.late_delay_s, -INFINITY..=INFINITY)?;
         validate_pair("lookup_recent_age_s", self.lookup_recent_age_s, 0.0..=INFINITY)?;
         validate_pair("scan_page_count", self.scan_page_count, 1..=u32::MAX)

@@ -80,6 +80,7 @@ fn bench_reports_checked_answers_as_json() {
     for field in ["ops_per_second", "wire_bytes_per_op", "pool_bytes_per_entry", "cpu_seconds"] {
         assert!(report[field].as_f64().unwrap() > 0.0, "{field}");
     }
+    assert!(report["frames_per_second"].as_f64().unwrap() > 0.0, "{report}");
     let purposes = report["wire_bytes_by_purpose"].as_object().unwrap();
     let total: f64 = purposes.values().map(|bytes| bytes.as_f64().unwrap()).sum();
     assert!((total / report["wire_bytes_per_op"].as_f64().unwrap() - 1.0).abs() < 0.05, "{report}");
