@@ -18,13 +18,14 @@ use futures::future::{Either, LocalBoxFuture, select};
 
 use crate::backlog::report_backlog;
 use crate::cache::Cache;
+use crate::context::WorkerState;
 use crate::options::EngineOptions;
 use crate::pending::{Lane, PendingTable};
 use crate::queues::RequestQueues;
 use crate::request::{Bytes, Cause, Completion, Error, KeyRange, Request};
 use crate::resumption::Resumption;
 use crate::statistics::Statistics;
-use crate::tree::{Tree, WorkerState};
+use crate::tree::Tree;
 
 /// At most this many requests of each lane run at once. The others wait in order of arrival.
 const MAX_RUNNING_COUNT: usize = 16_384;
@@ -72,15 +73,12 @@ struct SessionControl {
 impl RunningSession {
     /// Starts the requests of `waiting` for which there is room.
     fn admit_requests(&self, waiting: &mut RequestQueues) {
-        let Tree { slice, worker, .. } = &*self.tree;
-        let pending = &worker.pending;
-        self.tree.resume_deferred_reads();
+        let (slice, pending) = (&self.tree.slice, &self.tree.worker.pending);
         self.tree.resume_deferred_commits();
-        let (accepts_reads, accepts_writes) =
-            (self.tree.can_defer_reads(), self.supervisor.accepts_writes());
+        let accepts_writes = self.supervisor.accepts_writes();
         let can_start = |lane| {
             let is_accepted = match lane {
-                Lane::Read => accepts_reads && slice.admits_reads(),
+                Lane::Read => slice.admits_reads(),
                 Lane::Write => accepts_writes,
             };
             is_accepted
@@ -189,8 +187,10 @@ impl Engine {
             && range.validate().is_ok()
             && let Some(span) = range.to_span()
         {
-            let (listing, reference) =
-                (tree.clone().send_fences(span, is_reverse, sender), self.fence_tasks.clone());
+            let (listing, reference) = (
+                tree.reader.clone().send_fences(span, is_reverse, sender),
+                self.fence_tasks.clone(),
+            );
             tree.spawner.spawn(listing.map(|()| drop(reference)));
         }
     }
@@ -221,7 +221,7 @@ impl Engine {
             Phase::Running(session) => {
                 let (tree, pending) = (&session.tree, &self.worker.pending);
                 tree.slice.start_next(context);
-                tree.poll_reads(context);
+                tree.reader.poll_reads(context);
                 // Replies are handled before new requests, which then see the freshest state.
                 session.tasks.poll_tasks(context);
                 pending.flush_results();

@@ -6,6 +6,7 @@
 mod backlog;
 mod cache;
 mod check;
+mod context;
 mod engine;
 mod entries;
 mod format;
@@ -17,6 +18,7 @@ mod range_map;
 mod read;
 mod request;
 mod resumption;
+mod routes;
 mod setup;
 mod slice;
 mod slot_table;

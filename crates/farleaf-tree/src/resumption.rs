@@ -62,7 +62,7 @@ impl Resumption {
     }
 
     async fn delay_writes(self: Rc<Self>, reads: Vec<RequestId>) {
-        let Tree { fabric, worker, .. } = &*self.tree;
+        let (fabric, worker) = (&self.tree.fabric, &self.tree.worker);
         let wait_for_reads = async {
             for id in reads {
                 while worker.pending.is_pending(id) {

@@ -1,22 +1,20 @@
 //! The state of the tree for one session, and the entry point of each request.
 //!
-//! The methods of [`Tree`] are spread over `read` and `write`, one protocol per file.
+//! The methods of [`Tree`] are spread over `write`, one protocol per file.
 
-use std::cell::{Cell, RefCell};
+use std::ops::Deref;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{Fabric, LeaseId, Purpose, Spawner};
-use farleaf_pool::layout::Pointer;
+use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_pool::{Allocator, Mailbox, Session};
 
-use crate::cache::Cache;
-use crate::options::EngineOptions;
-use crate::pending::{PendingTable, RequestId};
-use crate::read::ReadState;
+use crate::context::{Context, WorkerState};
+use crate::pending::RequestId;
+use crate::read::Reader;
 use crate::request::Request;
+use crate::routes::Routes;
 use crate::slice::Slice;
-use crate::statistics::Statistics;
 use crate::write::compaction::CompactionQueue;
 use crate::write::deferral::DeferredCommits;
 use crate::write::delegation::Delegation;
@@ -27,34 +25,28 @@ use crate::write::range_queue::RangeQueue;
 /// A closing session waits this long for the merges that its deletes have called for.
 const COMPACTION_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// What a worker keeps from one session to the next.
-pub(crate) struct WorkerState {
-    pub(crate) options: EngineOptions,
-    pub(crate) pending: PendingTable,
-    pub(crate) cache: RefCell<Cache>,
-    pub(crate) is_preloaded: Cell<bool>,
-    /// The tails that the worker held when its writes could last complete.
-    pub(crate) held_tails: RefCell<Vec<Pointer>>,
-    pub(crate) statistics: RefCell<Statistics>,
-}
-
 pub(crate) struct Tree {
-    pub(crate) worker: Rc<WorkerState>,
-    pub(crate) fabric: Rc<Fabric>,
-    pub(crate) spawner: Spawner,
-    pub(crate) session: Rc<Session>,
+    pub(crate) context: Rc<Context>,
+    pub(crate) routes: Rc<Routes>,
+    pub(crate) reader: Rc<Reader>,
     pub(crate) allocator: Rc<Allocator>,
     pub(crate) mailbox: Rc<Mailbox>,
     pub(crate) slice: Slice,
-    pub(crate) reads: ReadState,
     pub(crate) held: HeldNodes,
     pub(crate) deferred_commits: DeferredCommits,
     pub(crate) posts: PostQueue,
     pub(crate) delegation: Delegation,
     pub(crate) compactions: CompactionQueue,
     pub(crate) range_deletes: RangeQueue,
-    /// The session is ending gracefully, so it starts no optional work and keeps no lock.
-    pub(crate) is_closing: Cell<bool>,
+}
+
+impl Deref for Tree {
+    type Target = Context;
+
+    #[inline]
+    fn deref(&self) -> &Context {
+        &self.context
+    }
 }
 
 impl Tree {
@@ -64,30 +56,30 @@ impl Tree {
         session: Rc<Session>,
         previous_lease: Option<LeaseId>,
     ) -> Rc<Self> {
-        let tree = Rc::new(Self {
-            worker,
-            fabric: session.fabric.clone(),
-            spawner: session.spawner.clone(),
+        let context = Context::new(worker, session.clone());
+        let routes = Routes::new(context.clone());
+        let tree = Rc::new_cyclic(|tree| Self {
+            reader: Reader::new(context.clone(), routes.clone(), tree.clone()),
+            context,
+            routes,
             allocator: Allocator::start(session.clone()),
             mailbox: Mailbox::new(session.clone()),
             slice: Slice::new(session.fabric.clone()),
-            reads: ReadState::new(session.get_member_count()),
             deferred_commits: DeferredCommits::new(session.get_member_count()),
-            session,
             held: HeldNodes::default(),
             posts: PostQueue::default(),
             delegation: Delegation::default(),
             compactions: CompactionQueue::default(),
             range_deletes: RangeQueue::default(),
-            is_closing: Cell::new(false),
         });
         tree.mailbox.start(tree.clone());
         tree.spawner.spawn(tree.session.clone().recover_leases(tree.clone(), previous_lease));
         tree.spawner.spawn(tree.clone().release_idle_nodes());
         tree.spawner.spawn(tree.clone().balance_delegation());
         tree.spawner.spawn(tree.clone().sweep_periodically());
+        tree.spawner.spawn(tree.clone().repair_unreadable_nodes());
         if tree.worker.options.preload_cache && !tree.worker.is_preloaded.get() {
-            tree.spawner.spawn(Purpose::Hint.instrument(tree.clone().preload_cache()));
+            tree.spawner.spawn(Purpose::Hint.instrument(tree.reader.clone().preload_cache()));
         }
         tree
     }
@@ -97,14 +89,14 @@ impl Tree {
         let pending = &self.worker.pending;
         pending.prefetch_requests(ids);
         ids.iter().filter(|&&id| pending.mark_running(id)).for_each(|&id| self.start_request(id));
-        self.route_reads();
+        self.reader.route_reads();
     }
 
     #[inline]
     fn start_request(self: &Rc<Self>, id: RequestId) {
         let Some(request) = self.worker.pending.get_request(id) else { return };
         match &*request {
-            Request::Get(key) => self.start_lookup(id, key),
+            Request::Get(key) => self.reader.start_lookup(id, key),
             Request::Write(_) => {
                 drop(request);
                 self.start_write(id);
@@ -112,7 +104,7 @@ impl Tree {
             Request::Scan { range, reverse, limit } => {
                 let (span, is_reverse, limit) = (range.to_span(), *reverse, *limit);
                 drop(request);
-                self.start_scan(id, span, is_reverse, limit);
+                self.reader.start_scan(id, span, is_reverse, limit);
             }
             Request::DeleteRange(range) => {
                 let span = range.to_span();
@@ -123,11 +115,6 @@ impl Tree {
                 self.spawner.spawn(Purpose::Commit.instrument(self.clone().load_entries(id)))
             }
         }
-    }
-
-    #[inline]
-    pub(crate) fn update_statistics(&self, update: impl FnOnce(&mut Statistics)) {
-        update(&mut self.worker.statistics.borrow_mut());
     }
 
     /// Gives up every lock, claim and mailbox stream. No request may be running.

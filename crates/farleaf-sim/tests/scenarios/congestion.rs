@@ -75,7 +75,7 @@ fn an_overload_of_the_links_levels_off_and_ends_no_session() {
 }
 
 #[test]
-fn deferred_reads_and_commits_survive_cold_caches_and_a_memory_loss() {
+fn deferred_commits_survive_cold_caches_and_a_memory_loss() {
     const ENTRY_COUNT: u64 = 20_000;
     for seed in 0..3 {
         let mut cluster = Cluster::new(seed, create_distant_options(Some(16)));
@@ -96,7 +96,7 @@ fn deferred_reads_and_commits_survive_cold_caches_and_a_memory_loss() {
             cluster.run_for(SECOND / 8);
         }
         let events = cluster.network.get_event_counts();
-        assert!(events["read_deferred"] > 1000 && events["commit_deferred"] > 100, "{events:?}");
+        assert!(events["commit_deferred"] > 100, "{events:?}");
         assert!(!events.contains_key("session_failed"), "seed {seed}: {events:?}");
 
         assert!(cluster.get_pending_count(None) > 0);

@@ -8,11 +8,11 @@ use farleaf_fabric::SeededBug;
 use farleaf_pool::PendingRead;
 use farleaf_pool::layout::NodeId;
 
-use super::guess::{Demand, Guess, align_extent, get_unit};
-use super::window::{Extent, Search};
+use super::Reader;
+use super::guess::{Demand, Guess, get_unit};
 use crate::format::block::Block;
 use crate::key::Probe;
-use crate::tree::Tree;
+use crate::routes::window::{Extent, Search, align_extent};
 
 #[derive(Clone)]
 pub(super) struct Attempt {
@@ -94,7 +94,7 @@ impl<'a> Reply<'a> {
     }
 }
 
-impl Tree {
+impl Reader {
     #[inline(always)]
     pub(super) fn post_attempt(&self, guess: Guess, demand: Demand, is_via_link: bool) -> Attempt {
         self.post_units(guess, self.choose_units(&guess, demand), is_via_link)
@@ -141,6 +141,6 @@ impl Tree {
         let later =
             is_in_tail.then(|| Some((last_unit, extent.get_block(bytes, last_unit)?))).flatten();
         let nodes = [tail, extent.pointer.node];
-        self.reads.tails.borrow_mut().record_read(nodes, first, later, self.fabric.get_time());
+        self.tails.borrow_mut().record_read(nodes, first, later, self.fabric.get_time());
     }
 }

@@ -5,13 +5,13 @@ use std::ops::Range;
 
 use farleaf_fabric::Purpose;
 
+use super::Reader;
 use super::attempt::{Attempt, Reply, View};
 use super::guess::{Demand, ESTIMATE_MARGIN, Guess, GuessKind, UNKNOWN_BOTTOM};
-use super::reader::{Progress, Reader, Step};
-use super::window::{ALL_UNITS, Search};
+use super::operation::{Progress, ReadOperation, Step};
 use crate::format::node::{Child, Route};
 use crate::key::{Probe, interpolate};
-use crate::tree::Tree;
+use crate::routes::window::{ALL_UNITS, Search};
 
 /// A reader asks the holder of the lock when its misses add up to this. That ends the chase of a leaf
 /// that moves faster than it can be followed, and repairs a node that a crash left unreadable.
@@ -52,12 +52,12 @@ impl Progress {
     }
 }
 
-impl Tree {
+impl Reader {
     /// `route` is what the parent named, if it was read along with the leaf.
     #[inline(never)]
     pub(super) fn correct_read(
         &self,
-        reader: &mut Reader,
+        reader: &mut ReadOperation,
         reply: &Reply<'_>,
         route: Option<&Route>,
     ) -> Step {
@@ -100,7 +100,7 @@ impl Tree {
             }
             _ => {
                 self.fabric.count_event("read_rerouted");
-                attempt.guess.tail.inspect(|&tail| self.reads.tails.borrow_mut().remove_hint(tail));
+                attempt.guess.tail.inspect(|&tail| self.tails.borrow_mut().remove_hint(tail));
                 // Each further attempt on this leaf reads all of it.
                 progress.leaf_miss_count = MAX_LEAF_MISS_COUNT;
                 progress.count_detour(REROUTING_WEIGHT);
@@ -131,7 +131,7 @@ impl Tree {
         // A hint may name a leaf that the reader has passed, if it cannot tell their fences apart.
         let is_hint_ahead = |tail| {
             guess.child.pointer == left.pointer
-                || self.reads.tails.borrow().has_link_between(tail, probe, low)
+                || self.tails.borrow().has_link_between(tail, probe, low)
         };
         if is_left_of_link && &route.high[..] == low {
             Guess { child: left, needs_parent: false, ..guess }
@@ -161,7 +161,7 @@ impl Tree {
         // A second prediction would probably miss too, and the key would leave for an unposted leaf.
         let is_in_erratic_tail = matches!(demand, Demand::One)
             && old.tail == Some(old.child.pointer.node)
-            && self.reads.tails.borrow().is_erratic(old.child.pointer.node);
+            && self.tails.borrow().is_erratic(old.child.pointer.node);
         let link =
             self.session.get_member_link(self.session.get_primary_index(old.child.pointer.node));
         if is_in_erratic_tail && link.get_window_bytes() >= MIN_SPARE_WINDOW_BYTES {

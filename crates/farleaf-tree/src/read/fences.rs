@@ -5,12 +5,12 @@ use std::rc::Rc;
 
 use futures::channel::oneshot;
 
+use super::Reader;
 use crate::key::Probe;
 use crate::request::{Bytes, Span};
-use crate::tree::Tree;
 
-impl Tree {
-    /// Sends the result of [`Tree::list_fences`], or drops `sender` at the timeout.
+impl Reader {
+    /// Sends the result of [`Reader::list_fences`], or drops `sender` at the timeout.
     pub(crate) async fn send_fences(
         self: Rc<Self>,
         span: Span,
@@ -32,8 +32,10 @@ impl Tree {
     /// They come from one node at level 2 and are only hints, so a failed read gives none.
     async fn list_fences(self: &Rc<Self>, span: Span, is_reverse: bool) -> Vec<Bytes> {
         let probe = if is_reverse { Probe::below(&span.high) } else { Probe::at(&span.low) };
-        let Some(route) = self.descend(2, probe, true, &mut 0).await else { return Vec::new() };
-        let node = self.read_node(route.child.pointer).await.unwrap_or_default();
+        let Some(route) = self.routes.descend(2, probe, true, &mut 0).await else {
+            return Vec::new();
+        };
+        let node = self.routes.read_node(route.child.pointer).await.unwrap_or_default();
         let is_inside =
             |fence: &&[u8]| **fence > *span.low && !Probe::at(fence).is_after(&span.high);
         let fences = node.entries.iter().map(|(fence, _)| fence).chain([&node.high[..]]);

@@ -4,13 +4,12 @@ use std::ops::Range;
 
 use farleaf_pool::layout::NodeId;
 
-use super::window::{ALL_UNITS, Extent};
+use super::Reader;
 use crate::cache::CachedChild;
 use crate::format::block::UNIT_COUNT;
 use crate::format::node::{Child, Route};
 use crate::format::split::RUN_FILL;
 use crate::key::{OPEN_RANGE_POSITION, Probe, interpolate};
-use crate::tree::Tree;
 
 /// The share of a leaf that one unit is.
 pub(super) const UNIT_SHARE: f32 = 1.0 / UNIT_COUNT as f32;
@@ -80,7 +79,7 @@ impl Guess {
     }
 }
 
-impl Tree {
+impl Reader {
     /// Returns `None` if the parent of the leaf is not cached.
     pub(super) fn guess_from_cache(&self, probe: Probe<'_>) -> Option<Guess> {
         let cache = self.worker.cache.borrow();
@@ -105,12 +104,7 @@ impl Tree {
         let may_be_in_tail =
             probe.is_below || (position < OPEN_RANGE_POSITION && probe.key != &route.low[..]);
         let guess_in_tail = || {
-            self.reads.tails.borrow_mut().guess(
-                &self.worker.cache.borrow(),
-                route,
-                probe,
-                &self.fabric,
-            )
+            self.tails.borrow_mut().guess(&self.worker.cache.borrow(), route, probe, &self.fabric)
         };
         may_be_in_tail
             .then(guess_in_tail)
@@ -121,7 +115,7 @@ impl Tree {
     /// Returns the number of entries that a leaf probably holds.
     #[inline]
     pub(super) fn estimate_leaf_entries(&self) -> f32 {
-        self.reads.entries_per_unit.get() * UNIT_COUNT as f32
+        self.entries_per_unit.get() * UNIT_COUNT as f32
     }
 
     /// Returns the units that probably hold the probe of `guess` and the entries of `demand`, and
@@ -129,7 +123,7 @@ impl Tree {
     #[inline]
     pub(super) fn choose_units(&self, guess: &Guess, demand: Demand) -> (Range<usize>, bool) {
         let (position, is_tail) = (guess.position, guess.kind == GuessKind::Tail);
-        let margin = guess.margin + if is_tail { 0.0 } else { self.reads.margin.get() };
+        let margin = guess.margin + if is_tail { 0.0 } else { self.margin.get() };
         let get_share = |count: usize| match count as f32 / self.estimate_leaf_entries() {
             // A tail is dense, and has moved by the time of a second read.
             share if is_tail => share * RUN_FILL + margin,
@@ -148,8 +142,8 @@ impl Tree {
     /// Adapts the margin to the outcome of an interpolated guess.
     #[inline]
     pub(super) fn record_guess(&self, is_hit: bool) {
-        let margin = self.reads.margin.get() + if is_hit { -MARGIN_DECAY } else { MARGIN_GROWTH };
-        self.reads.margin.set(margin.clamp(0.0, 1.0));
+        let margin = self.margin.get() + if is_hit { -MARGIN_DECAY } else { MARGIN_GROWTH };
+        self.margin.set(margin.clamp(0.0, 1.0));
     }
 }
 
@@ -157,14 +151,4 @@ impl Tree {
 #[inline]
 pub(super) fn get_unit(position: f32) -> usize {
     usize::from((position * UNIT_COUNT as f32) as u8).min(UNIT_COUNT - 1)
-}
-
-/// Widens `units` to whole blocks of `child`.
-#[inline]
-pub(super) fn align_extent(child: Child, units: Range<usize>) -> Extent {
-    let mask = (1 << child.size_shift) - 1;
-    Extent {
-        pointer: child.pointer,
-        units: units.start & !mask..((units.end + mask) & !mask).min(ALL_UNITS.end),
-    }
 }

@@ -5,23 +5,23 @@ use std::time::Duration;
 
 use farleaf_pool::wait_for_reply;
 
+use super::Reader;
 use super::guess::{Demand, Guess};
-use super::reader::{Job, Reader, Step};
+use super::operation::{Job, ReadOperation, Step};
 use crate::format::block::Block;
 use crate::format::node::Child;
 use crate::key::Probe;
 use crate::request::Bytes;
-use crate::tree::Tree;
 
 const MIN_HOLDER_TIMEOUT: Duration = Duration::from_millis(10);
 /// While shards are copied, a reader follows left links for this many round trips in any case.
 const MAX_COPY_CHAIN_ROUND_TRIPS: u32 = 256;
 
-impl Tree {
+impl Reader {
     /// Runs [`Step::AskHolder`].
     pub(super) async fn ask_holder(
         self: Rc<Self>,
-        mut reader: Reader,
+        mut reader: ReadOperation,
         link: Option<Box<(Bytes, Child)>>,
     ) {
         if !self.is_reader_pending(&reader) {
@@ -40,7 +40,8 @@ impl Tree {
         // the reader can catch up. The timeout doubles with each request, so a slow holder is heard.
         let timeout =
             MIN_HOLDER_TIMEOUT + self.fabric.get_round_trip() * reader.progress.round_trips;
-        let request = self.read_from_holder(reader.job.get_probe());
+        let writer = self.writer.upgrade().expect("the tree outlives its tasks");
+        let request = writer.read_from_holder(reader.job.get_probe());
         let mut round_trips = 0;
         if let Some((low, left)) = link.as_deref()
             && self.check_abandoned(low, *left, &mut round_trips).await
@@ -73,7 +74,7 @@ impl Tree {
     }
 
     /// Goes on to the leaf `left`, without counting the links that led there.
-    fn follow_chain(self: &Rc<Self>, mut reader: Reader, left: Child) {
+    fn follow_chain(self: &Rc<Self>, mut reader: ReadOperation, left: Child) {
         reader.progress.discount_links();
         let attempt = self.post_attempt(Guess::for_whole_leaf(left), Demand::One, false);
         self.take_step(reader, Step::Wait(attempt));
@@ -90,6 +91,6 @@ impl Tree {
         *round_trips += 1;
         wait_for_reply(self.session.read_lock_word(leaf.pointer.node)).await.get_word(0) == 0
             && !Probe::at(high)
-                .is_after(&self.refresh_route(Probe::below(high), round_trips).await.high)
+                .is_after(&self.routes.refresh_route(Probe::below(high), round_trips).await.high)
     }
 }

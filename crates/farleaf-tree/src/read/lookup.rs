@@ -5,15 +5,15 @@ use std::rc::Rc;
 use farleaf_fabric::SeededBug;
 use futures::channel::oneshot;
 
+use super::Reader;
 use super::attempt::Reply;
 use super::guess::GuessKind;
-use super::reader::{Job, Progress, Reader, Step};
-use super::window::Search;
+use super::operation::{Job, Progress, ReadOperation, Step};
 use crate::entries::StoredValue;
 use crate::key::{Probe, copy_bytes};
 use crate::pending::RequestId;
 use crate::request::{Bytes, Response};
-use crate::tree::Tree;
+use crate::routes::window::Search;
 
 pub(super) struct Lookup {
     pub(super) key: Bytes,
@@ -23,7 +23,7 @@ pub(super) struct Lookup {
 /// Who receives the result of a lookup.
 enum Recipient {
     Request(RequestId),
-    /// A caller of [`Tree::read_reference`], until it has its result.
+    /// A caller of [`Reader::read_reference`], until it has its result.
     Repair(Box<Option<oneshot::Sender<Vec<u8>>>>),
 }
 
@@ -33,8 +33,8 @@ impl Lookup {
     }
 }
 
-impl Tree {
-    /// Starts a lookup. The caller follows it with [`Tree::route_reads`].
+impl Reader {
+    /// Starts a lookup. The caller follows it with [`Reader::route_reads`].
     #[inline]
     pub(crate) fn start_lookup(self: &Rc<Self>, id: RequestId, key: &[u8]) {
         self.stage_reader(Job::Lookup(Lookup {
@@ -109,12 +109,12 @@ impl Tree {
     /// Completes a lookup from overflow nodes, or starts it again if its value has been replaced.
     pub(super) async fn finish_large_lookup(
         self: Rc<Self>,
-        mut reader: Reader,
+        mut reader: ReadOperation,
         id: RequestId,
         reference: Vec<u8>,
     ) {
         reader.progress.round_trips += 1;
-        match self.read_overflow(reader.job.get_probe().key, &reference).await {
+        match self.routes.read_overflow(reader.job.get_probe().key, &reference).await {
             Some(value) => self.complete_lookup(id, Some(Bytes::from_vec(value)), reader.progress),
             None if self.worker.pending.is_pending(id) => self.restart_reader(reader),
             None => {}

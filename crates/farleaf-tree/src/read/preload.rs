@@ -4,16 +4,16 @@ use std::rc::Rc;
 
 use futures::{StreamExt, stream};
 
-use super::window::{ALL_UNITS, Extent};
+use super::Reader;
 use crate::format::node::ROOT;
 use crate::key::Probe;
 use crate::request::Bytes;
-use crate::tree::Tree;
+use crate::routes::window::{ALL_UNITS, Extent};
 
 /// Bound on the reads in flight, so that they delay requests by little.
 const PRELOAD_CONCURRENCY: usize = 96;
 
-impl Tree {
+impl Reader {
     /// Reads the parents of leaves that are not cached, until the cache is full.
     ///
     /// Neighboring parents share a memory server. Workers that start together therefore begin at
@@ -28,7 +28,7 @@ impl Tree {
     /// Returns the low fence of a random node at level 2.
     async fn choose_start_key(&self) -> Bytes {
         let (mut key, mut pointer, mut parent_level) = (Bytes::new(), ROOT, u8::MAX);
-        while let Some(node) = self.read_node(pointer).await
+        while let Some(node) = self.routes.read_node(pointer).await
             && (3..parent_level).contains(&node.level)
             && !node.entries.is_empty()
         {
@@ -43,9 +43,9 @@ impl Tree {
         let is_useful = || !self.is_closing.get() && self.worker.cache.borrow().has_room();
         let list_parents = async |cursor: Option<Bytes>| {
             let cursor = cursor.filter(|key| is_useful() && end.is_none_or(|end| key < end))?;
-            let route = self.descend(2, Probe::at(&cursor), true, &mut 0).await?;
+            let route = self.routes.descend(2, Probe::at(&cursor), true, &mut 0).await?;
             // A node that is being changed is skipped, since the cache is only a hint.
-            let node = self.read_node(route.child.pointer).await.unwrap_or_default();
+            let node = self.routes.read_node(route.child.pointer).await.unwrap_or_default();
             let is_missing = |&index: &usize| {
                 self.worker
                     .cache
@@ -57,8 +57,9 @@ impl Tree {
             let pointers: Vec<_> = indexes.map(|index| node.get_child(index).pointer).collect();
             Some((stream::iter(pointers), Some(route.high).filter(|high| !high.is_empty())))
         };
-        let read_parent =
-            async |pointer| drop(self.read_inner(Extent { pointer, units: ALL_UNITS }).await);
+        let read_parent = async |pointer| {
+            drop(self.routes.read_inner(Extent { pointer, units: ALL_UNITS }).await)
+        };
         stream::unfold(Some(start), list_parents)
             .flatten()
             .for_each_concurrent(PRELOAD_CONCURRENCY, read_parent)

@@ -6,10 +6,10 @@
 use std::collections::VecDeque;
 
 use super::attempt::Attempt;
-use super::reader::Reader;
+use super::operation::ReadOperation;
 use crate::slot_table::SlotTable;
 
-pub(super) type Waiter = (Reader, Attempt);
+pub(super) type Waiter = (ReadOperation, Attempt);
 
 pub(super) struct ReaderQueues {
     waiters: SlotTable<Waiter>,

@@ -5,18 +5,18 @@ use std::rc::Rc;
 
 use farleaf_fabric::Timestamp;
 
+use super::Reader;
 use super::attempt::{Attempt, Reply, View};
 use super::guess::{Guess, GuessKind, UNIT_SHARE};
+use super::operation::{Job, Progress, ReadOperation, Step};
 use super::page::Page;
-use super::reader::{Job, Progress, Reader, Step};
-use super::window::{ALL_UNITS, Search};
 use crate::entries::Entries;
 use crate::format::block::{Block, UNIT_COUNT};
 use crate::format::node::Child;
 use crate::key::{Probe, compare_keys};
 use crate::pending::RequestId;
 use crate::request::{Bytes, Response, Span};
-use crate::tree::Tree;
+use crate::routes::window::{ALL_UNITS, Search};
 
 /// A page ends early after this fraction of the timeout. Otherwise a scan with a cold cache on a
 /// slow network could time out at the same page for ever.
@@ -73,9 +73,9 @@ impl Continuation {
     }
 }
 
-impl Tree {
+impl Reader {
     /// Starts to read the first page of `span`, which is `None` for an empty range. The caller
-    /// follows it with [`Tree::route_reads`].
+    /// follows it with [`Reader::route_reads`].
     pub(crate) fn start_scan(
         self: &Rc<Self>,
         id: RequestId,
@@ -161,7 +161,7 @@ impl Tree {
         }))
     }
 
-    /// As [`Tree::advance_scan`], with a block from the holder of the lock.
+    /// As [`Reader::advance_scan`], with a block from the holder of the lock.
     pub(super) fn advance_scan_by_block(
         &self,
         scan: &mut Scan,
@@ -216,9 +216,9 @@ impl Tree {
 
     fn record_density(&self, entry_count: usize, unit_count: usize) {
         // A slight underestimate costs a few bytes, and an overestimate a round trip.
-        let (average, weight) = (self.reads.entries_per_unit.get(), 1.0 / 512.0);
+        let (average, weight) = (self.entries_per_unit.get(), 1.0 / 512.0);
         let error = entry_count as f32 * 0.97 - average * unit_count as f32;
-        self.reads.entries_per_unit.set((average + error * weight).max(0.05));
+        self.entries_per_unit.set((average + error * weight).max(0.05));
     }
 
     /// Posts a read of the units that follow those of `attempt`.
@@ -301,7 +301,7 @@ impl Tree {
 
     /// Completes a page with the overflow values that have not been replaced. It is read again only
     /// if that leaves it empty, so a scan always makes progress.
-    pub(super) async fn finish_large_page(self: Rc<Self>, mut reader: Reader) {
+    pub(super) async fn finish_large_page(self: Rc<Self>, mut reader: ReadOperation) {
         let Job::Scan(scan) = &mut reader.job else { unreachable!("only a scan has a page") };
         scan.planned.clear();
         reader.progress.round_trips += 1;

@@ -11,7 +11,7 @@ use super::held::{Guard, LockedNode, Turn};
 use crate::format::image::Image;
 use crate::format::node::Node;
 use crate::key::Probe;
-use crate::read::window::{ALL_UNITS, Extent, Search};
+use crate::routes::window::{ALL_UNITS, Extent, Search};
 use crate::tree::Tree;
 
 /// An attempt reads the whole node, so after this many a waiter polls the lock word in between.
@@ -198,7 +198,8 @@ impl Tree {
                 None => {
                     descent_count += 1;
                     let route =
-                        Box::pin(self.descend(level, probe, descent_count == 1, &mut 0)).await;
+                        Box::pin(self.routes.descend(level, probe, descent_count == 1, &mut 0))
+                            .await;
                     route.expect("the root never shrinks").child.pointer
                 }
             };

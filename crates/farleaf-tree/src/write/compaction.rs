@@ -5,14 +5,13 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use farleaf_fabric::Notify;
-use farleaf_pool::layout::{NODE_BYTES, Pointer};
+use farleaf_pool::layout::Pointer;
 use farleaf_pool::wait_for_reply;
 use futures::future::join_all;
 
 use super::acquire::BlockedMerge;
 use super::held::Guard;
 use super::merge::{MAX_MARKED_RUN, Separator};
-use crate::format::image::decode_node;
 use crate::format::node::{Node, ROOT};
 use crate::key::Probe;
 use crate::request::Bytes;
@@ -111,7 +110,7 @@ impl Tree {
         let cached = self.worker.cache.borrow().find_unmarked_route(level, probe);
         let route = match cached {
             Some(route) => route,
-            None => self.descend(level, probe, true, &mut 0).await?,
+            None => self.routes.descend(level, probe, true, &mut 0).await?,
         };
         Some(self.read_covering_node_at(route.child.pointer, level, probe).await)
     }
@@ -123,17 +122,13 @@ impl Tree {
         level: u8,
         probe: Probe<'_>,
     ) -> Node {
-        match self.read_node(pointer).await {
+        match self.routes.read_node(pointer).await {
             Some(node) if node.level == level && !node.is_frozen && node.covers(probe) => node,
             _ => match self.acquire_node(level, probe).await {
                 Ok(guard) => guard.node.clone(),
                 Err(BlockedMerge { frozen }) => *frozen,
             },
         }
-    }
-
-    pub(crate) async fn read_node(&self, pointer: Pointer) -> Option<Node> {
-        decode_node(pointer, &self.session.read(pointer.node, 0, NODE_BYTES).wait().await)
     }
 
     /// Merges underfull neighbors among the children of `parent` at `indexes`, which ascend, and
@@ -193,7 +188,7 @@ impl Tree {
     async fn measure_child(self: &Rc<Self>, parent: &Node, index: usize) -> Option<f32> {
         let child = Some(parent.get_child(index)).filter(|child| !child.is_marked)?;
         let lock_word = self.session.read_lock_word(child.pointer.node);
-        let node = self.read_node(child.pointer).await.filter(|node| !node.is_frozen)?;
+        let node = self.routes.read_node(child.pointer).await.filter(|node| !node.is_frozen)?;
         // A locked leaf may be one that was just shed and is waiting for its late inserts.
         (wait_for_reply(lock_word).await.get_word(0) == 0).then_some(())?;
         if &node.low[..] > parent.entries.get_key(index) {

@@ -214,11 +214,14 @@ impl Tree {
     ) -> Route {
         let (probe, mut round_trips) = (operation.action.get_probe(), 0);
         if !is_first {
-            self.find_route(probe, &mut round_trips).await
+            self.routes.find_route(probe, &mut round_trips).await
         } else if operation.detour_count < UNCACHED_DETOUR_COUNT || has_link {
-            self.refresh_route(probe, &mut round_trips).await
+            self.routes.refresh_route(probe, &mut round_trips).await
         } else {
-            self.descend(0, probe, false, &mut round_trips).await.expect("the root is not a leaf")
+            self.routes
+                .descend(0, probe, false, &mut round_trips)
+                .await
+                .expect("the root is not a leaf")
         }
     }
 }

@@ -16,8 +16,8 @@ use super::run::Run;
 use crate::format::block::{Block, UNIT_BYTES};
 use crate::key::{compare_keys, count_common_bytes, get_coordinate};
 use crate::options::WriteMode;
-use crate::read::window::{ALL_UNITS, Extent};
 use crate::request::Span;
+use crate::routes::window::{ALL_UNITS, Extent};
 use crate::tree::Tree;
 
 /// In `handover` mode, the lock is released after this many commits, so that other workers get it.

@@ -39,7 +39,7 @@ impl Tree {
     /// Reads the value of a reference in a locked leaf. That fails only if the lock has been lost,
     /// in which case the session is about to end.
     pub(super) async fn read_locked_overflow(&self, key: &[u8], reference: &[u8]) -> Vec<u8> {
-        match self.read_overflow(key, reference).await {
+        match self.routes.read_overflow(key, reference).await {
             Some(value) => value,
             None => std::future::pending().await,
         }

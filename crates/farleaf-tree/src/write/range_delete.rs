@@ -41,7 +41,7 @@ impl Tree {
         low: &[u8],
         high: &[u8],
     ) -> bool {
-        self.read_node(pointer).await.is_some_and(|node| {
+        self.routes.read_node(pointer).await.is_some_and(|node| {
             node.level == 0
                 && !node.is_frozen
                 && node.covers(Probe::at(low))

@@ -53,7 +53,7 @@ impl Repairer for Tree {
                 }
             };
             self.fabric.count_event("overflow_node_recovered");
-            let reference = self.read_reference(key).await;
+            let reference = self.reader.read_reference(key).await;
             reference.is_some_and(|reference| {
                 overflow::decode_reference(&reference).1.any(|other| other == pointer)
             })
@@ -75,7 +75,7 @@ impl Tree {
         // held leaves.
         guard.unlock();
         // A node that the growth of the root never linked may be above the root.
-        if self.descend(level, probe, true, &mut 0).await.is_none() {
+        if self.routes.descend(level, probe, true, &mut 0).await.is_none() {
             return Ok(false);
         }
         // This absorbs the node if it is frozen. A node that the search misses is never linked later.
@@ -97,12 +97,20 @@ impl Tree {
         Ok(true)
     }
 
-    /// Rewrites a node that a crash may have left with retired blocks.
-    pub(crate) async fn repair_image(self: &Rc<Self>, pointer: Pointer) {
+    /// Rewrites the inner nodes that a crash may have left with retired blocks.
+    pub(crate) async fn repair_unreadable_nodes(self: Rc<Self>) {
+        loop {
+            let pointer = self.routes.wait_for_unreadable_node().await;
+            self.spawner.spawn(self.clone().repair_image(pointer));
+        }
+    }
+
+    async fn repair_image(self: Rc<Self>, pointer: Pointer) {
         if let Some(mut guard) = self.lock_node(pointer).await {
             self.fabric.count_event("image_repaired");
             _ = self.commit_shrunk(&mut guard).await;
         }
+        self.routes.finish_repair(pointer);
     }
 
     /// Walks every level for ever, since nothing else revisits a range whose keys were deleted. It
@@ -142,7 +150,7 @@ impl Tree {
     /// still cover the tree together. The last child of a node stands for that node, one level up.
     async fn choose_sweep_position(&self) -> SweepPosition {
         let (mut position, mut pointer) = (SweepPosition { level: 1, high: Bytes::new() }, ROOT);
-        while let Some(node) = self.read_node(pointer).await.filter(|node| node.level > 0) {
+        while let Some(node) = self.routes.read_node(pointer).await.filter(|node| node.level > 0) {
             let index = self.fabric.choose_index(node.entries.len());
             if index + 1 < node.entries.len() {
                 let high = Bytes::from_slice(node.get_child_high(index));

@@ -7,6 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use farleaf_fabric::{Purpose, SeededBug, prefetch};
 
+use super::Reader;
 use super::attempt::{Attempt, Reply};
 use super::guess::{Demand, Guess};
 use super::lookup::Lookup;
@@ -17,12 +18,11 @@ use crate::key::Probe;
 use crate::pending::RequestId;
 use crate::range_map::PREFETCH_GROUP;
 use crate::request::Bytes;
-use crate::tree::Tree;
 
 const PREFETCH_DISTANCE: usize = 4;
 
 /// A lookup or one page of a scan.
-pub(super) struct Reader {
+pub(super) struct ReadOperation {
     pub(super) job: Job,
     pub(super) progress: Progress,
 }
@@ -89,12 +89,12 @@ impl Job {
     }
 }
 
-impl Tree {
-    /// Adds a reader to the group that [`Tree::route_reads`] starts.
+impl Reader {
+    /// Adds a reader to the group that [`Reader::route_reads`] starts.
     #[inline]
     pub(super) fn stage_reader(self: &Rc<Self>, job: Job) {
-        let mut staged = self.reads.staged.borrow_mut();
-        staged.push(Reader { job, progress: Progress::default() });
+        let mut staged = self.staged.borrow_mut();
+        staged.push(ReadOperation { job, progress: Progress::default() });
         if staged.len() == PREFETCH_GROUP {
             drop(staged);
             self.route_reads();
@@ -103,11 +103,11 @@ impl Tree {
 
     /// Posts the first read of the lookups and scans that were started since the last call.
     pub(crate) fn route_reads(self: &Rc<Self>) {
-        let mut staged = self.reads.staged.borrow_mut();
+        let mut staged = self.staged.borrow_mut();
         if staged.is_empty() {
             return;
         }
-        self.reads.posted.borrow().prefetch_free_slots(staged.len());
+        self.posted.borrow().prefetch_free_slots(staged.len());
         let (mut probes, mut guesses) = ([Probe::at(&[]); PREFETCH_GROUP], [None; PREFETCH_GROUP]);
         let probes = &mut probes[..staged.len()];
         probes.iter_mut().zip(&*staged).for_each(|(probe, reader)| *probe = reader.job.get_probe());
@@ -119,15 +119,15 @@ impl Tree {
             statistics.cache_hits += hit_count;
             statistics.cache_misses += staged.len() as u64 - hit_count;
         });
-        staged.drain(..).zip(guesses).for_each(|(reader, guess)| self.admit_reader(reader, guess));
+        staged.drain(..).zip(guesses).for_each(|(reader, guess)| self.start_reader(reader, guess));
     }
 
     /// Returns `false` if the request of `reader` has timed out.
-    pub(super) fn is_reader_pending(&self, reader: &Reader) -> bool {
+    pub(super) fn is_reader_pending(&self, reader: &ReadOperation) -> bool {
         reader.job.get_request_id().is_none_or(|id| self.worker.pending.is_pending(id))
     }
 
-    pub(super) fn restart_reader(self: &Rc<Self>, reader: Reader) {
+    pub(super) fn restart_reader(self: &Rc<Self>, reader: ReadOperation) {
         let guess = self.guess_from_cache(reader.job.get_probe());
         self.start_reader(reader, guess);
     }
@@ -135,7 +135,7 @@ impl Tree {
     /// Posts the read of `guess`, and for a scan those of the following leaves. Without a guess, it
     /// reads the parent.
     #[inline(always)]
-    pub(super) fn start_reader(self: &Rc<Self>, mut reader: Reader, guess: Option<Guess>) {
+    pub(super) fn start_reader(self: &Rc<Self>, mut reader: ReadOperation, guess: Option<Guess>) {
         let attempt = match (guess, &mut reader.job) {
             (Some(guess), Job::Lookup(_)) => {
                 let is_first = reader.progress.round_trips == 0;
@@ -153,7 +153,7 @@ impl Tree {
     }
 
     #[inline(always)]
-    fn wait_for_attempt(self: &Rc<Self>, mut reader: Reader, mut attempt: Attempt) {
+    fn wait_for_attempt(self: &Rc<Self>, mut reader: ReadOperation, mut attempt: Attempt) {
         reader.progress.round_trips += 1;
         if attempt.guess.needs_parent {
             return self.spawner.spawn(
@@ -161,7 +161,7 @@ impl Tree {
             );
         }
         let member = self.session.get_primary_index(attempt.guess.child.pointer.node);
-        let mut posted = self.reads.posted.borrow_mut();
+        let mut posted = self.posted.borrow_mut();
         if self.fabric.has_bug(SeededBug("share-earlier-read"))
             && let Some((_, earlier)) = (0..)
                 .map_while(|position| posted.get_waiter(member, position))
@@ -175,7 +175,7 @@ impl Tree {
     /// Advances the readers whose reads have returned.
     pub(crate) fn poll_reads(self: &Rc<Self>, context: &mut Context<'_>) {
         for member in 0..self.session.get_member_count() {
-            let posted = self.reads.posted.borrow();
+            let posted = self.posted.borrow();
             if posted.get_waiter(member, 0).is_none_or(|(_, it)| it.poll_reply(context).is_none()) {
                 continue;
             }
@@ -192,7 +192,7 @@ impl Tree {
     /// Returns `false` if `member` has no reader whose read has returned.
     #[inline(always)]
     fn advance_first_reader(self: &Rc<Self>, member: usize, context: &mut Context<'_>) -> bool {
-        let mut posted = self.reads.posted.borrow_mut();
+        let mut posted = self.posted.borrow_mut();
         posted.prefetch_waiter(member, 2 * PREFETCH_DISTANCE);
         posted.get_waiter(member, PREFETCH_DISTANCE).inspect(|it| self.prefetch_for_reply(it));
         let Some((reader, attempt)) = posted.get_front_mut(member) else { return false };
@@ -208,11 +208,11 @@ impl Tree {
         true
     }
 
-    /// Prefetches what [`Tree::handle_reply`] needs for a waiter.
+    /// Prefetches what [`Reader::handle_reply`] needs for a waiter.
     #[inline(always)]
     fn prefetch_for_reply(&self, (reader, attempt): &Waiter) {
         attempt.prefetch_reply();
-        attempt.guess.tail.inspect(|&tail| self.reads.tails.borrow().prefetch_hint(tail));
+        attempt.guess.tail.inspect(|&tail| self.tails.borrow().prefetch_hint(tail));
         if let Job::Scan(scan) = &reader.job {
             prefetch(&**scan);
         }
@@ -220,7 +220,12 @@ impl Tree {
 
     /// `route` is what the parent named, if it was read along with the leaf.
     #[inline(always)]
-    fn handle_reply(&self, reader: &mut Reader, reply: &Reply<'_>, route: Option<&Route>) -> Step {
+    fn handle_reply(
+        &self,
+        reader: &mut ReadOperation,
+        reply: &Reply<'_>,
+        route: Option<&Route>,
+    ) -> Step {
         if let Some(tail) = reply.attempt.guess.tail {
             self.record_tail_read(tail, reply);
         }
@@ -234,19 +239,18 @@ impl Tree {
         step.unwrap_or_else(|| self.correct_read(reader, reply, route))
     }
 
-    pub(super) fn take_step(self: &Rc<Self>, mut reader: Reader, mut step: Step) {
+    pub(super) fn take_step(self: &Rc<Self>, mut reader: ReadOperation, mut step: Step) {
         while let Step::Resume(attempt) = step {
             let Some(reply) = attempt.poll_reply(&mut Context::from_waker(Waker::noop())) else {
                 // The read is older than those at the back of the queue.
                 let member = self.session.get_primary_index(attempt.guess.child.pointer.node);
-                return self.reads.posted.borrow_mut().push_front(member, (reader, attempt));
+                return self.posted.borrow_mut().push_front(member, (reader, attempt));
             };
             step = self.handle_reply(&mut reader, &reply, None);
         }
         match step {
             Step::Wait(attempt) => self.wait_for_attempt(reader, attempt),
             Step::ReadParent => {
-                self.reads.deferred.borrow_mut().descending_count += 1;
                 self.spawner.spawn(
                     Purpose::Misdirected.instrument(self.clone().route_by_fresh_parent(reader)),
                 );
@@ -264,10 +268,9 @@ impl Tree {
         }
     }
 
-    async fn route_by_fresh_parent(self: Rc<Self>, mut reader: Reader) {
+    async fn route_by_fresh_parent(self: Rc<Self>, mut reader: ReadOperation) {
         let probe = reader.job.get_probe();
-        let route = self.refresh_route(probe, &mut reader.progress.round_trips).await;
-        self.reads.deferred.borrow_mut().descending_count -= 1;
+        let route = self.routes.refresh_route(probe, &mut reader.progress.round_trips).await;
         let guess = match probe.is_before(&route.low) {
             // The parent has passed over a marked child, whose keys this leaf takes.
             true => Guess::for_whole_leaf(route.child),
@@ -276,9 +279,9 @@ impl Tree {
         self.start_reader(reader, Some(guess));
     }
 
-    async fn wait_with_parent(self: Rc<Self>, mut reader: Reader, attempt: Attempt) {
+    async fn wait_with_parent(self: Rc<Self>, mut reader: ReadOperation, attempt: Attempt) {
         let mut round_trips = 0;
-        let route = self.refresh_route(reader.job.get_probe(), &mut round_trips).await;
+        let route = self.routes.refresh_route(reader.job.get_probe(), &mut round_trips).await;
         reader.progress.round_trips += round_trips - 1;
         let poll_step = |context: &mut Context<'_>| match attempt.poll_reply(context) {
             Some(reply) => Poll::Ready(self.handle_reply(&mut reader, &reply, Some(&route))),

@@ -8,12 +8,11 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, WeakShared};
 use rustc_hash::FxHashMap;
 
-use super::guess::align_extent;
-use super::window::{ALL_UNITS, Extent, Search, Window};
+use super::Routes;
+use super::window::{ALL_UNITS, Extent, Search, Window, align_extent};
 use crate::format::node::{Child, ROOT, Route};
 use crate::key::Probe;
 use crate::request::Bytes;
-use crate::tree::Tree;
 
 /// After this many failed descents, the unreadable node is rewritten under its lock.
 const REPAIR_ATTEMPT: u32 = 4;
@@ -24,19 +23,20 @@ type InnerRead = LocalBoxFuture<'static, Rc<Window>>;
 #[derive(Default)]
 pub(super) struct InnerReads(RefCell<FxHashMap<(Pointer, usize, usize), WeakShared<InnerRead>>>);
 
-impl Tree {
+impl Routes {
     /// Reads an extent of an inner node, and caches its blocks.
-    pub(super) fn read_inner(self: &Rc<Self>, extent: Extent) -> Shared<InnerRead> {
+    pub(crate) fn read_inner(self: &Rc<Self>, extent: Extent) -> Shared<InnerRead> {
         let key = (extent.pointer, extent.units.start, extent.units.end);
-        let mut in_flight = self.reads.inner_reads.0.borrow_mut();
+        let mut in_flight = self.inner_reads.0.borrow_mut();
         if let Some(shared) = in_flight.get(&key).and_then(WeakShared::upgrade) {
             return shared;
         }
-        let (tree, read) = (self.clone(), extent.post_read(&self.session));
+        let (routes, read) = (self.clone(), extent.post_read(&self.session));
         let receive = async move {
             let data = read.wait().await;
-            tree.reads.inner_reads.0.borrow_mut().remove(&key);
-            tree.worker
+            routes.inner_reads.0.borrow_mut().remove(&key);
+            routes
+                .worker
                 .cache
                 .borrow_mut()
                 .insert_blocks(extent.pointer, extent.iterate_blocks(&data));
@@ -143,8 +143,9 @@ impl Tree {
                         self.fabric.count_event("descent_restarted");
                         attempt += 1;
                         if attempt % REPAIR_ATTEMPT == 0 {
-                            Box::pin(self.repair_image(pointer)).await;
-                        } else if attempt > 1 {
+                            self.request_repair(pointer);
+                        }
+                        if attempt > 1 {
                             self.session.back_off(attempt - 2).await;
                         }
                         ROOT

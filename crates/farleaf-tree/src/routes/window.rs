@@ -105,6 +105,16 @@ impl Extent {
     }
 }
 
+/// Widens `units` to whole blocks of `child`.
+#[inline]
+pub(crate) fn align_extent(child: Child, units: Range<usize>) -> Extent {
+    let mask = (1 << child.size_shift) - 1;
+    Extent {
+        pointer: child.pointer,
+        units: units.start & !mask..((units.end + mask) & !mask).min(ALL_UNITS.end),
+    }
+}
+
 /// The bytes of an extent.
 pub(crate) struct Window {
     pub(crate) extent: Extent,
