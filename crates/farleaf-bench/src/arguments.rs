@@ -12,11 +12,11 @@ use crate::parcel::Retention;
 use crate::plan::Plan;
 use crate::report::Environment;
 use crate::units::{parse_count, parse_duration, parse_event_time, parse_size};
-use crate::view::Victims;
+use crate::view::OptionalWrites;
 use crate::workload::{Mix, TimeLimit, Workload};
 
 const DEFAULT_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
+pub(crate) const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Context of an error that is due to the command line. The exit status is 2.
 #[derive(Debug, thiserror::Error)]
@@ -154,7 +154,7 @@ impl RunArguments {
             duration: self.duration,
             p99_limit: self.p99,
             retention,
-            victims: Victims::default(),
+            optional_writes: OptionalWrites::default(),
             tolerates_faults: self.tolerate_faults,
             records_intervals: false,
             max_outstanding: self.max_outstanding as usize,

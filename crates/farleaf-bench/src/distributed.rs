@@ -3,42 +3,32 @@
 //! Every process derives the same schedule from the same command line, runs one phase of it, and
 //! writes a result file. The files of any phases merge into one report.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::io::{BufReader, Read};
-use std::path::{Path, PathBuf};
+mod merge;
+mod result;
+
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::{Args, ValueEnum, value_parser};
+use clap::{Args, value_parser};
 use farleaf::admin;
-use flate2::Compression;
-use flate2::read::GzDecoder;
-use flate2::write::GzEncoder;
-use serde::{Deserialize, Serialize};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::arguments::{DriverName, OutputArguments, RunArguments, UsageError};
+use crate::arguments::{DriverName, MAX_DURATION, RunArguments, UsageError};
 use crate::driver::Target;
-use crate::generator::{Command, GeneratorGroup, Setup};
-use crate::pace::Step;
+use crate::generator::{Command, GeneratorGroup, STOP_FLAG, Setup};
+use crate::pace::{Pace, Step};
 use crate::plan::Plan;
-use crate::record::Record;
-use crate::report::{Environment, PassReport, Report, ServerSamples};
-use crate::units::{parse_count, parse_event_time};
+use crate::unfinished::UnfinishedWrites;
+use crate::units::{parse_count, parse_duration, parse_event_time};
+use result::{Phase, PhaseResult, ProcessResult};
+
+pub(crate) use merge::MergeArguments;
 
 const DEFAULT_CLOCK_ERROR: Duration = Duration::from_millis(100);
-const MAX_RESULT_BYTES: u64 = 256 << 20;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize, Deserialize)]
-enum Phase {
-    /// Store this process's share of the history in a pool that has none of it
-    Load,
-    /// Run one step per rate from --start-at
-    Run,
-    /// Check this process's share of the entries after those steps
-    Verify,
-}
 
 /// Parses seconds since 1970, or a time in RFC 3339 format.
 fn parse_wall_time(text: &str) -> Result<SystemTime, String> {
@@ -77,6 +67,14 @@ pub(crate) struct ProcessArguments {
     /// The common start of the first step, in seconds since 1970 or in RFC 3339 format
     #[arg(long, value_name = "TIME", value_parser = parse_wall_time, required_if_eq("phase", "run"))]
     start_at: Option<SystemTime>,
+    /// The time after the end of the last step at which the run stops with its operations unfinished
+    /// [default: --write-timeout]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    max_overrun: Option<Duration>,
+    /// The result files of all earlier runs on this data. The phase continues after those runs, and
+    /// requires none of the writes that they left unfinished
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "start")]
+    after: Vec<PathBuf>,
     /// The indexes of the processes that may be killed. No read requires their writes
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     victims: Vec<u64>,
@@ -87,44 +85,70 @@ pub(crate) struct ProcessArguments {
     run: RunArguments,
 }
 
-/// The content of a result file, which is JSON compressed with gzip.
-#[derive(Serialize, Deserialize)]
-struct ProcessResult {
-    plan: Plan,
-    environment: Environment,
-    process_index: u64,
-    phase: Phase,
-    steps: Vec<Step>,
-    /// One per finished step, or one for another phase.
-    records: Vec<Record>,
-    /// The used bytes of the pool after the verify phase, from process 0.
-    used_bytes: Option<u64>,
-}
-
-impl ProcessResult {
-    /// Replaces the file atomically, so that a killed process leaves its finished steps.
-    fn write_file(&self, path: &Path) -> Result<()> {
-        let write_compressed = || -> Result<()> {
-            let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
-            std::io::Write::write_all(&mut encoder, &serde_json::to_vec(self)?)?;
-            let partial_path = path.with_added_extension("partial");
-            std::fs::write(&partial_path, encoder.finish()?)?;
-            Ok(std::fs::rename(partial_path, path)?)
-        };
-        write_compressed().with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    fn read_file(path: &Path) -> Result<Self> {
-        let read_compressed = || -> Result<Self> {
-            let decoder = GzDecoder::new(File::open(path)?).take(MAX_RESULT_BYTES);
-            Ok(serde_json::from_reader(BufReader::new(decoder))?)
-        };
-        read_compressed()
-            .with_context(|| format!("{} is not a readable result file", path.display()))
-    }
-}
-
 impl ProcessArguments {
+    /// Makes `plan` continue after the runs of `--after`. Returns the steps of the last of them.
+    fn apply_earlier_runs(&self, plan: &mut Plan) -> Result<Option<Vec<Step>>> {
+        // The order of non-negative numbers is that of their bits.
+        let get_key = |result: &ProcessResult| (result.plan.start.to_bits(), result.phase);
+        let (mut unfinished, mut last_steps) = (UnfinishedWrites::default(), None);
+        for mut run in PhaseResult::read_files(&self.after, get_key)? {
+            if run.total.phase != Phase::Run {
+                continue;
+            }
+            run.add_missing_stop_points(|_| true);
+            let ProcessResult { plan: earlier, steps, records, .. } = run.total;
+            ensure!(
+                earlier.workload.mix == plan.workload.mix
+                    && earlier.entry_count == plan.entry_count,
+                "--after has a run with another --workload or --entries"
+            );
+            ensure!(
+                last_steps.is_none() || earlier.start == plan.start,
+                "--after has a run that ends at event time {}, and the next one starts at {}",
+                plan.start,
+                earlier.start
+            );
+            let last_step = steps.last().context("--after has a run without steps")?;
+            plan.start = Pace::new(&plan.workload, last_step).get_event_end();
+            let stops = records.into_iter().flat_map(|record| record.findings.stop_points);
+            unfinished.add_run(plan.start, earlier.get_generator_count(), stops.collect())?;
+            last_steps = Some(steps);
+        }
+        ensure!(
+            self.after.is_empty() || last_steps.is_some(),
+            "--after has no file of a run phase"
+        );
+        plan.optional_writes.unfinished = Arc::new(unfinished);
+        Ok(last_steps)
+    }
+
+    /// Runs the steps of `result` until the deadline or a signal, and writes each record to the file.
+    fn run_steps(&self, group: &GeneratorGroup, result: &mut ProcessResult) -> Result<()> {
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, STOP_FLAG.clone())?;
+        }
+        let mut is_behind = false;
+        for step in result.steps.clone() {
+            let deadline = step.schedule_end.expect("the steps are a schedule").deadline;
+            if STOP_FLAG.load(Ordering::Relaxed) || SystemTime::now() >= deadline {
+                ensure!(!result.records.is_empty(), "the run that began at --start-at is over");
+                break;
+            }
+            let mut record = group.execute(Command::Run(step))?;
+            // Writes that outlast their step invalidate the checks of the next one too.
+            record.findings.late_writes += u64::from(is_behind);
+            let step_end = step.wall_start + step.get_length();
+            is_behind = SystemTime::now() > step_end + result.plan.write_timeout;
+            let is_stopped = !record.findings.stop_points.is_empty();
+            result.records.push(record);
+            result.write_file(&self.output)?;
+            if is_stopped {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     fn create_setup(&self) -> Result<(Setup, Vec<Step>)> {
         let (process_index, count) = (self.process_index, self.process_count);
         for &index in self.victims.iter().chain([&process_index]) {
@@ -134,6 +158,12 @@ impl ProcessArguments {
             );
         }
         let mut plan = self.run.create_plan(self.entries, count, DEFAULT_CLOCK_ERROR)?;
+        let max_overrun = self.max_overrun.unwrap_or(plan.write_timeout);
+        ensure!(
+            max_overrun <= MAX_DURATION,
+            "--max-overrun is {max_overrun:?}, and must be at most 7 days"
+        );
+        let last_steps = self.apply_earlier_runs(&mut plan)?;
         plan.set_victims(&self.victims, self.victims_from.unwrap_or(plan.start));
         let mut pool = self.run.create_pool_settings(self.memory.clone());
         pool.preload_cache = matches!(self.phase, Phase::Run);
@@ -142,8 +172,13 @@ impl ProcessArguments {
             DriverName::Client => Target::Client(pool),
             DriverName::Resp | DriverName::Valkey => bail!("--driver must be library or client"),
         };
-        let steps =
-            plan.schedule_steps(&self.rate, self.start_at.unwrap_or(SystemTime::UNIX_EPOCH))?;
+        let steps = match last_steps {
+            Some(steps) if self.phase == Phase::Verify => steps,
+            _ => {
+                let wall_start = self.start_at.unwrap_or(SystemTime::UNIX_EPOCH);
+                plan.schedule_steps(&self.rate, wall_start, max_overrun)?
+            }
+        };
         Ok((Setup { plan, target, process_index }, steps))
     }
 
@@ -162,18 +197,7 @@ impl ProcessArguments {
         let group = GeneratorGroup::start(&setup, token)?;
         match self.phase {
             Phase::Load => result.records.push(group.execute(Command::Load)?),
-            Phase::Run => {
-                let mut is_behind = false;
-                for step in steps {
-                    let mut record = group.execute(Command::Run(step))?;
-                    // Writes that outlast their step invalidate the checks of the next one too.
-                    record.findings.late_writes += u64::from(is_behind);
-                    let deadline = step.wall_start + step.get_length() + setup.plan.write_timeout;
-                    is_behind = SystemTime::now() > deadline;
-                    result.records.push(record);
-                    result.write_file(&self.output)?;
-                }
-            }
+            Phase::Run => self.run_steps(&group, &mut result)?,
             Phase::Verify => {
                 steps
                     .into_iter()
@@ -188,84 +212,5 @@ impl ProcessArguments {
         }
         result.write_file(&self.output)?;
         Ok(ExitCode::SUCCESS)
-    }
-}
-
-#[derive(Debug, Args)]
-pub(crate) struct MergeArguments {
-    /// The result files of one benchmark, of any of its phases
-    #[arg(value_name = "FILE", required = true)]
-    files: Vec<PathBuf>,
-    #[command(flatten)]
-    output: OutputArguments,
-}
-
-/// Merges the results of one phase into the first of them. Returns the processes without a record.
-fn merge_phase(mut results: Vec<ProcessResult>) -> Result<(ProcessResult, BTreeSet<u64>)> {
-    results.sort_by_key(|result| result.process_index);
-    let mut results = results.into_iter();
-    let mut total = results.next().expect("the phase has a file");
-    let record_count = if total.phase == Phase::Run { total.steps.len() } else { 1 };
-    let mut missing: BTreeSet<_> = (0..total.plan.process_count).collect();
-    missing.retain(|&index| index != total.process_index || total.records.len() < record_count);
-    let mut previous_index = total.process_index;
-    for result in results {
-        let index = result.process_index;
-        ensure!(index != previous_index, "two files are from process {index}");
-        ensure!(
-            result.plan == total.plan && (result.steps == total.steps || total.phase != Phase::Run),
-            "processes {} and {index} ran with different options",
-            total.process_index
-        );
-        missing.retain(|&other| other != index || result.records.len() < record_count);
-        total.records.resize_with(total.records.len().max(result.records.len()), Record::default);
-        total.records.iter_mut().zip(result.records).for_each(|(sum, record)| sum.merge(record));
-        total.environment.cores += result.environment.cores;
-        previous_index = index;
-    }
-    Ok((total, missing))
-}
-
-impl MergeArguments {
-    pub(crate) fn run(self) -> Result<ExitCode> {
-        let mut phases = BTreeMap::<Phase, Vec<ProcessResult>>::new();
-        for path in &self.files {
-            let result = ProcessResult::read_file(path)?;
-            phases.entry(result.phase).or_default().push(result);
-        }
-        let phases = phases.into_values().map(merge_phase).collect::<Result<Vec<_>>>()?;
-        let (main, _) =
-            phases.iter().find(|(total, _)| total.phase == Phase::Run).unwrap_or(&phases[0]);
-        let mut report = Report::new(&main.plan, main.environment.clone());
-        for (total, missing) in &phases {
-            let ProcessResult { plan, phase, .. } = total;
-            let is_victim =
-                |index: &u64| plan.victims.generators.contains(&(index * plan.thread_count));
-            if *phase == Phase::Run && missing.iter().all(is_victim) {
-                report.missing_processes.extend(missing);
-            } else if !missing.is_empty() {
-                report.add_error(
-                    format!("processes {missing:?} did not finish the {phase:?} phase")
-                        .to_lowercase(),
-                );
-            }
-            add_phase(&mut report, total);
-        }
-        report.print_result(self.output.json, self.output.timeline)
-    }
-}
-
-fn add_phase(report: &mut Report, total: &ProcessResult) {
-    for (index, record) in total.records.iter().enumerate() {
-        match (total.phase, total.steps.get(index)) {
-            (Phase::Load, _) => report.load = Some(PassReport::new(record)),
-            (Phase::Run, Some(step)) => {
-                let summary =
-                    report.summarize_step(&total.plan, step, record, &ServerSamples::default());
-                report.add_step(&total.plan, step, record, summary);
-            }
-            (Phase::Run, None) => report.add_error("a file has more records than steps".to_owned()),
-            (Phase::Verify, _) => report.add_full_scan(record, total.used_bytes),
-        }
     }
 }

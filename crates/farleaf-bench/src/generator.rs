@@ -22,7 +22,7 @@ use crate::scenario::{Scenario, Share};
 use crate::view::{OwnWrites, TrimBounds};
 
 pub(crate) use group::{GeneratorGroup, Setup};
-pub(crate) use step::get_process_cpu_seconds;
+pub(crate) use step::{STOP_FLAG, get_process_cpu_seconds};
 
 /// A command for every generator. The next one starts when all have finished it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -66,7 +66,11 @@ impl Generator {
         Ok(Self {
             plan: plan.clone(),
             scenario: plan.create_scenario(share),
-            own_writes: OwnWrites::new(share, plan.victims.clone(), plan.get_table_capacity()),
+            own_writes: OwnWrites::new(
+                share,
+                plan.optional_writes.clone(),
+                plan.get_table_capacity(),
+            ),
             driver: connect()?,
             time: plan.start,
             trim: TrimBounds { permitted_before, ..TrimBounds::NONE },
@@ -135,7 +139,7 @@ impl Generator {
         let mut bounds = TrimBounds { permitted_before, ..self.trim };
         // Every depot has a range delete between `trimmed_at` and `required_before`.
         let trimmed_at = required_before - retention.interval;
-        if trimmed_at > pace.event_start && !self.own_writes.has_victims() {
+        if trimmed_at > pace.event_start && !self.own_writes.has_optional_writes() {
             let delay = self.plan.get_visibility_delay().as_secs_f64();
             bounds.required_before = trimmed_at - retention.max_age;
             bounds.settled_before = pace.get_event_time(pace.get_wall_time(trimmed_at) - delay);

@@ -30,6 +30,7 @@ mod request;
 mod scenario;
 mod search;
 pub mod simulation;
+mod unfinished;
 pub mod units;
 mod view;
 mod wheel;

@@ -101,7 +101,7 @@ impl LocalArguments {
             self.plan_faults(&mut plan)?;
         }
         if let Rates::Steps(rates) = &self.rate {
-            plan.schedule_steps(rates, SystemTime::now())?;
+            plan.schedule_steps(rates, SystemTime::now(), Duration::ZERO)?;
         }
         ensure!(
             self.run.driver != DriverName::Valkey

@@ -20,8 +20,16 @@ pub(crate) struct Step {
     pub(crate) duration: Duration,
     /// A generator that is this far behind drops its reads, so that its writes complete sooner.
     pub(crate) max_lag: Option<Duration>,
-    /// The event time at which the last step ends, if later steps start without waiting for this one.
-    pub(crate) schedule_end: Option<f64>,
+    /// Set if later steps start without waiting for this one.
+    pub(crate) schedule_end: Option<ScheduleEnd>,
+}
+
+/// The end of a list of steps that run without a coordinator.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ScheduleEnd {
+    pub(crate) event_time: f64,
+    /// Generators start no operation from this time on.
+    pub(crate) deadline: SystemTime,
 }
 
 impl Step {

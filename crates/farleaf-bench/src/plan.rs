@@ -1,14 +1,15 @@
 //! The settings that all generators of a run share.
 
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::pace::{Pace, Step};
+use crate::pace::{Pace, ScheduleEnd, Step};
 use crate::parcel::{ParcelScenario, Retention};
 use crate::scenario::{Scenario, Share};
-use crate::view::Victims;
+use crate::view::OptionalWrites;
 use crate::workload::{Mix, TimeLimit, Workload};
 use crate::ycsb::YcsbScenario;
 
@@ -27,7 +28,7 @@ pub(crate) struct Plan {
     pub(crate) duration: Duration,
     pub(crate) p99_limit: Duration,
     pub(crate) retention: Option<Retention>,
-    pub(crate) victims: Victims,
+    pub(crate) optional_writes: OptionalWrites,
     /// Whether an operation may fail without failing the run.
     pub(crate) tolerates_faults: bool,
     /// Whether generators record the short intervals from which faults are measured.
@@ -48,11 +49,15 @@ impl Plan {
         self.process_count * self.thread_count
     }
 
+    pub(crate) fn list_generators(&self, process_index: u64) -> Range<u64> {
+        process_index * self.thread_count..(process_index + 1) * self.thread_count
+    }
+
     /// Stops requiring the writes of the processes at `indexes` from the event time `from_time` on.
     pub(crate) fn set_victims(&mut self, indexes: &[u64], from_time: f64) {
-        let list_generators = |index| index * self.thread_count..(index + 1) * self.thread_count;
-        let generators = indexes.iter().copied().flat_map(list_generators).collect();
-        self.victims = Victims { generators, from_time };
+        let generators = indexes.iter().flat_map(|&index| self.list_generators(index));
+        self.optional_writes.victims = generators.collect();
+        self.optional_writes.victims_from = from_time;
     }
 
     /// Returns the number of operations for which a generator prepares its tables.
@@ -76,11 +81,12 @@ impl Plan {
     }
 
     /// Returns one step of the full duration per rate. Between two steps there is time for every
-    /// write to complete.
+    /// write to complete. The deadline is `max_overrun` after the last.
     pub(crate) fn schedule_steps(
         &self,
         rates: &[u64],
         wall_start: SystemTime,
+        max_overrun: Duration,
     ) -> Result<Vec<Step>> {
         let (warmup, duration) = (self.warmup, self.duration);
         let mut step = Step {
@@ -101,7 +107,9 @@ impl Plan {
         }
         TimeLimit::new(&self.workload, self.entry_count)
             .validate_time(step.event_start, "--rate and --duration")?;
-        steps.iter_mut().for_each(|earlier| earlier.schedule_end = Some(step.event_start));
+        let wall_end = steps.last().map_or(wall_start, |last| last.wall_start + last.get_length());
+        let end = ScheduleEnd { event_time: step.event_start, deadline: wall_end + max_overrun };
+        steps.iter_mut().for_each(|earlier| earlier.schedule_end = Some(end));
         Ok(steps)
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::histogram::Histogram;
 use crate::scenario::Kind;
+use crate::unfinished::StopPoint;
 use crate::view::{Problem, Violation};
 
 const MAX_EXAMPLES: usize = 5;
@@ -28,6 +29,8 @@ pub(crate) struct Findings {
     /// Writes acknowledged later than the write timeout.
     pub(crate) late_writes: u64,
     pub(crate) dropped_reads: u64,
+    /// One for each generator and step that ended early.
+    pub(crate) stop_points: Vec<StopPoint>,
     wrong_examples: Vec<String>,
     overdue_examples: Vec<String>,
     failure_examples: Vec<String>,
@@ -65,13 +68,18 @@ impl Findings {
         self.wrong_answers + self.overdue_answers - self.count_unjudged_answers()
     }
 
+    /// Returns whether a write was late or never finished.
+    pub(crate) fn has_delayed_writes(&self) -> bool {
+        self.late_writes > 0 || !self.stop_points.is_empty()
+    }
+
     pub(crate) fn count_unjudged_answers(&self) -> u64 {
-        if self.late_writes > 0 { self.overdue_answers } else { 0 }
+        if self.has_delayed_writes() { self.overdue_answers } else { 0 }
     }
 
     /// Returns descriptions of the first wrong answers.
     pub(crate) fn list_wrong_examples(&self) -> Vec<String> {
-        let overdue = self.overdue_examples.iter().filter(|_| self.late_writes == 0);
+        let overdue = self.overdue_examples.iter().filter(|_| !self.has_delayed_writes());
         self.wrong_examples.iter().chain(overdue).cloned().collect()
     }
 
@@ -85,6 +93,7 @@ impl Findings {
         self.failed_operations += other.failed_operations;
         self.late_writes += other.late_writes;
         self.dropped_reads += other.dropped_reads;
+        self.stop_points.extend(other.stop_points);
         for (examples, added) in [
             (&mut self.wrong_examples, other.wrong_examples),
             (&mut self.overdue_examples, other.overdue_examples),

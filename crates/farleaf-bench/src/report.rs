@@ -82,6 +82,9 @@ pub(crate) struct StepReport {
     late_writes: u64,
     unjudged_answers: u64,
     dropped_reads: u64,
+    /// The generators that did not finish the step, and their writes that had no acknowledgement.
+    stopped_generators: usize,
+    unacknowledged_writes: usize,
     /// Sessions of generators that ended by a failure or a change of the configuration.
     sessions_lost: u64,
     wire_bytes_per_op: f64,
@@ -204,7 +207,9 @@ impl Report {
         servers: &ServerSamples,
     ) -> StepReport {
         let operation_count = record.count_operations().max(1) as f64;
-        let ops_per_second = record.count_operations() as f64 / record.elapsed_seconds;
+        // A step that ended during its warm-up has no timed period.
+        let seconds = record.elapsed_seconds.max(f64::MIN_POSITIVE);
+        let ops_per_second = record.count_operations() as f64 / seconds;
         let map_kinds = |get_value: &dyn Fn(&KindRecord) -> f64| -> ByKind {
             Kind::COUNTED.map(|kind| (kind, get_value(record.get_kind(kind)))).into()
         };
@@ -222,6 +227,7 @@ impl Report {
         cpu_seconds_by_role.insert("generator", record.cpu_seconds);
         let cpu_seconds: f64 = cpu_seconds_by_role.values().sum();
         let (served, trims) = (&record.served_counts, &record.get_kind(Kind::Trim).latency_us);
+        let stops = &record.findings.stop_points;
         let served_mean = served.iter().sum::<u64>().max(1) as f64 / served.len().max(1) as f64;
         StepReport {
             rate: step.rate,
@@ -229,7 +235,7 @@ impl Report {
             warmup_seconds: step.warmup.as_secs_f64(),
             ops_per_second,
             ops_per_second_per_core: ops_per_second / self.environment.cores as f64,
-            scanned_entries_per_second: record.entry_count as f64 / record.elapsed_seconds,
+            scanned_entries_per_second: record.entry_count as f64 / seconds,
             meets_p99: Verdict::judge_record(record, plan) == Verdict::Passed,
             operations: Kind::COUNTED
                 .map(|kind| (kind, record.get_kind(kind).latency_us.get_count()))
@@ -245,15 +251,17 @@ impl Report {
             late_writes: record.findings.late_writes,
             unjudged_answers: record.findings.count_unjudged_answers(),
             dropped_reads: record.findings.dropped_reads,
+            stopped_generators: stops.len(),
+            unacknowledged_writes: stops.iter().map(|stop| stop.unacknowledged.len()).sum(),
             sessions_lost: get_counter("sessions_lost") as u64,
             wire_bytes_per_op: (get_counter("sent_bytes") + get_counter("received_bytes"))
                 / operation_count,
             frames_per_op: get_counter("frame_count") / operation_count,
-            frames_per_second: get_counter("frame_count") / record.elapsed_seconds,
+            frames_per_second: get_counter("frame_count") / seconds,
             verbs_per_op: get_counter("verb_count") / operation_count,
             wire_bytes_by_purpose,
             verbs_by_purpose,
-            splits_per_second: get_counter("splits") / record.elapsed_seconds,
+            splits_per_second: get_counter("splits") / seconds,
             cpu_seconds,
             cpu_seconds_by_role,
             cpu_ns_per_op: cpu_seconds * 1e9 / operation_count,
@@ -330,6 +338,13 @@ impl Report {
         if summary.late_writes > 0 {
             let (count, timeout) = (summary.late_writes, plan.write_timeout);
             self.add_error(format!("{count} writes exceeded the write timeout of {timeout:?}"));
+        }
+        if summary.stopped_generators > 0 {
+            let StepReport { stopped_generators, rate, unacknowledged_writes, .. } = summary;
+            self.add_error(format!(
+                "{stopped_generators} generators did not finish the step at {rate} ops/s, and left \
+                 {unacknowledged_writes} writes unacknowledged"
+            ));
         }
         if summary.dropped_reads > 0 {
             self.add_error(format!(

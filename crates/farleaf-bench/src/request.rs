@@ -4,7 +4,7 @@ use std::ops::Bound;
 
 use farleaf::{Bytes, Condition, KeyRange, Request, Response, Write};
 
-use crate::scenario::{EntryId, Extent, Operation, Scenario};
+use crate::scenario::{EntryId, Extent, Operation, Scenario, WriteId};
 use crate::view::{Problem, View, Violation};
 
 #[inline]
@@ -73,9 +73,13 @@ pub(crate) fn check_response(
             return scenario.check_page(scan, entries, *is_last, view);
         }
         (Operation::Write { id, .. }, Response::Written { existed, .. }) => {
-            let is_right = *existed == (id.number > 0)
-                || is_repeated
-                || (!existed && scenario.is_trimmable(id.entry, view));
+            let insert = WriteId { number: 0, ..*id };
+            let may_be_absent = || {
+                scenario.is_trimmable(id.entry, view)
+                    || view.own_writes.is_optional(insert, scenario.get_write_time(insert))
+            };
+            let is_right =
+                *existed == (id.number > 0) || is_repeated || (!existed && may_be_absent());
             (is_right, Problem::PreviousState, id.entry)
         }
         (Operation::Overwrite { entry, .. }, Response::Written { existed, .. }) => {

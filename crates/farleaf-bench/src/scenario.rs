@@ -29,7 +29,7 @@ pub(crate) struct WriteId {
 }
 
 /// A [`WriteId`] in one word: 39 bits for the index, 16 for the depot and 9 for the number.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct PackedWrite(u64);
 
 impl From<WriteId> for PackedWrite {

@@ -39,7 +39,8 @@ impl Verdict {
         let (findings, limit) = (&record.findings, plan.p99_limit.as_secs_f64());
         let has_failures = findings.failed_operations > 0 && !plan.tolerates_faults;
         if has_failures
-            || findings.late_writes + findings.dropped_reads > 0
+            || findings.has_delayed_writes()
+            || findings.dropped_reads > 0
             || record.get_worst_latency(0.5) > limit
         {
             Self::Saturated

@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::{EntryId, PackedWrite, Share, WriteId};
+use crate::unfinished::UnfinishedWrites;
 
 /// What is wrong with an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,11 +42,16 @@ pub(crate) struct Violation {
     pub(crate) entry: EntryId,
 }
 
-/// Generators that may be killed. Others never require their writes from an event time on.
+/// The writes that a read never requires.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Victims {
-    pub(crate) generators: Vec<u64>,
-    pub(crate) from_time: f64,
+pub(crate) struct OptionalWrites {
+    /// Generators that may be killed.
+    pub(crate) victims: Vec<u64>,
+    /// The event time from which their writes are optional.
+    pub(crate) victims_from: f64,
+    /// Each process reads these from the result files of the earlier runs.
+    #[serde(skip)]
+    pub(crate) unfinished: Arc<UnfinishedWrites>,
 }
 
 /// The recent writes of one generator. A write that is due and not listed was acknowledged before
@@ -54,7 +61,7 @@ pub(crate) struct Victims {
 /// in the order of the due times, which touches memory sequentially, and not a hash table.
 pub(crate) struct OwnWrites {
     pub(crate) share: Share,
-    victims: Victims,
+    optional: OptionalWrites,
     log: VecDeque<LoggedWrite>,
     /// The position of the front of `log`.
     first_position: LogPosition,
@@ -78,12 +85,12 @@ struct LoggedWrite {
 
 impl OwnWrites {
     /// Creates a log that holds `capacity` writes without an allocation or a page fault.
-    pub(crate) fn new(share: Share, victims: Victims, capacity: usize) -> Self {
+    pub(crate) fn new(share: Share, optional: OptionalWrites, capacity: usize) -> Self {
         let mut log = VecDeque::from(vec![LoggedWrite::default(); capacity]);
         log.clear();
         Self {
             share,
-            victims,
+            optional,
             log,
             first_position: 0,
             slices: VecDeque::new(),
@@ -165,8 +172,15 @@ impl OwnWrites {
         }
     }
 
-    pub(crate) fn has_victims(&self) -> bool {
-        !self.victims.generators.is_empty()
+    pub(crate) fn has_optional_writes(&self) -> bool {
+        !self.optional.victims.is_empty() || !self.optional.unfinished.is_empty()
+    }
+
+    /// Returns whether `write`, which is due at `time`, may never be applied.
+    pub(crate) fn is_optional(&self, write: WriteId, time: f64) -> bool {
+        let OptionalWrites { victims, victims_from, unfinished } = &self.optional;
+        (time >= *victims_from && victims.contains(&self.share.get_owner(write.entry)))
+            || unfinished.contains_write(write, time)
     }
 }
 
@@ -230,9 +244,9 @@ impl<'a> View<'a> {
         if time >= self.required_before.max(self.issued_before) {
             return Ok(());
         }
-        let OwnWrites { share, victims, log, .. } = self.own_writes;
+        let OwnWrites { share, log, .. } = self.own_writes;
         let owner = share.get_owner(write.entry);
-        let problem = if time >= victims.from_time && victims.generators.contains(&owner) {
+        let problem = if self.own_writes.is_optional(write, time) {
             return Ok(());
         } else if time < self.others_settled_before
             || (owner == share.index && time < self.settled_before)

@@ -251,7 +251,7 @@ impl Scenario for YcsbScenario {
 
     fn record_overwrite(&mut self, entry: EntryId, view: &View<'_>, now: f64) {
         // An update of a killed generator may take effect at any later time.
-        if !view.own_writes.has_victims() {
+        if !view.own_writes.has_optional_writes() {
             self.own_updates[entry.index as usize % REMEMBERED_UPDATES] = OwnUpdate {
                 slot: entry.index,
                 min_version: view.required_before,

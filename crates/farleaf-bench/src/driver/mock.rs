@@ -39,6 +39,8 @@ pub(crate) enum Bug {
     ScanIgnoresBound,
     /// No wrong answer: a write fails after it was applied.
     UnknownOutcome,
+    /// No wrong answer: a request is never applied and never completes.
+    NoReply,
 }
 
 pub(crate) type SharedMap = Arc<Mutex<BTreeMap<Bytes, Bytes>>>;
@@ -168,6 +170,11 @@ impl Driver for MockDriver {
         }
         self.completions.extend(self.in_flight.drain(..));
         while let Some((tag, request)) = self.submitted.pop() {
+            if self.bug == Some(Bug::NoReply) && mix(self.request_count).is_multiple_of(BUG_PERIOD)
+            {
+                self.request_count += 1;
+                continue;
+            }
             let result = self.execute_request(request);
             self.in_flight.push(Completion { tag, result, round_trips: 1 });
         }

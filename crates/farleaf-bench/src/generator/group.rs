@@ -46,7 +46,7 @@ impl GeneratorGroup {
     ) -> Result<Self> {
         let (result_sender, results) = mpsc::sync_channel(plan.thread_count as usize);
         let mut group = Self { commands: Vec::new(), results, threads: Vec::new() };
-        for index in process_index * plan.thread_count..(process_index + 1) * plan.thread_count {
+        for index in plan.list_generators(process_index) {
             let (command_sender, commands) = mpsc::sync_channel(1);
             let (plan, connect, results) = (plan.clone(), connect.clone(), result_sender.clone());
             group.commands.push(command_sender);

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 use std::mem::{swap, take};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -18,6 +20,7 @@ use crate::pace::{Pace, Step, StepClock};
 use crate::record::{Counters, Record, SecondRecord};
 use crate::request::{check_response, create_request};
 use crate::scenario::{Kind, Operation, Scan, WriteId};
+use crate::unfinished::StopPoint;
 use crate::view::{LogPosition, View, Violation};
 
 /// The loop checks the bound on outstanding operations after about this many. Their requests fit
@@ -28,8 +31,14 @@ const SLICES_PER_TURN: usize = 36;
 const COMPLETIONS_PER_GROUP: usize = 32;
 const MAX_POLL_SECONDS: f64 = 0.02;
 const RETRY_DELAY_SECONDS: f64 = 0.02;
-/// A failure ends the run if no write was acknowledged for this long beyond the write timeout.
+/// A failure ends a run without a deadline if no write was acknowledged for this long beyond the
+/// write timeout.
 const RETRY_TIMEOUT_SECONDS: f64 = 30.0;
+/// After its deadline, a generator waits this long for the outstanding operations.
+const DRAIN_SECONDS: f64 = 3.0;
+
+/// Setting it moves the deadline of every generator in this process to the present.
+pub(crate) static STOP_FLAG: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// An operation that is due and not finished, in one cache line. Times are wall-clock seconds of
 /// the step.
@@ -88,6 +97,8 @@ struct StepRunner<'a> {
     is_dropping_reads: bool,
     /// The earliest start of the next step at another generator, and the end of the last step.
     later_steps: Option<(f64, f64)>,
+    /// No operation starts from this time on.
+    deadline: f64,
     acknowledged_at: f64,
     write_timeout: f64,
     clock_error: f64,
@@ -110,7 +121,7 @@ struct StepRunner<'a> {
     record: Record,
 }
 
-/// Runs `step` until all of its operations have finished.
+/// Runs `step` until all of its operations have finished, or until shortly after its deadline.
 pub(super) async fn run_step(generator: &mut Generator, step: &Step) -> Result<Record> {
     let (warmup, length) = (step.warmup.as_secs_f64(), step.get_length().as_secs_f64());
     let batch_interval = generator.plan.batch_interval.as_secs_f64();
@@ -120,7 +131,9 @@ pub(super) async fn run_step(generator: &mut Generator, step: &Step) -> Result<R
         Some(time) => time.duration_since(step.wall_start).unwrap_or_default().as_secs_f64(),
         None => clock.get_seconds(),
     };
-    while let seconds @ ..0.0 = get_seconds(&*runner.generator.driver) {
+    while let seconds @ ..0.0 = get_seconds(&*runner.generator.driver)
+        && !STOP_FLAG.load(Ordering::Relaxed)
+    {
         runner.generator.driver.run_turn(get_poll_timeout(-seconds)).await?;
     }
     let mut baseline = None;
@@ -134,15 +147,17 @@ pub(super) async fn run_step(generator: &mut Generator, step: &Step) -> Result<R
         runner.forget_acknowledgements();
         runner.handle_completions()?;
         runner.start_due_operations();
-        if runner.has_started_all() && runner.pending.is_empty() && runner.now >= length {
+        let is_over = runner.is_stopping() || (runner.has_started_all() && runner.now >= length);
+        if (is_over && runner.pending.is_empty()) || runner.now >= runner.deadline + DRAIN_SECONDS {
             break;
         }
         let timeout = runner.get_idle_seconds(batch_interval);
         runner.generator.driver.run_turn(get_poll_timeout(timeout)).await?;
     }
-    let (initial_counters, initial_cpu_seconds) = baseline.expect("the warm-up is over");
     runner.flush_samples();
+    runner.record_stop_point();
     let mut record = runner.record;
+    let Some((initial_counters, initial_cpu_seconds)) = baseline else { return Ok(record) };
     record.elapsed_seconds = runner.now - warmup;
     record.counters = subtract_counters(generator.driver.get_counters(), &initial_counters);
     record.served_counts.extend(record.counters.get(SERVED_COUNTER));
@@ -177,9 +192,12 @@ impl<'a> StepRunner<'a> {
             pace,
             max_lag: step.max_lag.map_or(f64::INFINITY, |lag| lag.as_secs_f64()),
             is_dropping_reads: false,
-            later_steps: step
-                .schedule_end
-                .map(|end| ((step.get_length() + plan.write_timeout).as_secs_f64(), end)),
+            later_steps: step.schedule_end.map(|end| {
+                ((step.get_length() + plan.write_timeout).as_secs_f64(), end.event_time)
+            }),
+            deadline: step.schedule_end.map_or(f64::INFINITY, |end| {
+                end.deadline.duration_since(step.wall_start).unwrap_or_default().as_secs_f64()
+            }),
             acknowledged_at: 0.0,
             write_timeout: plan.write_timeout.as_secs_f64(),
             clock_error: plan.clock_error.as_secs_f64(),
@@ -204,6 +222,9 @@ impl<'a> StepRunner<'a> {
     /// Times order acknowledgements and reads, so no two turns may share one.
     fn advance_clock(&mut self, now: f64) {
         self.now = now.max(self.now.next_up());
+        if STOP_FLAG.load(Ordering::Relaxed) {
+            self.deadline = self.deadline.min(self.now);
+        }
         if self.samples.is_full() || self.now as usize >= self.record.timeline.len() {
             self.flush_samples();
             self.record.timeline.resize_with(self.now as usize + 1, SecondRecord::default);
@@ -215,7 +236,27 @@ impl<'a> StepRunner<'a> {
     }
 
     fn has_room(&self) -> bool {
-        self.pending.len() < self.generator.plan.max_outstanding
+        self.pending.len() < self.generator.plan.max_outstanding && !self.is_stopping()
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.now >= self.deadline
+    }
+
+    /// Records which writes were sent and acknowledged, unless the step is complete.
+    fn record_stop_point(&mut self) {
+        if self.has_started_all() && self.pending.is_empty() {
+            return;
+        }
+        let get_write = |pending: &Pending| match pending.operation {
+            Operation::Write { id, .. } => Some(id.into()),
+            _ => None,
+        };
+        self.record.findings.stop_points.push(StopPoint {
+            generator: self.generator.own_writes.share.index,
+            unsent_from: self.issued_before,
+            unacknowledged: self.pending.list_values().filter_map(get_write).collect(),
+        });
     }
 
     fn has_started_all(&self) -> bool {
@@ -370,7 +411,8 @@ impl<'a> StepRunner<'a> {
                     self.start_follow_up(Operation::Scan(scan), due_at, entries.get_last_key());
                     return Ok(());
                 }
-                if scan.missing_count == 0 && scan.page_count > 1 && !self.has_started_all() {
+                let is_ending = self.has_started_all() || self.is_stopping();
+                if scan.missing_count == 0 && scan.page_count > 1 && !is_ending {
                     let (missing_count, page_count) = (scan.page_limit, scan.page_count - 1);
                     let next = Operation::Scan(Scan { missing_count, page_count, ..scan });
                     self.start_follow_up(next, self.now, entries.get_last_key());
@@ -434,15 +476,11 @@ impl<'a> StepRunner<'a> {
             self.reads.remove_operation(self.pending.remove(tag));
         } else if *error == Error::PoolFull && !self.generator.plan.tolerates_faults {
             bail!("the pool is full: raise --capacity, or lower --entries, --rate or --duration");
-        } else if self.now - pending.sent_at.max(self.acknowledged_at)
-            > self.write_timeout + RETRY_TIMEOUT_SECONDS
+        } else if self.deadline.is_infinite()
+            && self.now - pending.sent_at.max(self.acknowledged_at)
+                > self.write_timeout + RETRY_TIMEOUT_SECONDS
         {
-            let writes = self.pending.list_values().filter(|pending| !pending.operation.is_read());
-            let due_at = writes.map(Pending::get_due_time).fold(self.now, f64::min);
-            let event_time = self.pace.get_event_time(due_at).min(self.issued_before);
-            bail!(
-                "one {kind} kept failing: {error}. The writes before event time {event_time} are complete"
-            );
+            bail!("one {kind} kept failing: {error}");
         } else {
             self.repeated_tags.extend(error.may_have_applied().then_some(tag));
             self.retries.push_back((self.now + RETRY_DELAY_SECONDS, tag));

@@ -9,16 +9,17 @@ use super::{Command, GeneratorGroup, Setup};
 use crate::arguments::RunArguments;
 use crate::driver::mock::{Bug, MockDriver, SharedMap};
 use crate::driver::{Driver, Target};
-use crate::pace::{Pace, Step};
+use crate::pace::{Pace, ScheduleEnd, Step};
 use crate::parcel::Retention;
 use crate::plan::Plan;
 use crate::record::Record;
 use crate::scenario::Kind;
-use crate::view::Victims;
+use crate::unfinished::UnfinishedWrites;
 use crate::workload::tests::modify_workload;
 use crate::workload::{BUILT_IN, Mix};
 
 const ENTRY_COUNT: u64 = 4000;
+const DISTANT_DEADLINE: Duration = Duration::from_secs(3600);
 const RATE: f64 = 20_000.0;
 const STEP_DURATION: Duration = Duration::from_millis(150);
 
@@ -196,8 +197,9 @@ fn own_writes_are_required_at_once_and_others_after_the_timeout() {
     let strict = Plan { write_timeout: Duration::from_millis(20), ..partial };
     let findings = run_step(&strict, None);
     assert!(findings.count_wrong_answers() + findings.count_unjudged_answers() > 0);
-    let victims = Victims { generators: vec![3, 4, 5], from_time: strict.start };
-    assert_eq!(run_step(&Plan { victims, ..strict }, None).count_wrong_answers(), 0);
+    let mut tolerant = strict;
+    tolerant.set_victims(&[1], tolerant.start);
+    assert_eq!(run_step(&tolerant, None).count_wrong_answers(), 0);
 }
 
 #[test]
@@ -249,12 +251,63 @@ fn a_late_generator_may_see_the_writes_of_later_steps() {
         let early_group =
             start_group(&Plan { start: next.event_start, ..plan.clone() }, 0, &map, None);
         early_group.execute(Command::Run(next)).unwrap();
+        let end = ScheduleEnd { event_time: end, deadline: SystemTime::now() + DISTANT_DEADLINE };
         let step = Step { schedule_end: has_later_steps.then_some(end), ..step };
         let record = group.execute(Command::Run(step)).unwrap();
         record.findings.count_wrong_answers()
     };
     assert!(count_wrong_answers(false) > 0);
     assert_eq!(count_wrong_answers(true), 0);
+}
+
+#[test]
+fn a_stopped_run_requires_exactly_its_acknowledged_writes() {
+    for name in ["parcel-mix", "churn"] {
+        // The requests without a reply fill the table, so the later writes are never sent.
+        let plan =
+            Plan { max_outstanding: 60, ..create_plan(name, &["update_interval_s = 0.001"]) };
+        let map = SharedMap::default();
+        start_group(&plan, 0, &map, None).execute(Command::Load).unwrap();
+        let loaded = map.lock().unwrap().clone();
+        let step = Step { rate: 4.0 * RATE, ..create_step(plan.start) };
+        let end = Pace::new(&plan.workload, &step).get_event_end();
+        let deadline = SystemTime::now() + Duration::from_secs(2);
+        let step = Step { schedule_end: Some(ScheduleEnd { event_time: end, deadline }), ..step };
+
+        let record = start_group(&plan, 0, &map, Some(Bug::NoReply)).execute(Command::Run(step));
+
+        let stops = record.unwrap().findings.stop_points;
+        assert_eq!(stops.len(), 3);
+        assert!(stops.iter().all(|stop| stop.unsent_from < end && !stop.unacknowledged.is_empty()));
+        let count_errors = |plan: &Plan, command| {
+            start_group(plan, 0, &map, None)
+                .execute(command)
+                .unwrap()
+                .findings
+                .count_wrong_answers()
+        };
+        let mut later = Plan { start: end, thread_count: 2, ..plan };
+        assert!(count_errors(&later, Command::Verify) > 0);
+        let mut unfinished = UnfinishedWrites::default();
+        unfinished.add_run(end, 3, stops).unwrap();
+        later.optional_writes.unfinished = unfinished.into();
+        assert_eq!(count_errors(&later, Command::Verify), 0, "{name}");
+        if name == "parcel-mix" {
+            let stored = map.lock().unwrap().clone();
+            assert!(stored.len() > loaded.len());
+            for (key, value) in
+                stored.iter().filter(|(key, _)| !loaded.contains_key(*key)).step_by(20)
+            {
+                map.lock().unwrap().remove(key);
+                assert_eq!(count_errors(&later, Command::Verify), 1);
+                map.lock().unwrap().insert(key.clone(), value.clone());
+            }
+        }
+        let next = create_step(end);
+        assert_eq!(count_errors(&later, Command::Run(next)), 0, "{name}");
+        later.start = Pace::new(&later.workload, &next).get_event_end();
+        assert_eq!(count_errors(&later, Command::Verify), 0, "{name}");
+    }
 }
 
 #[test]

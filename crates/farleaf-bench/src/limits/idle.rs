@@ -26,7 +26,7 @@ use crate::plan::Plan;
 use crate::progress::Progress;
 use crate::scenario::{EntryId, Extent, Scan, Scenario, Share};
 use crate::units::parse_count;
-use crate::view::{OwnWrites, TrimBounds, Victims, View};
+use crate::view::{OptionalWrites, OwnWrites, TrimBounds, View};
 
 const SAMPLE_DURATION: Duration = Duration::from_secs(1);
 /// Long enough for the 10 ms unit of the CPU time of another process.
@@ -61,7 +61,7 @@ struct Dataset<'a> {
 fn visit_dataset<T>(plan: &Plan, visit: impl FnOnce(&Dataset<'_>) -> Result<T>) -> Result<T> {
     let share = Share { index: 0, count: 1 };
     let (scenario, own_writes) =
-        (plan.create_scenario(share), OwnWrites::new(share, Victims::default(), 0));
+        (plan.create_scenario(share), OwnWrites::new(share, OptionalWrites::default(), 0));
     let dataset = Dataset {
         scenario: &*scenario,
         extent: scenario.list_extents(0.0..plan.start).remove(0),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::*;
 use crate::hash::mix;
 use crate::scenario::Kind;
-use crate::view::{OwnWrites, Problem, TrimBounds, Victims};
+use crate::view::{OptionalWrites, OwnWrites, Problem, TrimBounds};
 use crate::workload::tests::modify_workload;
 use crate::workload::{Mix, Spacing};
 
@@ -250,7 +250,7 @@ fn page_may_miss_an_own_insert_only_if_it_was_not_acknowledged_before_the_read()
     let mut scenario =
         ParcelScenario::new(&create_mix("single-tail", &[]), 0.01, share, 0.01, None);
     let (mut own_writes, mut writes, mut due) =
-        (OwnWrites::new(share, Victims::default(), 0), Vec::new(), Vec::new());
+        (OwnWrites::new(share, OptionalWrites::default(), 0), Vec::new(), Vec::new());
     for slice_end in (1..=50).map(|slice| times.start + f64::from(slice) * 0.0001) {
         scenario.take_due(slice_end, &mut due);
         for (_, operation) in due.drain(..) {
