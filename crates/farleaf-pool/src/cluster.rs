@@ -38,5 +38,5 @@ pub use format::format;
 pub(crate) use heartbeat::wait_for_tick_within;
 pub use joiner::{Joiner, observe};
 pub use lease::Lease;
-pub use status::{MemberState, MemberStatus, Status, get_status};
+pub use status::{MemberState, MemberStatus, Status, estimate_status, get_status};
 pub use supervisor::Supervisor;

@@ -92,25 +92,35 @@ pub struct Status {
 /// Returns the status of the pool that `addresses` lead to. It works while members are
 /// unreachable, and changes nothing.
 pub async fn get_status(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<Status, JoinError> {
+    estimate_status(fabric, addresses, usize::MAX).await
+}
+
+/// As [`get_status`], and reads only about `max_table_count` allocation tables. In a pool with more,
+/// each `used_bytes` is extrapolated from an evenly spread sample.
+pub async fn estimate_status(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    max_table_count: usize,
+) -> Result<Status, JoinError> {
     let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
     for _ in 0..MAX_RESTARTS {
-        match read_status_once(&joiner).await {
+        match read_status_once(&joiner, max_table_count).await {
             Err(error) if joiner.is_retryable(&error) => {
                 sleep_randomly(fabric, TICK).await;
             }
             result => return result,
         }
     }
-    read_status_once(&joiner).await
+    read_status_once(&joiner, max_table_count).await
 }
 
-async fn read_status_once(joiner: &Joiner) -> Result<Status, JoinError> {
+async fn read_status_once(joiner: &Joiner, max_table_count: usize) -> Result<Status, JoinError> {
     let attempt = Attempt::new(joiner, joiner.discover_pool().await?, Mode::Observer);
     let (lease, errors) = attempt.open_reachable().await?;
     if lease.list_links().next().is_none() {
         return Err(errors[0].clone().expect("a missing member has an error"));
     }
-    let status = lease.run_with_heartbeats(read_status(&lease, &errors)).await;
+    let status = lease.run_with_heartbeats(read_status(&lease, &errors, max_table_count)).await;
     lease.release().await;
     status?
 }
@@ -118,15 +128,18 @@ async fn read_status_once(joiner: &Joiner) -> Result<Status, JoinError> {
 async fn read_status(
     lease: &PartialLease,
     errors: &[Option<JoinError>],
+    max_table_count: usize,
 ) -> Result<Status, JoinError> {
     let configuration = &lease.configuration;
     let (shards, transfers) = (&configuration.shards, &configuration.transfers);
     let (_, link) = lease.list_links().next().expect("the caller checked for an open link");
+    let shard_tables = configuration.geometry.get_shard_nodes() / GROUP_NODES;
+    let stride = (shards.len() * shard_tables as usize).div_ceil(max_table_count).max(1);
     let (table, progress, has_accepted_change, used_counts) = futures::try_join!(
         list_leases(link),
         lease.read_progress(transfers),
         lease.has_accepted_change(),
-        try_join_all((0..shards.len()).map(|shard| count_used_nodes(lease, shard))),
+        try_join_all((0..shards.len()).map(|shard| count_used_nodes(lease, shard, stride))),
     )?;
 
     let is_missing = |member: u16| errors[usize::from(member)].is_some();
@@ -180,13 +193,20 @@ async fn read_status(
         moving_shards,
         is_reconfiguring: has_accepted_change || configuration.has_unfinished_plan(),
         has_reserve: load.has_reserve(),
-        used_bytes: 2 * used_counts.iter().sum::<u64>() * NODE_BYTES as u64,
+        used_bytes: 2
+            * (used_counts.iter().sum::<u64>() * NODE_BYTES as u64)
+                .min(shards.len() as u64 * shard_bytes),
         capacity_bytes: 2 * shards.len() as u64 * shard_bytes,
     })
 }
 
-/// Sums the used counts of the allocation tables of `shard`, or returns 0 if it is unreachable.
-async fn count_used_nodes(lease: &PartialLease, shard: usize) -> Result<u64, JoinError> {
+/// Returns `stride` times the used counts of one in `stride` allocation tables of `shard`, or 0 if it
+/// is unreachable. The sampled positions differ between shards.
+async fn count_used_nodes(
+    lease: &PartialLease,
+    shard: usize,
+    stride: usize,
+) -> Result<u64, JoinError> {
     let (geometry, replicas) = (lease.configuration.geometry, lease.configuration.shards[shard]);
     let reachable = [replicas.primary, replicas.backup]
         .into_iter()
@@ -195,11 +215,13 @@ async fn count_used_nodes(lease: &PartialLease, shard: usize) -> Result<u64, Joi
     let first = geometry.get_first_node(shard).0;
     let tickets: Vec<_> = (first..first + geometry.get_shard_nodes())
         .step_by(GROUP_NODES as usize)
+        .skip(shard % stride)
+        .step_by(stride)
         .map(|table| link.read(geometry.locate_image(replica.extent, NodeId(table)), WORD_BYTES))
         .collect();
     let mut used_count = 0;
     for ticket in tickets {
         used_count += wait_for_verb(link, ticket).await?.get_word(0).min(GROUP_NODES.into());
     }
-    Ok(used_count)
+    Ok(used_count * stride as u64)
 }

@@ -35,6 +35,8 @@ use crate::transport::Driver;
 use crate::{ConnectError, Error, Options, OptionsError};
 
 const FORMAT_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// An allocation table covers 1 MiB of each copy.
+const MAX_SAMPLED_TABLES: usize = 4096;
 
 /// Why an operation on a pool failed.
 #[derive(Debug, thiserror::Error)]
@@ -99,6 +101,14 @@ pub fn format_pool(options: &Options) -> Result<(), AdminError> {
 /// while members are unreachable.
 pub fn get_status(options: &Options) -> Result<Status, AdminError> {
     run_on_fabric(options, cluster::get_status)
+}
+
+/// As [`get_status`], at a cost that does not grow with the capacity, for periodic monitoring. Above
+/// 8 GiB of raw capacity, each `used_bytes` is extrapolated from a sample.
+pub fn estimate_status(options: &Options) -> Result<Status, AdminError> {
+    run_on_fabric(options, async |fabric, addresses| {
+        cluster::estimate_status(fabric, addresses, MAX_SAMPLED_TABLES).await
+    })
 }
 
 /// Verifies the tree, both replicas and the allocator, on as many threads as `options` has. It changes
