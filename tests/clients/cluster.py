@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import psutil
 import redis
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -27,6 +28,7 @@ class Cluster:
     memory_servers: str
     port: int
     password: str | None
+    process_id: int
 
     def connect_client(self, **options: Any) -> redis.Redis:
         return redis.Redis("127.0.0.1", self.port, **{"password": self.password, **options})
@@ -50,11 +52,26 @@ class Cluster:
         assert process.returncode == 0, process.stdout
         return process.stdout
 
-    def run_redis_tool(self, name: str, *arguments: str, stdin: str = "") -> str:
+    def create_redis_command(self, name: str) -> list[str]:
         credentials = ["-a", self.password] if self.password else []
         flags = ["--no-auth-warning"] if name == "redis-cli" else []
-        address = ["-h", "127.0.0.1", "-p", str(self.port)]
-        return self.run_program(name, *address, *credentials, *flags, *arguments, stdin=stdin)
+        return [name, "-h", "127.0.0.1", "-p", str(self.port), *credentials, *flags]
+
+    def run_redis_tool(self, name: str, *arguments: str, stdin: str = "") -> str:
+        return self.run_program(*self.create_redis_command(name), *arguments, stdin=stdin)
+
+    @contextmanager
+    def pause_memory_servers(self) -> Iterator[None]:
+        children = psutil.Process(self.process_id).children()
+        servers = [child for child in children if child.cmdline()[1] == "memory"]
+        assert servers
+        for server in servers:
+            server.suspend()
+        try:
+            yield
+        finally:
+            for server in servers:
+                server.resume()
 
 
 @contextmanager
@@ -74,6 +91,6 @@ def start_cluster(password: str | None) -> Iterator[Cluster]:
                     break
             match = re.search(r"FARLEAF_MEMORY=(\S+).*redis-cli -p (\d+)", output, re.DOTALL)
             assert match, f"farleaf up printed no addresses: {output!r}"
-            yield Cluster(match[1], int(match[2]), password)
+            yield Cluster(match[1], int(match[2]), password, process.pid)
         finally:
             process.terminate()

@@ -1,6 +1,7 @@
 // Runs the same checks on node-redis and ioredis. test_programs.py starts the cluster.
 
 import assert from "node:assert/strict";
+import { Buffer } from "node:buffer";
 import { env } from "node:process";
 import { test } from "node:test";
 
@@ -44,6 +45,23 @@ for (const [name, connect] of Object.entries(connectors)) {
       cursor = nextCursor;
     }
     assert.deepEqual(fields, keys.flatMap((key) => [key, "value"]));
+  });
+
+  test(`${name} pages binary keys while it decodes replies as UTF-8`, async (context) => {
+    const { sendCommand } = await connect(context);
+    const values = Array.from({ length: 2500 }, (_, index) => String(index));
+    const createKey = (index) => Buffer.from([0xf0, 0x80 + (index >> 8), index & 0xff]);
+    await Promise.all(values.map((value, index) => sendCommand("SET", createKey(index), value)));
+    for (const options of [[], ["REV"]]) {
+      const bounds = [Buffer.from("[\xf0", "latin1"), "+"];
+      const scannedValues = [];
+      while (!bounds.includes(null) && scannedValues.length <= values.length) {
+        const [cursor, page] = await sendCommand("RANGE", ...bounds, ...options);
+        scannedValues.push(...page.filter((_, index) => index % 2 === 1));
+        bounds[options.length] = cursor;
+      }
+      assert.deepEqual(scannedValues, options.length > 0 ? values.toReversed() : values);
+    }
   });
 
   test(`${name} reports refusals and applies nothing`, async (context) => {

@@ -1,17 +1,23 @@
-"""redis-cli, redis-benchmark and the Node.js clients."""
+"""redis-cli, redis-benchmark, redis_exporter and the Node.js clients."""
 
+import re
+import socket
+import subprocess
+import time
 from pathlib import Path
+from urllib.error import URLError
+from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
-from cluster import Cluster
+from cluster import TIMEOUT_SECONDS, Cluster
 
 
 @pytest.mark.parametrize("flags", [[], ["-3"]], ids=["default", "resp3"])
 def test_redis_cli(cluster: Cluster, flags: list[str]) -> None:
     commands = "SET a 1\nSET b 2\nGET a\nRANGE - + REV LIMIT 1\n"
     output = cluster.run_redis_tool("redis-cli", *flags, stdin=commands)
-    assert output.split() == ["OK", "OK", "1", "(b", "b", "2"]
+    assert output.split() == ["OK", "OK", "1", "@62", "b", "2"]
 
 
 def test_redis_cli_pipe(cluster: Cluster) -> None:
@@ -19,6 +25,39 @@ def test_redis_cli_pipe(cluster: Cluster) -> None:
     output = cluster.run_redis_tool("redis-cli", "--pipe", stdin=commands)
     assert "errors: 0, replies: 100000" in output
     assert cluster.connect_client().get("key:99999") == b"value 99999"
+
+
+def test_redis_cli_statistics(cluster: Cluster) -> None:
+    command = ["stdbuf", "-oL", *cluster.create_redis_command("redis-cli"), "--stat"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout is not None
+        row = [process.stdout.readline() for _ in range(3)][-1]
+        process.terminate()
+    assert re.fullmatch(r"0 +[\d.]+[MG] +\d+ +0 +[1-9]\d* \(\+0\) +[1-9]\d*\s*", row), row
+
+
+def test_redis_exporter(cluster: Cluster) -> None:
+    cluster.connect_client().set("key", "value")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    command = [
+        "prometheus-redis-exporter",
+        f"-web.listen-address={address}",
+        f"-redis.addr=127.0.0.1:{cluster.port}",
+        f"-redis.password={cluster.password or ''}",
+    ]
+    deadline, page = time.monotonic() + TIMEOUT_SECONDS, ""
+    with subprocess.Popen(command) as process:
+        while not page and time.monotonic() < deadline:
+            try:
+                response = build_opener(ProxyHandler({})).open(f"http://{address}/metrics")
+                page = response.read().decode()
+            except URLError:
+                time.sleep(0.05)
+        process.terminate()
+    assert "\nredis_up 1\n" in page
+    assert "\nredis_memory_used_bytes " in page
+    assert "redis_db_keys" not in page
 
 
 def test_redis_benchmark(cluster: Cluster) -> None:
@@ -29,4 +68,4 @@ def test_redis_benchmark(cluster: Cluster) -> None:
 
 def test_node_clients(cluster: Cluster) -> None:
     script = Path(__file__).with_name("node_clients.test.js")
-    assert "# pass 6\n" in cluster.run_program("node", "--test", "--test-reporter=tap", script)
+    assert "# pass 8\n" in cluster.run_program("node", "--test", "--test-reporter=tap", script)

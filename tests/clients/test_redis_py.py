@@ -3,7 +3,7 @@
 import pytest
 import redis
 
-from cluster import Cluster
+from cluster import Cluster, start_cluster
 
 
 @pytest.fixture(params=[{}, {"protocol": 2}], ids=["default", "resp2"])
@@ -19,6 +19,8 @@ def test_single_key_commands(client: redis.Redis) -> None:
     assert client.mget(b"\x00\r\n", "absent") == [b"new", None]
     assert client.delete(b"\x00\r\n", "absent") == 1
     assert client.exists(b"\x00\r\n") == 0
+    assert [client.setnx("key", "first"), client.setnx("key", "second")] == [True, False]
+    assert client.unlink("key", "absent") == 1
 
 
 def test_pipeline_and_paging(client: redis.Redis) -> None:
@@ -61,3 +63,15 @@ def test_another_password_is_refused_only_if_one_is_set(cluster: Cluster) -> Non
     else:
         with pytest.raises(redis.AuthenticationError):
             client.ping()
+
+
+def test_a_stalled_write_is_answered_before_the_client_resends_it() -> None:
+    with start_cluster(None) as cluster:
+        client = cluster.connect_client()
+        client.set("other", "value")
+        client_id = client.client_id()
+        with cluster.pause_memory_servers():
+            with pytest.raises(redis.ResponseError, match="not applied|UNKNOWN"):
+                client.set("key", "value", nx=True)
+            # A resend would have opened another connection.
+            assert client.client_id() == client_id

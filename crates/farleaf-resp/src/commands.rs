@@ -9,6 +9,7 @@ const MAX_QUOTED_BYTES: usize = 48;
 pub(crate) enum Command {
     Get,
     Set,
+    SetAbsent,
     Range,
     DeleteRange,
     Keys(KeysCommand),
@@ -49,7 +50,7 @@ pub(crate) struct Specification {
 }
 
 /// The frequent commands come first.
-pub(crate) const SPECIFICATIONS: [Specification; 20] = {
+pub(crate) const SPECIFICATIONS: [Specification; 22] = {
     const fn specify(name: &'static str, command: Command, arity: i64) -> Specification {
         Specification { name, command, arity }
     }
@@ -61,6 +62,8 @@ pub(crate) const SPECIFICATIONS: [Specification; 20] = {
         specify("mget", Command::Keys(KeysCommand::MultiGet), -2),
         specify("exists", Command::Keys(KeysCommand::Exists), -2),
         specify("delrange", Command::DeleteRange, 3),
+        specify("setnx", Command::SetAbsent, 3),
+        specify("unlink", Command::Keys(KeysCommand::Delete), -2),
         specify("ping", Command::Local(LocalCommand::Ping), -1),
         specify("echo", Command::Local(LocalCommand::Echo), 2),
         specify("hello", Command::Local(LocalCommand::Hello), -1),

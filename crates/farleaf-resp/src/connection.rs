@@ -3,16 +3,24 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use farleaf::Request;
+use farleaf::{Cause, Request};
 use farleaf_socket::Socket;
 
-use crate::pipeline::{Pipeline, StopReason, Turn};
+use crate::admission::Usage;
+use crate::pipeline::{Pipeline, Room, StopReason, Turn};
+use crate::reservation::MAX_LOOKUP_BYTES;
 use crate::scheduler::Sequence;
 use crate::server::Shared;
 
 /// Closing a socket with unread input resets it, which can destroy the last replies. So a closing
 /// connection discards input for up to this long.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Replies are encoded and sent in pieces of about this size, which stay in the processor's cache.
+const SEND_CHUNK_BYTES: usize = 256 << 10;
+/// The least room of an admitted connection that has nothing in progress. It covers any one entry.
+const MIN_GRANTED_BYTES: usize = MAX_LOOKUP_BYTES + 1024;
+/// The same if it is not admitted, for commands that start no operation.
+const MIN_LOCAL_BYTES: usize = 8 << 10;
 
 /// What a connection needs after a turn.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,6 +29,8 @@ pub(crate) enum Progress {
     Runnable,
     /// It waits for an event or a completion.
     Waiting,
+    /// It has more work, and must wait in the admission queue.
+    NotAdmitted,
     Finished,
 }
 
@@ -28,8 +38,12 @@ pub(crate) struct Connection {
     pub(crate) socket: Socket,
     pub(crate) pipeline: Pipeline,
     accepted_at: Instant,
-    /// Since when the client has read nothing while the connection can do nothing else.
-    stalled_since: Option<Instant>,
+    /// When the client last accepted unsent bytes, or sent bytes while none were unsent.
+    progressed_at: Instant,
+    /// Whether the connection can do nothing until the client reads.
+    is_stalled: bool,
+    /// Whether the last turn left input that it could not start or receive.
+    is_backlogged: bool,
     has_discarded_input: bool,
     linger_deadline: Option<Instant>,
 }
@@ -40,16 +54,39 @@ impl Connection {
             socket,
             pipeline: Pipeline::new(shared),
             accepted_at: now,
-            stalled_since: None,
+            progressed_at: now,
+            is_stalled: false,
+            is_backlogged: false,
             has_discarded_input: false,
             linger_deadline: None,
         }
     }
 
-    pub(crate) fn get_buffered_length(&self) -> usize {
-        self.socket.get_input().len()
-            + self.socket.get_unsent_length()
-            + self.pipeline.get_buffered_length()
+    pub(crate) fn get_usage(&self) -> Usage {
+        let mut usage = self.pipeline.get_usage();
+        usage.buffer_bytes += self.socket.get_capacity_bytes();
+        usage
+    }
+
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    pub(crate) fn is_backlogged(&self) -> bool {
+        self.is_backlogged
+    }
+
+    /// Returns for how long the client has neither read its replies nor continued its request.
+    pub(crate) fn get_stall_duration(&self, now: Instant) -> Duration {
+        let awaits_client = self.socket.get_unsent_length() > 0
+            || (!self.is_backlogged && !self.socket.get_input().is_empty());
+        if awaits_client { now - self.progressed_at } else { Duration::ZERO }
+    }
+
+    /// Fails the commands that have arrived and not started, for `cause`.
+    pub(crate) fn expire_input(&mut self, cause: Cause) {
+        let length = self.socket.get_input().len() + self.socket.count_queued_bytes();
+        self.pipeline.expire_input(length, cause);
     }
 
     /// Sends the complete replies with one system call, and starts commands after at most one more.
@@ -59,33 +96,45 @@ impl Connection {
     ) -> io::Result<Progress> {
         let unsent_length = self.socket.get_unsent_length();
         self.socket.flush()?;
-        if self.socket.get_unsent_length() < unsent_length {
-            self.stalled_since = None;
+        if unsent_length == 0 || self.socket.get_unsent_length() < unsent_length {
+            self.progressed_at = turn.now;
         }
+        self.is_stalled = false;
         self.send_replies(turn.buffer)?;
         if self.pipeline.is_closed() {
             return self.continue_closing(turn.now);
         }
-        if self.socket.get_unsent_length() >= self.pipeline.get_limits().unsent_bytes {
-            return self.receive_while_blocked(turn.now);
-        }
 
-        let mut stop_reason = self.start_commands(turn);
-        if stop_reason == StopReason::IncompleteInput && self.socket.is_readable() {
-            self.socket.receive()?;
-            stop_reason = self.start_commands(turn);
-        }
-        // The replies that needed no operation.
-        self.send_replies(turn.buffer)?;
-        if stop_reason == StopReason::IncompleteInput && self.socket.is_at_end() {
-            self.pipeline.close();
-        }
+        let mut room = self.create_room(turn);
+        let (free_bytes, limits) = (room.free_bytes, self.pipeline.get_limits());
+        let stop_reason = if self.socket.get_unsent_length() < limits.unsent_bytes {
+            self.receive_and_start(&mut room, turn)?
+        } else if self.socket.get_input().len() >= limits.input_bytes {
+            // A client that is blocked in its own write would otherwise wait forever.
+            self.is_stalled = true;
+            return Ok(Progress::Waiting);
+        } else if !self.socket.is_readable() || self.receive_input(&mut room, turn)? {
+            return Ok(self.get_receive_progress());
+        } else {
+            StopReason::GrantUsed
+        };
+        self.is_backlogged = matches!(stop_reason, StopReason::WindowFull | StopReason::GrantUsed);
         let is_runnable = self.pipeline.is_closed()
             || match stop_reason {
-                StopReason::WindowFull => self.pipeline.has_room(turn.window),
+                StopReason::WindowFull => self.pipeline.is_below_limits(),
+                StopReason::GrantUsed => room.free_bytes < free_bytes,
                 _ => self.socket.is_readable(),
             };
-        Ok(if is_runnable { Progress::Runnable } else { Progress::Waiting })
+        if is_runnable {
+            return Ok(Progress::Runnable);
+        }
+        if stop_reason == StopReason::GrantUsed && !turn.is_running {
+            if turn.grant.window == 0 {
+                return Ok(Progress::NotAdmitted);
+            }
+            self.is_stalled = self.socket.get_unsent_length() > 0;
+        }
+        Ok(Progress::Waiting)
     }
 
     /// Returns why the connection must be closed, if one of its timeouts has passed.
@@ -95,7 +144,7 @@ impl Connection {
             Some("the client did not close its side after the last reply")
         } else if !self.pipeline.is_authenticated() && self.accepted_at + timeout <= now {
             Some("the client did not authenticate")
-        } else if self.stalled_since.is_some_and(|since| since + timeout <= now) {
+        } else if self.is_stalled && self.progressed_at + timeout <= now {
             Some("the client does not read its replies")
         } else {
             None
@@ -103,40 +152,91 @@ impl Connection {
     }
 
     pub(crate) fn shrink_buffers(&mut self) {
-        self.socket.shrink_buffers();
+        self.socket.release_buffers();
         self.pipeline.shrink_buffers();
     }
 
-    fn start_commands(&mut self, turn: &mut Turn<'_, impl FnMut(Sequence, Request)>) -> StopReason {
+    fn create_room(&self, turn: &Turn<'_, impl FnMut(Sequence, Request)>) -> Room {
+        let is_idle = !turn.is_running && self.socket.get_unsent_length() == 0;
+        let min_bytes = match (is_idle, turn.grant.window) {
+            (false, _) => 0,
+            (true, 0) => MIN_LOCAL_BYTES,
+            (true, _) => MIN_GRANTED_BYTES,
+        };
+        let free_bytes = turn.grant.allowed_bytes.saturating_sub(self.get_usage().get_total());
+        Room { free_bytes: free_bytes.max(min_bytes), shortens_page: is_idle }
+    }
+
+    fn receive_and_start(
+        &mut self,
+        room: &mut Room,
+        turn: &mut Turn<'_, impl FnMut(Sequence, Request)>,
+    ) -> io::Result<StopReason> {
+        let mut stop_reason = self.start_commands(room, turn);
+        if stop_reason == StopReason::IncompleteInput && self.socket.is_readable() {
+            stop_reason = match self.receive_input(room, turn)? {
+                true => self.start_commands(room, turn),
+                false => StopReason::GrantUsed,
+            };
+        }
+        // The replies that needed no operation.
+        self.send_replies(turn.buffer)?;
+        if stop_reason == StopReason::IncompleteInput && self.socket.is_at_end() {
+            self.pipeline.close();
+        }
+        Ok(stop_reason)
+    }
+
+    /// Receives once, and returns `true`, if `room` allows the input buffer to grow. A connection
+    /// that is not admitted receives only into a buffer of the initial size.
+    fn receive_input(
+        &mut self,
+        room: &mut Room,
+        turn: &Turn<'_, impl FnMut(Sequence, Request)>,
+    ) -> io::Result<bool> {
+        let is_small = self.socket.get_input().len() < MIN_LOCAL_BYTES;
+        if room.free_bytes == 0 || (turn.grant.window == 0 && !is_small) {
+            return Ok(false);
+        }
+        let capacity_bytes = self.socket.get_capacity_bytes();
+        self.socket.receive()?;
+        if !is_small {
+            room.take_bytes(self.socket.get_capacity_bytes() - capacity_bytes);
+        }
+        Ok(true)
+    }
+
+    fn start_commands(
+        &mut self,
+        room: &mut Room,
+        turn: &mut Turn<'_, impl FnMut(Sequence, Request)>,
+    ) -> StopReason {
         let mut input = self.socket.get_input();
-        let stop_reason = self.pipeline.start_commands(&mut input, turn);
+        let stop_reason = self.pipeline.start_commands(&mut input, room, turn);
         self.socket.consume_input(self.socket.get_input().len() - input.len());
         stop_reason
     }
 
     fn send_replies(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
-        buffer.clear();
-        self.pipeline.encode_replies(buffer);
-        self.socket.send(buffer)
-    }
-
-    fn receive_while_blocked(&mut self, now: Instant) -> io::Result<Progress> {
-        if self.socket.get_input().len() >= self.pipeline.get_limits().input_bytes {
-            // A client that is blocked in its own write would otherwise wait forever.
-            self.stalled_since.get_or_insert(now);
-            return Ok(Progress::Waiting);
+        let has_unread_commands = !self.socket.get_input().is_empty()
+            || (self.socket.is_readable() && !self.socket.has_hangup());
+        loop {
+            buffer.clear();
+            self.pipeline.encode_replies(buffer, SEND_CHUNK_BYTES, has_unread_commands);
+            self.socket.send(buffer)?;
+            if buffer.len() < SEND_CHUNK_BYTES {
+                return Ok(());
+            }
         }
-        self.socket.receive()?;
-        Ok(self.get_receive_progress())
     }
 
     fn continue_closing(&mut self, now: Instant) -> io::Result<Progress> {
+        self.is_backlogged = false;
         self.socket.receive()?;
         self.has_discarded_input |= !self.socket.get_input().is_empty();
         self.socket.consume_input(self.socket.get_input().len());
-        if self.socket.get_unsent_length() > 0 {
-            self.stalled_since.get_or_insert(now);
-        } else if self.pipeline.is_idle() {
+        self.is_stalled = self.socket.get_unsent_length() > 0;
+        if !self.is_stalled && self.pipeline.is_idle() {
             if self.socket.is_at_end() || !self.has_discarded_input {
                 return Ok(Progress::Finished);
             }

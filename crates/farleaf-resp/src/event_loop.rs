@@ -5,35 +5,34 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, iter};
 
-use farleaf::{Completion, EngineState, Worker};
+use farleaf::{Cause, Completion, EngineState, Worker};
 use farleaf_socket::{Inbox, Socket};
 use mio::Token;
 use slab::Slab;
 
+use crate::admission::{Admission, Usage};
 use crate::connection::{Connection, Progress};
 use crate::metrics::{Counters, Snapshot};
 use crate::pipeline::Turn;
-use crate::scheduler::Sequence;
+use crate::scheduler::{Sequence, is_timeout};
 use crate::server::Shared;
 
-/// The commands that one connection may have pending.
-const WINDOW: usize = 4096;
-/// The same while the thread has [`BUSY_OPERATION_COUNT`] operations running. Overload then queues
-/// in the sockets, and every connection still makes progress.
-const BUSY_WINDOW: usize = 16;
-const BUSY_OPERATION_COUNT: usize = 16_384;
 const COMPLETIONS_PER_GROUP: usize = 32;
 /// The interval at which timeouts are checked and metrics are published.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// While connections wait for memory, a client that holds some may stall for this long.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(2);
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
 struct Entry {
     /// `None` once closed. The entry stays until its operations complete, since tags name it.
     connection: Option<Connection>,
     running_count: usize,
-    /// The share of this connection in `EventLoop::buffered_length`.
-    buffered_length: usize,
+    /// The share of this connection in the usage of the thread.
+    usage: Usage,
     is_queued: bool,
+    /// Since when it is in the admission queue.
+    waiting_since: Option<Instant>,
 }
 
 pub(crate) struct EventLoop {
@@ -44,8 +43,9 @@ pub(crate) struct EventLoop {
     /// Indexed by token.
     entries: Slab<Entry>,
     run_queue: VecDeque<usize>,
-    running_count: usize,
-    buffered_length: usize,
+    admission: Admission,
+    /// Whether an operation has timed out since the last turn.
+    has_timeout: bool,
     buffer: Vec<u8>,
     completions: Vec<Completion>,
     counters: Counters,
@@ -69,14 +69,14 @@ impl EventLoop {
         inbox: Inbox,
     ) -> Self {
         let mut event_loop = Self {
+            admission: Admission::new(shared.options.max_buffered_bytes_per_thread, Instant::now()),
             shared,
             thread_index,
             worker,
             inbox,
             entries: Slab::new(),
             run_queue: VecDeque::new(),
-            running_count: 0,
-            buffered_length: 0,
+            has_timeout: false,
             buffer: Vec::new(),
             completions: Vec::new(),
             counters: Counters::default(),
@@ -97,6 +97,9 @@ impl EventLoop {
             let wake_at = if self.run_queue.is_empty() { self.next_maintenance_at } else { now };
             self.worker.poll(Some(wake_at - now))?;
             now = Instant::now();
+            if now > self.next_maintenance_at + MAINTENANCE_INTERVAL {
+                self.admission.record_pause(now);
+            }
             for event in self.worker.get_user_events() {
                 if let Some(entry) = self.entries.get_mut(event.token().0)
                     && let Some(connection) = &mut entry.connection
@@ -106,6 +109,10 @@ impl EventLoop {
                 }
             }
             self.handle_completions(now);
+            if std::mem::take(&mut self.has_timeout) {
+                // These would probably time out too, and their clients would wait twice as long.
+                self.expire_waiters(Duration::ZERO, Cause::Timeout, now);
+            }
             while let Some(socket) = self.inbox.pop_socket() {
                 self.add_connection(socket, now);
             }
@@ -114,11 +121,12 @@ impl EventLoop {
             }
             for _ in 0..self.run_queue.len() {
                 let index = self.run_queue.pop_front().expect("the length was read above");
-                self.run_connection(index, now);
+                self.run_connection(index, false, now);
             }
             if self.next_maintenance_at <= now {
                 self.run_maintenance(now);
             }
+            self.admit_waiters(now);
         }
         self.worker.close();
         Ok(())
@@ -130,7 +138,14 @@ impl EventLoop {
             return tracing::warn!(%error, "dropped a new connection");
         }
         let connection = Some(Connection::new(socket, &self.shared, now));
-        vacant.insert(Entry { connection, running_count: 0, buffered_length: 0, is_queued: false });
+        vacant.insert(Entry {
+            connection,
+            running_count: 0,
+            usage: Usage::default(),
+            is_queued: false,
+            waiting_since: None,
+        });
+        self.counters.accepted_count += 1;
     }
 
     /// Handles all completions, in groups whose cache misses overlap.
@@ -157,47 +172,129 @@ impl EventLoop {
         let (index, sequence) = decode_tag(completion.tag);
         let entry = &mut self.entries[index];
         entry.running_count -= 1;
-        self.running_count -= 1;
+        self.admission.running_count -= 1;
         let Some(connection) = &mut entry.connection else { return self.close_connection(index) };
-        let scheduler = &mut connection.pipeline.scheduler;
-        let (kind, received_at) = scheduler.describe_operation(sequence);
+        let (kind, received_at) = connection.pipeline.scheduler.describe_operation(sequence);
         self.counters.record_completion(kind, &completion, now - received_at);
-        scheduler.finish_operation(sequence, completion.result, &mut |sequence, request| {
-            entry.running_count += 1;
-            self.running_count += 1;
-            self.worker.submit(encode_tag(index, sequence), request);
-        });
+        if is_timeout(&completion.result) {
+            self.has_timeout = true;
+            if connection.is_backlogged() && !connection.pipeline.has_expired_input() {
+                connection.expire_input(Cause::Timeout);
+            }
+        }
+        let (pipeline, free_bytes) = (&mut connection.pipeline, self.admission.get_free_bytes());
+        pipeline.finish_operation(
+            sequence,
+            completion.result,
+            free_bytes,
+            &mut |sequence, request| {
+                entry.running_count += 1;
+                self.admission.running_count += 1;
+                self.worker.submit(encode_tag(index, sequence), request);
+            },
+        );
+        let usage =
+            Usage { operation_bytes: pipeline.scheduler.get_reserved_bytes(), ..entry.usage };
+        self.admission.update_usage(&mut entry.usage, usage);
         entry.enqueue(index, &mut self.run_queue);
     }
 
-    fn run_connection(&mut self, index: usize, now: Instant) {
+    /// Runs one turn of a connection, which `is_dequeued` if its wait for admission has just ended.
+    fn run_connection(&mut self, index: usize, is_dequeued: bool, now: Instant) {
+        let connection_count = self.entries.len();
         let Some(entry) = self.entries.get_mut(index) else { return };
         let Some(connection) = &mut entry.connection else { return };
-        entry.is_queued = false;
+        entry.is_queued &= is_dequeued;
+        let was_backlogged = connection.is_backlogged();
+        if connection.socket.has_hangup()
+            && !connection.pipeline.has_expired_input()
+            && self.admission.refuses_closed_client(entry.running_count, now)
+        {
+            connection.expire_input(Cause::Overloaded);
+            if connection.pipeline.has_expired_input() {
+                self.admission.record_abandonment(now);
+            }
+        }
         let progress = connection.run_turn(&mut Turn {
             shared: &self.shared,
             now,
-            window: if self.running_count < BUSY_OPERATION_COUNT { WINDOW } else { BUSY_WINDOW },
+            grant: self.admission.create_grant(entry.usage, connection_count, is_dequeued, now),
+            is_running: entry.running_count > 0,
             submit: |sequence, request| {
                 entry.running_count += 1;
-                self.running_count += 1;
+                self.admission.running_count += 1;
                 self.worker.submit(encode_tag(index, sequence), request);
             },
             buffer: &mut self.buffer,
         });
-        self.buffered_length -= entry.buffered_length;
-        entry.buffered_length = connection.get_buffered_length();
-        self.buffered_length += entry.buffered_length;
+        self.counters.command_count += std::mem::take(&mut connection.pipeline.command_count);
+        self.counters.expired_count += std::mem::take(&mut connection.pipeline.expired_count);
+        if self.admission.is_memory_scarce() {
+            connection.shrink_buffers();
+        }
+        self.admission.update_usage(&mut entry.usage, connection.get_usage());
+        let waiting_since = entry.waiting_since.take();
         match progress {
             Ok(Progress::Runnable) => entry.enqueue(index, &mut self.run_queue),
             Ok(Progress::Waiting) => {}
-            Ok(Progress::Finished) | Err(_) => self.close_connection(index),
+            Ok(Progress::NotAdmitted) => {
+                entry.waiting_since = waiting_since.or_else(|| {
+                    self.admission.push_waiter(index, was_backlogged, now);
+                    Some(now)
+                });
+            }
+            Ok(Progress::Finished) | Err(_) => {
+                if was_backlogged && self.admission.has_waiters() {
+                    self.admission.record_abandonment(now);
+                }
+                self.close_connection(index);
+            }
         }
-        while self.buffered_length > self.shared.options.max_buffered_bytes_per_thread
-            && let Some((largest, _)) =
-                self.entries.iter().max_by_key(|(_, entry)| entry.buffered_length)
+    }
+
+    fn admit_waiters(&mut self, now: Instant) {
+        let is_waiting = |entry: &Entry| entry.waiting_since.is_some();
+        while let Some(index) = self.admission.pop_waiter(now) {
+            if self.entries.get(index).is_some_and(is_waiting) {
+                self.run_connection(index, true, now);
+            }
+        }
+        // Only the largest connection exceeds the budget, so the sum of the others cannot grow.
+        if self.admission.is_deadlocked()
+            && let Some((index, largest)) =
+                self.entries.iter().max_by_key(|(_, entry)| entry.usage.get_total())
+            && is_waiting(largest)
         {
-            self.evict_connection(largest, "the client has the largest buffers of a full thread");
+            self.run_connection(index, true, now);
+        }
+    }
+
+    /// Fails the commands of each connection that has waited for admission for `min_duration`.
+    fn expire_waiters(&mut self, min_duration: Duration, cause: Cause, now: Instant) {
+        for (index, entry) in &mut self.entries {
+            if let Some(connection) = &mut entry.connection
+                && entry.waiting_since.is_some_and(|since| now - since >= min_duration)
+                && connection.socket.get_unsent_length() == 0
+            {
+                connection.expire_input(cause);
+                entry.enqueue(index, &mut self.run_queue);
+            }
+        }
+    }
+
+    /// Closes stalled connections, largest first, until memory is no longer scarce.
+    fn evict_stalled_connections(&mut self, now: Instant) {
+        let is_stalled =
+            |connection: &Connection| connection.get_stall_duration(now) >= MAX_STALL_DURATION;
+        let mut stalled: Vec<_> = (self.entries.iter())
+            .filter(|(_, entry)| entry.connection.as_ref().is_some_and(is_stalled))
+            .map(|(index, entry)| (entry.usage.get_total(), index))
+            .collect();
+        stalled.sort_unstable();
+        while self.admission.is_memory_scarce()
+            && let Some((_, index)) = stalled.pop()
+        {
+            self.evict_connection(index, "the client has stalled, and others wait for its memory");
         }
     }
 
@@ -211,8 +308,10 @@ impl EventLoop {
 
     fn close_connection(&mut self, index: usize) {
         let entry = &mut self.entries[index];
-        entry.connection = None;
-        self.buffered_length -= std::mem::take(&mut entry.buffered_length);
+        (entry.connection, entry.waiting_since) = (None, None);
+        // The worker cannot cancel an operation, so its reservation stays.
+        let operation_bytes = if entry.running_count > 0 { entry.usage.operation_bytes } else { 0 };
+        self.admission.update_usage(&mut entry.usage, Usage { operation_bytes, buffer_bytes: 0 });
         if entry.running_count == 0 {
             self.entries.remove(index);
         }
@@ -220,7 +319,7 @@ impl EventLoop {
 
     fn start_shutdown(&mut self, now: Instant) {
         self.shutdown_deadline =
-            Some(now + self.shared.options.client.get_timeout() + MAINTENANCE_INTERVAL);
+            Some(now + self.shared.options.client.get_timeout() * 2 + MAINTENANCE_INTERVAL);
         for (index, entry) in &mut self.entries {
             if let Some(connection) = &mut entry.connection {
                 connection.pipeline.close();
@@ -232,12 +331,24 @@ impl EventLoop {
     fn run_maintenance(&mut self, now: Instant) {
         self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
         for index in 0..self.entries.capacity() {
-            if let Some(Entry { connection: Some(connection), .. }) = self.entries.get_mut(index) {
+            if let Some(entry) = self.entries.get_mut(index)
+                && let Some(connection) = &mut entry.connection
+            {
                 connection.shrink_buffers();
+                self.admission.update_usage(&mut entry.usage, connection.get_usage());
                 if let Some(reason) = connection.find_timeout(&self.shared, now) {
                     self.evict_connection(index, reason);
+                } else if connection.is_stalled() {
+                    // Other connections may have freed the memory that it lacks.
+                    entry.enqueue(index, &mut self.run_queue);
                 }
             }
+        }
+        self.expire_waiters(self.shared.options.client.get_timeout(), Cause::Overloaded, now);
+        let is_waiting = |entry: &Entry| entry.waiting_since.is_some();
+        self.admission.retain_waiters(|index| self.entries.get(index).is_some_and(is_waiting));
+        if self.admission.has_waiters() {
+            self.evict_stalled_connections(now);
         }
         self.buffer.clear();
         self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
@@ -246,7 +357,7 @@ impl EventLoop {
             worker: self.worker.get_metrics(),
             is_ready: matches!(self.worker.get_state(), EngineState::Ready { .. }),
             connection_count: self.entries.len(),
-            buffered_bytes: self.buffered_length,
+            buffered_bytes: self.admission.get_used_bytes(),
         };
         self.shared.publish_snapshot(self.thread_index, snapshot);
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use farleaf::admin::Status;
+use farleaf::admin::{MemberState, Status};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -20,6 +20,13 @@ const OPERATION_LABELS: [(OperationKind, &str); 4] = [
     (OperationKind::DeleteRange, "delete_range"),
 ];
 const ERROR_CODES: [&str; 4] = ["TRYAGAIN", "UNKNOWN", "OOM", "ERR"];
+const MEMBER_STATE_LABELS: [(MemberState, &str); 5] = [
+    (MemberState::Up, "up"),
+    (MemberState::Draining, "draining"),
+    (MemberState::Joining, "joining"),
+    (MemberState::Unreachable, "unreachable"),
+    (MemberState::Restarted, "restarted"),
+];
 /// The fields of the worker's statistics that can decrease. The others are counters.
 const STATISTICS_GAUGES: [&str; 1] = ["cache_bytes"];
 
@@ -115,9 +122,11 @@ impl Scrape {
         encode_gauge(
             encoder,
             "buffered_bytes",
-            "Requests and replies in connection buffers.",
+            "Memory that is held or reserved for clients.",
             value,
         )?;
+        let value = self.sum_threads(|snapshot| snapshot.counters.expired_count);
+        encode_counter(encoder, "expired_operations", "Operations refused after a wait.", value)?;
         let value = self.sum_threads(|snapshot| snapshot.counters.eviction_count);
         encode_counter(encoder, "evicted_connections", "Connections closed at a limit.", value)
     }
@@ -165,6 +174,7 @@ impl Scrape {
         let help = "Whether the pool answered. The other pool metrics are absent if not.";
         encode_gauge(encoder, "pool_up", help, self.status.is_some().into())?;
         let Some(status) = &self.status else { return Ok(()) };
+        encode_member_states(encoder, status)?;
         [
             ("pool_epoch", "Number of the configuration.", status.epoch),
             ("pool_memory_servers", "Members of the pool.", status.memory_servers.len() as u64),
@@ -172,10 +182,33 @@ impl Scrape {
             ("pool_degraded_shards", "Shards with fewer than two copies.", status.degraded_shards),
             ("pool_used_bytes", "Allocated nodes, counting both copies.", status.used_bytes),
             ("pool_capacity_bytes", "Limit of pool_used_bytes.", status.capacity_bytes),
+            (
+                "pool_has_reserve",
+                "Whether any member can be re-replicated.",
+                status.has_reserve.into(),
+            ),
         ]
         .into_iter()
         .try_for_each(|(name, help, value)| encode_gauge(encoder, name, help, value))
     }
+}
+
+fn encode_member_states(encoder: &mut DescriptorEncoder<'_>, status: &Status) -> fmt::Result {
+    let help = "1 for the state that a memory server is in, and 0 for the others.";
+    let mut family =
+        encoder.encode_descriptor("pool_member_state", help, None, MetricType::Gauge)?;
+    let members = status.memory_servers.iter().map(|member| (&member.address, Some(member.state)));
+    for (address, current) in members.chain(status.evicted_servers.iter().map(|it| (it, None))) {
+        // The encoder does not escape label values.
+        let address = address.replace(|it: char| matches!(it, '"' | '\\') || it.is_control(), "_");
+        let states = MEMBER_STATE_LABELS.iter().map(|&(state, label)| (Some(state), label));
+        for (state, label) in states.chain([(None, "evicted")]) {
+            family
+                .encode_family(&[("address", address.as_str()), ("state", label)])?
+                .encode_gauge(&i64::from(state == current))?;
+        }
+    }
+    Ok(())
 }
 
 fn encode_gauge(

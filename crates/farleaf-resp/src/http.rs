@@ -40,7 +40,8 @@ impl Endpoints {
         let mut cached = self.cached_status.lock().await;
         if cached.as_ref().is_none_or(|(queried_at, _)| queried_at.elapsed() > STATUS_LIFETIME) {
             let options = self.shared.options.client.clone();
-            let result = tokio::task::spawn_blocking(move || admin::get_status(&options)).await;
+            let result =
+                tokio::task::spawn_blocking(move || admin::estimate_status(&options)).await;
             *cached = Some((Instant::now(), result.ok()?.ok().map(Arc::new)));
         }
         cached.as_ref()?.1.clone()

@@ -5,28 +5,42 @@ use crate::commands::{
     is_keyword,
 };
 use crate::encoder::Encoder;
+use crate::metrics::Snapshot;
 use crate::parser::Arguments;
 use crate::server::Shared;
 
 /// The Redis version that clients are told, from which they infer the protocol features.
 pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
 
-/// Writes every section, whichever were requested.
+/// Writes every section, whichever were requested. It has each field that `redis-cli --stat` prints,
+/// except the number of keys, which only a scan can tell.
 pub(crate) fn write_info(shared: &Shared, encoder: &mut Encoder<'_>) {
     let snapshots = shared.copy_snapshots();
-    let connection_count: usize = snapshots.iter().map(|snapshot| snapshot.connection_count).sum();
+    let sum_threads =
+        |get_value: fn(&Snapshot) -> u64| snapshots.iter().map(|it| get_value(it)).sum::<u64>();
+    let resident_bytes = read_resident_bytes().unwrap_or(0);
     let text = format!(
         "# Server\nredis_version:{COMPATIBLE_VERSION}\nserver_name:farleaf\nfarleaf_version:{}\n\
          redis_mode:standalone\nuptime_in_seconds:{}\n\n\
-         # Clients\nconnected_clients:{connection_count}\nmaxclients:{}\n\n\
-         # Persistence\nloading:0\n\n\
+         # Clients\nconnected_clients:{}\nblocked_clients:0\nmaxclients:{}\n\n\
+         # Memory\nused_memory:{resident_bytes}\nused_memory_rss:{resident_bytes}\n\n\
+         # Persistence\nloading:0\nrdb_bgsave_in_progress:0\naof_rewrite_in_progress:0\n\n\
+         # Stats\ntotal_connections_received:{}\ntotal_commands_processed:{}\n\n\
          # Replication\nrole:master\n\n\
          # Cluster\ncluster_enabled:0\n",
         env!("CARGO_PKG_VERSION"),
         shared.started_at.elapsed().as_secs(),
-        shared.options.max_connections,
+        sum_threads(|snapshot| snapshot.connection_count as u64),
+        shared.get_max_connections(),
+        sum_threads(|snapshot| snapshot.counters.accepted_count),
+        sum_threads(|snapshot| snapshot.counters.command_count),
     );
     encoder.write_text(&text.replace('\n', "\r\n"));
+}
+
+fn read_resident_bytes() -> Option<usize> {
+    let fields = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(fields.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
 }
 
 /// `COMMAND [COUNT | LIST | DOCS | INFO [name ...]]`
@@ -64,7 +78,7 @@ fn write_specification(specification: &Specification, encoder: &mut Encoder<'_>)
     // The positions are those of the first key and the last key, and the step between keys.
     let (flag, key_positions) = match specification.command {
         Command::Get => ("readonly", [1, 1, 1]),
-        Command::Set => ("write", [1, 1, 1]),
+        Command::Set | Command::SetAbsent => ("write", [1, 1, 1]),
         Command::Range => ("readonly", [0, 0, 0]),
         Command::DeleteRange => ("write", [0, 0, 0]),
         Command::Keys(KeysCommand::Delete) => ("write", [1, -1, 1]),
@@ -93,7 +107,7 @@ pub(crate) fn write_config(
     if arguments.len() < 3 {
         return Err(Refusal::WrongArity("config|get"));
     }
-    let max_connections = shared.options.max_connections.to_string();
+    let max_connections = shared.get_max_connections().to_string();
     let mut settings = vec![
         ("appendonly", "no"),
         ("databases", "1"),

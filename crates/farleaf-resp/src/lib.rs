@@ -14,8 +14,11 @@
 //! # Ok::<(), farleaf_resp::StartError>(())
 //! ```
 
+mod admission;
 mod commands;
 mod connection;
+mod cursor;
+mod descriptors;
 mod encoder;
 mod event_loop;
 mod exposition;
@@ -27,6 +30,7 @@ mod parser;
 mod pipeline;
 mod replies;
 mod requests;
+mod reservation;
 mod scheduler;
 mod server;
 mod session;

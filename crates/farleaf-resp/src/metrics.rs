@@ -45,6 +45,10 @@ pub(crate) struct Counters {
     /// Indexed by [`OperationKind`].
     pub(crate) operations: [OperationCounters; 4],
     pub(crate) eviction_count: u64,
+    pub(crate) accepted_count: u64,
+    pub(crate) command_count: u64,
+    /// Operations that failed before they were admitted.
+    pub(crate) expired_count: u64,
 }
 
 impl Counters {

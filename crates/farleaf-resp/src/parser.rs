@@ -103,9 +103,13 @@ impl Parser {
     /// Frees the memory that a large request left.
     pub(crate) fn shrink_buffers(&mut self) {
         if self.position == 0 {
-            self.ranges.shrink_to(1024);
-            self.inline_words.shrink_to(1024);
+            self.ranges.shrink_to(16);
+            self.inline_words.shrink_to(0);
         }
+    }
+
+    pub(crate) fn get_capacity_bytes(&self) -> usize {
+        self.ranges.capacity() * size_of::<Range<u32>>() + self.inline_words.capacity()
     }
 
     #[inline]

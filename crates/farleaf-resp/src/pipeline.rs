@@ -2,23 +2,25 @@
 
 use std::time::Instant;
 
-use farleaf::Request;
+use farleaf::{Cause, Error, Request, Response};
 
+use crate::admission::{Grant, MAX_WINDOW, Usage};
 use crate::commands::{Command, KeysCommand, LocalCommand, Refusal};
 use crate::encoder::Encoder;
 use crate::parser::Parser;
 use crate::replies::{Replies, Source};
 use crate::requests::{
-    check_key, create_key_request, parse_get, parse_range, parse_scan, parse_set,
+    check_key, create_key_request, parse_get, parse_range, parse_scan, parse_set, parse_set_absent,
 };
-use crate::scheduler::{Scheduler, Sequence};
+use crate::reservation::{SizeEstimate, measure_result, truncate_page};
+use crate::scheduler::{OperationResult, Scheduler, Sequence};
 use crate::server::Shared;
 use crate::session::Session;
 
 /// A range operation counts as this many point operations, since its result can be far larger.
 const RANGE_WEIGHT: usize = 32;
-/// No command starts while the pending ones hold, or can return, values of this size.
-const MAX_PENDING_VALUE_BYTES: usize = 64 << 20;
+/// No command starts while the pending ones have reserved this much memory.
+const MAX_OPERATION_BYTES: usize = 64 << 20;
 
 /// The bounds on the buffers of a connection.
 pub(crate) struct Limits {
@@ -39,8 +41,9 @@ const UNAUTHENTICATED_LIMITS: Limits =
 pub(crate) struct Turn<'a, F: FnMut(Sequence, Request)> {
     pub(crate) shared: &'a Shared,
     pub(crate) now: Instant,
-    /// The number of commands, and of operations, that may be pending on the connection.
-    pub(crate) window: usize,
+    pub(crate) grant: Grant,
+    /// Whether an operation of the connection was running when the turn began.
+    pub(crate) is_running: bool,
     pub(crate) submit: F,
     /// A buffer that all connections of the thread share.
     pub(crate) buffer: &'a mut Vec<u8>,
@@ -50,8 +53,25 @@ pub(crate) struct Turn<'a, F: FnMut(Sequence, Request)> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum StopReason {
     IncompleteInput,
+    /// The connection has reached one of its own limits.
     WindowFull,
+    /// The next command needs more than the grant of the turn.
+    GrantUsed,
     Closed,
+}
+
+/// The memory that the commands of one turn may still take. The last command may exceed it.
+pub(crate) struct Room {
+    pub(crate) free_bytes: usize,
+    /// Whether a page that does not fit is shortened, because waiting would free no memory.
+    pub(crate) shortens_page: bool,
+}
+
+impl Room {
+    #[inline]
+    pub(crate) fn take_bytes(&mut self, byte_count: usize) {
+        self.free_bytes = self.free_bytes.saturating_sub(byte_count);
+    }
 }
 
 pub(crate) struct Pipeline {
@@ -59,9 +79,16 @@ pub(crate) struct Pipeline {
     session: Session,
     pub(crate) scheduler: Scheduler,
     replies: Replies,
+    estimate: SizeEstimate,
     /// The command at the start of the input and the index of its next key, while it has more keys
     /// than the window has room for.
     remaining_keys: Option<(KeysCommand, usize)>,
+    /// The commands that begin within this many bytes of input fail with `expiry_cause`.
+    expired_length: usize,
+    expiry_cause: Cause,
+    /// The commands that have started and the expired operations, since the event loop took them.
+    pub(crate) command_count: u64,
+    pub(crate) expired_count: u64,
     is_closed: bool,
 }
 
@@ -72,7 +99,12 @@ impl Pipeline {
             session: Session::new(shared),
             scheduler: Scheduler::default(),
             replies: Replies::default(),
+            estimate: SizeEstimate::default(),
             remaining_keys: None,
+            expired_length: 0,
+            expiry_cause: Cause::Timeout,
+            command_count: 0,
+            expired_count: 0,
             is_closed: false,
         }
     }
@@ -91,8 +123,13 @@ impl Pipeline {
         self.replies.get_reply_count() == 0
     }
 
-    pub(crate) fn get_buffered_length(&self) -> usize {
-        self.replies.get_buffered_length()
+    pub(crate) fn get_usage(&self) -> Usage {
+        Usage {
+            operation_bytes: self.scheduler.get_reserved_bytes(),
+            buffer_bytes: self.scheduler.get_capacity_bytes()
+                + self.replies.get_capacity_bytes()
+                + self.parser.get_capacity_bytes(),
+        }
     }
 
     /// Starts no further command. Those that have started still run and reply.
@@ -100,34 +137,52 @@ impl Pipeline {
         self.is_closed = true;
     }
 
-    /// Returns whether no further input will be used.
+    /// Returns whether no further input will be used, and no further operation will start.
     #[inline]
     pub(crate) fn is_closed(&self) -> bool {
-        self.is_closed && self.remaining_keys.is_none()
+        self.is_closed && self.remaining_keys.is_none() && !self.scheduler.has_deferred_lookup()
+    }
+
+    /// Fails the operations in the next `length` bytes of input as not applied, for `cause`.
+    pub(crate) fn expire_input(&mut self, length: usize, cause: Cause) {
+        (self.expired_length, self.expiry_cause) = (length, cause);
     }
 
     #[inline]
-    pub(crate) fn has_room(&self, window: usize) -> bool {
-        let has_reply_room = self.replies.get_reply_count() < window
+    pub(crate) fn has_expired_input(&self) -> bool {
+        self.expired_length > 0
+    }
+
+    #[inline]
+    pub(crate) fn is_below_limits(&self) -> bool {
+        let has_reply_room = self.replies.get_reply_count() < MAX_WINDOW
             && self.replies.get_literal_length() < self.get_limits().request_bytes;
         (has_reply_room || self.remaining_keys.is_some())
-            && self.scheduler.get_operation_count() < window
-            && self.scheduler.get_range_count() < (window / RANGE_WEIGHT).max(2)
-            && self.scheduler.get_value_length() < MAX_PENDING_VALUE_BYTES
+            && self.scheduler.get_operation_count() < MAX_WINDOW
+            && self.scheduler.get_reserved_bytes() < MAX_OPERATION_BYTES
     }
 
     /// Starts commands from `input`, and removes them from it.
     pub(crate) fn start_commands(
         &mut self,
         input: &mut &[u8],
+        room: &mut Room,
         turn: &mut Turn<'_, impl FnMut(Sequence, Request)>,
     ) -> StopReason {
+        if self.scheduler.has_deferred_lookup() {
+            if turn.grant.window > 0 {
+                room.take_bytes(self.scheduler.resume_lookups(room.free_bytes, &mut turn.submit));
+            }
+            if self.scheduler.has_deferred_lookup() {
+                return StopReason::GrantUsed;
+            }
+        }
         // Empty requests and keys take no room among the replies, and must not extend the turn.
-        for _ in 0..turn.window {
+        for _ in 0..MAX_WINDOW {
             if self.is_closed() {
                 return StopReason::Closed;
             }
-            if !self.has_room(turn.window) {
+            if !self.is_below_limits() {
                 break;
             }
             let length = match self.parser.parse(input, self.get_limits().request_bytes) {
@@ -140,52 +195,117 @@ impl Pipeline {
                     return StopReason::Closed;
                 }
             };
-            if let Err(refusal) = self.start_operation(input, turn) {
-                self.push_error(refusal, turn.buffer);
+            if room.free_bytes == 0 {
+                return StopReason::GrantUsed;
+            }
+            match self.start_operation(input, room, turn) {
+                Ok(true) => {}
+                Ok(false) => return StopReason::GrantUsed,
+                Err(refusal) => {
+                    self.push_error(refusal, turn.buffer);
+                    room.take_bytes(turn.buffer.len());
+                }
             }
             if self.remaining_keys.is_none() {
                 self.parser.reset();
                 *input = &input[length..];
+                self.expired_length = self.expired_length.saturating_sub(length);
+                self.command_count += 1;
             }
         }
         StopReason::WindowFull
     }
 
-    /// Appends the replies that are complete to `output`.
+    /// Stores the result of a running operation. If that exceeds its reservation by more than
+    /// `free_bytes`, a page is shortened, and a lookup runs again when there is room.
     #[inline]
-    pub(crate) fn encode_replies(&mut self, output: &mut Vec<u8>) {
-        self.replies.encode_complete(|| self.scheduler.pop_result(), output);
+    pub(crate) fn finish_operation(
+        &mut self,
+        sequence: Sequence,
+        mut result: OperationResult,
+        free_bytes: usize,
+        submit: &mut impl FnMut(Sequence, Request),
+    ) {
+        self.estimate.record_result(&result);
+        let allowed_bytes = self.scheduler.get_reservation(sequence) + free_bytes;
+        if measure_result(&result) > allowed_bytes {
+            match &mut result {
+                Ok(Response::Value(_)) => return self.scheduler.defer_lookup(sequence),
+                Ok(Response::Page { entries, is_last }) => {
+                    let leading = truncate_page(entries, allowed_bytes);
+                    *is_last &= leading.len() == entries.len();
+                    *entries = leading;
+                }
+                _ => {}
+            }
+        }
+        self.scheduler.finish_operation(sequence, result, submit);
+    }
+
+    /// Appends the replies that are complete to `output`, until that has `max_length` bytes. The
+    /// connection `has_unread_commands` if input has arrived that no command has consumed.
+    #[inline]
+    pub(crate) fn encode_replies(
+        &mut self,
+        output: &mut Vec<u8>,
+        max_length: usize,
+        has_unread_commands: bool,
+    ) {
+        self.replies.encode_complete(&mut self.scheduler, has_unread_commands, output, max_length);
     }
 
     pub(crate) fn shrink_buffers(&mut self) {
         self.parser.shrink_buffers();
         self.replies.shrink_buffers();
+        self.scheduler.shrink_buffers();
     }
 
-    /// Starts the parsed command at the start of `input`, or its next key.
+    /// Starts the parsed command at the start of `input`, or its next key. Returns `false` if the
+    /// grant does not allow that.
     #[inline]
     fn start_operation(
         &mut self,
         input: &[u8],
+        room: &mut Room,
         turn: &mut Turn<'_, impl FnMut(Sequence, Request)>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<bool, Refusal> {
         let arguments = self.parser.get_arguments(input);
+        let has_window =
+            self.has_expired_input() || self.scheduler.get_operation_count() < turn.grant.window;
         if let Some((command, index)) = self.remaining_keys {
-            let request = create_key_request(command, arguments.get(index));
-            self.scheduler.push_request(request, turn.now, &mut turn.submit);
-            self.remaining_keys = (index + 1 < arguments.len()).then_some((command, index + 1));
-            return Ok(());
+            if has_window {
+                let request = create_key_request(command, arguments.get(index));
+                self.remaining_keys = (index + 1 < arguments.len()).then_some((command, index + 1));
+                self.push_request(self.estimate.get_reservation(&request), request, room, turn);
+            }
+            return Ok(has_window);
         }
         if arguments.len() == 0 {
-            return Ok(());
+            return Ok(true);
         }
-        let (request, source) = match self.session.admit_command(arguments)? {
+        let (mut request, source) = match self.session.admit_command(arguments)? {
+            Command::Local(command) => {
+                turn.buffer.clear();
+                self.session.run_command(command, arguments, turn.shared, turn.buffer)?;
+                self.replies.push_literal(turn.buffer);
+                room.take_bytes(turn.buffer.len());
+                self.is_closed |= command == LocalCommand::Quit;
+                return Ok(true);
+            }
+            _ if !has_window => return Ok(false),
             Command::Get => (parse_get(arguments)?, Source::Operation),
             Command::Set => {
                 let write = parse_set(arguments)?;
                 let source =
                     if write.return_previous { Source::PreviousValue } else { Source::Operation };
                 (Request::Write(write), source)
+            }
+            Command::SetAbsent => (Request::Write(parse_set_absent(arguments)?), Source::Applied),
+            Command::Range | Command::DeleteRange
+                if self.scheduler.get_range_count()
+                    >= (turn.grant.window / RANGE_WEIGHT).max(2) =>
+            {
+                return Ok(false);
             }
             Command::Range => (parse_scan(arguments)?, Source::Operation),
             Command::DeleteRange => {
@@ -197,19 +317,42 @@ impl Pipeline {
                 self.replies
                     .push_source(Source::Keys(command, arguments.len() - 1), self.session.protocol);
                 self.remaining_keys = Some((command, 1));
-                return Ok(());
-            }
-            Command::Local(command) => {
-                turn.buffer.clear();
-                self.session.run_command(command, arguments, turn.shared, turn.buffer)?;
-                self.replies.push_literal(turn.buffer);
-                self.is_closed |= command == LocalCommand::Quit;
-                return Ok(());
+                return Ok(true);
             }
         };
+        let mut reserved_bytes = self.estimate.get_reservation(&request);
+        if let Request::Scan { limit, .. } = &mut request
+            && reserved_bytes > room.free_bytes
+            && !self.has_expired_input()
+        {
+            if !room.shortens_page {
+                return Ok(false);
+            }
+            reserved_bytes = room.free_bytes;
+            *limit = self.estimate.get_page_limit(reserved_bytes).min(*limit);
+        }
         self.replies.push_source(source, self.session.protocol);
-        self.scheduler.push_request(request, turn.now, &mut turn.submit);
-        Ok(())
+        self.push_request(reserved_bytes, request, room, turn);
+        Ok(true)
+    }
+
+    #[inline]
+    fn push_request(
+        &mut self,
+        reserved_bytes: usize,
+        request: Request,
+        room: &mut Room,
+        turn: &mut Turn<'_, impl FnMut(Sequence, Request)>,
+    ) {
+        let earlier_bytes = self.scheduler.get_reserved_bytes();
+        if self.has_expired_input() {
+            self.scheduler.push_failure(Error::NotApplied(self.expiry_cause), turn.now);
+            self.expired_count += 1;
+        } else {
+            self.scheduler.push_request(request, reserved_bytes, turn.now, &mut turn.submit);
+        }
+        room.take_bytes(self.scheduler.get_reserved_bytes() - earlier_bytes);
+        room.shortens_page = false;
     }
 
     #[cold]

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::io::Read;
 
-use farleaf::{Bytes, Entries, Error, Response};
+use farleaf::{Entries, Error, Response};
 
 use crate::commands::KeysCommand;
+use crate::cursor::encode_cursor;
 use crate::encoder::{Encoder, Protocol};
-use crate::scheduler::OperationResult;
+use crate::scheduler::{OperationResult, Scheduler};
 
 /// Largest reply to `MGET`. It is held back until its last key, since an error replaces all of it.
 const MAX_MULTI_GET_BYTES: usize = 64 << 20;
@@ -21,6 +22,8 @@ pub(crate) enum Source {
     Operation,
     /// The previous value of one write.
     PreviousValue,
+    /// Whether one write was applied, as an integer.
+    Applied,
     /// The results of this many operations.
     Keys(KeysCommand, usize),
 }
@@ -40,6 +43,8 @@ pub(crate) struct Replies {
     queue: VecDeque<(Source, Protocol)>,
     literals: VecDeque<u8>,
     aggregate: Aggregate,
+    /// Whether the oldest command found the connection idle, as the first of a pipeline does.
+    is_oldest_first: bool,
 }
 
 impl Replies {
@@ -52,12 +57,15 @@ impl Replies {
         self.literals.len()
     }
 
-    pub(crate) fn get_buffered_length(&self) -> usize {
-        self.literals.len() + self.aggregate.encoded_values.len()
+    pub(crate) fn get_capacity_bytes(&self) -> usize {
+        self.queue.capacity() * size_of::<(Source, Protocol)>()
+            + self.literals.capacity()
+            + self.aggregate.encoded_values.capacity()
     }
 
     #[inline]
     pub(crate) fn push_source(&mut self, source: Source, protocol: Protocol) {
+        self.is_oldest_first |= self.queue.is_empty();
         self.queue.push_back((source, protocol));
     }
 
@@ -66,46 +74,52 @@ impl Replies {
         self.push_source(Source::Literal(reply.len()), Protocol::default());
     }
 
-    /// Appends to `output` each reply that is complete and follows no incomplete one. `pop_result`
-    /// returns the results of the operations in order.
+    /// Appends to `output` each reply that is complete and follows no incomplete one, until `output`
+    /// has `max_length` bytes. `scheduler` has the results of the operations in order.
     pub(crate) fn encode_complete(
         &mut self,
-        mut pop_result: impl FnMut() -> Option<OperationResult>,
+        scheduler: &mut Scheduler,
+        has_unread_commands: bool,
         output: &mut Vec<u8>,
+        max_length: usize,
     ) {
-        while let Some(&(source, protocol)) = self.queue.front() {
+        while let Some(&(source, protocol)) = self.queue.front()
+            && output.len() < max_length
+        {
             let mut encoder = Encoder { bytes: output, protocol };
-            match source {
+            let outcome = match source {
                 Source::Literal(length) => {
                     let start = output.len();
                     output.resize(start + length, 0);
                     self.literals.read_exact(&mut output[start..]).expect("the bytes were pushed");
+                    Ok(())
                 }
-                Source::Operation | Source::PreviousValue => match (pop_result(), source) {
-                    (None, _) => return,
-                    (Some(Ok(Response::Written { previous, .. })), Source::PreviousValue) => {
-                        encoder.write_optional_bulk(previous.as_deref());
-                    }
-                    (Some(Ok(response)), _) => write_response(&mut encoder, &response),
-                    (Some(Err(error)), _) => write_failure(&mut encoder, &error),
-                },
                 Source::Keys(command, key_count) => {
                     while self.aggregate.result_count < key_count {
-                        let Some(result) = pop_result() else { return };
+                        let Some(result) = scheduler.pop_result() else { return };
                         self.aggregate.add_result(command, result, protocol);
                     }
-                    std::mem::take(&mut self.aggregate).write_reply(command, &mut encoder);
+                    std::mem::take(&mut self.aggregate).write_reply(command, &mut encoder)
                 }
+                _ => match scheduler.pop_result() {
+                    None => return,
+                    Some(result) => result.map(|it| write_response(&mut encoder, &it, source)),
+                },
+            };
+            if let Err(error) = outcome {
+                let precedes_writes =
+                    self.is_oldest_first && (has_unread_commands || scheduler.may_apply_write());
+                write_failure(&mut Encoder { bytes: output, protocol }, &error, precedes_writes);
             }
             self.queue.pop_front();
+            self.is_oldest_first = false;
         }
     }
 
-    /// Frees the memory that large replies left.
+    /// Frees the memory that a burst left.
     pub(crate) fn shrink_buffers(&mut self) {
-        if self.literals.is_empty() {
-            self.literals.shrink_to(4096);
-        }
+        self.literals.shrink_to(2 * self.literals.len());
+        self.queue.shrink_to(2 * self.queue.len());
     }
 }
 
@@ -120,6 +134,7 @@ impl Aggregate {
                     .write_optional_bulk(value.as_deref());
                 if self.encoded_values.len() > MAX_MULTI_GET_BYTES {
                     self.error = Some(Error::InvalidRequest("the reply to MGET exceeds 64 MiB"));
+                    self.encoded_values = Vec::new();
                 }
             }
             Ok(Response::Value(value)) => self.found_count += i64::from(value.is_some()),
@@ -135,18 +150,19 @@ impl Aggregate {
         }
     }
 
-    fn write_reply(self, command: KeysCommand, encoder: &mut Encoder<'_>) {
+    fn write_reply(self, command: KeysCommand, encoder: &mut Encoder<'_>) -> Result<(), Error> {
         match self.error {
             Some(error) if self.may_have_applied && self.result_count > 1 => encoder.write_error(
                 format_args!("UNKNOWN some keys may have been deleted, and one failed: {error}"),
             ),
-            Some(error) => write_failure(encoder, &error),
+            Some(error) => return Err(error),
             None if command == KeysCommand::MultiGet => {
                 encoder.start_array(self.result_count);
                 encoder.bytes.extend_from_slice(&self.encoded_values);
             }
             None => encoder.write_integer(self.found_count),
         }
+        Ok(())
     }
 }
 
@@ -160,13 +176,27 @@ pub(crate) fn get_error_code(error: &Error) -> &'static str {
     }
 }
 
-fn write_failure(encoder: &mut Encoder<'_>, error: &Error) {
-    encoder.write_error(format_args!("{} {error}", get_error_code(error)));
+/// go-redis resends a whole pipeline whose first reply is `TRYAGAIN`, which would run its other writes
+/// twice. So the first command gets `UNKNOWN` if it `precedes_writes` that may take effect.
+#[cold]
+fn write_failure(encoder: &mut Encoder<'_>, error: &Error, precedes_writes: bool) {
+    match error {
+        Error::NotApplied(cause) if precedes_writes => encoder.write_error(format_args!(
+            "UNKNOWN this command was not applied, but later ones of its pipeline may be: {cause}"
+        )),
+        _ => encoder.write_error(format_args!("{} {error}", get_error_code(error))),
+    }
 }
 
 #[inline]
-fn write_response(encoder: &mut Encoder<'_>, response: &Response) {
+fn write_response(encoder: &mut Encoder<'_>, response: &Response, source: Source) {
     match response {
+        Response::Written { previous, .. } if matches!(source, Source::PreviousValue) => {
+            encoder.write_optional_bulk(previous.as_deref());
+        }
+        Response::Written { applied, .. } if matches!(source, Source::Applied) => {
+            encoder.write_integer((*applied).into());
+        }
         Response::Value(value) => encoder.write_optional_bulk(value.as_deref()),
         Response::Written { applied: true, .. } | Response::Loaded => encoder.write_status("OK"),
         Response::Written { applied: false, .. } => encoder.write_optional_bulk(None),
@@ -176,11 +206,7 @@ fn write_response(encoder: &mut Encoder<'_>, response: &Response) {
 }
 
 fn write_page(encoder: &mut Encoder<'_>, entries: &Entries, is_last: bool) {
-    let cursor = entries.get_last_key().filter(|_| !is_last).map(|key| {
-        let mut cursor = Bytes::from_slice(b"(");
-        cursor.extend_from_slice(key);
-        cursor
-    });
+    let cursor = entries.get_last_key().filter(|_| !is_last).map(encode_cursor);
     encoder.start_array(2);
     encoder.write_optional_bulk(cursor.as_deref());
     encoder.start_array(2 * entries.len());
@@ -189,19 +215,55 @@ fn write_page(encoder: &mut Encoder<'_>, entries: &Entries, is_last: bool) {
 
 #[cfg(test)]
 mod tests {
-    use farleaf::Cause;
+    use std::time::Instant;
+
+    use farleaf::{Bytes, Cause, Condition, Request, Write};
 
     use super::*;
 
     fn encode_keys_reply(command: KeysCommand, results: Vec<OperationResult>) -> String {
-        let (mut replies, mut output) = (Replies::default(), Vec::new());
+        let (mut replies, mut scheduler) = (Replies::default(), Scheduler::default());
+        let mut output = Vec::new();
         replies.push_source(Source::Keys(command, results.len()), Protocol::Resp2);
-        for result in results {
+        for (sequence, result) in (0..).zip(results) {
             assert_eq!(output, b"");
-            let mut result = Some(result);
-            replies.encode_complete(|| result.take(), &mut output);
+            scheduler.push_request(Request::Get(Bytes::new()), 0, Instant::now(), &mut |_, _| {});
+            scheduler.finish_operation(sequence, result, &mut |_, _| {});
+            replies.encode_complete(&mut scheduler, false, &mut output, usize::MAX);
         }
         String::from_utf8(output).unwrap()
+    }
+
+    #[test]
+    fn the_first_reply_is_tryagain_only_if_the_whole_pipeline_is_safe_to_resend() {
+        let not_applied = || Err(Error::NotApplied(Cause::Timeout));
+        let written = |applied| Ok(Response::Written { applied, existed: false, previous: None });
+        for (later_result, has_unread_commands, expected) in [
+            (Some(not_applied()), false, "-TRYAGAIN "),
+            (Some(written(false)), false, "-TRYAGAIN "),
+            (Some(not_applied()), true, "-UNKNOWN "),
+            (Some(written(true)), false, "-UNKNOWN "),
+            (Some(Err(Error::OutcomeUnknown(Cause::Timeout))), false, "-UNKNOWN "),
+            (None, false, "-UNKNOWN "),
+        ] {
+            let (mut replies, mut scheduler) = (Replies::default(), Scheduler::default());
+            for (sequence, result) in
+                (0..).zip([Some(not_applied()), Some(not_applied()), later_result])
+            {
+                let (key, condition) = (Bytes::from_slice(&[sequence as u8]), Condition::Absent);
+                let write = Write { key, value: None, condition, return_previous: false };
+                replies.push_source(Source::Operation, Protocol::Resp2);
+                scheduler.push_request(Request::Write(write), 0, Instant::now(), &mut |_, _| {});
+                if let Some(result) = result {
+                    scheduler.finish_operation(sequence, result, &mut |_, _| {});
+                }
+            }
+            let mut output = Vec::new();
+            replies.encode_complete(&mut scheduler, has_unread_commands, &mut output, usize::MAX);
+            let lines: Vec<_> = str::from_utf8(&output).unwrap().lines().collect();
+            assert!(lines[0].starts_with(expected), "{lines:?}");
+            assert!(lines[1].starts_with("-TRYAGAIN "), "{lines:?}");
+        }
     }
 
     #[test]

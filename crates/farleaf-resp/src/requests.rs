@@ -5,6 +5,7 @@ use std::ops::Bound;
 use farleaf::{Bytes, Condition, Error, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Write};
 
 use crate::commands::{KeysCommand, Quoted, Refusal, is_keyword};
+use crate::cursor::{CURSOR_MARKER, decode_cursor};
 use crate::parser::Arguments;
 
 const DEFAULT_PAGE_LIMIT: usize = 1000;
@@ -71,6 +72,11 @@ pub(crate) fn parse_set(arguments: Arguments<'_>) -> Result<Write, Refusal> {
     Ok(write)
 }
 
+/// `SETNX key value`
+pub(crate) fn parse_set_absent(arguments: Arguments<'_>) -> Result<Write, Refusal> {
+    Ok(Write { condition: Condition::Absent, ..parse_set(arguments)? })
+}
+
 /// Returns the request of `command` for one of its keys, which was checked.
 pub(crate) fn create_key_request(command: KeysCommand, key: &[u8]) -> Request {
     let key = Bytes::from_slice(key);
@@ -119,7 +125,12 @@ fn parse_bound(argument: &[u8]) -> Result<Bound<Bytes>, Refusal> {
         b"-" | b"+" => Ok(Bound::Unbounded),
         [b'[', key @ ..] => Ok(Bound::Included(Bytes::from_slice(check_key(key)?))),
         [b'(', key @ ..] => Ok(Bound::Excluded(Bytes::from_slice(check_key(key)?))),
-        _ => Err(Refusal::Invalid("min and max must each be [key, (key, - or +")),
+        [CURSOR_MARKER, digits @ ..] => {
+            let key = decode_cursor(digits).ok_or(Refusal::Invalid("the cursor is malformed"))?;
+            check_key(&key)?;
+            Ok(Bound::Excluded(key))
+        }
+        _ => Err(Refusal::Invalid("min and max must each be [key, (key, -, + or a cursor")),
     }
 }
 

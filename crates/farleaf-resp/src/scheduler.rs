@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::Instant;
 
-use farleaf::{Bytes, Cause, Condition, Error, KeyRange, MAX_VALUE_BYTES, Request, Response};
+use farleaf::{Bytes, Cause, Error, KeyRange, Request, Response};
 use farleaf_fabric::prefetch;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
@@ -26,6 +26,7 @@ use smallvec::SmallVec;
 use self::chains::ChainLink;
 use self::combining::{Replay, Run};
 use self::ranges::{OrderedKey, PendingRange};
+use crate::reservation::{MAX_LOOKUP_BYTES, OPERATION_BYTES, measure_result};
 
 /// The position of an operation on its connection. It wraps around.
 pub(crate) type Sequence = u32;
@@ -47,6 +48,8 @@ enum State {
         is_cancelled: bool,
     },
     Running,
+    /// A lookup whose result was discarded for lack of memory, and that must run again.
+    Deferred,
     /// Part of a combined write, which runs under the sequence of its first operation.
     Combined(Box<Request>),
     Finished(OperationResult),
@@ -56,8 +59,10 @@ struct Operation {
     kind: OperationKind,
     /// It conflicts with an earlier range operation, and so cannot join a combined write.
     follows_range: bool,
-    /// Its share of `Scheduler::value_length`.
-    value_length: u32,
+    /// Its share of `Scheduler::reserved_bytes`.
+    reserved_bytes: u32,
+    /// The key of a lookup, for the case that it is deferred.
+    lookup_key: Bytes,
     state: State,
     received_at: Instant,
     link: ChainLink,
@@ -76,30 +81,23 @@ pub(crate) struct Scheduler {
     /// write is pending.
     unlinked_count: usize,
     written_keys: VecDeque<(Sequence, OrderedKey)>,
-    value_length: usize,
+    reserved_bytes: usize,
+    deferred_count: usize,
     ranges: VecDeque<PendingRange>,
     range_delete_count: usize,
     /// Reused for the blockers of a new operation, and for cancelled operations.
     scratch: Vec<Sequence>,
 }
 
-/// Returns the size of the values in `request`, and of the largest value that it can return. Pages
-/// have a bound of their own.
+/// Returns whether `result` is a failure after the timeout of an operation.
 #[inline]
-fn get_max_value_length(request: &Request) -> usize {
-    match request {
-        Request::Get(_) => MAX_VALUE_BYTES,
-        Request::Write(write) => {
-            let expected_length = match &write.condition {
-                Condition::Equals(expected) => expected.len(),
-                _ => 0,
-            };
-            write.value.as_ref().map_or(0, Bytes::len)
-                + expected_length
-                + usize::from(write.return_previous) * MAX_VALUE_BYTES
-        }
-        _ => 0,
-    }
+pub(crate) fn is_timeout(result: &OperationResult) -> bool {
+    matches!(
+        result,
+        Err(Error::NotApplied(Cause::Timeout)
+            | Error::OutcomeUnknown(Cause::Timeout)
+            | Error::Incomplete(Cause::Timeout))
+    )
 }
 
 impl Scheduler {
@@ -113,10 +111,101 @@ impl Scheduler {
         self.ranges.len()
     }
 
-    /// Returns a bound on the size of the values that the lookups and writes among those hold. It
-    /// covers the largest possible result of each unfinished one, so no result raises it.
-    pub(crate) fn get_value_length(&self) -> usize {
-        self.value_length
+    /// Returns the memory that the results of those take, or that is reserved for them.
+    #[inline]
+    pub(crate) fn get_reserved_bytes(&self) -> usize {
+        self.reserved_bytes
+    }
+
+    /// Returns the share of a running operation in that memory.
+    #[inline]
+    pub(crate) fn get_reservation(&self, sequence: Sequence) -> usize {
+        self.find_operation(sequence).map_or(0, |operation| operation.reserved_bytes as usize)
+    }
+
+    pub(crate) fn get_capacity_bytes(&self) -> usize {
+        self.operations.capacity() * size_of::<Operation>()
+            + self.chain_ends.capacity() * size_of::<(u64, Sequence)>()
+            + self.written_keys.capacity() * size_of::<(Sequence, OrderedKey)>()
+            + self.ranges.capacity() * size_of::<PendingRange>()
+    }
+
+    /// Frees the memory that a burst left.
+    pub(crate) fn shrink_buffers(&mut self) {
+        if self.operations.is_empty() {
+            *self = Self { first_sequence: self.first_sequence, ..Self::default() };
+        }
+        self.operations.shrink_to(2 * self.operations.len());
+    }
+
+    /// Returns whether a write among the operations has taken effect, or still can.
+    pub(crate) fn may_apply_write(&self) -> bool {
+        self.operations.iter().any(|operation| match (&operation.state, operation.kind) {
+            (_, OperationKind::Get | OperationKind::Scan) => false,
+            (State::Finished(Ok(Response::Written { applied, .. })), _) => *applied,
+            (State::Finished(Err(error)), _) => error.may_have_applied(),
+            _ => true,
+        })
+    }
+
+    /// Adds an operation that has failed with `error` without running.
+    #[cold]
+    pub(crate) fn push_failure(&mut self, error: Error, now: Instant) {
+        // As a finished lookup it delays nothing, in whichever chain it is.
+        self.operations.push_back(Operation {
+            kind: OperationKind::Get,
+            follows_range: false,
+            reserved_bytes: OPERATION_BYTES as u32,
+            lookup_key: Bytes::new(),
+            state: State::Finished(Err(error)),
+            received_at: now,
+            link: ChainLink::new(0),
+            dependents: SmallVec::new(),
+        });
+        self.reserved_bytes += OPERATION_BYTES;
+        self.unlinked_count += 1;
+        if !self.written_keys.is_empty() {
+            self.link_operations();
+            self.scratch.clear();
+        }
+    }
+
+    /// Marks a running lookup, whose result was discarded, to run again.
+    #[cold]
+    pub(crate) fn defer_lookup(&mut self, sequence: Sequence) {
+        self.get_operation_mut(sequence).state = State::Deferred;
+        self.deferred_count += 1;
+    }
+
+    #[inline]
+    pub(crate) fn has_deferred_lookup(&self) -> bool {
+        self.deferred_count > 0
+    }
+
+    /// Submits the oldest deferred lookups with a reservation for any value, until those add
+    /// `free_bytes`. Returns the bytes that they add.
+    #[cold]
+    pub(crate) fn resume_lookups(
+        &mut self,
+        free_bytes: usize,
+        submit: &mut impl FnMut(Sequence, Request),
+    ) -> usize {
+        let mut added_bytes = 0;
+        for (index, operation) in (0..).zip(&mut self.operations) {
+            if added_bytes >= free_bytes {
+                break;
+            }
+            if matches!(operation.state, State::Deferred) {
+                added_bytes += MAX_LOOKUP_BYTES - operation.reserved_bytes as usize;
+                operation.reserved_bytes = MAX_LOOKUP_BYTES as u32;
+                operation.state = State::Running;
+                self.deferred_count -= 1;
+                let key = std::mem::take(&mut operation.lookup_key);
+                submit(self.first_sequence.wrapping_add(index), Request::Get(key));
+            }
+        }
+        self.reserved_bytes += added_bytes;
+        added_bytes
     }
 
     /// Adds an operation, and passes it to `submit` now or after the ones that it conflicts with.
@@ -124,14 +213,16 @@ impl Scheduler {
     pub(crate) fn push_request(
         &mut self,
         request: Request,
+        reserved_bytes: usize,
         now: Instant,
         submit: &mut impl FnMut(Sequence, Request),
     ) {
         let sequence = self.get_sequence(self.operations.len());
-        let (mut key_hash, value_length) = (0, get_max_value_length(&request));
+        let (mut key_hash, mut lookup_key) = (0, Bytes::new());
         let kind = match &request {
             Request::Get(key) => {
                 key_hash = self.add_key(sequence, key, false);
+                lookup_key = Bytes::from_slice(key);
                 OperationKind::Get
             }
             Request::Write(write) => {
@@ -148,11 +239,12 @@ impl Scheduler {
             }
             Request::Load(_) => unreachable!("no command loads entries"),
         };
-        self.value_length += value_length;
+        self.reserved_bytes += reserved_bytes;
         self.operations.push_back(Operation {
             kind,
             follows_range: self.scratch.iter().any(|&blocker| self.is_unfinished(blocker)),
-            value_length: value_length as u32,
+            reserved_bytes: reserved_bytes as u32,
+            lookup_key,
             state: State::Running,
             received_at: now,
             link: ChainLink::new(key_hash),
@@ -174,6 +266,10 @@ impl Scheduler {
         } else {
             self.get_operation_mut(sequence).state =
                 State::Waiting { request: Box::new(request), blocker_count, is_cancelled: false };
+            if kind == OperationKind::Get {
+                // It may join a combined write, whose result cannot be discarded.
+                self.set_reservation(sequence, MAX_LOOKUP_BYTES);
+            }
         }
     }
 
@@ -218,27 +314,22 @@ impl Scheduler {
         result: OperationResult,
         submit: &mut impl FnMut(Sequence, Request),
     ) {
-        let has_timed_out = matches!(
-            result,
-            Err(Error::NotApplied(Cause::Timeout)
-                | Error::OutcomeUnknown(Cause::Timeout)
-                | Error::Incomplete(Cause::Timeout))
-        );
-        let value_length = match &result {
-            Ok(Response::Value(Some(value)) | Response::Written { previous: Some(value), .. }) => {
-                value.len()
-            }
-            _ => 0,
-        };
+        let has_timed_out = is_timeout(&result);
+        self.set_reservation(sequence, measure_result(&result));
         let operation = self.get_operation_mut(sequence);
         operation.state = State::Finished(result);
-        let max_value_length = std::mem::replace(&mut operation.value_length, value_length as u32);
         if !operation.dependents.is_empty() {
             for dependent in std::mem::take(&mut operation.dependents) {
                 self.remove_blocker(dependent, has_timed_out, submit);
             }
         }
-        self.value_length = self.value_length - max_value_length as usize + value_length;
+    }
+
+    #[inline]
+    fn set_reservation(&mut self, sequence: Sequence, byte_count: usize) {
+        let reserved_bytes = &mut self.get_operation_mut(sequence).reserved_bytes;
+        let old_bytes = std::mem::replace(reserved_bytes, byte_count as u32);
+        self.reserved_bytes = self.reserved_bytes - old_bytes as usize + byte_count;
     }
 
     /// Finishes each operation of the combined write that starts at `first`.
@@ -270,7 +361,7 @@ impl Scheduler {
         let operation = self.operations.pop_front_if(is_finished)?;
         self.first_sequence = self.first_sequence.wrapping_add(1);
         self.unlinked_count = self.unlinked_count.min(self.operations.len());
-        self.value_length -= operation.value_length as usize;
+        self.reserved_bytes -= operation.reserved_bytes as usize;
         self.range_delete_count -= usize::from(operation.kind == OperationKind::DeleteRange);
         match operation.kind {
             OperationKind::Get => {}

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -11,12 +11,20 @@ use farleaf::{ConnectError, Options, Worker};
 use farleaf_fabric::Token;
 use farleaf_socket::{Acceptor, HttpServer, InboxSender, bind_listener, create_inbox};
 
+use crate::descriptors::get_connection_limit;
 use crate::event_loop::EventLoop;
 use crate::http::Endpoints;
 use crate::metrics::Snapshot;
 
 /// The environment variable that holds the password of RESP clients.
 pub const PASSWORD_VARIABLE: &str = "FARLEAF_PASSWORD";
+
+/// Stock clients give up after 2 s (Jedis), 3 s (go-redis) or 5 s (redis-py, node-redis), and some then
+/// resend the command. The reply must come first.
+const DEFAULT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A write that is in flight at its timeout gets this fraction of it again.
+const OUTCOME_TIMEOUT_DIVISOR: u32 = 5;
+const MIN_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 const CONNECTION_REFUSAL: &[u8] = b"-ERR max number of clients reached\r\n";
 
@@ -31,9 +39,11 @@ pub struct ServerOptions {
     pub password: Option<Token>,
     /// The address on which to serve `/metrics` and `/ready` over HTTP.
     pub metrics_listen: Option<String>,
-    /// Connections beyond this many get an error and are closed.
+    /// Connections beyond this many get an error and are closed. The server lowers it if the limit on
+    /// file descriptors would leave too few for the connections to the pool.
     pub max_connections: usize,
-    /// When the connections of one thread buffer more than this, the largest of them is closed.
+    /// The bound on the requests, results and replies that one thread holds for its clients. Further
+    /// commands wait.
     pub max_buffered_bytes_per_thread: usize,
     /// A connection is closed if it has not authenticated after this time, or if its buffers are
     /// full and it reads nothing for this time. An idle connection stays open.
@@ -41,11 +51,13 @@ pub struct ServerOptions {
 }
 
 impl ServerOptions {
-    /// Returns the default settings.
+    /// Returns the default settings. It lowers the timeout of `client` to at most 1.5 s, so that stock
+    /// clients get a reply before their own timeouts. Assign to the field for a longer one.
     pub fn new(listen: impl Into<String>, client: Options) -> Self {
+        let timeout = client.get_timeout().min(DEFAULT_TIMEOUT);
         Self {
             listen: listen.into(),
-            client,
+            client: client.with_timeout(timeout),
             password: None,
             metrics_listen: None,
             max_connections: 10_000,
@@ -71,11 +83,17 @@ pub(crate) struct Shared {
     pub(crate) options: ServerOptions,
     pub(crate) started_at: Instant,
     next_client_id: AtomicI64,
+    /// Set before the first connection is accepted.
+    max_connections: OnceLock<usize>,
     /// Each thread counts privately, and copies its counters here a few times per second.
     snapshots: Mutex<Vec<Arc<Snapshot>>>,
 }
 
 impl Shared {
+    pub(crate) fn get_max_connections(&self) -> usize {
+        self.max_connections.get().copied().unwrap_or(self.options.max_connections)
+    }
+
     pub(crate) fn allocate_client_id(&self) -> i64 {
         self.next_client_id.fetch_add(1, Ordering::Relaxed)
     }
@@ -103,7 +121,10 @@ pub struct Server {
 
 impl Server {
     /// Listens, and returns once every thread has joined the pool.
-    pub fn start(options: ServerOptions) -> Result<Self, StartError> {
+    pub fn start(mut options: ServerOptions) -> Result<Self, StartError> {
+        let timeout = options.client.get_timeout();
+        options.client = (options.client.with_outcome_timeout(timeout / OUTCOME_TIMEOUT_DIVISOR))
+            .with_connect_timeout(timeout.max(MIN_CONNECT_TIMEOUT));
         options.client.validate().map_err(ConnectError::from)?;
         let secret_name = format!("a password ({PASSWORD_VARIABLE})");
         let listener =
@@ -117,6 +138,7 @@ impl Server {
             options,
             started_at: Instant::now(),
             next_client_id: AtomicI64::new(1),
+            max_connections: OnceLock::new(),
             snapshots: Mutex::new(vec![Arc::default(); thread_count]),
         });
 
@@ -131,7 +153,12 @@ impl Server {
         drop(sender);
         // On an error, the inbox senders are dropped before `server`, which stops their threads.
         let inboxes = receiver.into_iter().collect::<Result<_, _>>()?;
-        let max_connections = shared.options.max_connections;
+        let max_connections =
+            get_connection_limit(&shared.options.client)?.min(shared.options.max_connections);
+        if max_connections < shared.options.max_connections {
+            tracing::warn!(max_connections, "the limit on file descriptors lowers max_connections");
+        }
+        shared.max_connections.get_or_init(|| max_connections);
         server.acceptor =
             Some(Acceptor::start(listener, inboxes, max_connections, CONNECTION_REFUSAL)?);
         server.http_server = http_listener

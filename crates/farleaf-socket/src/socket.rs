@@ -163,6 +163,34 @@ impl Socket {
         self.unsent.len()
     }
 
+    /// Returns whether the end of the stream has arrived, perhaps behind bytes that were not received.
+    #[inline]
+    pub fn has_hangup(&self) -> bool {
+        self.has_hangup
+    }
+
+    /// Returns the number of bytes that have arrived in the kernel and were not received.
+    pub fn count_queued_bytes(&self) -> usize {
+        rustix::io::ioctl_fionread(&self.stream).unwrap_or(0) as usize
+    }
+
+    /// Returns the memory that the buffers take.
+    #[inline]
+    pub fn get_capacity_bytes(&self) -> usize {
+        self.input.capacity() + self.unsent.capacity()
+    }
+
+    /// Shrinks each buffer that is less than a quarter full to its content.
+    pub fn release_buffers(&mut self) {
+        if self.get_input().len() * 4 < self.input.capacity() {
+            self.input = self.get_input().to_vec();
+            self.consumed_length = 0;
+        }
+        if self.unsent.len() * 4 < self.unsent.capacity() {
+            self.unsent.shrink_to_fit();
+        }
+    }
+
     /// Frees the memory that a burst left in empty buffers.
     pub fn shrink_buffers(&mut self) {
         if self.get_input().is_empty() {

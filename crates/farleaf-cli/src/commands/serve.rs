@@ -15,8 +15,11 @@ use crate::secrets::read_secret;
 use crate::signals::StopSignals;
 
 const MAX_DEFAULT_THREADS: usize = 8;
+const TIMEOUT_HELP: &str = "The time after which a command fails. A write in flight gets a fifth more. \
+                            Keep the sum below the timeout of the clients";
 
 #[derive(Debug, Args)]
+#[command(mut_arg("timeout", |argument| argument.default_value("1500ms").help(TIMEOUT_HELP)))]
 pub(crate) struct Arguments {
     /// The address for Redis clients. Port 0 chooses a free port
     #[arg(long, value_name = "ADDR", value_parser = parse_address)]
@@ -48,9 +51,10 @@ impl Arguments {
             .with_threads(self.threads.map_or(default_threads, usize::from))
             .with_cache_bytes(self.cache as usize)
             .with_cache_preload(true);
-        let defaults = ServerOptions::new(self.listen, client);
+        let defaults = ServerOptions::new(self.listen, client.clone());
         let mut signals = StopSignals::register()?;
         let server = Server::start(ServerOptions {
+            client,
             password: read_secret(self.password_file.as_deref(), PASSWORD_VARIABLE)?,
             metrics_listen: self.metrics,
             max_connections: self.max_connections.map_or(defaults.max_connections, usize::from),

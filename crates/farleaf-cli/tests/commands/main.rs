@@ -5,6 +5,7 @@ mod chaos;
 mod data;
 mod launchers;
 mod maintenance;
+mod overload;
 mod refusals;
 mod support;
 mod survival;

@@ -121,7 +121,12 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
                 scheduler.finish_operation(sequence, Ok(response), &mut submit);
                 unfinished.retain(|&index| scheduler.is_unfinished(get_sequence(index)));
             } else {
-                scheduler.push_request(requests[pushed_count].clone(), Instant::now(), &mut submit);
+                scheduler.push_request(
+                    requests[pushed_count].clone(),
+                    100,
+                    Instant::now(),
+                    &mut submit,
+                );
                 unfinished.push(pushed_count);
                 pushed_count += 1;
             }
@@ -149,7 +154,7 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
         }
         assert_eq!(map, expected_map, "seed {seed}");
         assert!(scheduler.written_keys.is_empty() && scheduler.ranges.is_empty());
-        assert_eq!((scheduler.get_value_length(), scheduler.range_delete_count), (0, 0));
+        assert_eq!((scheduler.get_reserved_bytes(), scheduler.range_delete_count), (0, 0));
     }
     assert!(combined_count > 10_000, "combined_count is {combined_count}");
 }
@@ -159,9 +164,9 @@ fn a_pipeline_on_one_key_takes_two_writes_and_shares_their_failure() {
     let (mut scheduler, mut submitted) = (Scheduler::default(), Vec::new());
     let mut submit = |sequence, _| submitted.push(sequence);
     for _ in 0..500 {
-        scheduler.push_request(create_write(b"a"), Instant::now(), &mut submit);
+        scheduler.push_request(create_write(b"a"), 100, Instant::now(), &mut submit);
     }
-    scheduler.push_request(Request::Get(Bytes::from_slice(b"a")), Instant::now(), &mut submit);
+    scheduler.push_request(Request::Get(Bytes::from_slice(b"a")), 100, Instant::now(), &mut submit);
     let unknown = Err(Error::OutcomeUnknown(Cause::HolderFailed));
     scheduler.finish_operation(0, unknown.clone(), &mut submit);
     scheduler.finish_operation(1, unknown.clone(), &mut submit);
@@ -175,7 +180,7 @@ fn chains_of_popped_operations_are_purged() {
     let mut scheduler = Scheduler::default();
     for sequence in 0..10_000_u32 {
         let request = create_write(&sequence.to_be_bytes());
-        scheduler.push_request(request, Instant::now(), &mut |_, _| {});
+        scheduler.push_request(request, 100, Instant::now(), &mut |_, _| {});
         scheduler.finish_operation(sequence, Err(Error::PoolFull), &mut |_, _| {});
         assert!(scheduler.pop_result().is_some());
         assert!(scheduler.chain_ends.len() < 2 * MIN_PURGED_CHAINS);
@@ -187,7 +192,7 @@ fn a_timeout_cancels_the_operations_that_wait_for_it_and_no_other() {
     let (mut scheduler, mut submitted) = (Scheduler::default(), Vec::new());
     let mut submit = |sequence, _| submitted.push(sequence);
     for key in [b"a", b"a", b"a", b"b", b"b"] {
-        scheduler.push_request(create_write(key), Instant::now(), &mut submit);
+        scheduler.push_request(create_write(key), 100, Instant::now(), &mut submit);
     }
     let unknown = Err(Error::OutcomeUnknown(Cause::Timeout));
     scheduler.finish_operation(0, unknown.clone(), &mut submit);
@@ -199,17 +204,17 @@ fn a_timeout_cancels_the_operations_that_wait_for_it_and_no_other() {
 }
 
 #[test]
-fn a_lookup_counts_as_the_largest_value_until_its_result_arrives() {
-    let mut scheduler = Scheduler::default();
-    for key in [b"a", b"b"] {
-        scheduler.push_request(Request::Get(key[..].into()), Instant::now(), &mut |_, _| {});
-    }
-    assert_eq!(scheduler.get_value_length(), 2 * MAX_VALUE_BYTES);
-    let result = Ok(Response::Value(Some(Bytes::from_elem(0, 100))));
-    scheduler.finish_operation(1, result, &mut |_, _| {});
-    assert_eq!(scheduler.get_value_length(), MAX_VALUE_BYTES + 100);
-    scheduler.finish_operation(0, Ok(Response::Value(None)), &mut |_, _| {});
-    assert_eq!(scheduler.get_value_length(), 100);
-    assert_eq!(std::iter::from_fn(|| scheduler.pop_result()).count(), 2);
-    assert_eq!(scheduler.get_value_length(), 0);
+fn a_deferred_lookup_runs_again_before_the_write_that_follows_it() {
+    let (mut scheduler, mut submitted) = (Scheduler::default(), Vec::new());
+    let mut submit = |sequence, request| submitted.push((sequence, request));
+    let lookup = Request::Get(Bytes::from_slice(b"a"));
+    scheduler.push_request(lookup.clone(), 100, Instant::now(), &mut submit);
+    scheduler.push_request(create_write(b"a"), 0, Instant::now(), &mut submit);
+    scheduler.defer_lookup(0);
+    assert_eq!(scheduler.resume_lookups(0, &mut submit), 0);
+    assert_eq!(scheduler.resume_lookups(1, &mut submit), MAX_LOOKUP_BYTES - 100);
+    assert!(!scheduler.has_deferred_lookup());
+    scheduler.finish_operation(0, Ok(Response::Value(None)), &mut submit);
+    assert_eq!(scheduler.get_reserved_bytes(), 0);
+    assert_eq!(submitted, [(0, lookup.clone()), (0, lookup), (1, create_write(b"a"))]);
 }

@@ -22,6 +22,11 @@ fn set_honors_each_condition() {
         ("EXISTS k absent k", ":2"),
         ("DEL k absent k other", ":2"),
         ("GET k", "$-1"),
+        ("SETNX k 7", ":1"),
+        ("SETNX k 8", ":0"),
+        ("GET k", r#""7""#),
+        ("UNLINK k absent", ":1"),
+        ("GET k", "$-1"),
     ]);
 }
 
@@ -35,9 +40,10 @@ fn ranges_honor_each_bound() {
     client.check_script(&[
         ("RANGE [a (c", r#"*[$-1 *["a" "v" "b" "v"]]"#),
         ("RANGE (a [c rev", r#"*[$-1 *["c" "v" "b" "v"]]"#),
-        ("RANGE - + LIMIT 1", r#"*["(" *["" "v"]]"#),
-        ("RANGE ( + LIMIT 1", r#"*["(a" *["a" "v"]]"#),
-        ("RANGE - + LIMIT 1 REV", r#"*["(d" *["d" "v"]]"#),
+        ("RANGE - + LIMIT 1", r#"*["@" *["" "v"]]"#),
+        ("RANGE ( + LIMIT 1", r#"*["@61" *["a" "v"]]"#),
+        ("RANGE @ @63", r#"*[$-1 *["a" "v" "b" "v"]]"#),
+        ("RANGE - + LIMIT 1 REV", r#"*["@64" *["d" "v"]]"#),
         ("RANGE [d + LIMIT 99999999999999999999999", r#"*[$-1 *["d" "v"]]"#),
         ("RANGE [c [a", "*[$-1 *[]]"),
         ("RANGE + -", "*[$-1 *[]]"),
@@ -67,6 +73,9 @@ fn a_refused_command_names_its_cause_and_changes_nothing() {
         ("MSET k x", "-ERR unknown command 'MSET'"),
         (r#""a\r\n+OK\x1b" k"#, r"-ERR unknown command 'a\r\n+OK\x1b'"),
         ("DELRANGE a +", "-ERR min and max must each be"),
+        ("RANGE @6 +", "-ERR the cursor is malformed"),
+        ("RANGE @zz +", "-ERR the cursor is malformed"),
+        (&format!("RANGE @{} +", "00".repeat(257)), key_error),
         ("RANGE - + LIMIT 0", "-ERR LIMIT needs a positive integer"),
         ("RANGE - + LIMIT -1", "-ERR LIMIT needs a positive integer"),
         ("MULTI", "-ERR Farleaf does not support MULTI"),
@@ -99,6 +108,7 @@ fn the_redis_crate_pages_binary_keys_in_both_protocols_and_directions() {
             assert!(page.len() <= 2 * 1000);
             scanned.extend(page.chunks(2).map(|pair| (pair[0].clone(), pair[1].clone())));
             let Some(cursor) = cursor else { break };
+            assert!(cursor.iter().all(u8::is_ascii_graphic));
             bounds[usize::from(is_reverse)] = cursor;
         }
         if is_reverse {

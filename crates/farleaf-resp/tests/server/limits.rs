@@ -87,16 +87,74 @@ fn a_client_that_never_reads_is_closed_and_stalls_no_other() {
     });
 }
 
-#[test]
-fn a_full_thread_closes_its_largest_connection() {
-    let fixture = Fixture::start_with(|options| {
+fn start_with_small_budget() -> Fixture {
+    Fixture::start_with(|options| {
         options.max_buffered_bytes_per_thread = 1 << 20;
         options.client_timeout = Duration::from_secs(600);
+        options.client = options.client.clone().with_timeout(Duration::from_secs(600));
+    })
+}
+
+#[test]
+fn clients_that_never_read_cannot_keep_the_memory_budget() {
+    let fixture = start_with_small_budget();
+    let (mut client, value) = (fixture.connect(), "v".repeat(farleaf::MAX_VALUE_BYTES));
+    client.run_command(&format!("SET large {value}"));
+    let mut stalled_clients = [0; 30].map(|_| fixture.connect());
+    for stalled in &mut stalled_clients {
+        stalled.send("GET large\r\n".repeat(1000));
+    }
+    client.send("GET large\r\n".repeat(1000));
+    let expected = format!("{value:?}");
+    assert!((0..1000).all(|_| client.receive_reply() == expected));
+}
+
+/// Small results lower the reservation of later lookups, which then get large ones.
+#[test]
+fn results_beyond_their_reservation_stay_complete_and_in_order() {
+    let fixture = start_with_small_budget();
+    let values = ["a", "b"].map(|text| text.repeat(farleaf::MAX_VALUE_BYTES));
+    let run_client = |index| {
+        let mut client = fixture.connect();
+        let keys: Vec<_> = (100..140).map(|number| format!("{index}:{number}")).collect();
+        for key in &keys {
+            client.check_script(&[(&format!("SET {key} {}", values[0]), "+OK")]);
+        }
+        client.send("GET absent\r\nRANGE [x +\r\n".repeat(100));
+        (0..200).for_each(|_| drop(client.receive_reply()));
+
+        let lookups: String = keys.iter().map(|key| format!("GET {key}\r\n")).collect();
+        client.send(format!("{lookups}SET {} {}\r\n{lookups}", keys[39], values[1]));
+        assert!((0..40).all(|_| client.receive_reply() == format!("{:?}", values[0])));
+        assert_eq!(client.receive_reply(), "+OK");
+        assert!((0..40).all(|it| client.receive_reply() == format!("{:?}", values[it / 39])));
+
+        let mut connection = fixture.connect_redis("", "resp3").unwrap();
+        let (mut cursor, mut scanned_keys) = (Some(format!("[{index}:")), Vec::new());
+        while let Some(min) = cursor {
+            let page: Vec<String>;
+            let mut command = redis::cmd("RANGE");
+            (cursor, page) =
+                command.arg(min).arg(format!("({index};")).query(&mut connection).unwrap();
+            scanned_keys.extend(page.into_iter().step_by(2));
+        }
+        assert_eq!(scanned_keys, keys);
+    };
+    std::thread::scope(|scope| {
+        (0..6).for_each(|index| drop(scope.spawn(move || run_client(index))))
     });
-    let [mut small, mut large] = [0; 2].map(|_| fixture.connect());
-    small.send("ECHO unfinished");
-    assert_ne!(send_until_closed(&mut large), ErrorKind::WouldBlock);
-    assert_eq!(small.run_command(""), r#""unfinished""#);
+}
+
+#[test]
+fn requests_larger_than_the_memory_budget_are_answered() {
+    let fixture = start_with_small_budget();
+    let text = "x".repeat(3 << 20);
+    let run_client = || {
+        let mut client = fixture.connect();
+        client.send(format!("*2\r\n$4\r\nECHO\r\n${}\r\n{text}\r\n", text.len()));
+        assert!(client.receive_reply() == format!("{text:?}"));
+    };
+    std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(run_client))));
 }
 
 #[test]

@@ -21,6 +21,11 @@ fn fetch_page(fixture: &Fixture, path: &str) -> String {
     client.read_until_close()
 }
 
+fn format_member_state(fixture: &Fixture, index: usize, state: &str) -> String {
+    let address = &fixture.cluster.get_addresses()[index];
+    format!("farleaf_pool_member_state{{address=\"{address}\",state=\"{state}\"}} 1\n")
+}
+
 #[test]
 fn an_unformatted_pool_fails_the_start() {
     let cluster = TestCluster::start_unformatted(3, |_| {});
@@ -67,11 +72,21 @@ fn metrics_sum_all_threads_and_hold_no_key() {
         "# TYPE farleaf_worker_cache_bytes gauge\n",
         "farleaf_pool_memory_servers 3\n",
         "farleaf_pool_degraded_shards 0\n",
+        "farleaf_pool_has_reserve 1\n",
+        &format_member_state(&fixture, 0, "up"),
     ] {
         assert!(page.contains(expected), "{expected} is not in {page}");
     }
     assert!(!page.contains("private"));
     assert!(fetch_page(&fixture, "/other").starts_with("HTTP/1.1 404"));
+}
+
+#[test]
+fn metrics_name_an_evicted_member() {
+    let mut fixture = start_with_metrics();
+    fixture.cluster.stop_server(1);
+    let expected = format_member_state(&fixture, 1, "evicted");
+    wait_until(|| fetch_page(&fixture, "/metrics").contains(&expected));
 }
 
 #[test]

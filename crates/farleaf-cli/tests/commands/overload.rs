@@ -1,0 +1,111 @@
+//! `farleaf serve` stays within its memory and its descriptors, and drops abandoned commands.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::thread;
+
+use farleaf_launcher::{Launcher, Node, list_addresses};
+
+use crate::support::*;
+
+struct Connection(BufReader<TcpStream>);
+
+impl Connection {
+    fn open(server: &Node) -> Self {
+        let stream = TcpStream::connect(server.get_address()).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        Self(BufReader::new(stream))
+    }
+
+    fn send(&mut self, commands: &str) {
+        self.0.get_mut().write_all(commands.as_bytes()).unwrap();
+    }
+
+    fn read_line(&mut self) -> String {
+        let mut line = String::new();
+        self.0.read_line(&mut line).unwrap();
+        line.trim_end().to_owned()
+    }
+
+    fn run_command(&mut self, command: &str) -> String {
+        self.send(&format!("{command}\r\n"));
+        self.read_line()
+    }
+}
+
+fn start_server(launcher: &Launcher, pool: &Pool, extra_arguments: &[&str]) -> Node {
+    let arguments: Vec<_> =
+        ["--threads=1"].iter().chain(extra_arguments).map(ToString::to_string).collect();
+    let addresses = list_addresses(&pool.nodes);
+    launcher.start_compute_servers(1, &addresses, &arguments, None).unwrap().remove(0)
+}
+
+#[test]
+fn pipelines_of_large_pages_stay_within_the_memory_bound() {
+    const BOUND_KIB: u64 = 256 << 10;
+    let pool = Pool::start(3);
+    let entries = (0..2000_u32).map(|index| (index.to_be_bytes(), [7; 1000]));
+    pool.connect_client().bulk_load(entries).unwrap();
+    let server = start_server(&create_launcher(), &pool, &["--timeout=10min"]);
+    let process = procfs::process::Process::new(server.get_id().cast_signed()).unwrap();
+    let initial_kib = process.status().unwrap().vmhwm.unwrap();
+
+    let mut connections: Vec<_> = (0..100).map(|_| Connection::open(&server)).collect();
+    connections.iter_mut().for_each(|connection| connection.send(&"RANGE - +\r\n".repeat(128)));
+    // Half of the clients never read, and the others stop after a part of their replies.
+    thread::scope(|scope| {
+        for connection in connections.iter_mut().step_by(2) {
+            scope.spawn(|| {
+                let mut replies = connection.0.by_ref().take(8 << 20);
+                assert_eq!(std::io::copy(&mut replies, &mut std::io::sink()).unwrap(), 8 << 20);
+            });
+        }
+    });
+    let added_kib = process.status().unwrap().vmhwm.unwrap() - initial_kib;
+    // The allocator holds freed memory for a while.
+    assert!(added_kib < 2 * BOUND_KIB, "the peak resident memory grew by {added_kib} KiB");
+}
+
+#[test]
+fn commands_that_clients_abandon_during_a_pause_are_not_run() {
+    let pool = Pool::start(3);
+    let mut server = start_server(&create_launcher(), &pool, &["--timeout=10min"]);
+    let mut connections: Vec<_> = (0..100).map(|_| Connection::open(&server)).collect();
+    assert!(connections.iter_mut().all(|connection| connection.run_command("PING") == "+PONG"));
+    let mut remaining = connections.pop().unwrap();
+
+    server.pause();
+    wait_until("the lease expires", || {
+        pool.create_command(&["status"]).expect_json()["live_leases"] == 0
+    });
+    for (index, mut connection) in connections.into_iter().enumerate() {
+        connection.send(&format!("SET abandoned:{index} value\r\n"));
+    }
+    server.resume();
+    wait_until("a write succeeds", || remaining.run_command("SET key value") == "+OK");
+    server.terminate();
+    server.wait_for_exit().unwrap();
+    assert_eq!(pool.run(&["scan", "--count"]), "1\n");
+}
+
+#[test]
+fn excess_clients_are_refused_and_leave_descriptors_for_the_pool() {
+    const DESCRIPTOR_LIMIT: usize = 256;
+    let mut pool = Pool::start(3);
+    let script = format!(r#"ulimit -n {DESCRIPTOR_LIMIT} && exec "$@""#);
+    let mut arguments = vec!["-c", &script, "sh", env!("CARGO_BIN_EXE_farleaf"), "serve"];
+    let memory_option = format!("--memory={}", list_addresses(&pool.nodes).join(","));
+    arguments.extend(["--threads=1", &memory_option]);
+    let arguments: Vec<_> = arguments.into_iter().map(str::to_owned).collect();
+    let launcher = Launcher::new("sh").with_variable("FARLEAF_LOG", "error");
+    let launcher =
+        launcher.with_variable("FARLEAF_TOKEN", "").with_variable("FARLEAF_PASSWORD", "");
+    let server = launcher.start_nodes(1, &arguments, None).unwrap().remove(0);
+
+    let mut connections: Vec<_> =
+        (0..DESCRIPTOR_LIMIT + 50).map(|_| Connection::open(&server)).collect();
+    assert_eq!(connections.last_mut().unwrap().read_line(), "-ERR max number of clients reached");
+    pool.nodes[0].restart().unwrap();
+    pool.wait_for_redundancy();
+    wait_until("a write succeeds", || connections[0].run_command("SET key value") == "+OK");
+}

@@ -1,0 +1,111 @@
+//! The memory that an operation takes, before and after its result is known.
+//!
+//! Reserving 64 KiB for each lookup would leave too few in flight. A read therefore reserves for
+//! values that fit in a leaf, or for the sizes that its connection has recently received. A larger
+//! result is kept only if the budget has room for it.
+
+use farleaf::{Bytes, Condition, Entries, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request, Response};
+
+use crate::scheduler::OperationResult;
+
+/// The state of an operation in the worker.
+pub(crate) const OPERATION_BYTES: usize = 512;
+/// A value is held twice: in a result and its reply, or in a request and its frames.
+const COPY_COUNT: usize = 2;
+/// The reservation of a lookup whose value can have any size.
+pub(crate) const MAX_LOOKUP_BYTES: usize = OPERATION_BYTES + COPY_COUNT * MAX_VALUE_BYTES;
+const INLINE_VALUE_BYTES: usize = 1024;
+const INLINE_ENTRY_BYTES: usize = MAX_KEY_BYTES + INLINE_VALUE_BYTES;
+const MAX_ENTRY_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
+/// The offsets of an entry in a page, or its RESP headers.
+const ENTRY_OVERHEAD_BYTES: usize = 16;
+const MAX_PAGE_BYTES: usize = (1 << 20) + MAX_ENTRY_BYTES;
+/// Few pages have more entries than this, whatever their limit.
+const MAX_RESERVED_ENTRIES: usize = 1 << 15;
+
+/// The sizes of the recent results of one connection.
+pub(crate) struct SizeEstimate {
+    /// A maximum that decays with each result.
+    value_length: usize,
+    /// The mean in the latest page.
+    entry_length: Option<usize>,
+}
+
+impl Default for SizeEstimate {
+    fn default() -> Self {
+        Self { value_length: MAX_VALUE_BYTES, entry_length: None }
+    }
+}
+
+impl SizeEstimate {
+    #[inline]
+    pub(crate) fn get_reservation(&self, request: &Request) -> usize {
+        let byte_count = match request {
+            Request::Get(_) => self.value_length,
+            Request::Write(write) => {
+                let expected_length = match &write.condition {
+                    Condition::Equals(expected) => expected.len(),
+                    _ => 0,
+                };
+                write.value.as_ref().map_or(0, Bytes::len)
+                    + expected_length
+                    + usize::from(write.return_previous) * MAX_VALUE_BYTES
+            }
+            &Request::Scan { limit, .. } => {
+                (limit * self.entry_length.unwrap_or(MAX_ENTRY_BYTES)).min(MAX_PAGE_BYTES)
+                    + limit.min(MAX_RESERVED_ENTRIES) * ENTRY_OVERHEAD_BYTES
+            }
+            _ => 0,
+        };
+        OPERATION_BYTES + COPY_COUNT * byte_count
+    }
+
+    /// Returns the number of entries, at least 1, of a page that is expected to take `byte_count`.
+    pub(crate) fn get_page_limit(&self, byte_count: usize) -> usize {
+        let entry_length = self.entry_length.unwrap_or(INLINE_ENTRY_BYTES);
+        (byte_count / (COPY_COUNT * (entry_length + ENTRY_OVERHEAD_BYTES))).max(1)
+    }
+
+    #[inline]
+    pub(crate) fn record_result(&mut self, result: &OperationResult) {
+        match result {
+            Ok(Response::Value(value)) => {
+                let decayed = (self.value_length - self.value_length / 16).max(INLINE_VALUE_BYTES);
+                self.value_length = decayed.max(value.as_ref().map_or(0, Bytes::len));
+            }
+            Ok(Response::Page { entries, .. }) => {
+                let mean = entries.get_byte_count().div_ceil(entries.len().max(1));
+                self.entry_length = Some(mean.max(INLINE_ENTRY_BYTES));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Returns the memory that `result` and its reply take.
+#[inline]
+pub(crate) fn measure_result(result: &OperationResult) -> usize {
+    match result {
+        Ok(Response::Value(Some(value)) | Response::Written { previous: Some(value), .. }) => {
+            COPY_COUNT * value.len()
+        }
+        Ok(Response::Page { entries, .. }) => {
+            COPY_COUNT * (entries.get_byte_count() + entries.len() * ENTRY_OVERHEAD_BYTES)
+        }
+        _ => 0,
+    }
+}
+
+/// Returns the leading entries, at least one, that take at most `byte_count`.
+#[cold]
+pub(crate) fn truncate_page(entries: &Entries, byte_count: usize) -> Entries {
+    let (mut leading, mut used_bytes) = (Entries::default(), 0);
+    for (key, value) in entries.iter() {
+        used_bytes += COPY_COUNT * (key.len() + value.len() + ENTRY_OVERHEAD_BYTES);
+        if used_bytes > byte_count && !leading.is_empty() {
+            break;
+        }
+        leading.push(key, value);
+    }
+    leading
+}
