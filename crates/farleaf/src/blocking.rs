@@ -1,5 +1,4 @@
-//! The client for code without an executor. Each method blocks the calling thread, and panics
-//! inside an executor of the `futures` crate.
+//! The client for code without an executor. Each method blocks the calling thread.
 //!
 //! ```
 //! # let cluster = farleaf::testing::TestCluster::start();
@@ -15,16 +14,29 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-use futures::executor::block_on;
+use futures_lite::future::block_on;
 
+use crate::client::ExitWatcher;
 use crate::{
     BulkLoadError, Bytes, ConnectError, Entries, Error, IntoKeyRange, Metrics, Mismatch, Options,
     Request, Response,
 };
 
 /// A blocking [`Client`](crate::Client). It is cheap to clone, and threads can share it.
+///
+/// Dropping the last handle blocks until the client has closed.
 #[derive(Clone, Debug)]
-pub struct Client(crate::Client);
+pub struct Client(crate::Client, ExitGuard);
+
+/// Waits for the worker threads if the field before it was the last handle of their client.
+#[derive(Clone, Debug)]
+struct ExitGuard(ExitWatcher);
+
+impl Drop for ExitGuard {
+    fn drop(&mut self) {
+        block_on(self.0.wait_if_dropped());
+    }
+}
 
 /// Defines methods that block on the asynchronous method of the same name.
 macro_rules! define_blocking_methods {
@@ -39,7 +51,7 @@ macro_rules! define_blocking_methods {
 impl Client {
     /// Blocks on [`Client::connect`](crate::Client::connect).
     pub fn connect(options: &Options) -> Result<Self, ConnectError> {
-        block_on(crate::Client::connect(options)).map(Self)
+        block_on(crate::Client::connect(options)).map(Self::from)
     }
 
     define_blocking_methods! {
@@ -65,12 +77,12 @@ impl Client {
 
     /// Returns an iterator over the entries in `range`, in ascending order.
     pub fn scan(&self, range: impl IntoKeyRange) -> Scan {
-        Scan(self.0.scan(range))
+        Scan(self.0.scan(range), self.1.clone())
     }
 
     /// Returns an iterator over the entries whose keys start with `prefix`, in ascending order.
     pub fn scan_prefix(&self, prefix: impl AsRef<[u8]>) -> Scan {
-        Scan(self.0.scan_prefix(prefix))
+        Scan(self.0.scan_prefix(prefix), self.1.clone())
     }
 
     /// Returns the asynchronous client that shares the worker threads of this one.
@@ -81,23 +93,24 @@ impl Client {
 
 impl From<crate::Client> for Client {
     fn from(client: crate::Client) -> Self {
-        Self(client)
+        let guard = ExitGuard(client.watch_exit());
+        Self(client, guard)
     }
 }
 
 /// A blocking [`Scan`](crate::Scan).
 #[must_use = "a scan reads nothing until it is iterated"]
-pub struct Scan(crate::Scan);
+pub struct Scan(crate::Scan, ExitGuard);
 
 impl Scan {
     /// See [`Scan::reverse`](crate::Scan::reverse).
     pub fn reverse(self) -> Self {
-        Self(self.0.reverse())
+        Self(self.0.reverse(), self.1)
     }
 
     /// See [`Scan::limit`](crate::Scan::limit).
     pub fn limit(self, entry_count: usize) -> Self {
-        Self(self.0.limit(entry_count))
+        Self(self.0.limit(entry_count), self.1)
     }
 
     /// Blocks on [`Scan::next_page`](crate::Scan::next_page).

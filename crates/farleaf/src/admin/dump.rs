@@ -2,12 +2,15 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::os::unix::fs::OpenOptionsExt as _;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 
-use futures::executor::block_on;
+use atomic_write_file::AtomicWriteFile;
+use atomic_write_file::unix::OpenOptionsExt as _;
+use futures_lite::future::block_on;
 use serde::Serialize;
 
 use super::AdminError;
@@ -47,7 +50,8 @@ pub enum RestoreProgress {
 ///
 /// The pool may be in use. The dump holds every key that was acknowledged before the call and not
 /// deleted since. The file appears, readable by its owner only, once it is complete and synced. After
-/// a failure, an existing file at `path` is unchanged.
+/// a failure, an existing file at `path` is unchanged. Until then the file has no name, so even a
+/// killed process leaves none behind, on file systems that support `O_TMPFILE`.
 ///
 /// ```
 /// use farleaf::admin;
@@ -69,9 +73,12 @@ pub fn dump(
 ) -> Result<DumpSize, AdminError> {
     let describe_failure = |error: io::Error| describe_file_error(path, error);
     let target_path = resolve_target(path).map_err(describe_failure)?;
-    let directory = target_path.parent().unwrap_or(&target_path);
     let client = blocking::Client::connect(options)?;
-    let file = tempfile::Builder::new().prefix(".farleaf-dump-").tempfile_in(directory);
+    let file = AtomicWriteFile::options()
+        .preserve_mode(false)
+        .preserve_owner(false)
+        .mode(0o600)
+        .open(target_path);
     let file = file.map_err(describe_failure)?;
 
     let mut writer = DumpWriter::new(file.as_file()).map_err(describe_failure)?;
@@ -82,9 +89,7 @@ pub fn dump(
         report_progress(writer.position.into());
     }
     let size = writer.finish().map_err(describe_failure)?.into();
-    file.as_file().sync_all().map_err(describe_failure)?;
-    file.persist(&target_path).map_err(|failure| describe_failure(failure.error))?;
-    File::open(directory).and_then(|directory| directory.sync_all()).map_err(describe_failure)?;
+    file.commit().map_err(describe_failure)?;
     report_progress(size);
     Ok(size)
 }

@@ -9,11 +9,13 @@ mod thread;
 
 use std::cell::Cell;
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 
 use farleaf_tree::{Bytes, Condition, Error, Request, Response, Write};
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::channel::oneshot::{self, Receiver};
+use futures::future::{Shared, try_join_all};
 
 pub use self::load::BulkLoadError;
 pub(crate) use self::load::ChunkLoader;
@@ -29,8 +31,8 @@ const MESSAGES_PER_WORKER: usize = 64;
 /// An operation starts when its future is first polled. Dropping the future is safe, and the
 /// operation may still take effect. Operations that are pending together take effect in any order.
 ///
-/// Dropping the last handle closes the client and blocks until it is closed, which takes a few round
-/// trips. Call [`Client::close`] first to wait without blocking.
+/// Dropping the last handle closes the client in the background, and never blocks. Await
+/// [`Client::close`] before the process exits, or the pool must recover as from a crash.
 ///
 /// ```
 /// # let cluster = farleaf::testing::TestCluster::start();
@@ -51,12 +53,23 @@ struct Workers {
     threads: Vec<WorkerThread>,
     next_index: AtomicUsize,
     max_pending: usize,
+    /// Completes when the last thread drops the sender.
+    exit: Shared<Receiver<()>>,
 }
 
-impl Drop for Workers {
-    fn drop(&mut self) {
-        self.threads.iter().for_each(WorkerThread::begin_close);
-        self.threads.drain(..).for_each(WorkerThread::join);
+/// Observes the worker threads of a client without keeping it open.
+#[derive(Clone, Debug)]
+pub(crate) struct ExitWatcher {
+    workers: Weak<Workers>,
+    exit: Shared<Receiver<()>>,
+}
+
+impl ExitWatcher {
+    /// Waits until the threads have exited, if every handle of the client was dropped.
+    pub(crate) async fn wait_if_dropped(&mut self) {
+        if self.workers.strong_count() == 0 {
+            (&mut self.exit).await.ok();
+        }
     }
 }
 
@@ -73,10 +86,12 @@ impl Client {
     /// does.
     pub async fn connect(options: &Options) -> Result<Self, ConnectError> {
         options.validate()?;
-        let start_thread = |index| WorkerThread::start(options.clone(), index);
+        let (exit_sender, exit) = oneshot::channel();
+        let (exit_sender, exit) = (Arc::new(exit_sender), exit.shared());
+        let start_thread = |index| WorkerThread::start(options.clone(), index, exit_sender.clone());
         let threads = try_join_all((0..options.thread_count).map(start_thread)).await?;
         let max_pending = options.engine.max_pending;
-        Ok(Self(Arc::new(Workers { threads, next_index: AtomicUsize::new(0), max_pending })))
+        Ok(Self(Arc::new(Workers { threads, next_index: AtomicUsize::new(0), max_pending, exit })))
     }
 
     /// Returns the value of `key`.
@@ -162,9 +177,11 @@ impl Client {
     /// operations of every handle fail as not applied.
     pub async fn close(&self) {
         self.0.threads.iter().for_each(WorkerThread::begin_close);
-        for thread in &self.0.threads {
-            thread.wait_for_exit().await;
-        }
+        self.0.exit.clone().await.ok();
+    }
+
+    pub(crate) fn watch_exit(&self) -> ExitWatcher {
+        ExitWatcher { workers: Arc::downgrade(&self.0), exit: self.0.exit.clone() }
     }
 
     async fn write_if(

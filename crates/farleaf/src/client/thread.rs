@@ -7,13 +7,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
-use std::thread::{self, JoinHandle};
-use std::{io, mem};
+use std::{io, mem, thread};
 
 use farleaf_tree::{Bytes, Cause, Completion, Error, KeyRange, Request, Response};
 use futures::FutureExt;
 use futures::channel::oneshot::{self, Receiver, Sender};
-use futures::future::Shared;
 use slab::Slab;
 
 use crate::transport::WorkerWaker;
@@ -108,21 +106,22 @@ impl<T> Future for Reply<T> {
 
 pub(super) struct WorkerThread {
     inbox: InboxGuard,
-    thread: JoinHandle<()>,
-    /// Completes when the thread drops the sender.
-    exit: Shared<Receiver<()>>,
 }
 
 impl WorkerThread {
-    pub(super) async fn start(options: Options, index: usize) -> Result<Self, ConnectError> {
+    /// The thread drops `exit_sender` when it exits.
+    pub(super) async fn start(
+        options: Options,
+        index: usize,
+        exit_sender: Arc<Sender<()>>,
+    ) -> Result<Self, ConnectError> {
         let (inbox_sender, inbox_receiver) = oneshot::channel();
-        let (exit_sender, exit) = oneshot::channel();
-        let thread = thread::Builder::new().name(format!("farleaf-{index}")).spawn(move || {
+        thread::Builder::new().name(format!("farleaf-{index}")).spawn(move || {
             run_thread(&options, inbox_sender);
             drop(exit_sender);
         })?;
         let inbox = inbox_receiver.await.map_err(|_| io::Error::other("the thread panicked"))??;
-        Ok(Self { inbox, thread, exit: exit.shared() })
+        Ok(Self { inbox })
     }
 
     pub(super) fn submit_request(&self, request: Request) -> Reply<Outcome> {
@@ -157,17 +156,6 @@ impl WorkerThread {
     /// Refuses new requests. The thread exits once the earlier ones have finished.
     pub(super) fn begin_close(&self) {
         self.inbox.0.close();
-    }
-
-    pub(super) async fn wait_for_exit(&self) {
-        self.exit.clone().await.ok();
-    }
-
-    pub(super) fn join(self) {
-        // An executor can drop a task, and the client in it, on the thread that wakes the task.
-        if self.thread.thread().id() != thread::current().id() {
-            self.thread.join().ok();
-        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Dump, restore and membership.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
@@ -148,4 +149,31 @@ fn add_and_drain_lose_no_write() {
     assert_eq!((status.memory_servers.len(), status.degraded_shards), (3, 0));
     assert!(status.memory_servers.iter().any(|member| member.address == new_address));
     assert_pool_is_clean(&cluster, entry_count + inserted_count as usize);
+}
+
+#[test]
+fn an_unfinished_dump_has_no_file_that_a_signal_could_leave() {
+    let cluster = start_cluster(64);
+    load_entries(&connect_client(&cluster.get_options()));
+    let (directory, mut file_counts) = (tempfile::tempdir().unwrap(), Vec::new());
+    let path = directory.path().join("index.dump");
+    let count_files = |_| file_counts.push(fs::read_dir(&directory).unwrap().count());
+    admin::dump(&cluster.get_options(), &path, count_files).unwrap();
+    assert_eq!(file_counts.pop(), Some(1));
+    assert_eq!(file_counts.iter().max(), Some(&0));
+    assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn blocking_functions_work_inside_an_executor() {
+    let (cluster, directory) = (TestCluster::start(), tempfile::tempdir().unwrap());
+    let (options, path) = (cluster.get_options(), directory.path().join("index.dump"));
+    futures::executor::block_on(async {
+        let client = connect_client(&options);
+        client.put("key", "value").unwrap();
+        admin::dump(&options, &path, |_| {}).unwrap();
+        client.delete("key").unwrap();
+        admin::restore(&options, &path, |_| {}).unwrap();
+        assert_eq!(collect_entries(client.scan(..)), [(b"key".to_vec(), b"value".to_vec())]);
+    });
 }

@@ -207,6 +207,34 @@ fn close_finishes_the_operations_of_dropped_futures() {
 }
 
 #[test]
+fn dropping_the_last_async_handle_does_not_wait_for_the_pool() {
+    let mut cluster = TestCluster::start();
+    let options = cluster.get_options().with_timeout(LONG_TIMEOUT);
+    let client = block_on(farleaf::Client::connect(&options)).unwrap();
+    (0..3).for_each(|index| cluster.stop_server(index));
+    assert_eq!(client.put("key", "value").now_or_never(), None);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        drop(client);
+        sender.send(())
+    });
+    assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(()));
+}
+
+#[test]
+fn dropping_the_last_blocking_handle_waits_until_the_client_has_closed() {
+    let cluster = TestCluster::start();
+    let client = connect_client(&cluster.get_options().with_threads(2));
+    for index in 0..1000_u32 {
+        client.as_async().put(index.to_be_bytes(), "").now_or_never();
+    }
+    let scan = client.scan(..);
+    drop(client);
+    drop(scan);
+    assert_pool_is_clean(&cluster, 1000);
+}
+
+#[test]
 fn futures_move_between_threads() {
     let cluster = TestCluster::start();
     let options = cluster.get_options();
