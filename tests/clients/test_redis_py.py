@@ -71,7 +71,7 @@ def test_a_stalled_write_is_answered_before_the_client_resends_it() -> None:
         client.set("other", "value")
         client_id = client.client_id()
         with cluster.pause_memory_servers():
-            with pytest.raises(redis.ResponseError, match="not applied|UNKNOWN"):
+            with pytest.raises(redis.ResponseError, match=r"not applied|UNKNOWN"):
                 client.set("key", "value", nx=True)
             # A resend would have opened another connection.
             assert client.client_id() == client_id

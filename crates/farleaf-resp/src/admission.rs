@@ -46,8 +46,9 @@ pub(crate) struct Admission {
     budget_bytes: usize,
     usage: Usage,
     pub(crate) running_count: usize,
-    /// The indexes of waiting connections, oldest first. Some may have stopped waiting.
-    queue: VecDeque<usize>,
+    /// For each waiting connection, the start of its backlog and its index. Some may have stopped
+    /// waiting. The order is that of their pushes, or that of the starts while the newest is first.
+    queue: VecDeque<(Instant, usize)>,
     newest_first_until: Instant,
     pause_recovery_until: Instant,
 }
@@ -129,29 +130,31 @@ impl Admission {
         self.has_waiters() && self.running_count == 0 && self.is_exhausted()
     }
 
-    /// Queues the connection at `index`. It `is_backlogged` if its commands have waited before.
-    pub(crate) fn push_waiter(&mut self, index: usize, is_backlogged: bool, now: Instant) {
-        if is_backlogged && now < self.newest_first_until {
-            self.queue.push_front(index);
-        } else {
-            self.queue.push_back(index);
+    /// Queues the connection at `index`, whose backlog of commands began at `started_at`.
+    pub(crate) fn push_waiter(&mut self, index: usize, started_at: Instant, now: Instant) {
+        let mut position = self.queue.len();
+        if now < self.newest_first_until {
+            position = self.queue.partition_point(|&(other, _)| other <= started_at);
         }
+        self.queue.insert(position, (started_at, index));
     }
 
     /// Returns the next connection to serve, if there is capacity.
     ///
     /// While clients give up and resend, the oldest request would be abandoned before its reply, and
-    /// the resent ones would sustain the overload for ever. The newest one can still succeed.
+    /// the resent ones would sustain the overload forever. So would equal shares of long pipelines.
+    /// The newest one can still succeed.
     pub(crate) fn pop_waiter(&mut self, now: Instant) -> Option<usize> {
-        match (self.is_exhausted(), now < self.newest_first_until) {
+        let waiter = match (self.is_exhausted(), now < self.newest_first_until) {
             (true, _) => None,
             (false, true) => self.queue.pop_back(),
             (false, false) => self.queue.pop_front(),
-        }
+        };
+        waiter.map(|(_, index)| index)
     }
 
     pub(crate) fn retain_waiters(&mut self, mut is_waiting: impl FnMut(usize) -> bool) {
-        self.queue.retain(|&index| is_waiting(index));
+        self.queue.retain(|&(_, index)| is_waiting(index));
     }
 
     /// Returns whether to refuse the commands of a client that has closed its side of the connection.
@@ -162,10 +165,34 @@ impl Admission {
     }
 
     pub(crate) fn record_abandonment(&mut self, now: Instant) {
+        if now >= self.newest_first_until {
+            self.queue.make_contiguous().sort_unstable();
+        }
         self.newest_first_until = now + NEWEST_FIRST_DURATION;
     }
 
     pub(crate) fn record_pause(&mut self, now: Instant) {
         self.pause_recovery_until = now + PAUSE_RECOVERY_DURATION;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waiters_take_turns_until_a_client_gives_up_and_then_the_newest_backlog_runs_to_its_end() {
+        let start = Instant::now();
+        let get_time = |index| start + Duration::from_millis(index as u64);
+        let (mut admission, now) = (Admission::new(1 << 20, start), get_time(10));
+        [1, 2, 0].into_iter().for_each(|index| admission.push_waiter(index, get_time(index), now));
+        let run_turn = |admission: &mut Admission| {
+            let index = admission.pop_waiter(now).unwrap();
+            admission.push_waiter(index, get_time(index), now);
+            index
+        };
+        assert_eq!([0; 4].map(|_| run_turn(&mut admission)), [1, 2, 0, 1]);
+        admission.record_abandonment(now);
+        assert_eq!([0; 3].map(|_| run_turn(&mut admission)), [2, 2, 2]);
     }
 }

@@ -31,6 +31,8 @@ struct Entry {
     /// The share of this connection in the usage of the thread.
     usage: Usage,
     is_queued: bool,
+    /// The latest turn that began with no backlog of commands.
+    backlog_started_at: Instant,
     /// Since when it is in the admission queue.
     waiting_since: Option<Instant>,
 }
@@ -143,6 +145,7 @@ impl EventLoop {
             running_count: 0,
             usage: Usage::default(),
             is_queued: false,
+            backlog_started_at: now,
             waiting_since: None,
         });
         self.counters.accepted_count += 1;
@@ -206,6 +209,9 @@ impl EventLoop {
         let Some(connection) = &mut entry.connection else { return };
         entry.is_queued &= is_dequeued;
         let was_backlogged = connection.is_backlogged();
+        if !was_backlogged {
+            entry.backlog_started_at = now;
+        }
         if connection.socket.has_hangup()
             && !connection.pipeline.has_expired_input()
             && self.admission.refuses_closed_client(entry.running_count, now)
@@ -239,12 +245,12 @@ impl EventLoop {
             Ok(Progress::Waiting) => {}
             Ok(Progress::NotAdmitted) => {
                 entry.waiting_since = waiting_since.or_else(|| {
-                    self.admission.push_waiter(index, was_backlogged, now);
+                    self.admission.push_waiter(index, entry.backlog_started_at, now);
                     Some(now)
                 });
             }
             Ok(Progress::Finished) | Err(_) => {
-                if was_backlogged && self.admission.has_waiters() {
+                if was_backlogged || entry.running_count > 0 {
                     self.admission.record_abandonment(now);
                 }
                 self.close_connection(index);

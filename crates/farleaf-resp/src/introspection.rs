@@ -108,9 +108,12 @@ pub(crate) fn write_config(
         return Err(Refusal::WrongArity("config|get"));
     }
     let max_connections = shared.get_max_connections().to_string();
+    // redis_exporter asks for `*`, and reports 0 keys for each database that `INFO` has no count of.
+    // It takes a missing setting or 0 as 16 databases.
+    let database_count = if arguments.get(2) == b"*" { "-1" } else { "1" };
     let mut settings = vec![
         ("appendonly", "no"),
-        ("databases", "1"),
+        ("databases", database_count),
         ("maxclients", &max_connections),
         ("maxmemory-policy", "noeviction"),
         ("save", ""),
