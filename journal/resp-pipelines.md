@@ -89,7 +89,7 @@ against 390,000 and 383,000 for the released version.
 A connection could hold 4,096 results of 64 KiB. The size of a value is unknown until it arrives, so an estimate from recent
 results is no bound, and running a dropped lookup again would have to keep its successors waiting. An unfinished lookup now counts
 as the largest value against the 64 MiB of pending values, and a finished one as its own size. The price is 1,024 running lookups
-per connection, so the driver opens four connections for them.
+per connection, so the driver opens four connections for them. [One budget per thread](resp-overload.md) later replaced this rule.
 
 ## Latency on one machine
 
