@@ -64,4 +64,4 @@ A client that stops exactly between two commands of a pipeline until the first o
 ## Key counts
 
 redis_exporter 1.45 reports 0 keys for every database below the `databases` setting that `INFO` omits, and takes a missing setting or 0 as 16. Counting
-needs a scan. `CONFIG GET *` therefore says -1, and the exporter reports no count.
+needs a scan. A setting of -1 made the exporter panic, so `INFO` gives the count as `NaN`.

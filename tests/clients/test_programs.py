@@ -57,7 +57,7 @@ def test_redis_exporter(cluster: Cluster) -> None:
         process.terminate()
     assert "\nredis_up 1\n" in page
     assert "\nredis_memory_used_bytes " in page
-    assert "redis_db_keys" not in page
+    assert re.findall(r"\nredis_db_keys{.*", page) == ['\nredis_db_keys{db="db0"} NaN']
 
 
 def test_redis_benchmark(cluster: Cluster) -> None:

@@ -12,8 +12,8 @@ use crate::server::Shared;
 /// The Redis version that clients are told, from which they infer the protocol features.
 pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
 
-/// Writes every section, whichever were requested. It has each field that `redis-cli --stat` prints,
-/// except the number of keys, which only a scan can tell.
+/// Writes every section, whichever were requested. It has each field that `redis-cli --stat` prints.
+/// Only a scan can count the keys, and redis_exporter takes a missing count as 0, so it is `NaN`.
 pub(crate) fn write_info(shared: &Shared, encoder: &mut Encoder<'_>) {
     let snapshots = shared.copy_snapshots();
     let sum_threads =
@@ -27,7 +27,8 @@ pub(crate) fn write_info(shared: &Shared, encoder: &mut Encoder<'_>) {
          # Persistence\nloading:0\nrdb_bgsave_in_progress:0\naof_rewrite_in_progress:0\n\n\
          # Stats\ntotal_connections_received:{}\ntotal_commands_processed:{}\n\n\
          # Replication\nrole:master\n\n\
-         # Cluster\ncluster_enabled:0\n",
+         # Cluster\ncluster_enabled:0\n\n\
+         # Keyspace\ndb0:keys=NaN,expires=0,avg_ttl=0\n",
         env!("CARGO_PKG_VERSION"),
         shared.started_at.elapsed().as_secs(),
         sum_threads(|snapshot| snapshot.connection_count as u64),
@@ -108,12 +109,9 @@ pub(crate) fn write_config(
         return Err(Refusal::WrongArity("config|get"));
     }
     let max_connections = shared.get_max_connections().to_string();
-    // redis_exporter asks for `*`, and reports 0 keys for each database that `INFO` has no count of.
-    // It takes a missing setting or 0 as 16 databases.
-    let database_count = if arguments.get(2) == b"*" { "-1" } else { "1" };
     let mut settings = vec![
         ("appendonly", "no"),
-        ("databases", database_count),
+        ("databases", "1"),
         ("maxclients", &max_connections),
         ("maxmemory-policy", "noeviction"),
         ("save", ""),
