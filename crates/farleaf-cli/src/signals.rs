@@ -26,6 +26,11 @@ impl StopSignals {
         Signals::new([SIGINT, SIGTERM]).map(Self)
     }
 
+    /// Returns whether a signal has arrived since the last call.
+    pub(crate) fn poll_signal(&mut self) -> bool {
+        self.0.pending().next().inspect(|signal| tracing::info!(signal, "stopping")).is_some()
+    }
+
     pub(crate) fn wait_for_signal(&mut self) {
         let signal = self.0.forever().next();
         tracing::info!(signal, "stopping");

@@ -35,6 +35,7 @@ pub struct Traffic {
 pub struct Fabric {
     shared: Rc<LinkShared>,
     random: RefCell<fastrand::Rng>,
+    process_id: Cell<Option<u64>>,
     new_links: RefCell<Vec<Rc<Link>>>,
     /// By address.
     windows: RefCell<BTreeMap<String, Rc<CongestionWindow>>>,
@@ -50,6 +51,7 @@ impl Fabric {
         Rc::new(Self {
             shared: Rc::new(LinkShared::new(Rc::new(Clock::default()))),
             random: RefCell::new(fastrand::Rng::with_seed(seed)),
+            process_id: Cell::new(None),
             new_links: RefCell::default(),
             windows: RefCell::default(),
             first_lookup_ends: RefCell::default(),
@@ -84,6 +86,16 @@ impl Fabric {
     /// Returns 64 random bits.
     pub fn generate_random(&self) -> u64 {
         self.random.borrow_mut().u64(..)
+    }
+
+    /// Returns the random id that the fabrics of one process share, unless this is the only one.
+    pub fn get_process_id(&self) -> Option<u64> {
+        self.process_id.get()
+    }
+
+    /// For the driver: sets the id of the process.
+    pub fn set_process_id(&self, process_id: u64) {
+        self.process_id.set(Some(process_id));
     }
 
     /// Returns a random index below `length`, which must not be 0.

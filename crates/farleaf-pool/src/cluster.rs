@@ -18,6 +18,7 @@ mod error;
 mod eviction;
 mod format;
 mod heartbeat;
+mod identity;
 mod installation;
 mod joiner;
 mod lease;

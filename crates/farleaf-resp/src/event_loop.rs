@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, iter};
 
-use farleaf::{Cause, Completion, EngineState, Worker};
+use farleaf::{Cause, Completion, EngineState, JoinError, Worker};
 use farleaf_socket::{Inbox, Socket};
 use mio::Token;
 use slab::Slab;
@@ -362,6 +362,10 @@ impl EventLoop {
             counters: self.counters.clone(),
             worker: self.worker.get_metrics(),
             is_ready: matches!(self.worker.get_state(), EngineState::Ready { .. }),
+            is_pool_lost: matches!(
+                self.worker.get_state(),
+                EngineState::Joining { last_error: Some(JoinError::PoolLost) }
+            ),
             connection_count: self.entries.len(),
             buffered_bytes: self.admission.get_used_bytes(),
         };

@@ -74,6 +74,7 @@ pub(crate) struct Snapshot {
     pub(crate) counters: Counters,
     pub(crate) worker: Metrics,
     pub(crate) is_ready: bool,
+    pub(crate) is_pool_lost: bool,
     pub(crate) connection_count: usize,
     pub(crate) buffered_bytes: usize,
 }

@@ -114,6 +114,7 @@ impl Shared {
 /// A running RESP server. Dropping it is the same as [`Server::shutdown`].
 pub struct Server {
     address: SocketAddr,
+    shared: Arc<Shared>,
     http_server: Option<HttpServer>,
     acceptor: Option<Acceptor>,
     threads: Vec<JoinHandle<()>>,
@@ -143,7 +144,13 @@ impl Server {
         });
 
         let address = listener.local_addr()?;
-        let mut server = Self { address, http_server: None, acceptor: None, threads: Vec::new() };
+        let mut server = Self {
+            address,
+            shared: shared.clone(),
+            http_server: None,
+            acceptor: None,
+            threads: Vec::new(),
+        };
         let (sender, receiver) = mpsc::channel();
         for index in 0..thread_count {
             let (shared, sender) = (shared.clone(), sender.clone());
@@ -175,6 +182,12 @@ impl Server {
     /// Returns the address of the HTTP endpoints, if they are enabled.
     pub fn get_metrics_address(&self) -> Option<SocketAddr> {
         self.http_server.as_ref().map(HttpServer::get_address)
+    }
+
+    /// Returns whether all memory servers have restarted without their data. Only a new server can
+    /// use a new pool at their addresses.
+    pub fn is_pool_lost(&self) -> bool {
+        self.shared.lock_snapshots().iter().any(|snapshot| snapshot.is_pool_lost)
     }
 
     /// Stops listening, finishes and answers the commands that have started, closes the

@@ -215,7 +215,13 @@ impl Engine {
             Phase::Closed => return Poll::Pending,
             Phase::Joining(_) if is_finished => self.phase = Phase::Closed,
             Phase::Joining(join) => {
-                let lease = ready!(join.poll_unpin(context));
+                let lease = join.poll_unpin(context);
+                if self.joiner.get_last_error() == Some(JoinError::PoolLost) {
+                    while let Some((_, group)) = self.waiting.pop_group(|_| true) {
+                        group.iter().for_each(|&id| self.worker.pending.fail(id, Cause::PoolLost));
+                    }
+                }
+                let lease = ready!(lease);
                 self.phase = Phase::Running(self.start_session(lease));
             }
             Phase::Running(session) => {

@@ -204,6 +204,9 @@ pub enum Error {
     /// No node is free. Deleting keys frees nodes.
     #[error("not applied: the pool is full")]
     PoolFull,
+    /// All memory servers have restarted without their data. A new client can use a new pool.
+    #[error("not applied: {}", Cause::PoolLost)]
+    PoolLost,
     /// The operation is safe to repeat.
     #[error("not applied: {0}")]
     NotApplied(Cause),
@@ -237,6 +240,8 @@ pub enum Cause {
     HolderFailed,
     #[error("the pool is full")]
     PoolFull,
+    #[error("the pool no longer exists, since all of its memory servers have lost their data")]
+    PoolLost,
     #[error("the client is closed")]
     Closed,
 }

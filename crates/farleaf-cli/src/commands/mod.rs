@@ -74,7 +74,7 @@ impl Command {
             Self::Put(arguments) => arguments.run()?,
             Self::Delete(arguments) => arguments.run()?,
             Self::Scan(arguments) => arguments.run()?,
-            Self::Status(arguments) => arguments.run()?,
+            Self::Status(arguments) => return arguments.run(),
             Self::Check(arguments) => return arguments.run(),
             Self::Dump(arguments) => arguments.run()?,
             Self::Restore(arguments) => arguments.run()?,

@@ -3,9 +3,11 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::thread;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
+use farleaf::JoinError;
 use farleaf_resp::{PASSWORD_VARIABLE, Server, ServerOptions};
 
 use crate::arguments::{parse_address, parse_size};
@@ -17,6 +19,7 @@ use crate::signals::StopSignals;
 const MAX_DEFAULT_THREADS: usize = 8;
 const TIMEOUT_HELP: &str = "The time after which a command fails. A write in flight gets a fifth more. \
                             Keep the sum below the timeout of the clients";
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Args)]
 #[command(mut_arg("timeout", |argument| argument.default_value("1500ms").help(TIMEOUT_HELP)))]
@@ -61,7 +64,10 @@ impl Arguments {
             ..defaults
         })?;
         announce_addresses(server.get_address(), server.get_metrics_address());
-        signals.wait_for_signal();
+        while !signals.poll_signal() {
+            ensure!(!server.is_pool_lost(), JoinError::PoolLost);
+            thread::sleep(STOP_POLL_INTERVAL);
+        }
         server.shutdown();
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display};
 use std::io::{self, IsTerminal};
+use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
@@ -29,11 +30,12 @@ pub(crate) struct Arguments {
 }
 
 impl Arguments {
-    pub(crate) fn run(self) -> Result<()> {
+    pub(crate) fn run(self) -> Result<ExitCode> {
         let options = self.pool.create_options()?;
         let Some(interval) = self.watch else {
             let status = admin::get_status(&options)?;
-            return self.output.print_report(&status, StatusText(&status));
+            let has_all_data = status.lost_shards == 0 && !status.is_stopped;
+            return self.output.print_verdict(&status, StatusText(&status), has_all_data);
         };
         let separator = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
         loop {
@@ -53,6 +55,13 @@ struct StatusText<'a>(&'a Status);
 impl Display for StatusText<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let status = self.0;
+        if status.is_stopped {
+            writeln!(
+                formatter,
+                "service      STOPPED: restart the missing memory servers, and then run `farleaf \
+                 recover` if this remains"
+            )?;
+        }
         writeln!(formatter, "redundancy   {}", describe_redundancy(status))?;
         writeln!(
             formatter,
@@ -93,6 +102,12 @@ impl Display for StatusText<'_> {
 
 fn describe_redundancy(status: &Status) -> String {
     let Status { shards, degraded_shards, copying_shards, copied_shards, .. } = status;
+    if status.lost_shards > 0 {
+        return format!(
+            "LOST: {} of {shards} shards have no copy, and {degraded_shards} have fewer than two",
+            status.lost_shards
+        );
+    }
     if *degraded_shards == 0 {
         return format!("all {shards} shards have two copies");
     }

@@ -4,6 +4,7 @@ mod bench;
 mod chaos;
 mod data;
 mod launchers;
+mod losses;
 mod maintenance;
 mod overload;
 mod refusals;

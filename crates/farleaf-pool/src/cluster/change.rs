@@ -165,9 +165,6 @@ impl Configuration {
     /// Promotes the backups of a lost member, and cancels every move and drain.
     fn evict_member(&mut self, address: &str) -> Result<(), ChangeError> {
         let member = self.find_address(address).expect("only a member is suspected");
-        if self.members.len() < MIN_MEMBERS {
-            return Err(ChangeError::TooFewMembers { member_count: self.members.len() - 1 });
-        }
         self.transfers.retain(|transfer| {
             transfer.purpose == Purpose::Replicate
                 && self.shards[transfer.shard].get_role(member).is_none()

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::layout::Geometry;
 
-/// With fewer members, the loss of one leaves no majority to evict it.
+/// With fewer members, the loss of one leaves no majority to evict it while it does not answer.
 pub(super) const MIN_MEMBERS: usize = 3;
 pub(super) const MAX_MEMBERS: usize = 128;
 pub(super) const MAX_SHARDS: usize = 12_288;

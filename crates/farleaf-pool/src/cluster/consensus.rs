@@ -2,6 +2,9 @@
 //!
 //! The caller's lease is open on all members but at most one, which is the one that it evicts. So
 //! every member that stays has reached an epoch before a later one is proposed.
+//!
+//! If the open members are no majority, all of them form the quorum. The caller must then know that
+//! the others choose nothing: they have restarted, or the operator has given them up.
 
 use std::rc::Rc;
 
@@ -86,7 +89,8 @@ impl PartialLease {
         change: Option<&Change>,
         words: Vec<u64>,
     ) -> Result<Option<Change>, JoinError> {
-        let (epoch, quorum_size) = (self.configuration.epoch, self.configuration.get_quorum_size());
+        let epoch = self.configuration.epoch;
+        let quorum_size = self.configuration.get_quorum_size().min(self.list_links().count());
         let Some((ballot, promises)) = self.collect_promises(words).await? else { return Ok(None) };
         if promises.len() < quorum_size {
             return Ok(None);

@@ -10,6 +10,9 @@ use farleaf_fabric::{Epoch, Fabric, Incarnation, LeaseId, Link};
 use super::error::JoinError;
 
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// The bits of a lease id that come from the id of its process. The high bits order the turns of
+/// recoverers and the low bits choose members, so both stay random.
+const PROCESS_TAG_MASK: u64 = 0xf_ffff << 20;
 
 /// Posts `call` at once, and returns its answer.
 pub(super) fn send_call(
@@ -70,8 +73,15 @@ pub(super) fn release_lease(link: &Rc<Link>, lease: LeaseId) -> impl Future + us
 }
 
 pub(super) fn generate_lease_id(fabric: &Fabric) -> LeaseId {
+    let random_bits = fabric.generate_random() >> 1;
+    let tag = fabric.get_process_id().unwrap_or(random_bits) & PROCESS_TAG_MASK;
     // Allocation tables give the owners 0 and 1 a meaning of their own.
-    LeaseId((fabric.generate_random() >> 1).max(2))
+    LeaseId((random_bits & !PROCESS_TAG_MASK | tag).max(2))
+}
+
+/// Returns a number that is equal for the leases of one process, and rarely for those of two.
+pub(super) fn get_process_tag(lease: LeaseId) -> u64 {
+    lease.0 & PROCESS_TAG_MASK
 }
 
 /// Sleeps for a random time below `limit`.

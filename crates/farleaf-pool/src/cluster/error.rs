@@ -30,6 +30,16 @@ pub enum JoinError {
     DamagedConfiguration { address: String, epoch: Epoch },
     #[error("memory server {address} belongs to another pool")]
     OtherPool { address: String },
+    #[error(
+        "memory servers {first_address} and {second_address} belong to different pools: list the \
+         servers of one pool only"
+    )]
+    ConflictingPools { first_address: String, second_address: String },
+    #[error(
+        "the pool no longer exists, since all of its memory servers have restarted without their \
+         data: connect again after `farleaf init`"
+    )]
+    PoolLost,
     #[error("memory server {address} has restarted and lost its data")]
     Restarted { address: String },
     #[error("memory server {address} has no scratch slot for another lease")]
@@ -41,9 +51,17 @@ pub enum JoinError {
 }
 
 impl JoinError {
-    /// Returns whether the cause is a wrong token, a mismatched version or an empty address list.
+    /// Returns whether the cause is a wrong token, a mismatched version, an invalid address list or
+    /// a pool that no longer exists.
     pub fn is_permanent(&self) -> bool {
-        matches!(self, Self::NoAddress | Self::Incompatible { .. } | Self::FormatVersion { .. })
+        matches!(
+            self,
+            Self::NoAddress
+                | Self::Incompatible { .. }
+                | Self::FormatVersion { .. }
+                | Self::ConflictingPools { .. }
+                | Self::PoolLost
+        )
     }
 
     pub(super) fn from_link_error(link: &Link, error: LinkError) -> Self {
@@ -125,6 +143,8 @@ pub enum ChangeError {
     NoRoom { address: String },
     #[error("memory server {address} holds the only complete copy of a shard")]
     OnlyCopy { address: String },
+    #[error("memory server {address} is one of two members, and has not restarted")]
+    NoMajority { address: String },
 }
 
 /// Why a pool was not formatted.

@@ -2,6 +2,7 @@
 //!
 //! The reports about a suspect are collected on the first other member, the *witness*.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
@@ -10,13 +11,13 @@ use farleaf_fabric::SeededBug;
 use futures::future::{Either, select};
 
 use super::change::Change;
-use super::configuration::Purpose;
-use super::contact::sleep_randomly;
+use super::configuration::{MIN_MEMBERS, Purpose};
+use super::contact::{get_process_tag, sleep_randomly};
 use super::error::{ChangeError, JoinError};
 use super::heartbeat::get_silence_timeout;
 use super::joiner::Joiner;
 use super::lease::{OpenLink, PartialLease};
-use super::report::{Report, read_reports};
+use super::report::{Report, Reporter, read_reports};
 
 /// While a vote is recent, the first voter counts and the others probe the epoch this often.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -24,17 +25,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RANK_DELAY: Duration = Duration::from_millis(20);
 const RANK_ROUND_TRIPS: u32 = 12;
 const MAX_COUNT_INTERVAL: Duration = Duration::from_secs(2);
+/// The vote of one process, in fixed point.
+const WHOLE_VOTE: u64 = 1 << 32;
 
 /// The state of the vote on one suspect.
 struct Tally {
-    /// Whether enough of the live leases report the suspect.
+    /// Whether enough of the live processes report the suspect.
     has_quorum: bool,
     /// The number of reporters in lower slots than this lease.
     rank: u32,
 }
 
 impl PartialLease {
-    /// Reports `suspect`, the only missing member, and evicts it when most live leases agree. It then
+    /// Reports `suspect`, the only missing member, and evicts it when most live processes agree. It then
     /// fails, since the lease has ended.
     ///
     /// If `cancellation` completes first, it withdraws the report. A ballot is never cancelled, because
@@ -49,6 +52,10 @@ impl PartialLease {
         self.fabric.count_event("suspect_reported");
         tracing::debug!(evidence = %get_error(), "reporting a member");
         joiner.set_last_error(get_error());
+        if self.members.len() == 1 {
+            let timeout = get_silence_timeout(&self.fabric);
+            return self.fabric.run_with_timeout(timeout, cancellation).await.ok_or_else(get_error);
+        }
         self.create_report(suspect).post(self.id, self.get_witness(suspect));
         let recent_until = self.fabric.get_time() + get_silence_timeout(&self.fabric);
         let (mut cancellation, mut previous) = (pin!(cancellation), None::<Tally>);
@@ -70,9 +77,17 @@ impl PartialLease {
             };
             let mut error = get_error();
             // Another incarnation at the address is proof of the loss.
-            tally.has_quorum |= matches!(error, JoinError::Restarted { .. });
+            let has_restarted = matches!(error, JoinError::Restarted { .. });
+            tally.has_quorum |= has_restarted;
             let is_turn = tally.rank == 0 || previous.is_some_and(|it| it.has_quorum);
-            if tally.has_quorum && is_turn {
+            // Of two members, one that does not answer may be evicting the other.
+            let may_propose = self.members.len() >= MIN_MEMBERS
+                || has_restarted
+                || self.fabric.has_bug(SeededBug("evict-without-majority"));
+            if !may_propose {
+                let address = self.configuration.members[suspect].address.clone();
+                error = JoinError::CannotEvict(ChangeError::NoMajority { address });
+            } else if tally.has_quorum && is_turn {
                 match self.prepare_eviction(suspect).await {
                     Ok(change) => self.install_next(joiner, Some(&change)).await?,
                     Err(refusal @ JoinError::CannotEvict(_)) => {
@@ -122,19 +137,31 @@ impl PartialLease {
         self.members[usize::from(suspect == 0)].as_ref().expect("only the suspect is missing")
     }
 
-    /// A quorum is more than half of the voters, and more than three quarters if `is_strict`.
+    /// A quorum is more than half of the votes, and more than three quarters if `is_strict`. The
+    /// leases of a process share its routes, so they share one vote.
     async fn count_reports(&self, suspect: usize, is_strict: bool) -> Result<Tally, JoinError> {
         let OpenLink { link, slot } = self.get_witness(suspect);
         let mut voters = read_reports(link).await?;
         voters.retain(|voter| !voter.has_posted(Report::Abstention));
-        let voter_count = voters.len();
-        voters.retain(|voter| voter.has_posted(self.create_report(suspect)));
+        let is_reporter = |voter: &&Reporter| voter.has_posted(self.create_report(suspect));
+        // By process: the number of its reporters and of its leases.
+        let mut processes = BTreeMap::<u64, (u64, u64)>::new();
+        for voter in &voters {
+            let process = match self.fabric.has_bug(SeededBug("vote-per-lease")) {
+                true => voter.lease.id.0,
+                false => get_process_tag(voter.lease.id),
+            };
+            let (reporter_count, lease_count) = processes.entry(process).or_default();
+            *reporter_count += u64::from(is_reporter(&voter));
+            *lease_count += 1;
+        }
+        let get_vote = |(reporter_count, lease_count)| WHOLE_VOTE * reporter_count / lease_count;
+        let all_votes = WHOLE_VOTE * processes.len() as u64;
+        let votes: u64 = processes.into_values().map(get_vote).sum();
         Ok(Tally {
-            has_quorum: match is_strict {
-                true => 4 * voters.len() > 3 * voter_count,
-                false => 2 * voters.len() > voter_count,
-            },
-            rank: voters.iter().filter(|voter| voter.lease.slot < *slot).count() as u32,
+            has_quorum: if is_strict { 4 * votes > 3 * all_votes } else { 2 * votes > all_votes },
+            rank: voters.iter().filter(is_reporter).filter(|it| it.lease.slot < *slot).count()
+                as u32,
         })
     }
 

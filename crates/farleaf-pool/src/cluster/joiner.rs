@@ -2,17 +2,21 @@
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Epoch, Fabric, LeaseId, Link, Timestamp};
 use futures::StreamExt;
+use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 
 use super::attempt::{Attempt, Mode};
 use super::configuration::Configuration;
 use super::contact::{Contact, generate_lease_id, limit_request, release_lease, sleep_randomly};
 use super::error::{JoinError, SessionEnd};
+use super::heartbeat::monitor_link;
+use super::identity::{confirm_pool, is_pool_lost};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::RecordSlot;
 
@@ -121,6 +125,9 @@ impl Joiner {
     }
 
     pub(super) fn set_last_error(&self, error: JoinError) {
+        if error == JoinError::PoolLost && self.get_last_error() != Some(JoinError::PoolLost) {
+            tracing::error!("{error}");
+        }
         self.last_error.replace(Some(error));
     }
 
@@ -184,13 +191,15 @@ impl Joiner {
         // The random order spreads the reads of all workers over the members.
         contacts.sort_by_cached_key(|c| (Reverse(c.info.epoch), self.fabric.generate_random()));
         let mut error = JoinError::NotFormatted { address: contacts[0].get_address() };
+        let is_lost = known.as_ref().is_some_and(|it| is_pool_lost(it, &contacts));
         let mut contacts: Vec<_> = contacts.into_iter().map(|contact| (contact, None)).collect();
         while contacts.first().is_some_and(|(contact, _)| contact.info.epoch > known_epoch) {
             let lease_id = generate_lease_id(&self.fabric);
-            let (contact, open_link) = &mut contacts[0];
-            match self.read_configuration(contact, lease_id).await {
+            let link = contacts[0].0.link.clone();
+            let servers: Vec<_> = contacts.iter().map(|(contact, _)| contact).collect();
+            match self.read_configuration(&servers, lease_id).await {
                 Ok((configuration, slot)) => {
-                    *open_link = Some(OpenLink { link: contact.link.clone(), slot });
+                    contacts[0].1 = Some(OpenLink { link, slot });
                     self.configuration.replace(Some(configuration.clone()));
                     return Ok(Discovery { lease_id, configuration, contacts });
                 }
@@ -206,15 +215,20 @@ impl Joiner {
                 return Err(error);
             }
         }
+        if is_lost && !matches!(error, JoinError::DamagedConfiguration { .. }) {
+            return Err(JoinError::PoolLost);
+        }
         let lease_id = generate_lease_id(&self.fabric);
         Ok(Discovery { lease_id, configuration: known.ok_or(error)?, contacts })
     }
 
+    /// Opens `lease_id` on the first of `contacts`, and returns its configuration and the slot.
     async fn read_configuration(
         &self,
-        contact: &Contact,
+        contacts: &[&Contact],
         lease_id: LeaseId,
     ) -> Result<(Rc<Configuration>, u32), JoinError> {
+        let contact = contacts[0];
         let (address, epoch) = (contact.get_address(), contact.info.epoch);
         let request = async {
             let slot = contact.open_lease(lease_id).await?;
@@ -227,12 +241,22 @@ impl Joiner {
             self.has_seen_damage.set(true);
             return Err(JoinError::DamagedConfiguration { address, epoch });
         };
-        match &*self.configuration.borrow() {
-            Some(known) if known.pool_id != configuration.pool_id => {
-                Err(JoinError::OtherPool { address })
+        let known_pool_id = self.configuration.borrow().as_ref().map(|known| known.pool_id);
+        match known_pool_id {
+            Some(pool_id) if pool_id == configuration.pool_id => {}
+            Some(_) => return Err(JoinError::OtherPool { address }),
+            None => {
+                let confirmation =
+                    confirm_pool(&self.fabric, &self.seed_addresses, &configuration, contacts);
+                let heartbeats =
+                    monitor_link(&self.fabric, lease_id, &contact.link, || Duration::MAX);
+                match select(pin!(confirmation), pin!(heartbeats)).await {
+                    Either::Left((result, _)) => result?,
+                    Either::Right((end, _)) => return Err(end.into()),
+                }
             }
-            _ => Ok((Rc::new(configuration), slot)),
         }
+        Ok((Rc::new(configuration), slot))
     }
 
     /// Returns the servers that answer promptly, at least one.

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::attempt::{Attempt, Mode};
-use super::configuration::Purpose;
+use super::configuration::{MIN_MEMBERS, Purpose};
 use super::contact::{count_live_leases, list_leases, sleep_randomly};
 use super::error::JoinError;
 use super::heartbeat::TICK;
@@ -71,6 +71,10 @@ pub struct Status {
     pub shard_bytes: u64,
     /// Shards with fewer than two complete and reachable replicas.
     pub degraded_shards: u64,
+    /// Shards without a complete copy on a member that answers.
+    pub lost_shards: u64,
+    /// Whether the pool serves nothing until a member returns or `farleaf recover` runs.
+    pub is_stopped: bool,
     /// Degraded shards for which no member has room. They take no writes until one is added.
     pub shards_without_backup: u64,
     /// Shards whose new backup is incomplete.
@@ -143,9 +147,14 @@ async fn read_status(
     )?;
 
     let is_missing = |member: u16| errors[usize::from(member)].is_some();
+    let is_lost = |member: usize| {
+        errors[member].as_ref().is_some_and(|error| *error != JoinError::Reconfiguring)
+    };
     let mut is_degraded: Vec<_> = (shards.iter())
         .map(|s| !s.has_backup() || is_missing(s.primary.member) || is_missing(s.backup.member))
         .collect();
+    let mut has_usable_backup: Vec<_> =
+        shards.iter().map(|shard| !is_lost(shard.backup.get_member_index())).collect();
     let (mut copying_shards, mut copied_shards, mut moving_shards) = (0, 0, 0);
     for (transfer, progress) in transfers.iter().zip(progress) {
         match transfer.purpose {
@@ -153,11 +162,25 @@ async fn read_status(
             Purpose::Replicate => {
                 copying_shards += 1;
                 is_degraded[transfer.shard] = true;
+                has_usable_backup[transfer.shard] = false;
             }
             Purpose::Move(_) => moving_shards += 1,
             Purpose::Clear => {}
         }
     }
+
+    let lost_shards = (shards.iter().zip(has_usable_backup))
+        .filter(|(shard, has_backup)| is_lost(shard.primary.get_member_index()) && !has_backup)
+        .count() as u64;
+    let lost_members: Vec<_> = (0..errors.len()).filter(|&member| is_lost(member)).collect();
+    let can_evict = match lost_members[..] {
+        [] => true,
+        [member] => {
+            errors.len() >= MIN_MEMBERS
+                || matches!(errors[member], Some(JoinError::Restarted { .. }))
+        }
+        _ => false,
+    };
 
     let load = Load::new(configuration);
     let shard_bytes = u64::from(configuration.geometry.get_shard_nodes()) * NODE_BYTES as u64;
@@ -187,6 +210,8 @@ async fn read_status(
         shards: shards.len() as u64,
         shard_bytes,
         degraded_shards: is_degraded.iter().filter(|&&is_degraded| is_degraded).count() as u64,
+        lost_shards,
+        is_stopped: lost_shards > 0 || !can_evict,
         shards_without_backup: shards.iter().filter(|shard| !shard.has_backup()).count() as u64,
         copying_shards,
         copied_shards,

@@ -43,6 +43,10 @@ pub(super) async fn monitor_members(lease: &Lease, joiner: &Joiner) -> SessionEn
 
 /// Reaches a verdict on each member that fails or falls silent, until one of them ends the lease.
 async fn resolve_alarms(lease: &Lease, joiner: &Joiner) -> SessionEnd {
+    if lease.links.len() == 1 {
+        // No other member could hold a vote.
+        return lease.to_partial().monitor_links(|| get_silence_timeout(&lease.fabric)).await;
+    }
     // Silence is counted in whole ticks, so the alarm comes at about half of the timeout.
     let get_alarm_timeout = || (get_silence_timeout(&lease.fabric) - TICK) / 2;
     loop {

@@ -80,6 +80,80 @@ fn one_bad_link_evicts_nobody() {
     assert_eq!(pool.get_status().epoch, 1);
 }
 
+/// Cuts one server off from a process with 8 workers, beside 3 processes with one. Returns the epoch.
+fn cut_off_large_process(seeded_bug: Option<SeededBug>) -> u64 {
+    let mut pool = Pool::new(2, 4, NetworkOptions { seeded_bug, ..NetworkOptions::default() });
+    (0..11).for_each(|_| pool.start_worker());
+    let hosts: Vec<_> = pool.workers[3..].iter().map(|(host, _)| *host).collect();
+    hosts.iter().for_each(|&host| pool.network.get_fabric(host).set_process_id(1 << 30));
+    pool.wait_for_writes();
+    for host in hosts {
+        pool.network.add_cut(Cut { host: Some(host), server: Some(ServerId(2)), direction: None });
+    }
+    pool.network.run_for(Duration::from_secs(10));
+    pool.get_status().epoch
+}
+
+#[test]
+fn one_process_with_many_leases_evicts_nobody() {
+    assert_eq!(cut_off_large_process(None), 1);
+    assert!(cut_off_large_process(Some(SeededBug("vote-per-lease"))) > 1);
+}
+
+#[test]
+fn the_last_member_evicts_a_restarted_one_and_readmits_both() {
+    for seed in 0..6 {
+        let mut pool = Pool::with_workers(seed, 3, 3);
+        let [first, second] =
+            [0, 1 + seed % 2].map(|step| ServerId((seed / 2 + step) as usize % 3));
+        pool.network.kill_server(first);
+        pool.wait_until_stable(2);
+        pool.network.kill_server(second);
+        pool.network.restart_server(first);
+        pool.network.run_for(Duration::from_secs(3));
+        let status = pool.get_status();
+        assert!(status.is_stopped && status.lost_shards == 0, "{status:?}");
+        pool.network.restart_server(second);
+        assert!(pool.wait_until_stable(3).has_reserve);
+        pool.check_writes();
+    }
+}
+
+#[test]
+fn a_pool_of_one_member_outlasts_a_pause_of_that_member() {
+    let mut pool = Pool::with_workers(1, 3, 2);
+    pool.network.kill_server(ServerId(0));
+    pool.wait_until_stable(2);
+    pool.network.restart_server(ServerId(1));
+    pool.wait_for_members(1);
+    pool.network.set_server_paused(ServerId(2), true);
+    pool.network.run_for(Duration::from_secs(5));
+    pool.network.set_server_paused(ServerId(2), false);
+    pool.network.restart_server(ServerId(0));
+    pool.wait_until_stable(3);
+    pool.check_writes();
+}
+
+/// Isolates each of two members with one worker, and returns how many workers then have a session.
+fn partition_two_members(seeded_bug: Option<SeededBug>) -> usize {
+    let mut pool = Pool::new(3, 3, NetworkOptions { seeded_bug, ..NetworkOptions::default() });
+    pool.start_workers(2);
+    pool.network.kill_server(ServerId(2));
+    pool.wait_until_stable(2);
+    for index in 0..2 {
+        let (host, server) = (Some(pool.workers[index].0), Some(ServerId(index)));
+        pool.network.add_cut(Cut { host, server, direction: None });
+    }
+    pool.network.run_for(Duration::from_secs(10));
+    pool.workers.iter().filter(|(_, worker)| worker.lease.borrow().is_some()).count()
+}
+
+#[test]
+fn two_partitioned_members_do_not_evict_each_other() {
+    assert_eq!(partition_two_members(None), 0);
+    assert_eq!(partition_two_members(Some(SeededBug("evict-without-majority"))), 2);
+}
+
 #[test]
 fn paused_or_isolated_workers_evict_nobody() {
     for seed in 0..12 {
@@ -145,6 +219,8 @@ fn the_only_complete_copy_is_not_evicted() {
     let refusal = ChangeError::OnlyCopy { address: "memory-1".to_owned() };
     assert_eq!(pool.workers[0].1.get_last_error(), Some(JoinError::CannotEvict(refusal)));
     RequiredEvent::new("eviction_refused").observe_network(&pool.network);
+    let status = pool.get_status();
+    assert!(status.is_stopped && status.lost_shards > 0, "{status:?}");
     pool.network.set_server_paused(ServerId(1), false);
     pool.check_writes();
 

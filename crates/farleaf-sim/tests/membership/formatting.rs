@@ -125,5 +125,5 @@ fn a_worker_never_joins_a_pool_that_replaced_its_own() {
     pool.network.run_for(Duration::from_secs(10));
     let worker = &pool.workers[0].1;
     assert_eq!(worker.session_count.get(), 1);
-    assert!(matches!(worker.get_last_error(), Some(JoinError::Restarted { .. })));
+    assert_eq!(worker.get_last_error(), Some(JoinError::PoolLost));
 }

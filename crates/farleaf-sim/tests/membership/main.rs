@@ -3,6 +3,7 @@
 mod failures;
 mod formatting;
 mod harness;
+mod identity;
 mod load;
 mod moves;
 mod random;

@@ -13,6 +13,7 @@ mod signal;
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::OnceLock;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -60,7 +61,9 @@ impl Driver {
     /// Creates a driver whose connections authenticate with `token`. Its fabric has a random seed.
     pub fn new(token: Option<&[u8]>) -> io::Result<Self> {
         let poller = Poller::new()?;
+        static PROCESS_ID: OnceLock<u64> = OnceLock::new();
         let fabric = Fabric::new(getrandom::u64()?);
+        fabric.set_process_id(*PROCESS_ID.get_or_init(|| fabric.generate_random()));
         Ok(Self {
             token: token.and_then(Token::new),
             task_waker: poller.signal.clone().into(),

@@ -1,0 +1,75 @@
+//! The loss of several memory servers.
+
+use std::ops::Range;
+
+use farleaf::Error;
+use serde_json::Value;
+
+use crate::support::*;
+
+const KEY_COUNT: usize = 20_000;
+
+fn create_entry(index: usize) -> (String, String) {
+    (format!("key:{index:06}"), format!("{index:0100}"))
+}
+
+fn start_loaded_pool(server_count: usize) -> Pool {
+    let pool = Pool::start(server_count);
+    let client = pool.connect_client();
+    client.put_many((0..KEY_COUNT).map(create_entry)).unwrap();
+    client.close();
+    pool
+}
+
+/// Returns the exit code and the report of a command with `--json`.
+fn run_with_json(pool: &Pool, arguments: &[&str]) -> (i32, Value) {
+    let output = pool.create_command(arguments).arg("--json").output().unwrap();
+    (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap_or_default())
+}
+
+fn kill_servers(pool: &mut Pool, indexes: Range<usize>) {
+    pool.nodes[indexes].iter_mut().for_each(|node| node.kill());
+}
+
+fn restart_servers(pool: &mut Pool, indexes: Range<usize>) {
+    pool.nodes[indexes].iter_mut().for_each(|node| node.restart().unwrap());
+}
+
+#[test]
+fn two_successive_losses_of_three_servers_need_no_operator() {
+    let mut pool = start_loaded_pool(3);
+    let _servers = pool.start_resp_servers(1);
+    kill_servers(&mut pool, 2..3);
+    wait_until("two members hold all shards", || {
+        let (_, status) = run_with_json(&pool, &["status"]);
+        status["degraded_shards"] == 0 && status["evicted_servers"][0].is_string()
+    });
+    kill_servers(&mut pool, 1..2);
+    let (code, status) = run_with_json(&pool, &["status"]);
+    assert!(code == 1 && status["is_stopped"] == true && status["lost_shards"] == 0, "{status}");
+    restart_servers(&mut pool, 1..3);
+    pool.wait_for_redundancy();
+    assert_eq!(pool.run(&["scan", "--count", "--timeout=2min"]).trim(), KEY_COUNT.to_string());
+}
+
+#[test]
+fn addresses_of_two_pools_are_refused() {
+    let pools = [Pool::start(3), Pool::start(3)];
+    let addresses = pools.each_ref().map(|pool| pool.nodes[0].get_address());
+    let message = create_command(&["scan", "--count", "--memory", &addresses.join(",")])
+        .expect_failure(1, "belong to different pools");
+    assert!(addresses.iter().all(|address| message.contains(address)), "{message}");
+}
+
+#[test]
+fn clients_of_a_pool_that_was_formatted_again_fail_and_serve_exits() {
+    let mut pool = Pool::start(3);
+    let (client, mut servers) = (pool.connect_client(), pool.start_resp_servers(1));
+    kill_servers(&mut pool, 0..3);
+    restart_servers(&mut pool, 0..3);
+    pool.run(&["init"]);
+    assert_eq!(client.get("key"), Err(Error::PoolLost));
+    assert_eq!(client.put("key", "value"), Err(Error::PoolLost));
+    wait_until("serve exits", || servers[0].get_exit_status().is_some());
+    assert_eq!(servers[0].get_exit_status().unwrap().code(), Some(1));
+}
