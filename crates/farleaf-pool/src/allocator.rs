@@ -246,7 +246,7 @@ impl Allocator {
                 let entry = table.get_entry(node);
                 if entry.state == NodeState::Free && pointers.len() < count.min(available as usize)
                 {
-                    let generation = entry.generation % ((1 << Pointer::GENERATION_BITS) - 1) + 1;
+                    let generation = entry.get_next_generation();
                     table.set_entry(node, TableEntry { generation, state });
                     pointers.push(Pointer { node, generation });
                 }

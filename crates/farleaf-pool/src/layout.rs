@@ -35,6 +35,8 @@ pub struct Pointer {
 impl Pointer {
     /// Width of the generation. The remaining bits of a pointer word belong to its user.
     pub const GENERATION_BITS: u32 = 28;
+    /// The generation that is followed by 1.
+    pub const MAX_GENERATION: u32 = (1 << Self::GENERATION_BITS) - 1;
 
     /// Returns the pointer in the low 60 bits of a word.
     pub const fn to_word(self) -> u64 {
@@ -43,7 +45,7 @@ impl Pointer {
 
     /// Reverses [`Pointer::to_word`], ignoring the top bits.
     pub const fn from_word(word: u64) -> Self {
-        let generation = (word >> 32) as u32 & ((1 << Self::GENERATION_BITS) - 1);
+        let generation = (word >> 32) as u32 & Self::MAX_GENERATION;
         Self { node: NodeId(word as u32), generation }
     }
 }

@@ -47,6 +47,11 @@ impl TableEntry {
         Self { generation: get_word(0) as u32, state }
     }
 
+    /// Returns the generation of the next claim.
+    pub fn get_next_generation(&self) -> u32 {
+        self.generation % Pointer::MAX_GENERATION + 1
+    }
+
     /// Returns whether the node is allocated under the generation of `pointer`.
     pub fn is_allocated_as(&self, pointer: Pointer) -> bool {
         self.generation == pointer.generation && self.state != NodeState::Free

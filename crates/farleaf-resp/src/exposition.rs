@@ -181,6 +181,7 @@ impl Scrape {
             ("pool_live_leases", "Live leases of all compute servers.", status.live_leases),
             ("pool_degraded_shards", "Shards with fewer than two copies.", status.degraded_shards),
             ("pool_lost_shards", "Shards without a copy.", status.lost_shards),
+            ("pool_lost_ranges", "Key ranges whose loss is not accepted.", status.lost_ranges),
             ("pool_stopped", "Whether the pool needs an operator.", status.is_stopped.into()),
             ("pool_used_bytes", "Allocated nodes, counting both copies.", status.used_bytes),
             ("pool_capacity_bytes", "Limit of pool_used_bytes.", status.capacity_bytes),

@@ -8,7 +8,7 @@ use std::rc::{Rc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
-use farleaf_fabric::{Fabric, LeaseId};
+use farleaf_fabric::{Fabric, LeaseId, Timestamp};
 use farleaf_history::{History, Interval};
 use farleaf_tree::{
     Bytes, Cause, Completion, Engine, EngineOptions, EngineState, Error, KeyRange, Request,
@@ -331,6 +331,15 @@ impl Cluster {
         for pending in std::mem::take(&mut self.unsettled) {
             let interval = Interval { start: pending.start, end: self.take_stamp() };
             self.history.record_interrupted_request(interval, &pending.request, Key::from_bytes);
+        }
+    }
+
+    /// Declares that the keys of `ranges` may have vanished since `start`.
+    pub fn record_accepted_loss(&mut self, start: Timestamp, ranges: &[KeyRange]) {
+        let interval = Interval { start: start.0, end: self.take_stamp() };
+        for range in ranges {
+            let request = Request::DeleteRange(range.clone());
+            self.history.record_interrupted_request(interval, &request, Key::from_bytes);
         }
     }
 

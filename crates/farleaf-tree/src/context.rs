@@ -8,6 +8,7 @@ use farleaf_pool::Session;
 use farleaf_pool::layout::Pointer;
 
 use crate::cache::Cache;
+use crate::lost_ranges::RecordCache;
 use crate::options::EngineOptions;
 use crate::pending::PendingTable;
 use crate::statistics::Statistics;
@@ -18,6 +19,7 @@ pub(crate) struct WorkerState {
     pub(crate) pending: PendingTable,
     pub(crate) cache: RefCell<Cache>,
     pub(crate) is_preloaded: Cell<bool>,
+    pub(crate) loss_record: RecordCache,
     /// The tails that the worker held when its writes could last complete.
     pub(crate) held_tails: RefCell<Vec<Pointer>>,
     pub(crate) statistics: RefCell<Statistics>,

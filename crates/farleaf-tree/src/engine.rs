@@ -130,11 +130,12 @@ impl Engine {
             pending: PendingTable::new(fabric.clone(), options.timeout, options.outcome_timeout),
             cache: RefCell::new(Cache::new(options.cache_bytes)),
             is_preloaded: false.into(),
+            loss_record: Default::default(),
             held_tails: RefCell::default(),
             statistics: RefCell::default(),
             options,
         });
-        let phase = start_joining(&joiner);
+        let phase = start_joining(&joiner, &worker);
         Self {
             fabric,
             joiner,
@@ -244,7 +245,7 @@ impl Engine {
                 tree.mailbox.flush();
                 pending.flush_results();
                 ready!(end);
-                self.phase = start_joining(&self.joiner);
+                self.phase = start_joining(&self.joiner, &self.worker);
                 self.waiting.replace_requests(self.worker.pending.reset_running());
                 self.worker.statistics.borrow_mut().sessions_lost += u64::from(!self.is_closing);
             }
@@ -254,6 +255,11 @@ impl Engine {
 
     fn start_session(&mut self, lease: Rc<Lease>) -> RunningSession {
         let previous_lease = self.previous_lease.replace(lease.id);
+        if self.previous_epoch.is_some_and(|epoch| epoch < lease.configuration.salvage_epoch) {
+            // A rebuilt tree can have fewer levels.
+            self.worker.cache.replace(Cache::new(self.worker.options.cache_bytes));
+            self.worker.is_preloaded.set(false);
+        }
         let tasks = TaskSet::default();
         let supervisor = Supervisor::new(self.joiner.clone(), lease.clone());
         let session = Session::start(lease.clone(), supervisor.clone(), tasks.get_spawner());
@@ -334,9 +340,18 @@ impl Engine {
     }
 }
 
-fn start_joining(joiner: &Rc<Joiner>) -> Phase {
-    let joiner = joiner.clone();
-    Phase::Joining(Box::pin(async move { joiner.join().await }))
+fn start_joining(joiner: &Rc<Joiner>, worker: &Rc<WorkerState>) -> Phase {
+    let (joiner, worker) = (joiner.clone(), worker.clone());
+    Phase::Joining(Box::pin(async move {
+        loop {
+            let lease = joiner.join().await;
+            if let Ok(lost_ranges) = worker.loss_record.load_ranges(&lease).await {
+                worker.pending.set_lost_ranges(lost_ranges);
+                return lease;
+            }
+            lease.release().await;
+        }
+    }))
 }
 
 /// Reports to the proposer of a planned change when the writes of this worker have finished.

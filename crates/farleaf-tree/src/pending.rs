@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use farleaf_fabric::{Fabric, SeededBug, Timestamp};
 
+use crate::lost_ranges::LostRanges;
 use crate::request::{Cause, Completion, Error, Request, Response, Write};
 use crate::slot_table::SlotTable;
 
@@ -77,6 +78,8 @@ struct State {
     next_serial: u32,
     /// Indexed by [`Lane`].
     running_counts: [usize; 2],
+    /// Those of the current session.
+    lost_ranges: Option<Rc<LostRanges>>,
 }
 
 impl State {
@@ -111,6 +114,10 @@ impl PendingTable {
     ) -> Self {
         let outcome_timeout = outcome_timeout.unwrap_or(timeout);
         Self { fabric, timeout, outcome_timeout, state: RefCell::default() }
+    }
+
+    pub(crate) fn set_lost_ranges(&self, lost_ranges: Option<Rc<LostRanges>>) {
+        self.state.borrow_mut().lost_ranges = lost_ranges;
     }
 
     pub(crate) fn get_request_count(&self) -> usize {
@@ -152,10 +159,17 @@ impl PendingTable {
         ids.iter().for_each(|id| state.requests.prefetch_slot(id.index));
     }
 
-    /// Hands a request to the current session. Returns `false` if it is no longer pending.
+    /// Hands a request to the current session. Returns `false` if it is no longer pending, or its
+    /// keys are lost.
     #[inline]
     pub(crate) fn mark_running(&self, id: RequestId) -> bool {
-        let mut state = self.state.borrow_mut();
+        let state = &mut *self.state.borrow_mut();
+        if let Some(lost_ranges) = &state.lost_ranges
+            && state.find(id).is_some_and(|pending| lost_ranges.refuses_request(&pending.request))
+        {
+            state.results.push((id, Err(Error::DataLost), Some(0)));
+            return false;
+        }
         let Some(pending) = state.find_mut(id) else { return false };
         let lane = *pending.running_lane.insert(Lane::for_request(&pending.request));
         state.running_counts[lane as usize] += 1;
@@ -233,9 +247,14 @@ impl PendingTable {
             (self.fabric.get_time(), self.fabric.get_round_trip().as_nanos() as u64 as f32);
         let mut results = std::mem::take(&mut state.results);
         let mut remaining = results.drain(..);
-        while let Some((id, result, round_trips)) = remaining.next() {
+        while let Some((id, mut result, round_trips)) = remaining.next() {
             if let Some(later) = remaining.as_slice().get(PREFETCH_DISTANCE) {
                 state.requests.prefetch_slot(later.0.index);
+            }
+            if let Some(lost_ranges) = &state.lost_ranges
+                && let Some(pending) = state.find(id)
+            {
+                lost_ranges.limit_page(&pending.request, &mut result);
             }
             let Some(&mut PendingRequest { tag, started_at, running_lane, .. }) =
                 state.find_mut(id)

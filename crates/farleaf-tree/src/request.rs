@@ -207,6 +207,9 @@ pub enum Error {
     /// All memory servers have restarted without their data. A new client can use a new pool.
     #[error("not applied: {}", Cause::PoolLost)]
     PoolLost,
+    /// The key is in a range that has lost all of its copies, or a scan has reached one.
+    #[error("not applied: {}", Cause::DataLost)]
+    DataLost,
     /// The operation is safe to repeat.
     #[error("not applied: {0}")]
     NotApplied(Cause),
@@ -242,6 +245,8 @@ pub enum Cause {
     PoolFull,
     #[error("the pool no longer exists, since all of its memory servers have lost their data")]
     PoolLost,
+    #[error("the key range is lost: `farleaf recover` lists such ranges")]
+    DataLost,
     #[error("the client is closed")]
     Closed,
 }

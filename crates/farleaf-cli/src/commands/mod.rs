@@ -7,6 +7,7 @@ mod data;
 mod dump;
 mod membership;
 mod memory;
+mod recover;
 mod serve;
 mod status;
 mod up;
@@ -39,6 +40,8 @@ pub(crate) enum Command {
     Status(status::Arguments),
     /// Verify the tree, both replicas and the allocator, without changing them
     Check(check::Arguments),
+    /// Make a stopped pool serve again from its surviving copies, and list the lost key ranges
+    Recover(recover::Arguments),
     /// Write every entry to a file
     Dump(dump::DumpArguments),
     /// Verify a dump, and store its entries
@@ -76,6 +79,7 @@ impl Command {
             Self::Scan(arguments) => arguments.run()?,
             Self::Status(arguments) => return arguments.run(),
             Self::Check(arguments) => return arguments.run(),
+            Self::Recover(arguments) => return arguments.run(),
             Self::Dump(arguments) => arguments.run()?,
             Self::Restore(arguments) => arguments.run()?,
             Self::Add(arguments) => arguments.run()?,

@@ -34,7 +34,7 @@ impl Arguments {
         let options = self.pool.create_options()?;
         let Some(interval) = self.watch else {
             let status = admin::get_status(&options)?;
-            let has_all_data = status.lost_shards == 0 && !status.is_stopped;
+            let has_all_data = status.lost_ranges == 0 && !status.is_stopped;
             return self.output.print_verdict(&status, StatusText(&status), has_all_data);
         };
         let separator = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
@@ -60,6 +60,13 @@ impl Display for StatusText<'_> {
                 formatter,
                 "service      STOPPED: restart the missing memory servers, and then run `farleaf \
                  recover` if this remains"
+            )?;
+        }
+        if status.lost_ranges > 0 {
+            let count = status.lost_ranges;
+            writeln!(
+                formatter,
+                "data         LOST: {count} key ranges, listed by `farleaf recover`"
             )?;
         }
         writeln!(formatter, "redundancy   {}", describe_redundancy(status))?;

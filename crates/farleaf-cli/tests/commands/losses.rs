@@ -53,6 +53,48 @@ fn two_successive_losses_of_three_servers_need_no_operator() {
 }
 
 #[test]
+fn recover_returns_every_key_with_a_copy_and_lists_the_others() {
+    let mut pool = start_loaded_pool(4);
+    let client = pool.connect_client();
+    // A client stores consecutive leaves in one shard, and large values anywhere.
+    client.put_many((0..400).map(|index| (format!("large:{index}"), [7; 20_000]))).unwrap();
+    kill_servers(&mut pool, 0..2);
+    let (code, status) = run_with_json(&pool, &["status"]);
+    assert!(code == 1 && status["lost_shards"] != 0, "{status}");
+    let (code, report) = run_with_json(&pool, &["recover"]);
+    assert!(code == 1 && report["refusal"].is_string(), "{report}");
+    assert_eq!(run_with_json(&pool, &["status"]).1["epoch"], status["epoch"]);
+
+    restart_servers(&mut pool, 0..2);
+    let (code, report) = run_with_json(&pool, &["recover"]);
+    assert!(code == 1 && report["refusal"].is_null(), "{report}");
+    assert_eq!(report["lost_shards"], status["lost_shards"]);
+    let ranges = report["lost_ranges"].as_array().unwrap();
+    let (code, status) = run_with_json(&pool, &["status"]);
+    assert!(code == 1 && status["lost_ranges"] == ranges.len() && !ranges.is_empty(), "{status}");
+    let is_lost = |key: &str| {
+        ranges.iter().any(|range| {
+            range["from"].as_str().is_none_or(|from| from <= key)
+                && range["before"].as_str().is_none_or(|before| key < before)
+        })
+    };
+    for (key, value) in (0..KEY_COUNT).step_by(10).map(create_entry) {
+        let expected =
+            if is_lost(&key) { Err(Error::DataLost) } else { Ok(Some(value.as_bytes().into())) };
+        assert_eq!(client.get(&key), expected, "{key}");
+    }
+    pool.create_command(&["scan", "--count"]).expect_failure(1, "the key range is lost");
+
+    assert!(pool.run(&["recover", "--accept-loss"]).ends_with("ok: the pool serves every key\n"));
+    assert_eq!(pool.run(&["scan", "--count"]).trim(), report["entries"].to_string());
+    client.put_many((0..KEY_COUNT).map(create_entry)).unwrap();
+    client.close();
+    assert_eq!(run_with_json(&pool, &["status"]).0, 0);
+    let (code, check) = run_with_json(&pool, &["check"]);
+    assert!(code == 0 && check["leaked_nodes"] == 0, "{check}");
+}
+
+#[test]
 fn addresses_of_two_pools_are_refused() {
     let pools = [Pool::start(3), Pool::start(3)];
     let addresses = pools.each_ref().map(|pool| pool.nodes[0].get_address());

@@ -88,6 +88,7 @@ impl<'a> Attempt<'a> {
     /// Returns the lease when it is open on every member.
     pub(super) async fn open_everywhere(&self) -> Result<Lease, JoinError> {
         let result = match self.mode {
+            _ if self.get_lease().configuration.is_recovering() => Err(JoinError::Recovering),
             Mode::Participant => self.run_with_members(self.participate()).await,
             Mode::Observer => self.run_with_members(self.observe()).await,
         };

@@ -1,12 +1,17 @@
 //! The values that consensus chooses, and the configuration that follows from each.
 
+mod recovery;
+
+use std::collections::BTreeSet;
+
 use farleaf_fabric::Epoch;
 use farleaf_fabric::control::ServerInfo;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::recovery::{MAX_SUCCESSORS, Successor};
 use super::configuration::{
-    Configuration, MAX_ADDRESS_BYTES, MAX_EVICTED_ADDRESSES, MAX_MEMBERS, MAX_SHARDS, MIN_MEMBERS,
-    Member, Purpose, Replica, Role, Shard, Transfer,
+    Configuration, LossRecord, MAX_ADDRESS_BYTES, MAX_EVICTED_ADDRESSES, MAX_MEMBERS, MAX_SHARDS,
+    MIN_MEMBERS, Member, Purpose, Replica, Role, Shard, Transfer,
 };
 use super::error::ChangeError;
 use super::metadata::MAX_SCRATCH_SLOTS;
@@ -20,7 +25,7 @@ const MAX_STAGED_SHARDS: usize = 2048;
 
 /// The difference between one configuration and the next.
 ///
-/// Every change but `Evict` is *planned*. Its proposer has seen every transfer complete, so it also
+/// `Admit`, `Drain` and `Advance` are *planned*. Their proposer has seen every transfer complete, so it also
 /// finishes the current batch of moves, or else names the next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Change {
@@ -32,6 +37,10 @@ pub(super) enum Change {
     Drain { address: String },
     /// Continues a drain, a rebalancing or a growth.
     Advance,
+    /// Stops all sessions for the recovery of `owner`, and removes each member whose bit is set.
+    Recover { owner: u64, missing_mask: u128, successors: Vec<Successor> },
+    /// A step of the owner, which has seen every transfer complete.
+    ContinueRecovery { loss_record: Option<LossRecord>, is_finished: bool },
 }
 
 impl Configuration {
@@ -50,6 +59,9 @@ impl Configuration {
             geometry: choose_geometry(&capacities),
             members: Vec::new(),
             shards: Vec::new(),
+            loss_record: None,
+            salvage_epoch: Epoch(0),
+            recovery: None,
             scratch_slot_count: servers[0].1.scratch_slot_count,
             scratch_slot_bytes: servers[0].1.scratch_slot_bytes,
             transfers: Vec::new(),
@@ -92,9 +104,17 @@ impl Configuration {
                     next.remove_member(member);
                 }
             }
+            Change::Recover { owner, missing_mask, successors } => {
+                next.start_recovery(*owner, *missing_mask, successors)?;
+            }
+            &Change::ContinueRecovery { loss_record, is_finished } => {
+                next.continue_recovery(loss_record, is_finished);
+            }
         }
         next.assign_backups();
-        if next.transfers.is_empty() && !matches!(change, Change::Evict { .. }) {
+        let is_planned =
+            matches!(change, Change::Admit { .. } | Change::Drain { .. } | Change::Advance);
+        if next.transfers.is_empty() && is_planned {
             next.plan_transfers(!self.has_moves());
         }
         Ok(next)
@@ -179,15 +199,20 @@ impl Configuration {
                 *shard = Shard { primary: survivor, backup: survivor };
             }
         }
-        let evicted = self.remove_member(member);
+        self.evict_empty_member(member);
         self.members.iter_mut().for_each(|member| member.is_draining = false);
-        if !evicted.is_draining {
+        Ok(())
+    }
+
+    /// Removes a member that has no replica, and remembers its address for a readmission.
+    fn evict_empty_member(&mut self, member: usize) {
+        let evicted = self.remove_member(member);
+        if !evicted.is_draining && self.find_address(&evicted.address).is_none() {
             self.evicted_addresses.push(evicted.address);
         }
         if self.evicted_addresses.len() > MAX_EVICTED_ADDRESSES {
             self.evicted_addresses.remove(0);
         }
-        Ok(())
     }
 
     /// Removes a member that has no replica, and renumbers the later ones.
@@ -207,7 +232,7 @@ impl Configuration {
                     self.shards[transfer.shard].primary = transfer.target
                 }
                 Purpose::Move(Role::Backup) => self.shards[transfer.shard].backup = transfer.target,
-                Purpose::Replicate | Purpose::Clear => {}
+                Purpose::Replicate | Purpose::Clear | Purpose::Reset => {}
             }
         }
         self.shards.append(&mut self.staged_shards);
@@ -228,10 +253,12 @@ impl Configuration {
         target
     }
 
-    /// Gives each shard without a backup an incomplete one, as far as there is room.
+    /// Gives each shard without a backup an incomplete one, as far as there is room. A shard that is
+    /// being reset has no source for it yet.
     fn assign_backups(&mut self) {
+        let filled: BTreeSet<_> = self.transfers.iter().map(|transfer| transfer.shard).collect();
         let (shards, primaries): (Vec<_>, Vec<_>) = (self.shards.iter().enumerate())
-            .filter(|(_, shard)| !shard.has_backup())
+            .filter(|(index, shard)| !shard.has_backup() && !filled.contains(index))
             .map(|(index, shard)| (index, shard.primary.get_member_index()))
             .unzip();
         let destinations = Load::new(self).choose_destinations(&primaries, self.find_draining());

@@ -4,6 +4,7 @@ use farleaf_fabric::control::ServerInfo;
 use farleaf_fabric::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
 
+use super::transfers::Progress;
 use crate::layout::Geometry;
 
 /// With fewer members, the loss of one leaves no majority to evict it while it does not answer.
@@ -32,12 +33,15 @@ pub struct Member {
 }
 
 impl Member {
+    pub(super) fn count_extents(info: &ServerInfo, geometry: Geometry) -> u32 {
+        (info.capacity_bytes / geometry.get_extent_bytes()).min(MAX_EXTENTS.into()) as u32
+    }
+
     pub(super) fn new(address: &str, info: &ServerInfo, geometry: Geometry) -> Self {
-        let extent_count = info.capacity_bytes / geometry.get_extent_bytes();
         Self {
             address: address.to_owned(),
             incarnation: info.incarnation,
-            extent_count: extent_count.min(MAX_EXTENTS.into()) as u32,
+            extent_count: Self::count_extents(info, geometry),
             is_draining: false,
             clean_extent_start: 0,
         }
@@ -113,6 +117,8 @@ pub(super) enum Purpose {
     Move(Role),
     /// The target is a replica of a staged shard, and is filled with zeros.
     Clear,
+    /// The target is the primary of a shard that has lost all copies, and gets empty tables.
+    Reset,
 }
 
 /// An extent that is incomplete until its marker is set.
@@ -135,6 +141,24 @@ impl Transfer {
     }
 }
 
+/// An unfinished recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RecoveryState {
+    /// The random id of the only process that may use the pool.
+    pub(super) owner: u64,
+    /// Whether nodes may be missing.
+    pub(super) needs_salvage: bool,
+}
+
+/// The nodes in which a recovery has listed the data that has no copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossRecord {
+    /// The pointer to the first node.
+    pub head_word: u64,
+    /// The number of listed ranges.
+    pub range_count: u64,
+}
+
 /// The members and the placement of a pool in one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Configuration {
@@ -148,6 +172,11 @@ pub struct Configuration {
     pub members: Vec<Member>,
     /// The shards. Later epochs may append shards, and never remove one.
     pub shards: Vec<Shard>,
+    /// It exists until the operator accepts the loss.
+    pub loss_record: Option<LossRecord>,
+    /// The epoch in which the last recovery that rebuilt the nodes finished, or 0.
+    pub salvage_epoch: Epoch,
+    pub(super) recovery: Option<RecoveryState>,
     pub(super) scratch_slot_count: u32,
     pub(super) scratch_slot_bytes: u32,
     pub(super) transfers: Vec<Transfer>,
@@ -162,6 +191,33 @@ pub struct Configuration {
 }
 
 impl Configuration {
+    /// Returns whether a recovery has begun and not finished. No session runs meanwhile.
+    pub fn is_recovering(&self) -> bool {
+        self.recovery.is_some()
+    }
+
+    /// Returns whether the unfinished recovery must rebuild the data structure in the nodes.
+    pub fn needs_salvage(&self) -> bool {
+        self.recovery.is_some_and(|state| state.needs_salvage)
+    }
+
+    /// Returns a complete replica of each shard, unless all are on members for which `is_missing`
+    /// holds. `progress` is that of the transfers.
+    pub(super) fn find_sources(
+        &self,
+        progress: &[Progress],
+        is_missing: impl Fn(usize) -> bool,
+    ) -> Vec<Option<Replica>> {
+        let mut replicas: Vec<_> = self.shards.iter().map(|s| vec![s.primary, s.backup]).collect();
+        for (transfer, _) in self.transfers.iter().zip(progress).filter(|it| !it.1.is_complete) {
+            if let Some(replicas) = replicas.get_mut(transfer.shard) {
+                replicas.retain(|&replica| replica != transfer.target);
+            }
+        }
+        let is_present = |replica: &Replica| !is_missing(replica.get_member_index());
+        replicas.into_iter().map(|replicas| replicas.into_iter().find(is_present)).collect()
+    }
+
     pub(super) fn find_member(&self, incarnation: Incarnation) -> Option<usize> {
         self.members.iter().position(|member| member.incarnation == incarnation)
     }

@@ -163,5 +163,6 @@ fn get_event_name(change: &Change) -> &'static str {
         Change::Admit { .. } => "admission_chosen",
         Change::Drain { .. } => "drain_chosen",
         Change::Advance => "advance_chosen",
+        Change::Recover { .. } | Change::ContinueRecovery { .. } => "recovery_step_chosen",
     }
 }

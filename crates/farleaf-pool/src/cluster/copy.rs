@@ -10,14 +10,15 @@ use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Address, Link, Notify, ReplyData, SeededBug};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::configuration::{Purpose, Replica, Role, Transfer};
 use super::error::JoinError;
 use super::lease::Lease;
 use super::metadata::wait_for_verb;
-use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId};
-use crate::table::Table;
+use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
+use crate::table::{NodeState, Table, TableEntry};
 
 const CHUNK_NODES: usize = 64;
 const CHUNK_BYTES: usize = CHUNK_NODES * NODE_BYTES;
@@ -97,7 +98,7 @@ pub(super) async fn fill_target(
     let copy =
         ShardCopy { lease, transfer, window, nodes: first..first + geometry.get_shard_nodes() };
     let is_used = match transfer.purpose {
-        Purpose::Clear => vec![false; copy.nodes.len()],
+        Purpose::Clear | Purpose::Reset => vec![false; copy.nodes.len()],
         Purpose::Replicate | Purpose::Move(_) => copy.find_used_nodes().await?,
     };
     let is_dirty = transfer.is_dirty && !lease.fabric.has_bug(SeededBug("skip-zeroing"));
@@ -109,6 +110,9 @@ pub(super) async fn fill_target(
     let zero_runs =
         stale_tables.map(|node| Run { first: NodeId(node), node_count: 1, is_used: false });
     copy.write_runs(transfer.target, used_runs.chain(zero_runs)).await?;
+    if transfer.purpose == Purpose::Reset && !lease.fabric.has_bug(SeededBug("reuse-generations")) {
+        copy.write_new_generations().await?;
+    }
     if is_dirty {
         lease.fabric.count_event("dirty_extent_zeroed");
         for (address, length) in copy.list_lock_chunks(transfer.target) {
@@ -173,6 +177,25 @@ impl ShardCopy<'_> {
         };
         let write_in_window = |run| self.window.run_chunk(write_run(run));
         stream::iter(runs).map(Ok).try_for_each_concurrent(MAX_WINDOW_CHUNKS, write_in_window).await
+    }
+
+    /// Pointers to the lost nodes remain in other nodes and in caches, and dirty extents may hold their
+    /// images. So the nodes of a reset shard start at a random generation.
+    async fn write_new_generations(&self) -> Result<(), JoinError> {
+        let (target, geometry) = (self.transfer.target, self.lease.configuration.geometry);
+        let generation =
+            1 + self.lease.fabric.choose_index(Pointer::MAX_GENERATION as usize) as u32;
+        let mut table = Table::default();
+        for node in Table::list_nodes(NodeId(0)) {
+            table.set_entry(node, TableEntry { generation, state: NodeState::Free });
+        }
+        let link = self.get_link(target);
+        let write_table = |node| {
+            let address = geometry.locate_image(target.extent, NodeId(node));
+            wait_for_verb(link, link.write(address, table.as_bytes()))
+        };
+        let tables = self.nodes.clone().step_by(GROUP_NODES as usize);
+        try_join_all(tables.map(write_table)).await.map(drop)
     }
 
     fn list_lock_chunks(&self, replica: Replica) -> impl Iterator<Item = (Address, usize)> {

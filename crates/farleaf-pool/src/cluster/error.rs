@@ -6,6 +6,7 @@ use farleaf_fabric::{Epoch, Link, LinkError};
 
 use super::configuration::{MAX_ADDRESS_BYTES, MAX_MEMBERS, MIN_MEMBERS};
 use super::metadata::{MAX_SCRATCH_SLOTS, POOL_FORMAT_VERSION};
+use super::recovery::RecoveryRisk;
 
 const SILENCE_REASON: &str = "no reply";
 
@@ -48,6 +49,8 @@ pub enum JoinError {
     Reconfiguring,
     #[error("the pool is stopped, since a lost memory server cannot be evicted: {0}")]
     CannotEvict(ChangeError),
+    #[error("the pool is stopped until `farleaf recover` has finished")]
+    Recovering,
 }
 
 impl JoinError {
@@ -145,6 +148,8 @@ pub enum ChangeError {
     OnlyCopy { address: String },
     #[error("memory server {address} is one of two members, and has not restarted")]
     NoMajority { address: String },
+    #[error("the surviving memory servers have no room for the lost shards: restart the others")]
+    NoRoomForLostShards,
 }
 
 /// Why a pool was not formatted.
@@ -173,5 +178,23 @@ pub enum AdminError {
     Invalid(#[from] ChangeError),
     /// The change may have begun. Repeating the call resumes it.
     #[error(transparent)]
+    Unavailable(#[from] JoinError),
+}
+
+/// Why a recovery did not finish. If it has begun, the pool stays stopped until another one finishes.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum RecoveryError {
+    #[error(transparent)]
+    Invalid(#[from] ChangeError),
+    #[error(transparent)]
+    Refused(#[from] RecoveryRisk),
+    #[error("another `farleaf recover` has taken over the pool")]
+    Superseded,
+    #[error("the pool has no free node for the rebuilt tree")]
+    PoolFull,
+    #[error("the pool is corrupt: the key ranges of linked nodes {first} and {second} overlap")]
+    OverlappingNodes { first: u32, second: u32 },
+    #[error("{0}; repeating the recovery is safe")]
     Unavailable(#[from] JoinError),
 }

@@ -57,6 +57,12 @@ impl Extents {
         Self { is_assigned }
     }
 
+    /// Returns the one of `members` with the most free extents, unless all are full.
+    pub(super) fn find_emptiest(&self, members: impl Iterator<Item = usize>) -> Option<usize> {
+        let count_free = |member: usize| self.is_assigned[member].iter().filter(|it| !**it).count();
+        members.max_by_key(|&member| count_free(member)).filter(|&member| count_free(member) > 0)
+    }
+
     /// Assigns the lowest free extent of `member`, and returns it with whether it is dirty.
     pub(super) fn assign_extent(
         &mut self,

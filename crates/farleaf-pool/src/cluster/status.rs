@@ -73,6 +73,8 @@ pub struct Status {
     pub degraded_shards: u64,
     /// Shards without a complete copy on a member that answers.
     pub lost_shards: u64,
+    /// Key ranges that answer with an error until `farleaf recover --accept-loss` runs.
+    pub lost_ranges: u64,
     /// Whether the pool serves nothing until a member returns or `farleaf recover` runs.
     pub is_stopped: bool,
     /// Degraded shards for which no member has room. They take no writes until one is added.
@@ -153,8 +155,8 @@ async fn read_status(
     let mut is_degraded: Vec<_> = (shards.iter())
         .map(|s| !s.has_backup() || is_missing(s.primary.member) || is_missing(s.backup.member))
         .collect();
-    let mut has_usable_backup: Vec<_> =
-        shards.iter().map(|shard| !is_lost(shard.backup.get_member_index())).collect();
+    let sources = configuration.find_sources(&progress, is_lost);
+    let lost_shards = sources.iter().filter(|source| source.is_none()).count() as u64;
     let (mut copying_shards, mut copied_shards, mut moving_shards) = (0, 0, 0);
     for (transfer, progress) in transfers.iter().zip(progress) {
         match transfer.purpose {
@@ -162,16 +164,12 @@ async fn read_status(
             Purpose::Replicate => {
                 copying_shards += 1;
                 is_degraded[transfer.shard] = true;
-                has_usable_backup[transfer.shard] = false;
             }
             Purpose::Move(_) => moving_shards += 1,
-            Purpose::Clear => {}
+            Purpose::Clear | Purpose::Reset => {}
         }
     }
 
-    let lost_shards = (shards.iter().zip(has_usable_backup))
-        .filter(|(shard, has_backup)| is_lost(shard.primary.get_member_index()) && !has_backup)
-        .count() as u64;
     let lost_members: Vec<_> = (0..errors.len()).filter(|&member| is_lost(member)).collect();
     let can_evict = match lost_members[..] {
         [] => true,
@@ -211,7 +209,8 @@ async fn read_status(
         shard_bytes,
         degraded_shards: is_degraded.iter().filter(|&&is_degraded| is_degraded).count() as u64,
         lost_shards,
-        is_stopped: lost_shards > 0 || !can_evict,
+        lost_ranges: configuration.loss_record.map_or(0, |record| record.range_count),
+        is_stopped: lost_shards > 0 || !can_evict || configuration.is_recovering(),
         shards_without_backup: shards.iter().filter(|shard| !shard.has_backup()).count() as u64,
         copying_shards,
         copied_shards,

@@ -13,6 +13,7 @@ use farleaf_fabric::control::{Call, LeaseTable};
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{LeaseId, Notify, SeededBug, Timestamp};
 use futures::future::{select_all, try_join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::configuration::{Purpose, Transfer};
 use super::contact::{list_leases, send_call};
@@ -230,6 +231,17 @@ impl Transfers {
         Ok(is_complete)
     }
 
+    /// Completes every transfer, while no session needs the links.
+    pub(super) async fn complete_all(&self) -> Result<(), JoinError> {
+        while !self.are_complete() {
+            let indexes = self.incomplete.borrow().iter().copied().collect();
+            let unlocked = stream::iter(self.update_progress(indexes).await?.0).map(Ok);
+            let run_transfer = async |index| self.run_transfer(index).await.map(drop);
+            unlocked.try_for_each_concurrent(self.lease.links.len(), run_transfer).await?;
+        }
+        Ok(())
+    }
+
     /// Writers that wait for one shard will probably need others next, such as that of a parent.
     fn get_background_copy_limit(&self) -> usize {
         let member_count = self.lease.links.len();
@@ -289,7 +301,7 @@ impl Transfers {
         lease.fabric.count_event(match transfer.purpose {
             Purpose::Replicate => "shard_replicated",
             Purpose::Move(_) => "shard_moved",
-            Purpose::Clear => "shard_cleared",
+            Purpose::Clear | Purpose::Reset => "shard_cleared",
         });
         Ok(true)
     }

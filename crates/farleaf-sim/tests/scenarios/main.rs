@@ -19,6 +19,7 @@ mod regressions;
 mod repairs;
 mod resumption;
 mod retention;
+mod salvage;
 mod scale;
 mod space;
 mod stale_state;

@@ -25,6 +25,7 @@ use futures::stream::FuturesUnordered;
 
 use self::levels::{Bounds, Span};
 pub use self::report::{CheckOptions, CheckReport, Problem, ProblemKind};
+use crate::lost_ranges::read_current_record;
 
 /// The number of consecutive rounds in which a finding must be the same.
 const CONFIRMATION_COUNT: u32 = 3;
@@ -125,6 +126,9 @@ impl<'a> Checker<'a> {
         let tables = tables.filter(|&table| self.is_in_part(table));
         self.run_rounds(tables.clone().map(Work::Table).collect()).await;
         self.run_rounds(vec![Work::Range(Rc::default())]).await;
+        for pointer in read_current_record(self.lease).await?.1 {
+            self.mark_counted(pointer.node);
+        }
         self.live_leases.replace(self.lease.list_live_leases().await?);
         let has_candidate = |table: &NodeId| {
             let nodes = table.0 as usize..(table.0 + GROUP_NODES) as usize;

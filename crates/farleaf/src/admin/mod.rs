@@ -23,10 +23,11 @@ use std::{io, panic, thread};
 use farleaf_fabric::Fabric;
 use farleaf_pool::cluster::{self, JoinError};
 pub use farleaf_pool::cluster::{
-    AdminError as MembershipError, ChangeError, FormatError, MemberState, MemberStatus, Status,
+    AdminError as MembershipError, ChangeError, FormatError, MemberState, MemberStatus,
+    RecoveryError, RecoveryRisk, Status,
 };
 use farleaf_tree::CheckOptions;
-pub use farleaf_tree::{CheckReport, Problem, ProblemKind};
+pub use farleaf_tree::{CheckReport, Problem, ProblemKind, RecoveryOptions, RecoveryReport};
 
 pub use self::dump::{DumpSize, RestoreProgress, dump, restore};
 pub use self::dump_format::DumpFileError;
@@ -51,6 +52,9 @@ pub enum AdminError {
     /// A server was not added or drained.
     #[error(transparent)]
     Membership(#[from] MembershipError),
+    /// A recovery did not finish.
+    #[error(transparent)]
+    Recovery(#[from] RecoveryError),
     /// A dump file cannot be read or written.
     #[error("{}: {error}", path.display())]
     File {
@@ -178,6 +182,18 @@ pub fn replace_server(
     validate_address(new_address)?;
     run_on_fabric(options, async |fabric, addresses| {
         cluster::replace_server(fabric, addresses, old_address, new_address).await
+    })
+}
+
+/// Makes a stopped pool serve again from its surviving copies, and reports the key ranges that have
+/// none. Requests for those fail with [`Error::DataLost`] until a call accepts the loss. A pool that
+/// has all of its members and shards is not changed.
+pub fn recover_pool(
+    options: &Options,
+    recovery_options: RecoveryOptions,
+) -> Result<RecoveryReport, AdminError> {
+    run_on_fabric(options, async |fabric, addresses| {
+        farleaf_tree::recover_pool(fabric, addresses, recovery_options).await
     })
 }
 

@@ -77,6 +77,7 @@ fn create_writes(
 fn convert_to_incomplete(error: Error) -> Error {
     match error {
         Error::PoolFull => Error::Incomplete(Cause::PoolFull),
+        Error::DataLost => Error::Incomplete(Cause::DataLost),
         Error::PoolLost => Error::Incomplete(Cause::PoolLost),
         Error::NotApplied(cause) | Error::OutcomeUnknown(cause) => Error::Incomplete(cause),
         // The remaining errors reject a request, and every entry has been validated.

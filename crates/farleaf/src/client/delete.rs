@@ -48,6 +48,7 @@ fn mark_incomplete(error: Error) -> Error {
     match error {
         Error::NotApplied(cause) => Error::Incomplete(cause),
         Error::PoolFull => Error::Incomplete(Cause::PoolFull),
+        Error::DataLost => Error::Incomplete(Cause::DataLost),
         Error::PoolLost => Error::Incomplete(Cause::PoolLost),
         error => error,
     }

@@ -1,0 +1,103 @@
+//! `farleaf recover`
+
+use std::ops::Bound;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Args;
+use farleaf::admin::{self, RecoveryOptions, RecoveryReport};
+use farleaf::{Bytes, KeyRange};
+use serde::Serialize;
+
+use crate::encoding::KeyFormat;
+use crate::output::OutputArguments;
+use crate::pool::PoolArguments;
+
+#[derive(Debug, Args)]
+pub(crate) struct Arguments {
+    /// Give up the key ranges that have no copy, and make them empty. It implies --force
+    #[arg(long)]
+    accept_loss: bool,
+    /// Give up memory servers that do not answer, and trust a single survivor
+    #[arg(long)]
+    force: bool,
+    /// text, hex, or a tuple with its field types, such as tuple:u16,u64,str
+    #[arg(long, env = "FARLEAF_KEY_FORMAT", value_name = "FORMAT", default_value = "text")]
+    key_format: KeyFormat,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    pool: PoolArguments,
+}
+
+/// The keys at or above `from` and below `before`, as `scan` takes them.
+#[derive(Serialize)]
+struct PrintedRange {
+    from: Option<String>,
+    before: Option<String>,
+}
+
+#[derive(Serialize)]
+struct PrintedReport {
+    /// Whether the pool serves every key.
+    ok: bool,
+    refusal: Option<String>,
+    missing_servers: Vec<String>,
+    lost_shards: u64,
+    entries: Option<u64>,
+    lost_ranges: Vec<PrintedRange>,
+}
+
+impl Arguments {
+    pub(crate) fn run(self) -> Result<ExitCode> {
+        let options = RecoveryOptions { force: self.force, accept_loss: self.accept_loss };
+        let RecoveryReport { refusal, missing_servers, lost_shards, entries, lost_ranges, .. } =
+            admin::recover_pool(&self.pool.create_options()?, options)?;
+        let report = PrintedReport {
+            ok: refusal.is_none() && (self.accept_loss || lost_ranges.is_empty()),
+            refusal: refusal.map(|risk| risk.to_string()),
+            missing_servers,
+            lost_shards,
+            entries,
+            lost_ranges: lost_ranges.iter().map(|range| self.print_range(range)).collect(),
+        };
+        self.output.print_verdict(&report, describe_report(&report), report.ok)
+    }
+
+    fn print_range(&self, range: &KeyRange) -> PrintedRange {
+        let print_bound = |bound: &Bound<Bytes>| match bound {
+            Bound::Included(key) | Bound::Excluded(key) if !key.is_empty() => {
+                let mut text = Vec::new();
+                self.key_format.print_key(key, &mut text);
+                Some(String::from_utf8_lossy(&text).into_owned())
+            }
+            _ => None,
+        };
+        PrintedRange { from: print_bound(&range.start), before: print_bound(&range.end) }
+    }
+}
+
+fn describe_report(report: &PrintedReport) -> String {
+    let mut lines = Vec::new();
+    for PrintedRange { from, before } in &report.lost_ranges {
+        let from = from.as_ref().map_or("from the start".into(), |key| format!("from {key}"));
+        let before = before.as_ref().map_or("to the end".into(), |key| format!("before {key}"));
+        lines.push(format!("lost\t{from}\t{before}"));
+    }
+    let describe_server = |address: &String| format!("missing server   {}", address.escape_debug());
+    lines.extend(report.missing_servers.iter().map(describe_server));
+    lines.push(format!("lost shards      {}", report.lost_shards));
+    lines.push(format!("lost key ranges  {}", report.lost_ranges.len()));
+    lines.extend(report.entries.map(|count| format!("entries kept     {count}")));
+    lines.push(match (&report.refusal, report.ok) {
+        (Some(refusal), _) => format!(
+            "REFUSED: {refusal}. Nothing was changed. If no missing server can return with its \
+             data, repeat with --force or --accept-loss."
+        ),
+        (None, false) => "LOST: the pool serves all other keys. Requests for the lost ranges fail \
+                          until `farleaf recover --accept-loss` makes them empty."
+            .to_owned(),
+        (None, true) => "ok: the pool serves every key".to_owned(),
+    });
+    lines.join("\n")
+}

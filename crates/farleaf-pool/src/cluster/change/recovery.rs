@@ -1,0 +1,85 @@
+//! The configurations of a recovery.
+
+use farleaf_fabric::Incarnation;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::configuration::{
+    Configuration, LossRecord, Member, Purpose, RecoveryState, Role, Shard,
+};
+use crate::cluster::error::ChangeError;
+use crate::cluster::placement::Extents;
+
+/// A change with this many fits a proposal slot. Further restarted servers are readmitted later.
+pub(in crate::cluster) const MAX_SUCCESSORS: usize = 32;
+
+/// An empty server at the address of a missing member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::cluster) struct Successor {
+    pub(in crate::cluster) member: u8,
+    pub(in crate::cluster) incarnation: Incarnation,
+    pub(in crate::cluster) extent_count: u32,
+}
+
+impl Configuration {
+    /// Removes the members of `missing_mask`, and cancels every move and drain. A shard that loses
+    /// its only complete replica gets a [`Purpose::Reset`] transfer.
+    pub(super) fn start_recovery(
+        &mut self,
+        owner: u64,
+        missing_mask: u128,
+        successors: &[Successor],
+    ) -> Result<(), ChangeError> {
+        let member_count = self.members.len();
+        let is_missing = |member: usize| member < member_count && missing_mask >> member & 1 == 1;
+        let lacks = |shard: &Shard, role| is_missing(shard.get_replica(role).get_member_index());
+        self.is_growing |= !std::mem::take(&mut self.staged_shards).is_empty();
+        self.transfers.retain_mut(|transfer| {
+            let is_kept = matches!(transfer.purpose, Purpose::Replicate | Purpose::Reset)
+                && !is_missing(transfer.target.get_member_index());
+            if is_kept && lacks(&self.shards[transfer.shard], Role::Primary) {
+                // The marker stays, so a complete backup keeps its content.
+                (transfer.purpose, transfer.is_dirty) = (Purpose::Reset, true);
+            }
+            is_kept
+        });
+        let mut lost_shards = Vec::new();
+        for (index, shard) in self.shards.iter_mut().enumerate() {
+            match [Role::Primary, Role::Backup].map(|role| lacks(shard, role)) {
+                [true, true] => lost_shards.push(index),
+                [true, false] => shard.primary = shard.backup,
+                [false, true] => shard.backup = shard.primary,
+                [false, false] => {}
+            }
+        }
+
+        for &Successor { member, incarnation, extent_count } in successors {
+            let old = self.members[usize::from(member)].clone();
+            self.members.push(Member { incarnation, extent_count, clean_extent_start: 0, ..old });
+        }
+        let mut extents = Extents::new(self);
+        for shard in lost_shards {
+            let members = (0..self.members.len()).filter(|&member| !is_missing(member));
+            let member = extents.find_emptiest(members).ok_or(ChangeError::NoRoomForLostShards)?;
+            let primary = self.add_transfer(&mut extents, shard, Purpose::Reset, member);
+            self.shards[shard] = Shard { primary, backup: primary };
+        }
+        for member in (0..member_count).rev().filter(|&member| is_missing(member)) {
+            self.evict_empty_member(member);
+        }
+        self.members.iter_mut().for_each(|member| member.is_draining = false);
+
+        // An interrupted recovery may have left any state behind.
+        let needs_salvage = self.recovery.is_some()
+            || self.transfers.iter().any(|transfer| transfer.purpose == Purpose::Reset);
+        self.recovery = Some(RecoveryState { owner, needs_salvage });
+        Ok(())
+    }
+
+    pub(super) fn continue_recovery(&mut self, loss_record: Option<LossRecord>, is_finished: bool) {
+        self.finish_transfers();
+        self.loss_record = loss_record;
+        if self.recovery.take_if(|_| is_finished).is_some_and(|state| state.needs_salvage) {
+            self.salvage_epoch = self.epoch;
+        }
+    }
+}

@@ -1,0 +1,340 @@
+//! Exclusive access to a pool that has lost more members than an eviction can remove.
+//!
+//! One change removes all missing members, gives each lost shard an empty replica, and names its
+//! proposer as the *owner*. No session starts until the owner has finished, so the owner writes nodes
+//! without locks. Another recovery replaces the owner in a new epoch, which fences the first.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::wire::WORD_BYTES;
+use farleaf_fabric::{Epoch, Fabric, Link, ReplyData, SeededBug};
+use futures::future::{join_all, try_join_all};
+
+use super::attempt::{Attempt, Mode};
+use super::change::{Change, MAX_SUCCESSORS, Successor};
+use super::configuration::{Configuration, LossRecord, MIN_MEMBERS, Member, Replica};
+use super::contact::{Contact, sleep_randomly};
+use super::error::{JoinError, RecoveryError};
+use super::format::claim_server;
+use super::heartbeat::TICK;
+use super::joiner::Joiner;
+use super::lease::PartialLease;
+use super::metadata::wait_for_verb;
+use super::transfers::Transfers;
+use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId};
+
+/// A step fails when it has not obtained a lease or a ballot for this long.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a pool has lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Damage {
+    /// The members that do not answer, or have restarted without their data.
+    pub missing_servers: Vec<String>,
+    /// The number of shards without a complete copy on the other members.
+    pub lost_shard_count: u64,
+    /// Why a recovery could do harm.
+    pub risk: Option<RecoveryRisk>,
+}
+
+/// A fact that a recovery cannot verify, and that the operator must confirm.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum RecoveryRisk {
+    #[error("memory server {address} does not answer, and may still have the last copy of a shard")]
+    UnreachableCopy { address: String },
+    #[error(
+        "memory server {address} is the only survivor, so nothing proves that the others had not \
+         evicted it, in which case its data is stale"
+    )]
+    SingleSurvivor { address: String },
+}
+
+/// One run of `farleaf recover`.
+pub struct Recovery {
+    joiner: Joiner,
+    owner: u64,
+    accepts_risk: bool,
+    /// The configuration of the latest lease.
+    configuration: RefCell<Option<Rc<Configuration>>>,
+}
+
+/// A lease on the members that answer.
+pub struct Survivors {
+    lease: PartialLease,
+    /// By member: why the lease is not open there.
+    errors: Vec<Option<JoinError>>,
+    /// By shard: its complete replica.
+    sources: Vec<Option<Replica>>,
+}
+
+impl Recovery {
+    /// Creates a recovery of the pool that `addresses` lead to. Without `accepts_risk` it changes
+    /// nothing while there is a [`RecoveryRisk`].
+    pub fn new(fabric: &Rc<Fabric>, addresses: &[String], accepts_risk: bool) -> Self {
+        let (joiner, owner) =
+            (Joiner::new(fabric.clone(), addresses.to_vec()), fabric.generate_random());
+        Self { joiner, owner, accepts_risk, configuration: RefCell::default() }
+    }
+
+    /// Runs `work` under a new lease, while the pool may be in use. `work` must not write.
+    pub async fn inspect_pool<T>(
+        &self,
+        work: impl AsyncFnOnce(&Survivors) -> Result<T, RecoveryError>,
+    ) -> Result<T, RecoveryError> {
+        self.open_lease().await?.run_and_release(work).await
+    }
+
+    /// Runs `work` under a new lease on all members, as the owner. [`Recovery::acquire_pool`] must
+    /// have succeeded.
+    pub async fn run_exclusively<T>(
+        &self,
+        work: impl AsyncFnOnce(&Survivors) -> Result<T, RecoveryError>,
+    ) -> Result<T, RecoveryError> {
+        let run_as_owner = async |survivors: &Survivors| {
+            self.verify_ownership(survivors)?;
+            let lease = survivors.lease.to_complete().expect("no member is missing");
+            Transfers::new(Rc::new(lease)).complete_all().await?;
+            let Survivors { lease, errors, .. } = survivors;
+            let sources = lease.configuration.shards.iter().map(|it| Some(it.primary)).collect();
+            work(&Survivors { lease: lease.clone(), errors: errors.clone(), sources }).await
+        };
+        self.inspect_pool(run_as_owner).await
+    }
+
+    /// Stops all sessions and removes the missing members. Restarted ones rejoin empty.
+    pub async fn acquire_pool(&self) -> Result<(), RecoveryError> {
+        let plan_change = async |survivors: &Survivors| {
+            if self.is_owner(&survivors.lease.configuration) {
+                return Ok(None);
+            }
+            if let Some(risk) = survivors.get_damage().risk.filter(|_| !self.accepts_risk) {
+                return Err(risk.into());
+            }
+            let missing = survivors.lease.list_missing();
+            let successors = join_all(missing.iter().map(|&it| survivors.find_successor(it))).await;
+            Ok(Some(Change::Recover {
+                owner: self.owner,
+                missing_mask: missing.iter().map(|member| 1 << member).sum(),
+                successors: successors.into_iter().flatten().take(MAX_SUCCESSORS).collect(),
+            }))
+        };
+        self.propose_changes(plan_change).await
+    }
+
+    /// Replaces the loss record of the configuration. With `is_finished`, sessions start again.
+    pub async fn commit_progress(
+        &self,
+        loss_record: Option<LossRecord>,
+        is_finished: bool,
+    ) -> Result<(), RecoveryError> {
+        self.run_exclusively(async |_| Ok(())).await?;
+        let epoch = self.configuration.borrow().as_ref().expect("a lease was open").epoch;
+        let plan_change = async |survivors: &Survivors| {
+            let configuration = &survivors.lease.configuration;
+            if configuration.epoch == epoch {
+                return Ok(Some(Change::ContinueRecovery { loss_record, is_finished }));
+            }
+            match configuration.recovery {
+                None if is_finished && configuration.loss_record == loss_record => Ok(None),
+                _ => self.verify_ownership(survivors).map(|()| None),
+            }
+        };
+        self.propose_changes(plan_change).await
+    }
+
+    fn is_owner(&self, configuration: &Configuration) -> bool {
+        configuration.recovery.is_some_and(|recovery| recovery.owner == self.owner)
+    }
+
+    fn verify_ownership(&self, survivors: &Survivors) -> Result<(), RecoveryError> {
+        if !self.is_owner(&survivors.lease.configuration) {
+            return Err(RecoveryError::Superseded);
+        }
+        survivors.errors.iter().flatten().next().map_or(Ok(()), |error| Err(error.clone().into()))
+    }
+
+    /// Runs ballots, each under a new lease, until `plan_change` returns `None`.
+    async fn propose_changes(
+        &self,
+        plan_change: impl AsyncFn(&Survivors) -> Result<Option<Change>, RecoveryError>,
+    ) -> Result<(), RecoveryError> {
+        let fabric = &self.joiner.fabric;
+        let deadline = fabric.get_time() + STEP_TIMEOUT;
+        let run_ballot = async |survivors: &Survivors| {
+            let Some(change) = plan_change(survivors).await? else { return Ok(()) };
+            let lease = &survivors.lease;
+            lease.configuration.apply(&change)?;
+            if let Some(next) = lease.decide_next(Some(&change)).await? {
+                if lease.list_missing().is_empty() && lease.configuration.recovery.is_none() {
+                    // Sessions are running, and finish their writes first.
+                    lease.report_drained();
+                    lease.install_accepted_change(&self.joiner, Some(next)).await?;
+                } else {
+                    self.joiner.record_installation(next.clone());
+                    lease.raise_epochs(&next).await?;
+                }
+            }
+            Err(JoinError::Reconfiguring.into())
+        };
+        loop {
+            match self.inspect_pool(&run_ballot).await {
+                Err(RecoveryError::Unavailable(JoinError::Reconfiguring))
+                    if fabric.get_time() < deadline =>
+                {
+                    sleep_randomly(fabric, 8 * fabric.get_round_trip()).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn open_lease(&self) -> Result<Survivors, JoinError> {
+        let fabric = &self.joiner.fabric;
+        let deadline = fabric.get_time() + STEP_TIMEOUT;
+        loop {
+            match self.open_lease_once().await {
+                Err(error) if self.joiner.is_retryable(&error) && fabric.get_time() < deadline => {
+                    sleep_randomly(fabric, TICK).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn open_lease_once(&self) -> Result<Survivors, JoinError> {
+        let discovery = self.joiner.discover_pool().await?;
+        let attempt = Attempt::new(&self.joiner, discovery, Mode::Participant);
+        let (lease, errors) = attempt.open_reachable().await?;
+        self.configuration.replace(Some(lease.configuration.clone()));
+        let find_sources = async {
+            if errors.contains(&Some(JoinError::Reconfiguring)) {
+                return Err(JoinError::Reconfiguring);
+            }
+            if errors.iter().all(Option::is_some) {
+                return Err(errors[0].clone().expect("every member has an error"));
+            }
+            let progress = lease.read_progress(&lease.configuration.transfers);
+            let progress = lease.run_with_heartbeats(progress).await??;
+            Ok(lease.configuration.find_sources(&progress, |member| errors[member].is_some()))
+        };
+        match find_sources.await {
+            Ok(sources) => Ok(Survivors { lease, errors, sources }),
+            Err(error) => {
+                lease.release().await;
+                Err(error)
+            }
+        }
+    }
+}
+
+impl Survivors {
+    /// Returns the configuration of the lease.
+    pub fn get_configuration(&self) -> &Rc<Configuration> {
+        &self.lease.configuration
+    }
+
+    /// Returns what the pool has lost.
+    pub fn get_damage(&self) -> Damage {
+        let Configuration { members, shards, .. } = &*self.lease.configuration;
+        let get_address = |member: usize| members[member].address.clone();
+        let lost_shards = shards.iter().zip(&self.sources).filter(|(_, source)| source.is_none());
+        let is_unreachable = |&member: &usize| {
+            !matches!(self.errors[member], None | Some(JoinError::Restarted { .. }))
+        };
+        let replicas = lost_shards.clone().flat_map(|(shard, _)| [shard.primary, shard.backup]);
+        let unreachable = replicas.map(Replica::get_member_index).find(is_unreachable);
+        // A change is stored on all members but one, so two survivors would know of a later epoch.
+        let survivors: Vec<_> = self.lease.list_links().map(|(member, _)| member).collect();
+        let risk = match (unreachable, &survivors[..]) {
+            (Some(member), _) => {
+                Some(RecoveryRisk::UnreachableCopy { address: get_address(member) })
+            }
+            (None, &[member]) if members.len() >= MIN_MEMBERS => {
+                Some(RecoveryRisk::SingleSurvivor { address: get_address(member) })
+            }
+            _ => None,
+        };
+        Damage {
+            missing_servers: self.lease.list_missing().into_iter().map(get_address).collect(),
+            lost_shard_count: lost_shards.count() as u64,
+            risk: risk.filter(|_| !self.lease.fabric.has_bug(SeededBug("recover-despite-risk"))),
+        }
+    }
+
+    /// Returns `node_count` images of one shard from `first` on, or `None` if the shard is lost.
+    pub async fn read_nodes(
+        &self,
+        first: NodeId,
+        node_count: usize,
+    ) -> Result<Option<ReplyData>, JoinError> {
+        let geometry = self.lease.configuration.geometry;
+        let Some(source) = self.sources[geometry.get_shard(first)] else { return Ok(None) };
+        let (link, address) = (self.get_link(source), geometry.locate_image(source.extent, first));
+        wait_for_verb(link, link.read(address, node_count * NODE_BYTES)).await.map(Some)
+    }
+
+    /// Replaces the whole of `node` with `image` and zeros, on the backup first. Only the owner may
+    /// call this.
+    pub async fn write_node(&self, node: NodeId, image: &[u8]) -> Result<(), JoinError> {
+        let configuration = &self.lease.configuration;
+        let shard = configuration.shards[configuration.geometry.get_shard(node)];
+        let mut bytes = image.to_vec();
+        bytes.resize(NODE_BYTES, 0);
+        for replica in [shard.backup, shard.primary] {
+            let address = configuration.geometry.locate_image(replica.extent, node);
+            let link = self.get_link(replica);
+            wait_for_verb(link, link.write(address, &bytes)).await?;
+        }
+        Ok(())
+    }
+
+    /// Rolls back and unlocks the locked nodes in the group of `table`. A commit that only a backup
+    /// has could otherwise link a node that the owner frees. Only the owner may call this.
+    pub async fn roll_back_group(&self, table: NodeId) -> Result<(), JoinError> {
+        let Configuration { geometry, shards, .. } = &*self.lease.configuration;
+        let primary = shards[geometry.get_shard(table)].primary;
+        let (link, length) = (self.get_link(primary), GROUP_NODES as usize * WORD_BYTES);
+        let locate_lock = |node| geometry.locate_lock(primary.extent, node);
+        let words = wait_for_verb(link, link.read(locate_lock(table), length)).await?;
+        let roll_back = async |index: u32| {
+            let node = NodeId(table.0 + index);
+            let image = self.read_nodes(node, 1).await?.expect("the owner has every shard");
+            self.write_node(node, &image).await?;
+            wait_for_verb(link, link.write_word(locate_lock(node), 0)).await
+        };
+        let locked = (0..GROUP_NODES).filter(|&index| words.get_word(index as usize) != 0);
+        try_join_all(locked.map(roll_back)).await.map(drop)
+    }
+
+    fn get_link(&self, replica: Replica) -> &Link {
+        self.lease.get_link(replica.get_member_index()).expect("the member has survived")
+    }
+
+    /// Claims the server at the address of a missing `member`, if it is empty and fits the pool.
+    async fn find_successor(&self, member: usize) -> Option<Successor> {
+        let PartialLease { fabric, configuration, .. } = &self.lease;
+        matches!(self.errors[member], Some(JoinError::Restarted { .. })).then_some(())?;
+        let contact =
+            Contact::connect(fabric, &configuration.members[member].address).await.ok()?;
+        let extent_count = Member::count_extents(&contact.info, configuration.geometry);
+        let claim = claim_server(&contact.link, configuration.pool_id);
+        let is_usable = contact.info.epoch == Epoch(0)
+            && configuration.matches_scratch(&contact.info)
+            && extent_count > 0
+            && contact.run_with_lease(fabric, claim).await.ok()?;
+        let incarnation = contact.info.incarnation;
+        is_usable.then_some(Successor { member: member as u8, incarnation, extent_count })
+    }
+
+    async fn run_and_release<T>(
+        self,
+        work: impl AsyncFnOnce(&Self) -> Result<T, RecoveryError>,
+    ) -> Result<T, RecoveryError> {
+        let result = self.lease.run_with_heartbeats(work(&self)).await;
+        self.lease.release().await;
+        result.map_err(JoinError::from)?
+    }
+}

@@ -1,0 +1,333 @@
+//! The recovery of pools that have lost all copies of some shards.
+
+use std::collections::{BTreeSet, HashSet};
+use std::ops::{Bound, RangeBounds};
+use std::panic::catch_unwind;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use farleaf_fabric::{Address, Region, SeededBug};
+use farleaf_pool::cluster::{RecoveryRisk, Shard, observe};
+use farleaf_pool::layout::{NODE_BYTES, Pointer};
+use farleaf_pool::table::{NodeState, Table};
+use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};
+use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, ServerId, WorkloadShape};
+use farleaf_tree::{
+    Error, KeyRange, RecoveryOptions, RecoveryReport, Request, Response, recover_pool,
+};
+use fastrand::Rng;
+
+use crate::support::*;
+
+const FORCE: RecoveryOptions = RecoveryOptions { force: true, accept_loss: false };
+const ACCEPT_LOSS: RecoveryOptions = RecoveryOptions { force: false, accept_loss: true };
+const ENTRY_COUNT: u64 = 4000;
+
+fn run_recovery(cluster: &mut Cluster, options: RecoveryOptions) -> RecoveryReport {
+    let addresses = cluster.engine_options.memory_servers.clone();
+    cluster.run_task(async move |fabric| recover_pool(&fabric, &addresses, options).await).unwrap()
+}
+
+/// Starts a recovery, and returns its host once it has executed `verb_count` verbs or has exited.
+fn start_recovery(cluster: &mut Cluster, options: RecoveryOptions, verb_count: u64) -> HostId {
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let recover = async move |fabric| _ = recover_pool(&fabric, &addresses, options).await;
+    let (host, _) = cluster.network.spawn_task(recover);
+    cluster.wait_until(|cluster| {
+        let network = &cluster.network;
+        !network.is_host_running(host) || network.get_executed_verb_count(host) >= verb_count
+    });
+    host
+}
+
+fn accept_loss(cluster: &mut Cluster) -> RecoveryReport {
+    let start = cluster.network.get_time();
+    let report = run_recovery(cluster, ACCEPT_LOSS);
+    cluster.record_accepted_loss(start, &report.lost_ranges);
+    report
+}
+
+/// Reads every key outside `lost_ranges`, and requires an error at each of those. Returns the count.
+fn scan_around(cluster: &mut Cluster, worker: HostId, lost_ranges: &[KeyRange]) -> u64 {
+    let (mut range, mut remaining, mut entry_count) = (ALL_KEYS, lost_ranges.iter(), 0);
+    loop {
+        let scan = Request::Scan { range: range.clone(), reverse: false, limit: 100 };
+        match cluster.execute(worker, scan) {
+            Ok(Response::Page { entries, is_last }) => {
+                entry_count += entries.len() as u64;
+                match entries.get_last_key().filter(|_| !is_last) {
+                    Some(key) => range.start = Bound::Excluded(key.into()),
+                    None => break,
+                }
+            }
+            Err(Error::DataLost) => match &remaining.next().expect("the range is listed").end {
+                Bound::Excluded(key) if key.len() <= 256 => {
+                    range.start = Bound::Included(key.clone())
+                }
+                Bound::Excluded(key) => range.start = Bound::Excluded(key[..256].into()),
+                _ => break,
+            },
+            other => panic!("a scan failed: {other:?}"),
+        }
+    }
+    assert_eq!(remaining.next(), None, "a scan passed a lost range");
+    entry_count
+}
+
+/// Returns a pool with a deep tree, and a worker whose cache is filled.
+fn create_loaded_pool(server_count: usize) -> (Cluster, HostId) {
+    let mut options = create_options(Some(8), 10);
+    options.server_count = server_count;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    (0..ENTRY_COUNT).step_by(100).for_each(|it| load_entries(&mut cluster, worker, it..it + 100));
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.scan_all(worker).len() as u64, ENTRY_COUNT);
+    (cluster, worker)
+}
+
+/// Counts the keys that occur in the memory of some server, by their last 8 bytes.
+fn count_stored_keys(cluster: &Cluster) -> u64 {
+    let mut suffixes: HashSet<Vec<u8>> =
+        (0..ENTRY_COUNT).map(|index| create_key(index)[10..].to_vec()).collect();
+    for memory in cluster.get_servers().into_iter().filter_map(|it| cluster.network.get_memory(it))
+    {
+        let address = Address { region: Region::Data, offset: 0 };
+        let words = memory.get_words(address, memory.get_info().capacity_bytes as usize).unwrap();
+        let load = |word: &AtomicU64| word.load(Relaxed).to_le_bytes();
+        let bytes: Vec<u8> = words.iter().flat_map(load).collect();
+        bytes.windows(8).filter(|it| *it != [0; 8]).for_each(|it| _ = suffixes.remove(it));
+    }
+    ENTRY_COUNT - suffixes.len() as u64
+}
+
+#[test]
+fn every_entry_with_a_copy_returns_and_the_others_fail_until_the_loss_is_accepted() {
+    let mut event = RequiredEvent::new("recovery_step_chosen");
+    // The first pair holds the root.
+    for pair in [[0, 1], [1, 3], [2, 3]] {
+        let (mut cluster, worker) = create_loaded_pool(4);
+        pair.iter().for_each(|&index| cluster.network.restart_server(ServerId(index)));
+        let (status, stored_count) = (cluster.get_status().unwrap(), count_stored_keys(&cluster));
+        assert!(status.is_stopped && status.lost_shards > 0 && stored_count < ENTRY_COUNT);
+
+        let report = run_recovery(&mut cluster, RecoveryOptions::default());
+        assert_eq!((report.lost_shards, report.entries), (status.lost_shards, Some(stored_count)));
+        let status = cluster.wait_for_recovery();
+        assert_eq!(
+            (status.is_stopped, status.lost_ranges),
+            (false, report.lost_ranges.len() as u64)
+        );
+        assert_eq!(scan_around(&mut cluster, worker, &report.lost_ranges), stored_count);
+        for key in (0..ENTRY_COUNT).step_by(7).map(create_key) {
+            let is_lost = |it: &KeyRange| (it.start.clone(), it.end.clone()).contains(&key);
+            let error = report.lost_ranges.iter().any(is_lost).then_some(Error::DataLost);
+            let range = KeyRange { end: Bound::Included(key.clone()), ..ALL_KEYS };
+            let scan = Request::Scan { range, reverse: true, limit: 50 };
+            for request in [create_get(&key), scan, create_put(&key, b"new")] {
+                assert_eq!(cluster.execute(worker, request).err(), error);
+            }
+        }
+        assert_eq!(cluster.execute(worker, Request::DeleteRange(ALL_KEYS)), Err(Error::DataLost));
+        let check = cluster.check_pool();
+        assert!(check.ok && check.leaked_nodes == 0, "{check:?}");
+
+        let epoch = cluster.get_status().unwrap().epoch;
+        assert_eq!(run_recovery(&mut cluster, FORCE).lost_ranges, report.lost_ranges);
+        assert_eq!(cluster.get_status().unwrap().epoch, epoch);
+        assert_eq!(accept_loss(&mut cluster).lost_ranges, report.lost_ranges);
+        assert_eq!(cluster.scan_all(worker).len() as u64, stored_count);
+        load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
+        assert_eq!(cluster.finish().entries, ENTRY_COUNT);
+        event.observe_network(&cluster.network);
+    }
+}
+
+/// Recovers while two servers are paused, and returns the refusal.
+fn recover_with_paused_servers(seeded_bug: Option<SeededBug>) -> Option<RecoveryRisk> {
+    let (mut cluster, worker) = create_loaded_pool(5);
+    cluster.network.options.seeded_bug = seeded_bug;
+    (0..2).for_each(|index| cluster.network.set_server_paused(ServerId(index), true));
+    let report = run_recovery(&mut cluster, RecoveryOptions::default());
+    assert!(!report.lost_ranges.is_empty());
+    (0..2).for_each(|index| cluster.network.set_server_paused(ServerId(index), false));
+    if report.refusal.is_some() {
+        assert_eq!(cluster.scan_all(worker).len() as u64, ENTRY_COUNT);
+    }
+    report.refusal
+}
+
+#[test]
+fn a_server_that_may_return_is_not_given_up() {
+    let refusal = recover_with_paused_servers(None);
+    assert!(matches!(refusal, Some(RecoveryRisk::UnreachableCopy { .. })), "{refusal:?}");
+    assert_eq!(recover_with_paused_servers(Some(SeededBug("recover-despite-risk"))), None);
+}
+
+#[test]
+fn an_evicted_server_is_not_trusted_as_the_only_survivor() {
+    let (mut cluster, worker) = create_loaded_pool(3);
+    cluster.network.set_server_paused(ServerId(0), true);
+    cluster.run_for(Duration::from_secs(2));
+    load_entries(&mut cluster, worker, ENTRY_COUNT..ENTRY_COUNT + 10);
+    (1..3).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    cluster.network.set_server_paused(ServerId(0), false);
+    let refusal = run_recovery(&mut cluster, RecoveryOptions::default()).refusal;
+    assert_eq!(refusal, Some(RecoveryRisk::SingleSurvivor { address: "memory-0".to_owned() }));
+}
+
+#[test]
+fn the_survivor_of_two_members_serves_without_the_other() {
+    let (mut cluster, worker) = create_loaded_pool(3);
+    cluster.network.kill_server(ServerId(0));
+    cluster.run_for(Duration::from_secs(2));
+    cluster.network.kill_server(ServerId(1));
+    let report = run_recovery(&mut cluster, RecoveryOptions::default());
+    assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
+    assert_eq!(cluster.scan_all(worker).len() as u64, ENTRY_COUNT);
+    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    cluster.finish();
+}
+
+/// Loses two servers at a random point of a random workload, interrupts recoveries, and checks the
+/// history, in which only the listed ranges may vanish.
+fn run_random_loss(seed: u64, seeded_bug: Option<SeededBug>) {
+    let mut random = Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
+    let mut options = create_options([Some(4), Some(8), None][random.usize(..3)], 7);
+    options.server_count = random.usize(3..7);
+    (options.network.jitter_percent, options.network.seeded_bug) = (100, seeded_bug);
+    let mut shape = WorkloadShape::generate(&mut random);
+    shape.large_value_percent = shape.large_value_percent.min(5);
+    let (mut cluster, mut load) = (Cluster::new(seed, options), Load::new(shape, 4, random.fork()));
+    let workers = cluster.connect_workers(3);
+    load.run_requests(&mut cluster, random.usize(200..1500));
+    let mut servers = cluster.get_servers();
+    random.shuffle(&mut servers);
+
+    // The victim leaves a split or a merge unfinished, which nobody settles before the loss.
+    load.budget = 200;
+    let mut step_count = random.usize(..1500);
+    _ = load.run_until(&mut cluster, Duration::from_secs(1), |_| {
+        step_count = step_count.saturating_sub(1);
+        step_count == 0
+    });
+    cluster.kill_host(workers[0], Crash::Process);
+    cluster.network.restart_server(servers[0]);
+    load.run_for(&mut cluster, Duration::from_micros(random.u64(..200_000) >> random.u8(..16)));
+    let is_restarted = random.u8(..4) > 0;
+    match is_restarted {
+        true => cluster.network.restart_server(servers[1]),
+        false => cluster.network.kill_server(servers[1]),
+    }
+
+    for _ in 0..random.usize(..3) {
+        let host = start_recovery(&mut cluster, FORCE, random.u64(..1200));
+        match random.u8(..4) {
+            0 => cluster.network.set_host_paused(host, true),
+            _ => cluster.kill_host(host, Crash::Process),
+        }
+        if cluster.network.is_host_running(host) {
+            run_recovery(&mut cluster, FORCE);
+            cluster.network.set_host_paused(host, false);
+            cluster.wait_for_exit(&[host]);
+        }
+    }
+    let report = run_recovery(&mut cluster, FORCE);
+    if !is_restarted {
+        cluster.network.restart_server(servers[1]);
+    }
+    cluster.wait_for_recovery();
+    scan_around(&mut cluster, workers[1], &report.lost_ranges);
+    load.run_requests(&mut cluster, 300);
+    let lost_ranges = match random.u8(..4) {
+        0 => {
+            random.shuffle(&mut servers);
+            servers[..2].iter().for_each(|&server| cluster.network.restart_server(server));
+            run_recovery(&mut cluster, FORCE).lost_ranges
+        }
+        _ => report.lost_ranges,
+    };
+    scan_around(&mut cluster, workers[2], &lost_ranges);
+    assert_eq!(accept_loss(&mut cluster).lost_ranges, lost_ranges);
+    load.run_requests(&mut cluster, 500);
+    cluster.finish();
+}
+
+#[test]
+fn random_losses_change_only_the_listed_ranges() {
+    (0..60).for_each(|seed| run_random_loss(seed, None));
+}
+
+#[test]
+fn random_losses_catch_each_seeded_bug() {
+    for bug in [
+        SeededBug("serve-lost-ranges"),
+        SeededBug("record-loss-after-rebuild"),
+        SeededBug("salvage-claimed-leaves"),
+        SeededBug("salvage-frozen-leaves"),
+    ] {
+        let is_caught = |seed| catch_unwind(|| run_random_loss(seed, Some(bug))).is_err();
+        assert!((0..1000).any(is_caught), "no seed catches {bug:?}");
+    }
+}
+
+/// Loses two servers together with a worker that holds locks. Returns the locks after the recovery.
+fn count_locks_after_recovery(seeded_bug: Option<SeededBug>) -> u64 {
+    let (mut cluster, worker) = create_loaded_pool(5);
+    cluster.network.options.seeded_bug = seeded_bug;
+    for index in (0..ENTRY_COUNT).step_by(50) {
+        cluster.submit(worker, create_put(&create_key(index), b"new"));
+    }
+    cluster.wait_until(|cluster| cluster.network.list_lock_words().len() >= 20);
+    cluster.kill_host(worker, Crash::Immediate);
+    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    run_recovery(&mut cluster, FORCE);
+    let report = cluster.check_pool();
+    assert!(report.ok, "{report:?}");
+    report.locked_nodes
+}
+
+#[test]
+fn a_recovery_leaves_no_interrupted_commit() {
+    assert_eq!(count_locks_after_recovery(None), 0);
+    assert!(count_locks_after_recovery(Some(SeededBug("salvage-without-rollback"))) > 0);
+}
+
+fn list_allocated_nodes(cluster: &mut Cluster) -> BTreeSet<Pointer> {
+    let addresses = cluster.engine_options.memory_servers.clone();
+    cluster.run_task(async move |fabric| {
+        let (lease, mut pointers) = (observe(&fabric, &addresses).await.unwrap(), BTreeSet::new());
+        let geometry = lease.configuration.geometry;
+        for (index, Shard { primary, .. }) in lease.configuration.shards.iter().enumerate() {
+            let table_node = geometry.get_first_node(index);
+            let address = geometry.locate_image(primary.extent, table_node);
+            let read = lease.links[usize::from(primary.member)].read(address, NODE_BYTES);
+            let table = Table::decode(&read.await.unwrap());
+            let entries = Table::list_nodes(table_node).map(|node| (node, table.get_entry(node)));
+            let allocated = entries.filter(|(_, entry)| entry.state != NodeState::Free);
+            pointers
+                .extend(allocated.map(|(node, it)| Pointer { node, generation: it.generation }));
+        }
+        lease.release().await;
+        pointers
+    })
+}
+
+/// Returns how many pointers from before a loss lead to a node that was allocated after it.
+fn count_reused_pointers(seeded_bug: Option<SeededBug>) -> usize {
+    let (mut cluster, worker) = create_loaded_pool(4);
+    cluster.network.options.seeded_bug = seeded_bug;
+    let old_pointers = list_allocated_nodes(&mut cluster);
+    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    accept_loss(&mut cluster);
+    let removed_pointers = &old_pointers - &list_allocated_nodes(&mut cluster);
+    load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
+    list_allocated_nodes(&mut cluster).intersection(&removed_pointers).count()
+}
+
+#[test]
+fn a_pointer_into_a_lost_shard_never_becomes_valid_again() {
+    assert_eq!(count_reused_pointers(None), 0);
+    assert!(count_reused_pointers(Some(SeededBug("reuse-generations"))) > 0);
+}

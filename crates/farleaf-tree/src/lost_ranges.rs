@@ -1,0 +1,173 @@
+//! The key ranges that a recovery found without a copy. Requests for them fail until the operator
+//! accepts the loss, although the tree has empty leaves there.
+//!
+//! Their *record* is a chain of overflow nodes, whose head the configuration names. The key of each
+//! node is the pointer to the next. The chunks hold each fence after its length in 2 bytes.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use farleaf_fabric::{ReplyData, SeededBug};
+use farleaf_pool::cluster::{Configuration, JoinError, Lease, LossRecord};
+use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
+
+use crate::format::overflow;
+use crate::key::Probe;
+use crate::request::{Bytes, Error, Request, Response, Span};
+
+/// Disjoint ranges in ascending order.
+#[derive(Clone, Default)]
+pub(crate) struct LostRanges(Vec<Span>);
+
+impl LostRanges {
+    /// Returns the union of `spans`.
+    pub(crate) fn from_spans(mut spans: Vec<Span>) -> Self {
+        spans.sort_unstable_by(|a, b| a.low.cmp(&b.low));
+        spans.dedup_by(|next, previous| {
+            let is_adjacent = previous.high.is_empty() || next.low <= previous.high;
+            if is_adjacent && next.ends_after(previous) {
+                previous.high = next.high.clone();
+            }
+            is_adjacent
+        });
+        Self(spans)
+    }
+
+    pub(crate) fn get_spans(&self) -> &[Span] {
+        &self.0
+    }
+
+    fn find_overlapping(&self, span: &Span) -> &[Span] {
+        let start = self.0.partition_point(|lost| Probe::at(&span.low).is_after(&lost.high));
+        let end = self.0.partition_point(|lost| !Probe::at(&lost.low).is_after(&span.high));
+        &self.0[start..end.max(start)]
+    }
+
+    fn contains_key(&self, key: &[u8]) -> bool {
+        let index = self.0.partition_point(|lost| Probe::at(key).is_after(&lost.high));
+        self.0.get(index).is_some_and(|lost| *lost.low <= *key)
+    }
+
+    /// Returns whether `request` must fail without running. A scan is limited afterwards.
+    pub(crate) fn refuses_request(&self, request: &Request) -> bool {
+        match request {
+            Request::Get(key) => self.contains_key(key),
+            Request::Write(write) => self.contains_key(&write.key),
+            Request::Scan { .. } => false,
+            Request::DeleteRange(range) => {
+                range.to_span().is_some_and(|span| !self.find_overlapping(&span).is_empty())
+            }
+            Request::Load(entries) => entries.iter().any(|(key, _)| self.contains_key(key)),
+        }
+    }
+
+    /// Ends the page of a scan before the first lost range, and fails it if no entry remains.
+    pub(crate) fn limit_page(&self, request: &Request, result: &mut Result<Response, Error>) {
+        let (Request::Scan { range, reverse, .. }, Ok(Response::Page { entries, is_last })) =
+            (request, &mut *result)
+        else {
+            return;
+        };
+        let Some(span) = range.to_span() else { return };
+        let overlapping = self.find_overlapping(&span);
+        let Some(lost) = (if *reverse { overlapping.last() } else { overlapping.first() }) else {
+            return;
+        };
+        let precedes_loss = |(key, _): &(&[u8], &[u8])| match reverse {
+            true => Probe::at(key).is_after(&lost.high),
+            false => **key < *lost.low,
+        };
+        let entry_count = entries.iter().take_while(precedes_loss).count();
+        entries.remove(entry_count..entries.len());
+        *is_last = false;
+        if entry_count == 0 {
+            *result = Err(Error::DataLost);
+        }
+    }
+
+    /// Returns the chunk of each node of the record.
+    pub(crate) fn encode_chunks(&self) -> Vec<Vec<u8>> {
+        let fences = self.0.iter().flat_map(|span| [&span.low, &span.high]);
+        let encode = |fence: &Bytes| [&(fence.len() as u16).to_le_bytes()[..], fence].concat();
+        let bytes: Vec<u8> = fences.flat_map(encode).collect();
+        bytes.chunks(overflow::get_chunk_capacity(&[0; 8])).map(<[u8]>::to_vec).collect()
+    }
+
+    fn decode(mut bytes: &[u8]) -> Self {
+        let mut take_fence = || {
+            let (length, rest) = bytes.split_first_chunk()?;
+            let fence;
+            (fence, bytes) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
+            Some(Bytes::from_slice(fence))
+        };
+        Self(
+            std::iter::from_fn(|| Some(Span { low: take_fence()?, high: take_fence()? })).collect(),
+        )
+    }
+}
+
+pub(crate) fn encode_record_node(pointer: Pointer, next: Option<Pointer>, chunk: &[u8]) -> Vec<u8> {
+    overflow::encode_node(pointer, &next.map_or(0, Pointer::to_word).to_le_bytes(), chunk)
+}
+
+/// Returns the ranges that `configuration` records, and the nodes of the record. If one of those is
+/// lost too, any key may be.
+pub(crate) async fn read_record(
+    configuration: &Configuration,
+    read_node: impl AsyncFn(NodeId) -> Result<Option<ReplyData>, JoinError>,
+) -> Result<(LostRanges, Vec<Pointer>), JoinError> {
+    let (mut bytes, mut pointers) = (Vec::new(), Vec::new());
+    let mut word = configuration.loss_record.map_or(0, |record| record.head_word);
+    while word != 0 {
+        let pointer = Pointer::from_word(word);
+        let image = read_node(pointer.node).await?;
+        let content = image.as_ref().and_then(|image| overflow::decode_node(pointer, image));
+        let Some((Ok(next), chunk)) = content.map(|(key, chunk)| (key.try_into(), chunk)) else {
+            return Ok((
+                LostRanges(vec![Span { low: Bytes::new(), high: Bytes::new() }]),
+                pointers,
+            ));
+        };
+        bytes.extend_from_slice(chunk);
+        pointers.push(pointer);
+        word = u64::from_le_bytes(next);
+    }
+    Ok((LostRanges::decode(&bytes), pointers))
+}
+
+/// As [`read_record`], from the primaries of `lease`.
+pub(crate) async fn read_current_record(
+    lease: &Lease,
+) -> Result<(LostRanges, Vec<Pointer>), JoinError> {
+    let Configuration { geometry, shards, .. } = &*lease.configuration;
+    let read_node = async |node| {
+        let primary = shards[geometry.get_shard(node)].primary;
+        let link = &lease.links[usize::from(primary.member)];
+        let read = link.read(geometry.locate_image(primary.extent, node), NODE_BYTES);
+        read.await.map(Some).map_err(|_| JoinError::Reconfiguring)
+    };
+    read_record(&lease.configuration, read_node).await
+}
+
+/// Keeps the record that a worker has read, from one session to the next.
+#[derive(Default)]
+pub(crate) struct RecordCache(RefCell<Option<(LossRecord, Rc<LostRanges>)>>);
+
+impl RecordCache {
+    /// Returns the lost ranges in the epoch of `lease`, if there are any.
+    pub(crate) async fn load_ranges(
+        &self,
+        lease: &Lease,
+    ) -> Result<Option<Rc<LostRanges>>, JoinError> {
+        let is_ignored = lease.fabric.has_bug(SeededBug("serve-lost-ranges"));
+        let record = lease.configuration.loss_record.filter(|_| !is_ignored);
+        let cached = self.0.take().filter(|(cached, _)| Some(*cached) == record);
+        let Some(record) = record else { return Ok(None) };
+        let ranges = match cached {
+            Some((_, ranges)) => ranges,
+            None => Rc::new(lease.run_with_heartbeats(read_current_record(lease)).await??.0),
+        };
+        self.0.replace(Some((record, ranges.clone())));
+        Ok(Some(ranges))
+    }
+}

@@ -1,0 +1,179 @@
+//! Makes a pool serve again after shards have lost all of their copies.
+//!
+//! 1. [`survey`] reads every allocated node, and finds the leaves that are provably current.
+//! 2. All other nodes are freed, including the inner nodes.
+//! 3. The key ranges without a leaf are recorded in the pool, unless their loss is accepted.
+//! 4. [`rebuild`] gives each of these ranges an empty leaf, and writes new inner levels.
+//!
+//! No session runs meanwhile. After a crash at any point, another run finds the same leaves and the
+//! same lost ranges.
+
+mod rebuild;
+mod survey;
+mod tables;
+
+use std::ops::Bound;
+use std::rc::Rc;
+
+use farleaf_fabric::{Fabric, SeededBug};
+use farleaf_pool::cluster::{LossRecord, Recovery, RecoveryError, RecoveryRisk, Survivors};
+use farleaf_pool::layout::Pointer;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use self::rebuild::rebuild_tree;
+use self::survey::{Survey, survey_pool};
+use self::tables::Tables;
+use crate::lost_ranges::{LostRanges, encode_record_node, read_record};
+use crate::request::{KeyRange, Span};
+
+/// The number of nodes that are read or written at a time.
+const CONCURRENCY: usize = 256;
+
+/// What [`recover_pool`] may give up. By default it gives up nothing that could still be saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RecoveryOptions {
+    /// Recover in spite of a [`RecoveryRisk`].
+    pub force: bool,
+    /// Make the lost ranges empty and usable. It implies `force`.
+    pub accept_loss: bool,
+}
+
+/// The result of [`recover_pool`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct RecoveryReport {
+    /// Why nothing was changed. The other fields then tell what a forced recovery would do.
+    pub refusal: Option<RecoveryRisk>,
+    /// The members that did not answer, or had restarted without their data.
+    pub missing_servers: Vec<String>,
+    /// The number of shards that had no copy.
+    pub lost_shards: u64,
+    /// The number of entries that have a copy, if they were counted.
+    pub entries: Option<u64>,
+    /// The ranges without a copy, in ascending order, with those of earlier recoveries whose loss was
+    /// not accepted.
+    pub lost_ranges: Vec<KeyRange>,
+}
+
+/// Makes the pool that `addresses` lead to serve again from its surviving copies. A pool that has all
+/// of its members and shards is not changed. Repeating an interrupted call resumes it.
+pub async fn recover_pool(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    options: RecoveryOptions,
+) -> Result<RecoveryReport, RecoveryError> {
+    let is_forced = options.force || options.accept_loss;
+    let recovery = Recovery::new(fabric, addresses, is_forced);
+    let inspect = async |survivors: &Survivors| {
+        let record = read_loss_record(survivors).await?;
+        Ok((survivors.get_damage(), survivors.get_configuration().clone(), record.0))
+    };
+    let (damage, configuration, mut lost_ranges) = recovery.inspect_pool(inspect).await?;
+    let mut report = RecoveryReport {
+        refusal: damage.risk.filter(|_| !is_forced),
+        missing_servers: damage.missing_servers,
+        lost_shards: damage.lost_shard_count,
+        ..RecoveryReport::default()
+    };
+    if report.refusal.is_some() {
+        let nodes = recovery.inspect_pool(async |it| survey_pool(fabric, it, false).await).await?;
+        let survey = nodes.select_leaves(fabric)?;
+        (report.entries, lost_ranges) = (Some(survey.entry_count), survey.lost_ranges);
+    } else if !report.missing_servers.is_empty()
+        || configuration.is_recovering()
+        || options.accept_loss && configuration.loss_record.is_some()
+    {
+        recovery.acquire_pool().await?;
+        (report.entries, lost_ranges) = repair_pool(fabric, &recovery, options.accept_loss).await?;
+    }
+    report.lost_ranges = lost_ranges.get_spans().iter().map(convert_span).collect();
+    Ok(report)
+}
+
+fn convert_span(Span { low, high }: &Span) -> KeyRange {
+    let end = if high.is_empty() { Bound::Unbounded } else { Bound::Excluded(high.clone()) };
+    KeyRange { start: Bound::Included(low.clone()), end }
+}
+
+async fn read_loss_record(
+    survivors: &Survivors,
+) -> Result<(LostRanges, Vec<Pointer>), RecoveryError> {
+    let read_node = async |node| survivors.read_nodes(node, 1).await;
+    Ok(read_record(survivors.get_configuration(), read_node).await?)
+}
+
+/// Finishes a recovery that owns the pool. Returns the entry count, if it has rebuilt the tree, and
+/// the lost ranges.
+async fn repair_pool(
+    fabric: &Fabric,
+    recovery: &Recovery,
+    accepts_loss: bool,
+) -> Result<(Option<u64>, LostRanges), RecoveryError> {
+    let get_configuration = async |it: &Survivors| Ok(it.get_configuration().clone());
+    let configuration = recovery.run_exclusively(get_configuration).await?;
+    if !configuration.needs_salvage() {
+        let release_record = async |survivors: &Survivors| {
+            let (lost_ranges, pointers) = read_loss_record(survivors).await?;
+            if accepts_loss {
+                Tables::free_record(survivors, &pointers).await?;
+            }
+            Ok(lost_ranges)
+        };
+        let lost_ranges = recovery.run_exclusively(release_record).await?;
+        recovery.commit_progress(configuration.loss_record.filter(|_| !accepts_loss), true).await?;
+        return Ok((None, lost_ranges));
+    }
+
+    tracing::info!("reading all surviving nodes");
+    let nodes = recovery.run_exclusively(async |it| survey_pool(fabric, it, true).await).await?;
+    // This can take longer than a lease lasts without heartbeats, so it runs between two leases.
+    let Survey { mut tables, leaves, unlinked, old_record, lost_ranges, entry_count } =
+        nodes.select_leaves(fabric)?;
+    let write_record = async |survivors: &Survivors| {
+        // The inner nodes prove that claimed leaves are linked, until the tables say so.
+        tables.write_changes(survivors).await?;
+        tables.free_nodes(survivors, &unlinked).await?;
+        match accepts_loss {
+            true => Ok(None),
+            false => write_loss_record(survivors, &mut tables, &lost_ranges).await,
+        }
+    };
+    let record = recovery.run_exclusively(write_record).await?;
+    // Once the lost ranges have leaves, only the record tells them from empty ranges.
+    let is_deferred = fabric.has_bug(SeededBug("record-loss-after-rebuild"));
+    recovery.commit_progress(record.filter(|_| !is_deferred), false).await?;
+
+    tracing::info!(entry_count, leaf_count = leaves.len(), "rebuilding the tree");
+    let rebuild = async |survivors: &Survivors| {
+        tables.free_nodes(survivors, &old_record).await?;
+        rebuild_tree(survivors, &mut tables, leaves).await
+    };
+    recovery.run_exclusively(rebuild).await?;
+    recovery.commit_progress(record, true).await?;
+    Ok((Some(entry_count), lost_ranges))
+}
+
+async fn write_loss_record(
+    survivors: &Survivors,
+    tables: &mut Tables,
+    lost_ranges: &LostRanges,
+) -> Result<Option<LossRecord>, RecoveryError> {
+    let (mut next, mut images) = (None, Vec::new());
+    for chunk in lost_ranges.encode_chunks().iter().rev() {
+        let pointer = tables.claim_node()?;
+        images.push((pointer, encode_record_node(pointer, next.replace(pointer), chunk)));
+    }
+    write_images(survivors, &images).await?;
+    images.iter().for_each(|(pointer, _)| tables.mark_linked(*pointer));
+    tables.write_changes(survivors).await?;
+    let range_count = lost_ranges.get_spans().len() as u64;
+    Ok(next.map(|head| LossRecord { head_word: head.to_word(), range_count }))
+}
+
+async fn write_images(
+    survivors: &Survivors,
+    images: &[(Pointer, Vec<u8>)],
+) -> Result<(), RecoveryError> {
+    let writes = images.iter().map(|(pointer, image)| survivors.write_node(pointer.node, image));
+    Ok(stream::iter(writes).buffer_unordered(CONCURRENCY).try_collect().await?)
+}

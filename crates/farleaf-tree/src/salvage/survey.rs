@@ -1,0 +1,209 @@
+//! Finds the leaves that are provably current, without a path from the root.
+//!
+//! A valid image proves nothing: an interrupted split leaves new leaves that were never linked, and a
+//! merge leaves frozen ones whose entries have changed since. A leaf is current if
+//!
+//! - it is not frozen, and its table or any inner node says that it was linked, or
+//! - it is the left sibling of a current leaf.
+
+use std::collections::BTreeMap;
+
+use farleaf_fabric::{Fabric, SeededBug};
+use farleaf_pool::cluster::{RecoveryError, Survivors};
+use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
+use farleaf_pool::table::{NodeState, Table, TableEntry};
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::read_loss_record;
+use super::tables::Tables;
+use crate::format::image::Image;
+use crate::format::node::{Child, ROOT};
+use crate::format::overflow;
+use crate::key::join_key;
+use crate::lost_ranges::LostRanges;
+use crate::request::{Bytes, Span};
+
+/// The number of allocation groups, of 1 MiB each, that are read at a time.
+const GROUP_CONCURRENCY: usize = 16;
+const NODES_PER_READ: usize = 64;
+
+/// What the rebuild needs to know of a leaf.
+pub(super) struct Leaf {
+    pub(super) child: Child,
+    pub(super) span: Span,
+    pub(super) left: Option<Pointer>,
+    pub(super) is_frozen: bool,
+    /// The key and the nodes of each overflow value. In a [`Survey`], only those that are lost.
+    pub(super) references: Vec<(Bytes, Vec<Pointer>)>,
+    entry_count: u32,
+    is_claimed: bool,
+}
+
+/// The allocated nodes that have a valid image.
+#[derive(Default)]
+struct ValidNodes {
+    leaves: FxHashMap<Pointer, Leaf>,
+    /// The leaves that some inner node points to.
+    posted_leaves: FxHashSet<Pointer>,
+    overflow_nodes: FxHashSet<Pointer>,
+}
+
+/// The contents of the surviving shards.
+pub(super) struct PoolContents {
+    tables: Tables,
+    nodes: ValidNodes,
+    old_record: (LostRanges, Vec<Pointer>),
+}
+
+pub(super) struct Survey {
+    /// The nodes that stay are marked as linked.
+    pub(super) tables: Tables,
+    /// The current leaves, in key order.
+    pub(super) leaves: Vec<Leaf>,
+    /// The allocated nodes that do not stay.
+    pub(super) unlinked: Vec<Pointer>,
+    pub(super) old_record: Vec<Pointer>,
+    pub(super) lost_ranges: LostRanges,
+    pub(super) entry_count: u64,
+}
+
+/// Reads every allocated node. If `is_owner`, it rolls back interrupted commits first.
+pub(super) async fn survey_pool(
+    fabric: &Fabric,
+    survivors: &Survivors,
+    is_owner: bool,
+) -> Result<PoolContents, RecoveryError> {
+    let configuration = survivors.get_configuration();
+    let read_group = async |table_node: NodeId| {
+        if is_owner && !fabric.has_bug(SeededBug("salvage-without-rollback")) {
+            survivors.roll_back_group(table_node).await?;
+        }
+        let Some(image) = survivors.read_nodes(table_node, 1).await? else { return Ok(None) };
+        let (table, mut runs) = (Table::decode(&image), Vec::new());
+        let is_allocated = |node: &NodeId| table.get_entry(*node).state != NodeState::Free;
+        let nodes: Vec<_> = Table::list_nodes(table_node).filter(is_allocated).collect();
+        for run in nodes.chunk_by(|a, b| a.0 / NODES_PER_READ as u32 == b.0 / NODES_PER_READ as u32)
+        {
+            let node_count = (run[run.len() - 1].0 - run[0].0 + 1) as usize;
+            runs.extend(survivors.read_nodes(run[0], node_count).await?.map(|it| (run[0], it)));
+        }
+        Ok::<_, RecoveryError>(Some((table_node, table, runs)))
+    };
+    let node_count = configuration.geometry.get_first_node(configuration.shards.len()).0;
+    let table_nodes = (0..node_count).step_by(GROUP_NODES as usize).map(NodeId);
+    let mut groups = stream::iter(table_nodes).map(read_group).buffer_unordered(GROUP_CONCURRENCY);
+    let (mut tables, mut nodes) = (BTreeMap::new(), ValidNodes::default());
+    while let Some(group) = groups.try_next().await? {
+        let Some((table_node, table, runs)) = group else { continue };
+        for (first, images) in runs {
+            for (node, image) in (first.0..).map(NodeId).zip(images.chunks(NODE_BYTES)) {
+                nodes.add_node(node, table.get_entry(node), image);
+            }
+        }
+        tables.insert(table_node, table);
+    }
+    let old_record = read_loss_record(survivors).await?;
+    Ok(PoolContents { tables: Tables::new(configuration, tables), nodes, old_record })
+}
+
+impl ValidNodes {
+    fn add_node(&mut self, node: NodeId, entry: TableEntry, image: &[u8]) {
+        let pointer = Pointer { node, generation: entry.generation };
+        if entry.state == NodeState::Free {
+            return;
+        }
+        if overflow::decode_node(pointer, image).is_some() {
+            self.overflow_nodes.insert(pointer);
+            return;
+        }
+        let Some((node, image)) = Image::decode_locked(pointer, image) else { return };
+        let indexes = 0..node.entries.len();
+        if node.level > 0 {
+            let children = indexes.filter(|_| node.level == 1).map(|index| node.get_child(index));
+            return self.posted_leaves.extend(children.map(|child| child.pointer));
+        }
+        let decode_reference = |index| {
+            let pointers = overflow::decode_reference(node.entries.get_value(index)).1;
+            (Bytes::from_slice(node.entries.get_key(index)), pointers.collect())
+        };
+        let references = indexes.filter(|&index| node.entries.get_stored(index).is_reference);
+        let leaf = Leaf {
+            child: Child::new(pointer, image.size_shift),
+            left: node.left.map(|left| left.pointer),
+            is_frozen: node.is_frozen,
+            references: references.map(decode_reference).collect(),
+            entry_count: node.entries.len() as u32,
+            is_claimed: entry.state != NodeState::InUse,
+            span: Span { low: node.low, high: node.high },
+        };
+        self.leaves.insert(pointer, leaf);
+    }
+
+    /// Removes the current leaves, and returns them in key order.
+    fn take_current_leaves(&mut self, fabric: &Fabric) -> Vec<Leaf> {
+        let trusts_frozen = fabric.has_bug(SeededBug("salvage-frozen-leaves"));
+        let trusts_claimed = fabric.has_bug(SeededBug("salvage-claimed-leaves"));
+        let is_current = |(pointer, leaf): &(&Pointer, &Leaf)| {
+            (!leaf.is_frozen || trusts_frozen)
+                && (!leaf.is_claimed || trusts_claimed || self.posted_leaves.contains(pointer))
+        };
+        let mut pending: Vec<_> = self.leaves.iter().filter(is_current).map(|it| *it.0).collect();
+        let mut leaves = Vec::new();
+        while let Some(pointer) = pending.pop() {
+            if let Some(leaf) = self.leaves.remove(&pointer) {
+                pending.extend(leaf.left);
+                leaves.push(leaf);
+            }
+        }
+        leaves.sort_unstable_by(|a, b| a.span.low.cmp(&b.span.low));
+        leaves
+    }
+}
+
+impl PoolContents {
+    /// Decides which nodes stay, and which ranges are lost.
+    pub(super) fn select_leaves(self, fabric: &Fabric) -> Result<Survey, RecoveryError> {
+        let Self { mut tables, mut nodes, old_record: (old_ranges, old_record) } = self;
+        let mut leaves = nodes.take_current_leaves(fabric);
+        if let Some([a, b]) = leaves.array_windows().find(|[a, b]| a.span.overlaps(&b.span)) {
+            let [first, second] = [a, b].map(|leaf| leaf.child.pointer.node.0);
+            return Err(RecoveryError::OverlappingNodes { first, second });
+        }
+        let mut lost_spans = old_ranges.get_spans().to_vec();
+        lost_spans.extend(list_gaps(&leaves).map(|(_, gap)| gap));
+        let mut kept: FxHashSet<_> = old_record.iter().copied().chain([ROOT]).collect();
+        let mut entry_count = 0;
+        for leaf in &mut leaves {
+            kept.insert(leaf.child.pointer);
+            leaf.references.retain(|(key, pointers)| {
+                let is_lost = pointers.iter().any(|it| !nodes.overflow_nodes.contains(it));
+                match is_lost {
+                    true => lost_spans.push(Span { low: key.clone(), high: join_key(key, &[0]) }),
+                    false => kept.extend(pointers),
+                }
+                is_lost
+            });
+            entry_count += u64::from(leaf.entry_count) - leaf.references.len() as u64;
+        }
+        let unlinked = tables.list_allocated().filter(|it| !kept.contains(it)).collect();
+        kept.into_iter().for_each(|pointer| tables.mark_linked(pointer));
+        let lost_ranges = LostRanges::from_spans(lost_spans);
+        Ok(Survey { tables, leaves, unlinked, old_record, lost_ranges, entry_count })
+    }
+}
+
+/// Returns each range that none of `leaves` covers, with the index of the leaf after it.
+pub(super) fn list_gaps(leaves: &[Leaf]) -> impl Iterator<Item = (usize, Span)> {
+    (0..=leaves.len()).filter_map(|index| {
+        let low = index.checked_sub(1).map(|previous| &leaves[previous].span.high);
+        let high = leaves.get(index).map(|leaf| &leaf.span.low);
+        let is_empty = match (low, high) {
+            (Some(low), Some(high)) => low == high,
+            (Some(fence), None) | (None, Some(fence)) => fence.is_empty(),
+            (None, None) => false,
+        };
+        let copy_fence = |fence: Option<&Bytes>| fence.cloned().unwrap_or_default();
+        (!is_empty).then(|| (index, Span { low: copy_fence(low), high: copy_fence(high) }))
+    })
+}

@@ -1,0 +1,109 @@
+//! The allocation tables of a pool in which no session runs.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use farleaf_fabric::LeaseId;
+use farleaf_pool::cluster::{Configuration, RecoveryError, Survivors};
+use farleaf_pool::layout::{NodeId, Pointer};
+use farleaf_pool::table::{NodeState, Table, TableEntry};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::CONCURRENCY;
+
+/// The claimant of new nodes. No session sees it, since a finished recovery leaves no claim.
+const CLAIMANT: LeaseId = LeaseId(2);
+
+pub(super) struct Tables {
+    tables: BTreeMap<NodeId, Table>,
+    changed: BTreeSet<NodeId>,
+    /// The tables that may have a free node: those with a backup, and the others. They take turns,
+    /// so that new nodes are spread over the members.
+    candidates: [VecDeque<NodeId>; 2],
+}
+
+impl Tables {
+    /// Every table counts as changed, since an interrupted run may have written only its backup.
+    pub(super) fn new(configuration: &Configuration, tables: BTreeMap<NodeId, Table>) -> Self {
+        let Configuration { geometry, shards, .. } = configuration;
+        let mut nodes: Vec<_> = tables.keys().copied().collect();
+        nodes.sort_by_key(|node| node.0 % geometry.get_shard_nodes());
+        let has_backup = |node: &NodeId| shards[geometry.get_shard(*node)].has_backup();
+        let candidates = <[_; 2]>::from(nodes.into_iter().partition(has_backup));
+        Self { changed: tables.keys().copied().collect(), tables, candidates }
+    }
+
+    /// Frees the nodes of a loss record. Their images stay, so an interrupted run can read them again.
+    pub(super) async fn free_record(
+        survivors: &Survivors,
+        pointers: &[Pointer],
+    ) -> Result<(), RecoveryError> {
+        for &Pointer { node, generation } in pointers {
+            survivors.roll_back_group(node.get_table()).await?;
+            let image = survivors.read_nodes(node.get_table(), 1).await?;
+            let mut table = Table::decode(&image.expect("the owner has every shard"));
+            table.set_entry(node, TableEntry { generation, state: NodeState::Free });
+            survivors.write_node(node.get_table(), table.as_bytes()).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the nodes that are not free.
+    pub(super) fn list_allocated(&self) -> impl Iterator<Item = Pointer> {
+        self.tables.iter().flat_map(|(&node, table)| {
+            let entries = Table::list_nodes(node).map(|node| (node, table.get_entry(node)));
+            let allocated = entries.filter(|(_, entry)| entry.state != NodeState::Free);
+            allocated.map(|(node, entry)| Pointer { node, generation: entry.generation })
+        })
+    }
+
+    fn set_state(&mut self, Pointer { node, generation }: Pointer, state: NodeState) {
+        // The table of a lost shard is missing in a survey that only reads.
+        if let Some(table) = self.tables.get_mut(&node.get_table()) {
+            table.set_entry(node, TableEntry { generation, state });
+            self.changed.insert(node.get_table());
+        }
+    }
+
+    pub(super) fn mark_linked(&mut self, pointer: Pointer) {
+        self.set_state(pointer, NodeState::InUse);
+    }
+
+    pub(super) fn claim_node(&mut self) -> Result<Pointer, RecoveryError> {
+        for queue in &mut self.candidates {
+            while let Some(table_node) = queue.pop_front() {
+                let table = &self.tables[&table_node];
+                let is_free = |node: &NodeId| table.get_entry(*node).state == NodeState::Free;
+                if let Some(node) = Table::list_nodes(table_node).find(is_free) {
+                    queue.push_back(table_node);
+                    let generation = table.get_entry(node).get_next_generation();
+                    let pointer = Pointer { node, generation };
+                    self.set_state(pointer, NodeState::Claimed(CLAIMANT));
+                    return Ok(pointer);
+                }
+            }
+        }
+        Err(RecoveryError::PoolFull)
+    }
+
+    /// Frees nodes, and erases them first, since workers may still have pointers to them.
+    pub(super) async fn free_nodes(
+        &mut self,
+        survivors: &Survivors,
+        pointers: &[Pointer],
+    ) -> Result<(), RecoveryError> {
+        let erasures = pointers.iter().map(|pointer| survivors.write_node(pointer.node, &[]));
+        stream::iter(erasures).buffer_unordered(CONCURRENCY).try_collect::<()>().await?;
+        pointers.iter().for_each(|&pointer| self.set_state(pointer, NodeState::Free));
+        self.write_changes(survivors).await
+    }
+
+    pub(super) async fn write_changes(
+        &mut self,
+        survivors: &Survivors,
+    ) -> Result<(), RecoveryError> {
+        let changed = std::mem::take(&mut self.changed);
+        let write_table = |node| survivors.write_node(node, self.tables[&node].as_bytes());
+        let writes = stream::iter(changed).map(write_table).buffer_unordered(CONCURRENCY);
+        Ok(writes.try_collect().await?)
+    }
+}
