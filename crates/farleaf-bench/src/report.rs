@@ -16,7 +16,7 @@ use crate::pace::{Pace, Step};
 use crate::plan::Plan;
 use crate::record::{KindRecord, Record};
 use crate::scenario::Kind;
-use crate::search::Verdict;
+use crate::search::Measurement;
 pub(crate) use fault::{FaultReport, Injection, measure_faults};
 
 pub(crate) type ByKind = BTreeMap<Kind, f64>;
@@ -236,7 +236,7 @@ impl Report {
             ops_per_second,
             ops_per_second_per_core: ops_per_second / self.environment.cores as f64,
             scanned_entries_per_second: record.entry_count as f64 / seconds,
-            meets_p99: Verdict::judge_record(record, plan) == Verdict::Passed,
+            meets_p99: Measurement::new(step.rate, record, plan).meets_limit(plan.p99_limit),
             operations: Kind::COUNTED
                 .map(|kind| (kind, record.get_kind(kind).latency_us.get_count()))
                 .into(),

@@ -1,8 +1,14 @@
 //! The search for the highest rate that meets a latency limit.
 //!
-//! Short probes double the rate until the system saturates, longer ones bisect, and the best rate
-//! is then held for the full duration. No probe exceeds a sustained rate by more than a factor of
-//! 2, which bounds the time that its writes need to complete.
+//! Short probes double the rate until the system is overloaded, whatever their latency. Longer ones
+//! locate the limit below that rate, which is then held for the full duration. No probe exceeds a
+//! sustained rate by more than a factor of 2, which bounds the time that its writes need to complete.
+//!
+//! A pause or a cold cache can fail a probe at any rate, so one failure must not become an upper
+//! bound. The search is a probabilistic bisection instead (journal/rate-search.md).
+
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -13,11 +19,19 @@ use crate::record::Record;
 
 const INITIAL_RATE: f64 = 4000.0;
 const MIN_RATE: f64 = 100.0;
-const BISECTION_COUNT: usize = 4;
-/// The factor on the rate before the first hold, since a long run meets more outliers than a probe.
-const HOLD_FACTOR: f64 = 0.97;
-/// The factors on the rate after each failed hold.
-const BACKOFF_FACTORS: [f64; 2] = [0.88, 0.7];
+/// A rate is an overload if this many probes are, each twice as long as the one before.
+const OVERLOAD_PROBE_COUNT: u32 = 3;
+/// A median latency above this share of the length of a probe is due to a growing queue.
+const OVERLOAD_LATENCY_SHARE: f64 = 1.0 / 16.0;
+const MAX_BISECTION_COUNT: usize = 24;
+/// Bisection ends when the central 80% of the estimate are within this factor.
+const TARGET_SPREAD: f64 = 1.08;
+/// The ratio between neighboring candidates for the limit.
+const CANDIDATE_RATIO: f64 = 1.005;
+/// The assumed probabilities that a probe passes below the limit, and above it.
+const PASS_PROBABILITIES: [f64; 2] = [0.75, 0.02];
+/// The factor on the rate before each hold. A long run meets more outliers than a probe.
+const HOLD_FACTORS: [f64; 5] = [0.98, 0.97, 0.94, 0.85, 0.7];
 
 /// The lengths of one trial.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,133 +40,134 @@ pub(crate) struct Timing {
     pub(crate) duration: Duration,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Verdict {
-    Passed,
-    /// The tail exceeded the limit and the median did not, which one pause can cause.
-    SlowTail,
-    Saturated,
+/// The result of one trial. Latencies are the highest of any operation type, in seconds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Measurement {
+    /// It is lower than the requested rate if the pool has no room for more.
+    rate: f64,
+    p50: f64,
+    p99: f64,
+    /// Whether an operation failed, was late or was dropped.
+    has_errors: bool,
 }
 
-impl Verdict {
-    pub(crate) fn judge_record(record: &Record, plan: &Plan) -> Self {
-        let (findings, limit) = (&record.findings, plan.p99_limit.as_secs_f64());
+impl Measurement {
+    pub(crate) fn new(rate: f64, record: &Record, plan: &Plan) -> Self {
+        let findings = &record.findings;
         let has_failures = findings.failed_operations > 0 && !plan.tolerates_faults;
-        if has_failures
-            || findings.has_delayed_writes()
-            || findings.dropped_reads > 0
-            || record.get_worst_latency(0.5) > limit
-        {
-            Self::Saturated
-        } else if record.get_worst_latency(0.99) > limit {
-            Self::SlowTail
-        } else {
-            Self::Passed
+        Self {
+            rate,
+            p50: record.get_worst_latency(0.5),
+            p99: record.get_worst_latency(0.99),
+            has_errors: has_failures || findings.has_delayed_writes() || findings.dropped_reads > 0,
         }
+    }
+
+    pub(crate) fn meets_limit(&self, p99_limit: Duration) -> bool {
+        !self.has_errors && self.p99 <= p99_limit.as_secs_f64()
+    }
+
+    fn is_overloaded(&self, p99_limit: Duration, timing: Timing) -> bool {
+        let queueing_delay = timing.duration.mul_f64(OVERLOAD_LATENCY_SHARE);
+        self.has_errors || self.p50 > p99_limit.max(queueing_delay).as_secs_f64()
     }
 }
 
-/// Runs trials until one of the full duration passes or the attempts are used up.
-///
-/// `run_trial` returns the rate that it ran, which is lower if the pool has no room for more.
+/// A probability distribution of the limit: ascending rates, each with a weight.
+struct LimitEstimate(Vec<(f64, f64)>);
+
+impl LimitEstimate {
+    /// Creates a uniform distribution up to `max_rate`.
+    fn new(max_rate: f64) -> Self {
+        let get_next = |&rate: &f64| (rate > MIN_RATE).then_some(rate / CANDIDATE_RATIO);
+        let rates = std::iter::successors(Some(max_rate), get_next);
+        let mut candidates: Vec<_> = rates.map(|rate| (rate, rate)).collect();
+        candidates.reverse();
+        Self(candidates)
+    }
+
+    /// Applies Bayes' rule.
+    fn add_probe(&mut self, rate: f64, has_passed: bool) {
+        for (limit, weight) in &mut self.0 {
+            let probability = PASS_PROBABILITIES[usize::from(rate > *limit)];
+            *weight *= if has_passed { probability } else { 1.0 - probability };
+        }
+    }
+
+    fn get_quantile(&self, quantile: f64) -> f64 {
+        let mut remaining = quantile * self.0.iter().map(|(_, weight)| weight).sum::<f64>();
+        let found = self.0.iter().find(|(_, weight)| {
+            remaining -= weight;
+            remaining <= 0.0
+        });
+        found.expect("the quantile is below 1").0
+    }
+}
+
+struct Search<F> {
+    hold: Timing,
+    p99_limit: Duration,
+    run_trial: F,
+}
+
+impl<F: FnMut(f64, Timing) -> Result<Measurement>> Search<F> {
+    fn create_timing(&self, duration: Duration) -> Timing {
+        let duration = duration.min(self.hold.duration);
+        Timing { warmup: duration / 4, duration }
+    }
+
+    /// Returns the first rate that is an overload, or the highest that the pool has room for.
+    fn find_upper_bound(&mut self) -> Result<f64> {
+        let min_duration = (self.p99_limit * 5).max(Duration::from_millis(250));
+        let (mut rate, mut overload_count) = (INITIAL_RATE, 0);
+        loop {
+            let timing = self.create_timing(min_duration * (1 << overload_count));
+            let probe = (self.run_trial)(rate, timing)?;
+            let is_overloaded = probe.is_overloaded(self.p99_limit, timing);
+            overload_count = if is_overloaded { overload_count + 1 } else { 0 };
+            if probe.rate < rate || overload_count == OVERLOAD_PROBE_COUNT {
+                return Ok(probe.rate);
+            }
+            rate *= if is_overloaded { 1.0 } else { 2.0 };
+        }
+    }
+
+    /// Returns a rate up to `max_rate` that is probably just within the limit.
+    fn bisect_rates(&mut self, max_rate: f64) -> Result<f64> {
+        let timing = self.create_timing((self.p99_limit * 20).max(Duration::from_secs(1)));
+        let mut estimate = LimitEstimate::new(max_rate);
+        for _ in 0..MAX_BISECTION_COUNT {
+            let [low, median, high] =
+                [0.1, 0.5, 0.9].map(|quantile| estimate.get_quantile(quantile));
+            if high < low * TARGET_SPREAD {
+                break;
+            }
+            let probe = (self.run_trial)(median, timing)?;
+            let has_passed = probe.meets_limit(self.p99_limit);
+            if has_passed && probe.rate < median {
+                return Ok(probe.rate);
+            }
+            estimate.add_probe(probe.rate, has_passed);
+        }
+        Ok(estimate.get_quantile(0.3))
+    }
+}
+
+/// Runs trials until one with the timing `hold` passes or the attempts are used up.
 pub(crate) fn search_rate(
     hold: Timing,
     p99_limit: Duration,
-    mut run_trial: impl FnMut(f64, Timing) -> Result<(f64, Verdict)>,
+    run_trial: impl FnMut(f64, Timing) -> Result<Measurement>,
 ) -> Result<()> {
-    let create_timing = |duration: Duration| {
-        let duration = duration.min(hold.duration);
-        Timing { warmup: duration / 4, duration }
-    };
-    let coarse = create_timing((p99_limit * 5).max(Duration::from_millis(250)));
-    let fine = create_timing((p99_limit * 20).max(Duration::from_secs(1)));
-
-    let (mut passed, mut sustained, mut rate) = (None, MIN_RATE, INITIAL_RATE);
-    let mut upper = loop {
-        let (mut actual, mut verdict) = run_trial(rate, coarse)?;
-        if verdict == Verdict::Saturated {
-            (actual, verdict) = run_trial(rate, coarse)?;
-        }
-        match verdict {
-            Verdict::Saturated => break actual,
-            Verdict::SlowTail => sustained = actual,
-            Verdict::Passed => (passed, sustained) = (Some(actual), actual),
-        }
-        if actual < rate {
-            break actual;
-        }
-        rate *= 2.0;
-    };
-
-    let mut lower = passed.unwrap_or(sustained / 2.0).max(sustained / 4.0).min(upper);
-    for _ in 0..if lower < upper { BISECTION_COUNT } else { 0 } {
-        let (mut actual, mut verdict) = run_trial((lower * upper).sqrt(), fine)?;
-        if verdict == Verdict::SlowTail {
-            (actual, verdict) = run_trial(actual, fine)?;
-        }
-        *(if verdict == Verdict::Passed { &mut lower } else { &mut upper }) = actual;
-    }
-
-    rate = lower.min(upper);
-    for factor in [HOLD_FACTOR].into_iter().chain(BACKOFF_FACTORS) {
-        let verdict;
-        (rate, verdict) = run_trial((rate * factor).max(MIN_RATE), hold)?;
-        if verdict == Verdict::Passed {
+    let mut search = Search { hold, p99_limit, run_trial };
+    let max_rate = search.find_upper_bound()?;
+    let mut rate = search.bisect_rates(max_rate)?;
+    for factor in HOLD_FACTORS {
+        let trial = (search.run_trial)((rate * factor).max(MIN_RATE), hold)?;
+        rate = trial.rate;
+        if trial.meets_limit(p99_limit) || rate <= MIN_RATE {
             break;
         }
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const HOLD: Timing = Timing { warmup: Duration::ZERO, duration: Duration::from_secs(60) };
-
-    /// Returns the rate of the last trial, and the highest rate of any.
-    fn search(max_rate: f64, mut judge: impl FnMut(f64, Timing) -> Verdict) -> (f64, f64) {
-        let (mut last, mut highest) = (None, 0.0f64);
-        let run_trial = |rate: f64, timing| {
-            let rate = rate.min(max_rate);
-            (last, highest) = (Some((rate, timing)), highest.max(rate));
-            Ok((rate, judge(rate, timing)))
-        };
-        search_rate(HOLD, Duration::from_millis(10), run_trial).unwrap();
-        let (rate, timing) = last.unwrap();
-        assert_eq!(timing, HOLD);
-        (rate, highest)
-    }
-
-    #[test]
-    fn finds_the_limit_with_bounded_overshoot_despite_pauses() {
-        for limit in [6400.0, 300e3, 15e6] {
-            let mut trial_count = 0;
-            let (rate, highest) = search(f64::MAX, |rate, timing| {
-                trial_count += 1;
-                match trial_count % 5 {
-                    _ if rate > limit => Verdict::Saturated,
-                    0 if timing != HOLD => Verdict::SlowTail,
-                    _ => Verdict::Passed,
-                }
-            });
-            assert!((limit * 0.88..=limit).contains(&rate), "{rate} for {limit}");
-            assert!(highest <= limit * 2.0);
-        }
-    }
-
-    #[test]
-    fn backs_off_when_only_the_hold_fails() {
-        let (rate, _) = search(f64::MAX, |rate, timing| match (rate, timing) {
-            (1e6.., _) | (0.9e6.., HOLD) => Verdict::Saturated,
-            _ => Verdict::Passed,
-        });
-        assert!((0.75e6..0.9e6).contains(&rate), "{rate}");
-    }
-
-    #[test]
-    fn ends_at_the_capacity_of_the_pool_and_when_nothing_passes() {
-        assert_eq!(search(50e3, |_, _| Verdict::Passed), (50e3 * HOLD_FACTOR, 50e3));
-        assert_eq!(search(f64::MAX, |_, _| Verdict::Saturated).0, MIN_RATE);
-    }
 }

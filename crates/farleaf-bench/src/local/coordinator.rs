@@ -16,7 +16,7 @@ use crate::plan::Plan;
 use crate::progress::Progress;
 use crate::record::Record;
 use crate::report::{Report, ServerSamples, StepReport, measure_faults};
-use crate::search::{Timing, Verdict, search_rate};
+use crate::search::{Measurement, Timing, search_rate};
 use crate::units::format_count;
 use crate::workload::{Mix, TimeLimit};
 
@@ -109,12 +109,12 @@ impl<'a> Coordinator<'a> {
         search_rate(hold, plan.p99_limit, |rate, timing| {
             let limited_rate = self.make_room(rate, (hold.warmup + hold.duration).as_secs_f64())?;
             let trial = self.run_step(limited_rate, timing, max_lag)?;
-            let verdict = Verdict::judge_record(&trial.1, plan);
-            self.report.is_limited_by_capacity |= limited_rate < rate && verdict == Verdict::Passed;
+            let measurement = Measurement::new(limited_rate, &trial.1, plan);
+            self.report.is_limited_by_capacity |= limited_rate < rate && trial.2.meets_p99;
             if let Some((_, record, summary)) = latest.replace(trial) {
                 self.report.add_probe(&record, summary);
             }
-            Ok((limited_rate, verdict))
+            Ok(measurement)
         })?;
         let (step, record, summary) = latest.expect("a search ends with a trial of full length");
         self.report.add_step(plan, &step, &record, summary);

@@ -13,7 +13,7 @@ const DEPOT_BYTES: f64 = (24 << 10) as f64;
 /// The pool of a rate search has room for this rate.
 const MAX_RATE_PER_CORE: f64 = 700_000.0;
 /// The probes of a search insert about as much as this many seconds at the final rate.
-const SEARCH_SECONDS: f64 = 10.0;
+const SEARCH_SECONDS: f64 = 25.0;
 /// A rate search takes at most this share of the available memory.
 const SEARCH_MEMORY_SHARE: f64 = 0.5;
 const DEFAULT_DATA_BYTES_PER_CORE: f64 = 34e6;
