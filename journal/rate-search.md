@@ -14,6 +14,7 @@ can fail a probe at any rate.
 - **Bisection is probabilistic.** The search keeps a distribution of the limit, probes its median, and applies Bayes' rule.
   It assumes that a probe below the limit passes with probability 0.75, and one above it with 0.02. So later passes undo a chance
   failure. It ends when the central 80% of the distribution lie within 8%.
+- **A probe of the bisection covers a period of the bursts.** The only burst of `clustered-timestamps` fell into its warm-up.
 - **Holds back off in small steps first:** 3%, 6%, 15% and 30%, instead of 12% and 30%.
 
 ## Measurements

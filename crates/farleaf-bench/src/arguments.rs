@@ -126,6 +126,13 @@ impl RunArguments {
         let start = self.start.unwrap_or(history_length);
         TimeLimit::new(&self.workload, entry_count)
             .validate_time(start.max(history_length), "--entries and --start")?;
+        ensure!(
+            !self.workload.has_hashed_keys()
+                || (self.keep.is_none()
+                    && self.driver != DriverName::Valkey
+                    && start >= history_length),
+            "a workload with hashed keys allows no --keep, --driver valkey or --start below {history_length}"
+        );
         let retention = match (&self.workload.mix, self.keep) {
             // A shorter retention would take more than 8 range deletes per insert.
             (Mix::Parcel(mix), Some(keep)) if keep * mix.event_rate < mix.depot_count as f64 => {
@@ -133,14 +140,7 @@ impl RunArguments {
                 bail!("--keep is {keep:?}, and must be at least depot_count / event_rate = {min:?}")
             }
             (Mix::Parcel(mix), keep) => keep.map(|max_age| Retention::new(mix, max_age)),
-            (Mix::Ycsb(_), None)
-                if self.driver != DriverName::Valkey && start >= history_length =>
-            {
-                None
-            }
-            (Mix::Ycsb(_), _) => {
-                bail!("a YCSB workload allows no --keep, --driver valkey or --start below 1")
-            }
+            (Mix::Ycsb(_), _) => None,
         };
         Ok(Plan {
             workload: self.workload.clone(),

@@ -29,6 +29,7 @@ mod report;
 mod request;
 mod scenario;
 mod search;
+mod secondary;
 pub mod simulation;
 mod unfinished;
 pub mod units;

@@ -19,11 +19,12 @@ use farleaf::WriteMode;
 use crate::arguments::{DriverName, OutputArguments, RunArguments, UsageError, count_cores};
 use crate::driver::Target;
 use crate::fault::{Fault, list_compute_faults, list_killed_processes, parse_fault};
+use crate::pace::RAMP_SHARES;
 use crate::plan::Plan;
 use crate::recovery::BASELINE_PERIOD;
 use crate::report::Report;
 use crate::units::parse_count;
-use coordinator::{Coordinator, RAMP_DURATION, RAMP_SHARES};
+use coordinator::{Coordinator, RAMP_DURATION};
 use deployment::{ClusterArguments, Deployment};
 use fleet::Fleet;
 

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::workload::Workload;
 
+/// The rates of the steps of a ramp, as shares of the rate that follows.
+pub const RAMP_SHARES: [f64; 3] = [0.25, 0.5, 0.75];
 /// The share of each burst period that runs at the higher speed.
 const BURST_SHARE: f64 = 0.1;
 

@@ -67,6 +67,11 @@ impl Scenario for ParcelScenario {
         self.history.get_write_times(entry).get_time(write.number).unwrap_or(f64::INFINITY)
     }
 
+    fn is_read_back(&self, write: WriteId) -> bool {
+        let hashes = self.history.get_depot(write.entry.depot).get_hashes(write.entry.index);
+        hashes.get_fraction(10) < self.history.mix.read_back_ratio
+    }
+
     fn create_key(&self, entry: EntryId, is_miss: bool) -> Bytes {
         let depot = self.history.get_depot(entry.depot);
         depot.create_key(depot.get_entry(entry.index), is_miss)

@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::pace::{Pace, ScheduleEnd, Step};
 use crate::parcel::{ParcelScenario, Retention};
 use crate::scenario::{Scenario, Share};
+use crate::secondary::SecondaryKeyScenario;
 use crate::view::OptionalWrites;
 use crate::workload::{Mix, TimeLimit, Workload};
-use crate::ycsb::YcsbScenario;
+use crate::ycsb::{Placement, YcsbScenario};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Plan {
@@ -71,12 +72,20 @@ impl Plan {
     }
 
     pub(crate) fn create_scenario(&self, share: Share) -> Box<dyn Scenario> {
+        let Self { entry_count, start, .. } = *self;
         match &self.workload.mix {
-            Mix::Parcel(mix) => {
-                let length = self.get_history_length();
-                Box::new(ParcelScenario::new(mix, length, share, self.start, self.retention))
+            Mix::Parcel(mix) => match mix.secondary_key {
+                Some(key) => {
+                    Box::new(SecondaryKeyScenario::new(mix, key, entry_count, share, start))
+                }
+                None => {
+                    let length = self.get_history_length();
+                    Box::new(ParcelScenario::new(mix, length, share, start, self.retention))
+                }
+            },
+            Mix::Ycsb(mix) => {
+                Box::new(YcsbScenario::new(mix, Placement::STANDALONE, entry_count, share, start))
             }
-            Mix::Ycsb(mix) => Box::new(YcsbScenario::new(mix, self.entry_count, share, self.start)),
         }
     }
 

@@ -186,6 +186,11 @@ pub(crate) trait Scenario {
     /// Returns the time at which `write` is due.
     fn get_write_time(&self, write: WriteId) -> f64;
 
+    /// Returns whether a lookup of the entry follows the acknowledgement of `write`.
+    fn is_read_back(&self, _write: WriteId) -> bool {
+        false
+    }
+
     fn create_key(&self, entry: EntryId, is_miss: bool) -> Bytes;
 
     /// Appends the result of [`create_request`] for each of the `due` operations.

@@ -107,6 +107,7 @@ impl LimitEstimate {
 struct Search<F> {
     hold: Timing,
     p99_limit: Duration,
+    burst_period: Duration,
     run_trial: F,
 }
 
@@ -134,7 +135,8 @@ impl<F: FnMut(f64, Timing) -> Result<Measurement>> Search<F> {
 
     /// Returns a rate up to `max_rate` that is probably just within the limit.
     fn bisect_rates(&mut self, max_rate: f64) -> Result<f64> {
-        let timing = self.create_timing((self.p99_limit * 20).max(Duration::from_secs(1)));
+        let duration = (self.p99_limit * 20).max(Duration::from_secs(1));
+        let timing = self.create_timing(duration.max(self.burst_period));
         let mut estimate = LimitEstimate::new(max_rate);
         for _ in 0..MAX_BISECTION_COUNT {
             let [low, median, high] =
@@ -153,13 +155,15 @@ impl<F: FnMut(f64, Timing) -> Result<Measurement>> Search<F> {
     }
 }
 
-/// Runs trials until one with the timing `hold` passes or the attempts are used up.
+/// Runs trials until one with the timing `hold` passes or the attempts are used up. A probe must
+/// last for `burst_period` to be sure to time a burst.
 pub(crate) fn search_rate(
     hold: Timing,
     p99_limit: Duration,
+    burst_period: Duration,
     run_trial: impl FnMut(f64, Timing) -> Result<Measurement>,
 ) -> Result<()> {
-    let mut search = Search { hold, p99_limit, run_trial };
+    let mut search = Search { hold, p99_limit, burst_period, run_trial };
     let max_rate = search.find_upper_bound()?;
     let mut rate = search.bisect_rates(max_rate)?;
     for factor in HOLD_FACTORS {

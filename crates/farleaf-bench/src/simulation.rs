@@ -22,6 +22,8 @@ use crate::record::{Counters, KindRecord, Record};
 use crate::scenario::Kind;
 use crate::workload::{Mix, Workload};
 
+pub use crate::pace::RAMP_SHARES;
+
 /// The workload of a [`SimulatedFleet`].
 #[derive(Clone, Debug)]
 pub struct FleetOptions {

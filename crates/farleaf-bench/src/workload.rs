@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::ycsb::KEY_BYTES;
 
 pub(crate) use limits::{MAX_EVENT_SECONDS, TimeLimit};
-pub(crate) use parcel::{ParcelMix, Spacing};
+pub(crate) use parcel::{ParcelMix, SecondaryKey, Spacing};
 pub(crate) use ycsb::{Distribution, YcsbMix};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -39,6 +39,14 @@ pub(crate) const BUILT_IN: &[(&str, &str)] = &list_built_in![
     "many-depots",
     "small-depots",
     "rolling-deletes",
+    "late-uploads",
+    "long-records",
+    "rolling-expiry",
+    "large-exports",
+    "bursting-hub",
+    "secondary-key",
+    "read-your-writes",
+    "large-tail",
     "ycsb-a",
     "ycsb-b",
     "ycsb-c",
@@ -96,7 +104,7 @@ impl Workload {
     /// Returns the mean number of operations per event second, over all generators.
     pub(crate) fn get_operation_density(&self) -> f64 {
         match &self.mix {
-            Mix::Parcel(mix) => mix.event_rate / mix.insert_ratio,
+            Mix::Parcel(mix) => mix.get_operation_density(),
             Mix::Ycsb(_) => YcsbMix::OPERATION_DENSITY,
         }
     }
@@ -109,21 +117,36 @@ impl Workload {
         }
     }
 
-    /// Returns the mean number of entries by which one operation grows the index.
+    /// Returns the mean number of entries by which one operation grows the index. An entry and its
+    /// secondary entry count as one.
     pub(crate) fn get_growth_ratio(&self) -> f64 {
         match &self.mix {
-            Mix::Parcel(mix) => mix.insert_ratio - mix.delete_ratio,
+            Mix::Parcel(mix) => {
+                mix.event_rate * (1.0 - mix.delete_ratio / mix.insert_ratio)
+                    / mix.get_operation_density()
+            }
             Mix::Ycsb(mix) => mix.insert_ratio,
         }
     }
 
-    /// Returns the mean size of a key and its value.
+    /// Returns the mean size of a key and its value, with those of its secondary entry.
     pub(crate) fn get_entry_bytes(&self) -> f64 {
         let get_mean = |[min, max]: [usize; 2]| (min + max) as f64 / 2.0;
         match &self.mix {
-            Mix::Parcel(mix) => 10.0 + get_mean(mix.parcel_id_bytes) + get_mean(mix.value_bytes),
+            Mix::Parcel(mix) => {
+                let secondary_bytes =
+                    mix.secondary_key.map_or(0, |key| KEY_BYTES + key.value_bytes);
+                (10 + secondary_bytes) as f64
+                    + get_mean(mix.parcel_id_bytes)
+                    + get_mean(mix.value_bytes)
+            }
             Mix::Ycsb(mix) => (KEY_BYTES + mix.value_bytes) as f64,
         }
+    }
+
+    /// Returns whether some keys have no timestamp, so that no range holds just the old entries.
+    pub(crate) fn has_hashed_keys(&self) -> bool {
+        !matches!(&self.mix, Mix::Parcel(mix) if mix.secondary_key.is_none())
     }
 
     /// Returns `burst_factor` and `burst_period_s`.
@@ -222,6 +245,8 @@ pub(crate) mod tests {
             ("lookup_recent_age_s = [0, 1]", "lookup_recent_age_s"),
             ("scan_window_s = 0", "scan_window_s"),
             ("scan_page_count = [0, 1]", "scan_page_count"),
+            ("read_back_ratio = 1.5", "read_back_ratio is 1.5"),
+            ("secondary_key = { value_bytes = 8, lookups_per_insert = 0 }", "value_bytes is 8"),
             ("burst_factor = 0.5", "burst_factor"),
             ("burst_factor = 1e308", "burst_factor is 1e308"),
             ("burst_period_s = 1e-320", "burst_period_s is 1e-320"),

@@ -15,8 +15,8 @@ use crate::scenario::{EntryId, Extent, Operation, PageCheck, Scan, Scenario, Sha
 use crate::view::{Problem, View, Violation};
 use crate::workload::{Distribution, YcsbMix};
 
-const KEY_PREFIX: &[u8; 4] = b"user";
-pub(crate) const KEY_BYTES: usize = KEY_PREFIX.len() + 8;
+/// A prefix of 4 bytes and a number.
+pub(crate) const KEY_BYTES: usize = 12;
 /// There are at least this many slots per loaded record. Inserts take the others.
 pub(crate) const SLOTS_PER_RECORD: u64 = 8;
 const ZIPF_EXPONENT: f64 = 0.99;
@@ -69,8 +69,31 @@ struct OwnUpdate {
     step_start: f64,
 }
 
+/// The position of the records in the key space and in event time.
+#[derive(Clone, Copy)]
+pub(crate) struct Placement {
+    pub(crate) depot: u16,
+    /// It is below `u32::MAX`.
+    pub(crate) key_prefix: u32,
+    /// The event time at which the inserts begin.
+    pub(crate) history_length: f64,
+    /// Operations per event second.
+    pub(crate) operation_density: f64,
+}
+
+impl Placement {
+    /// That of a workload with no other entries.
+    pub(crate) const STANDALONE: Self = Self {
+        depot: 0,
+        key_prefix: u32::from_be_bytes(*b"user"),
+        history_length: YcsbMix::HISTORY_LENGTH,
+        operation_density: YcsbMix::OPERATION_DENSITY,
+    };
+}
+
 pub(crate) struct YcsbScenario {
     mix: YcsbMix,
+    placement: Placement,
     loaded_count: u64,
     permutation: Permutation,
     share: Share,
@@ -82,10 +105,17 @@ pub(crate) struct YcsbScenario {
 }
 
 impl YcsbScenario {
-    pub(crate) fn new(workload: &YcsbMix, loaded_count: u64, share: Share, start: f64) -> Self {
+    pub(crate) fn new(
+        workload: &YcsbMix,
+        placement: Placement,
+        loaded_count: u64,
+        share: Share,
+        start: f64,
+    ) -> Self {
         let bit_count = (loaded_count * SLOTS_PER_RECORD).next_power_of_two().ilog2();
         let mut scenario = Self {
             mix: workload.clone(),
+            placement,
             loaded_count,
             permutation: Permutation { bit_count, seed: mix(workload.seed) },
             share,
@@ -104,19 +134,21 @@ impl YcsbScenario {
     }
 
     fn get_insert_rate(&self) -> f64 {
-        self.mix.insert_ratio * YcsbMix::OPERATION_DENSITY
+        self.mix.insert_ratio * self.placement.operation_density
     }
 
     /// Returns the number of records at `time`, within one.
     fn count_records(&self, time: f64) -> u64 {
-        self.loaded_count + ((time - YcsbMix::HISTORY_LENGTH) * self.get_insert_rate()) as u64
+        self.loaded_count + ((time - self.placement.history_length) * self.get_insert_rate()) as u64
     }
 
     fn get_insert_time(&self, record: u64) -> f64 {
         match record.checked_sub(self.loaded_count) {
             None => 0.0,
             Some(_) if record >= self.permutation.get_slot_count() => f64::INFINITY,
-            Some(count) => YcsbMix::HISTORY_LENGTH + (count + 1) as f64 / self.get_insert_rate(),
+            Some(count) => {
+                self.placement.history_length + (count + 1) as f64 / self.get_insert_rate()
+            }
         }
     }
 
@@ -125,7 +157,7 @@ impl YcsbScenario {
     }
 
     fn get_entry(&self, record: u64) -> EntryId {
-        EntryId { depot: 0, index: self.permutation.get_slot(record) }
+        EntryId { depot: self.placement.depot, index: self.permutation.get_slot(record) }
     }
 
     /// A read-modify-write counts as two operations, so arrivals are that much less frequent.
@@ -135,7 +167,8 @@ impl YcsbScenario {
     }
 
     fn draw_arrival(&mut self) {
-        let rate = self.get_arrival_ratio() * YcsbMix::OPERATION_DENSITY / self.share.count as f64;
+        let rate =
+            self.get_arrival_ratio() * self.placement.operation_density / self.share.count as f64;
         self.next_time += self.random.sample::<f64, _>(Exp1) / rate;
     }
 
@@ -158,7 +191,7 @@ impl YcsbScenario {
             let page_limit = self.random.random_range(1..=self.mix.scan_limit);
             Operation::Scan(Scan {
                 extent: Extent {
-                    depot: 0,
+                    depot: self.placement.depot,
                     indexes: entry.index..self.permutation.get_slot_count(),
                 },
                 reverse: false,
@@ -183,7 +216,9 @@ impl YcsbScenario {
     }
 
     fn identify_key(&self, key: &[u8]) -> Option<u64> {
-        let number = u64::from_be_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
+        let number = u64::from_be_bytes(
+            key.strip_prefix(&self.placement.key_prefix.to_be_bytes())?.try_into().ok()?,
+        );
         let slot = number >> (63 - self.permutation.bit_count);
         (number >> 63 == 0 && self.get_key_number(slot) == number).then_some(slot)
     }
@@ -233,7 +268,7 @@ impl Scenario for YcsbScenario {
     }
 
     fn create_key(&self, entry: EntryId, _is_miss: bool) -> Bytes {
-        let mut key = Bytes::from_slice(KEY_PREFIX);
+        let mut key = Bytes::from_slice(&self.placement.key_prefix.to_be_bytes());
         key.extend_from_slice(&self.get_key_number(entry.index).to_be_bytes());
         key
     }
@@ -262,18 +297,20 @@ impl Scenario for YcsbScenario {
     }
 
     fn list_extents(&self, _times: Range<f64>) -> Vec<Extent> {
-        vec![Extent { depot: 0, indexes: 0..self.permutation.get_slot_count() }]
+        vec![Extent { depot: self.placement.depot, indexes: 0..self.permutation.get_slot_count() }]
     }
 
     fn append_entries(&self, extent: &Extent, time: f64, entries: &mut Entries) {
         for index in extent.indexes.clone().filter(|&slot| self.get_slot_time(slot) < time) {
-            let (key, value) = self.create_overwrite(EntryId { depot: 0, index }, 0.0);
+            let (key, value) =
+                self.create_overwrite(EntryId { depot: self.placement.depot, index }, 0.0);
             entries.push(&key, &value);
         }
     }
 
     fn get_depot_range(&self, _depot: u16, _cutoff: f64) -> KeyRange {
-        let (start, end) = (Bytes::from_slice(KEY_PREFIX), Bytes::from_slice(b"uses"));
+        let [start, end] = [0, 1]
+            .map(|offset| Bytes::from_slice(&(self.placement.key_prefix + offset).to_be_bytes()));
         KeyRange { start: Bound::Included(start), end: Bound::Excluded(end) }
     }
 
@@ -297,7 +334,8 @@ impl Scenario for YcsbScenario {
         is_last: bool,
         view: &View<'_>,
     ) -> Result<(), Violation> {
-        let check_absent = |index| self.check_lookup(EntryId { depot: 0, index }, None, view);
+        let check_absent =
+            |index| self.check_lookup(EntryId { depot: self.placement.depot, index }, None, view);
         let slot_count = self.permutation.get_slot_count();
         let end_record = self.count_records(view.required_before.max(view.issued_before)) + 2;
         let check_gap = |gap: Range<u64>| {
@@ -309,7 +347,7 @@ impl Scenario for YcsbScenario {
         let mut check = PageCheck::start(scan, page.len(), is_last, check_gap)?;
         for (key, value) in page.iter() {
             let index = self.identify_key(key).ok_or_else(|| check.report_unknown_key())?;
-            self.check_lookup(EntryId { depot: 0, index }, Some(value), view)?;
+            self.check_lookup(EntryId { depot: self.placement.depot, index }, Some(value), view)?;
             check.add_entry(index)?;
         }
         check.finish()

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use farleaf_bench::simulation::FleetOptions;
+use farleaf_bench::simulation::{FleetOptions, RAMP_SHARES};
 use farleaf_fabric::SeededBug;
 
 use crate::cluster::{Cluster, ClusterOptions};
@@ -44,6 +44,8 @@ pub struct BenchmarkOptions {
     pub link_variation: Option<LinkVariation>,
     /// Offered operations per second.
     pub rate: f64,
+    /// Whether `warmup` is preceded by periods of its length at 25%, 50% and 75% of `rate`.
+    pub has_ramp: bool,
     /// The time at `rate` before the measurement.
     pub warmup: Duration,
     /// The time of the measurement.
@@ -79,6 +81,7 @@ impl BenchmarkOptions {
             link_speed: create_speed(2, 3_000_000_000),
             link_variation: None,
             rate: 7e6,
+            has_ramp: false,
             warmup: Duration::from_millis(100),
             duration: Duration::from_millis(100),
             loses_server: false,
@@ -168,6 +171,14 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Result<BenchmarkReport> {
     cluster.network.options.round_trip = options.round_trip;
     cluster.network.options.server_link = Some(options.link_speed);
     cluster.network.set_link_variation(options.link_variation);
+    for share in RAMP_SHARES.into_iter().filter(|_| options.has_ramp) {
+        runner.run_step(
+            &mut cluster,
+            options.rate * share,
+            [Duration::ZERO, options.warmup],
+            |_| {},
+        )?;
+    }
     let lost_server = options.loses_server.then_some(ServerId(options.server_count / 2));
     let timing = [options.warmup, options.duration];
     let step = runner.run_step(&mut cluster, options.rate, timing, |cluster| {

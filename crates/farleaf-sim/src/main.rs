@@ -71,6 +71,9 @@ struct BenchmarkArguments {
     /// Replace a key of the workload, such as depot_count=16. It may be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
+    /// Begin with 25%, 50% and 75% of the rate, each for the time of the warm-up.
+    #[arg(long)]
+    ramp: bool,
     /// Kill a memory server when the measurement starts.
     #[arg(long)]
     lose_server: bool,
@@ -87,7 +90,7 @@ impl BenchmarkArguments {
         options.rate = self.rate.map_or(options.rate, |rate| rate as f64);
         options.warmup = self.warmup.unwrap_or(options.warmup);
         options.duration = self.duration.unwrap_or(options.duration);
-        BenchmarkOptions { loses_server: self.lose_server, ..options }
+        BenchmarkOptions { has_ramp: self.ramp, loses_server: self.lose_server, ..options }
     }
 }
 

@@ -22,6 +22,7 @@ use crate::request::{check_response, create_request};
 use crate::scenario::{Kind, Operation, Scan, WriteId};
 use crate::unfinished::StopPoint;
 use crate::view::{LogPosition, View, Violation};
+use crate::workload::Mix;
 
 /// The loop checks the bound on outstanding operations after about this many. Their requests fit
 /// in the first-level cache.
@@ -95,6 +96,7 @@ struct StepRunner<'a> {
     pace: Pace,
     max_lag: f64,
     is_dropping_reads: bool,
+    has_read_backs: bool,
     /// The earliest start of the next step at another generator, and the end of the last step.
     later_steps: Option<(f64, f64)>,
     /// No operation starts from this time on.
@@ -192,6 +194,7 @@ impl<'a> StepRunner<'a> {
             pace,
             max_lag: step.max_lag.map_or(f64::INFINITY, |lag| lag.as_secs_f64()),
             is_dropping_reads: false,
+            has_read_backs: matches!(&plan.workload.mix, Mix::Parcel(mix) if mix.read_back_ratio > 0.0),
             later_steps: step.schedule_end.map(|end| {
                 ((step.get_length() + plan.write_timeout).as_secs_f64(), end.event_time)
             }),
@@ -395,10 +398,17 @@ impl<'a> StepRunner<'a> {
             self.acknowledged_at = self.now;
         }
         match (&pending.operation, response) {
-            (Operation::Write { id, .. }, _) => {
+            (&Operation::Write { id, .. }, _) => {
                 let (own_writes, position) = (&mut self.generator.own_writes, pending.log_position);
                 if let Some(next) = own_writes.acknowledge_write(id.entry, position, self.now) {
                     self.send_pending(next);
+                }
+                if self.has_read_backs
+                    && !self.is_dropping_reads
+                    && self.generator.scenario.is_read_back(id)
+                {
+                    let lookup = Operation::Lookup { entry: id.entry, is_miss: false };
+                    self.start_follow_up(lookup, self.now, None);
                 }
             }
             (&Operation::ReadModifyWrite { entry, version }, _) => {

@@ -17,6 +17,7 @@ use crate::scenario::Kind;
 use crate::unfinished::UnfinishedWrites;
 use crate::workload::tests::modify_workload;
 use crate::workload::{BUILT_IN, Mix};
+use crate::ycsb::KEY_BYTES;
 
 const ENTRY_COUNT: u64 = 4000;
 const DISTANT_DEADLINE: Duration = Duration::from_secs(3600);
@@ -200,6 +201,37 @@ fn own_writes_are_required_at_once_and_others_after_the_timeout() {
     let mut tolerant = strict;
     tolerant.set_victims(&[1], tolerant.start);
     assert_eq!(run_step(&tolerant, None).count_wrong_answers(), 0);
+}
+
+#[test]
+fn each_lost_write_is_detected_when_it_is_read_back() {
+    let changes =
+        ["lookup_ratio = 0.5", "insert_ratio = 0.5", "update_ratio = 0", "scan_ratio = 0"];
+    let Outcome { steps, map, .. } =
+        run_benchmark(&create_plan("read-your-writes", &changes), Some(Bug::LostInsert));
+    let correct = run_benchmark(&create_plan("read-your-writes", &changes), None);
+
+    let lost_count = correct.map.lock().unwrap().len() - map.lock().unwrap().len();
+    assert!(lost_count > 0);
+    assert_eq!(steps.findings.count_wrong_answers(), lost_count as u64);
+    let [lookup_count, insert_count] =
+        [Kind::Lookup, Kind::Insert].map(|kind| steps.get_kind(kind).latency_us.get_count());
+    assert_eq!(lookup_count, insert_count);
+}
+
+#[test]
+fn a_secondary_key_doubles_the_inserts_within_the_rate_and_is_checked() {
+    let plan = create_plan("secondary-key", &["jitter_s = 0", "depot_count = 3"]);
+    let Outcome { steps, map, end, .. } = run_benchmark(&plan, None);
+
+    let expected_count = 2.0 * RATE * STEP_DURATION.as_secs_f64();
+    assert!((steps.count_operations() as f64 / expected_count - 1.0).abs() < 0.1);
+    let (secondary, primary): (Vec<_>, Vec<_>) =
+        map.lock().unwrap().keys().cloned().partition(|key| key.len() == KEY_BYTES);
+    assert!(secondary.len().abs_diff(primary.len()) < 100 && secondary.len() > 5000);
+    map.lock().unwrap().remove(&secondary[1000]);
+    let record = start_group(&Plan { start: end, ..plan }, 0, &map, None).execute(Command::Verify);
+    assert_eq!(record.unwrap().findings.count_wrong_answers(), 1);
 }
 
 #[test]

@@ -11,14 +11,14 @@ use super::injection::inject_faults;
 use super::sizing::estimate_operation_bytes;
 use crate::fault::Fault;
 use crate::generator::Command;
-use crate::pace::{Pace, Step};
+use crate::pace::{Pace, RAMP_SHARES, Step};
 use crate::plan::Plan;
 use crate::progress::Progress;
 use crate::record::Record;
 use crate::report::{Report, ServerSamples, StepReport, measure_faults};
 use crate::search::{Measurement, Timing, search_rate};
 use crate::units::format_count;
-use crate::workload::{Mix, TimeLimit};
+use crate::workload::TimeLimit;
 
 /// A step starts this long after its command, plus `START_DELAY_PER_PROCESS` for each process.
 const START_DELAY: Duration = Duration::from_millis(30);
@@ -26,8 +26,7 @@ const START_DELAY_PER_PROCESS: Duration = Duration::from_micros(500);
 /// The share of the pool that a rate search fills at most.
 const MAX_FILL: f64 = 0.92;
 
-/// The probes of `--ramp`: their shares of the first rate, and the length of each.
-pub(super) const RAMP_SHARES: [f64; 3] = [0.25, 0.5, 0.75];
+/// The length of each probe of `--ramp`.
 pub(super) const RAMP_DURATION: Duration = Duration::from_secs(1);
 
 pub(super) struct Coordinator<'a> {
@@ -106,7 +105,9 @@ impl<'a> Coordinator<'a> {
             Some(if plan.tolerates_faults { max_lag.max(plan.write_timeout) } else { max_lag });
         let mut latest = None;
         let hold = Timing { warmup: plan.warmup, duration: plan.duration };
-        search_rate(hold, plan.p99_limit, |rate, timing| {
+        let (burst_factor, period) = plan.workload.get_burst();
+        let burst_period = Duration::from_secs_f64(if burst_factor > 1.0 { period } else { 0.0 });
+        search_rate(hold, plan.p99_limit, burst_period, |rate, timing| {
             let limited_rate = self.make_room(rate, (hold.warmup + hold.duration).as_secs_f64())?;
             let trial = self.run_step(limited_rate, timing, max_lag)?;
             let measurement = Measurement::new(limited_rate, &trial.1, plan);
@@ -137,7 +138,7 @@ impl<'a> Coordinator<'a> {
     /// room it trims the entries that are older than the history, which no read asks for.
     fn make_room(&mut self, rate: f64, seconds: f64) -> Result<f64> {
         let mut possible_count = self.count_possible_operations()?;
-        let has_timestamps = matches!(self.plan.workload.mix, Mix::Parcel(_));
+        let has_timestamps = !self.plan.workload.has_hashed_keys();
         if possible_count < rate * seconds && has_timestamps && self.trimmed_at < self.time {
             let _progress = Progress::start("Trimming".to_owned());
             self.fleet.execute(Command::Trim(self.time - self.plan.get_history_length()))?;

@@ -38,7 +38,7 @@ pub(super) fn choose_entry_count(workload: &Workload) -> u64 {
 fn estimate_entry_bytes(workload: &Workload) -> f64 {
     let is_append_only = matches!(&workload.mix, Mix::Parcel(mix)
         if mix.update_ratio + mix.late_ratio == 0.0 && mix.timestamp_resolution_us == 1);
-    let fill = if is_append_only { 0.8 } else { 0.55 };
+    let fill = if is_append_only && !workload.has_hashed_keys() { 0.8 } else { 0.55 };
     2.0 * (workload.get_entry_bytes() + ENTRY_OVERHEAD_BYTES) / fill
 }
 

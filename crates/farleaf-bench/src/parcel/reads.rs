@@ -69,14 +69,16 @@ impl ReadSource {
     fn new(history: &History, share: Share, start: f64) -> Self {
         let mix = &history.mix;
         let [min_pages, max_pages] = mix.scan_page_count.map(f64::from);
-        let arrival_ratio = mix.lookup_ratio + mix.scan_ratio * 2.0 / (min_pages + max_pages);
+        let lookup_ratio =
+            (mix.lookup_ratio - mix.read_back_ratio * mix.get_write_ratio()).max(0.0);
+        let arrival_ratio = lookup_ratio + mix.scan_ratio * 2.0 / (min_pages + max_pages);
         let arrival_rate = mix.event_rate * arrival_ratio / mix.insert_ratio / share.count as f64;
         let mut source = Self {
             random: share.create_random(mix.seed),
             depots: WeightedAliasIndex::new(history.weights.clone()).expect("the weights sum to 1"),
             next_time: start,
             mean_interval: 1.0 / arrival_rate,
-            lookup_share: mix.lookup_ratio / arrival_ratio,
+            lookup_share: lookup_ratio / arrival_ratio,
             recent_age_span: (mix.lookup_recent_age_s[1] / mix.lookup_recent_age_s[0]).ln(),
             read_history: mix.get_read_history(history.length),
         };

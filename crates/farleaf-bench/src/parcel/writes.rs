@@ -82,8 +82,8 @@ impl WriteSchedule {
         retention: Option<Retention>,
     ) -> Self {
         let mix = &history.mix;
-        let write_ratio = mix.insert_ratio + mix.update_ratio + mix.delete_ratio;
-        let write_rate = mix.event_rate * write_ratio / mix.insert_ratio / share.count as f64;
+        let write_rate =
+            mix.event_rate * mix.get_write_ratio() / mix.insert_ratio / share.count as f64;
         let bucket_rate = write_rate / WRITES_PER_BUCKET;
         let mut schedule = Self {
             tasks: Wheel::new(start, bucket_rate / 2.0),

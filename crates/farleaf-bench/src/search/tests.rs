@@ -25,6 +25,8 @@ struct Model {
     min_passing_rate: f64,
     /// For this many seconds after an overload, p99 exceeds the limit.
     recovery_seconds: f64,
+    /// A trial that is shorter than this misses the bursts, and has half of the utilization.
+    burst_period: Duration,
     /// The pool has room for this rate.
     max_rate: f64,
 }
@@ -37,6 +39,7 @@ const QUIET: Model = Model {
     cold_rate: f64::INFINITY,
     min_passing_rate: 0.0,
     recovery_seconds: 0.0,
+    burst_period: Duration::ZERO,
     max_rate: f64::INFINITY,
 };
 
@@ -57,8 +60,9 @@ impl Model {
         let (mut cold_seconds, mut recovers_at) = (1.0, 0.0);
         let run_trial = |rate: f64, timing: Timing| {
             let rate = rate.min(self.max_rate);
-            let (length, utilization) =
-                ((timing.warmup + timing.duration).as_secs_f64(), rate / self.capacity);
+            let length = (timing.warmup + timing.duration).as_secs_f64();
+            let burst_share = if timing.duration < self.burst_period { 0.5 } else { 1.0 };
+            let utilization = burst_share * rate / self.capacity;
             let noise = (random.sample::<f64, _>(StandardNormal) * self.latency_noise).exp();
             let mut p99 = noise * self.idle_p99 / (1.0 - utilization).max(0.001).powf(0.25);
             let backlog_seconds = (utilization - 1.0).max(0.0) * length;
@@ -82,7 +86,7 @@ impl Model {
             (last, highest_rate) = (Some((measurement, timing)), highest_rate.max(rate));
             Ok(measurement)
         };
-        search_rate(HOLD, P99_LIMIT, run_trial).unwrap();
+        search_rate(HOLD, P99_LIMIT, self.burst_period, run_trial).unwrap();
         let (last_trial, timing) = last.unwrap();
         assert_eq!(timing, HOLD);
         Outcome { last_trial, highest_rate, seconds }
@@ -100,6 +104,7 @@ fn finds_the_limit_of_each_model_with_bounded_overshoot() {
         (Model { cold_rate: 30e3, ..QUIET }, 0.95),
         (Model { min_passing_rate: 500e3, ..QUIET }, 0.95),
         (Model { recovery_seconds: 2.0, ..QUIET }, 0.9),
+        (Model { burst_period: Duration::from_secs(2), ..QUIET }, 0.95),
     ];
     for (model, expected_share) in cases {
         let (mut shares, mut total_seconds) = (Vec::new(), 0.0);
@@ -108,7 +113,8 @@ fn finds_the_limit_of_each_model_with_bounded_overshoot() {
             let capacity = model.capacity * (seed as f64 / SEED_COUNT as f64).exp2();
             let model = Model { capacity, ..model };
             let Outcome { last_trial, highest_rate, seconds } = model.run_search(seed);
-            assert!(highest_rate < 2.5 * capacity, "{highest_rate} for {model:?}");
+            let max_factor = if model.burst_period.is_zero() { 2.5 } else { 5.0 };
+            assert!(highest_rate < max_factor * capacity, "{highest_rate} for {model:?}");
             let rate = if last_trial.meets_limit(P99_LIMIT) { last_trial.rate } else { 0.0 };
             shares.push(rate / model.get_limit());
             total_seconds += seconds;
@@ -116,7 +122,7 @@ fn finds_the_limit_of_each_model_with_bounded_overshoot() {
         shares.sort_by(f64::total_cmp);
         let (share, mean_seconds) = (shares[shares.len() / 20], total_seconds / SEED_COUNT as f64);
         assert!(share >= expected_share, "{share} of the limit of {model:?}");
-        assert!(mean_seconds < 60.0, "{mean_seconds} s for {model:?}");
+        assert!(mean_seconds < 90.0, "{mean_seconds} s for {model:?}");
     }
 }
 

@@ -39,6 +39,7 @@ pub(crate) struct TimeLimit {
 impl TimeLimit {
     /// Returns the limit of `workload` after a history of `entry_count` entries.
     pub(crate) fn new(workload: &Workload, entry_count: u64) -> Self {
+        let free_slots = entry_count as f64 * (SLOTS_PER_RECORD - 1) as f64;
         match &workload.mix {
             Mix::Parcel(mix) => {
                 let ParcelMix { event_rate, insert_ratio, .. } = **mix;
@@ -48,13 +49,20 @@ impl TimeLimit {
                 if precise_time < time {
                     cause += &format!(" and insert_ratio = {insert_ratio:?}");
                 }
-                Self { time: time.min(precise_time), cause }
+                let time = time.min(precise_time);
+                let full_time = (entry_count as f64 + free_slots) / event_rate;
+                if mix.secondary_key.is_some() && full_time < time {
+                    return Self {
+                        time: full_time,
+                        cause: format!("--entries {entry_count} and a secondary_key"),
+                    };
+                }
+                Self { time, cause }
             }
             Mix::Ycsb(YcsbMix { insert_ratio, .. }) => {
-                let free_slots = entry_count * (SLOTS_PER_RECORD - 1);
                 let insert_rate = insert_ratio * YcsbMix::OPERATION_DENSITY;
                 Self {
-                    time: YcsbMix::HISTORY_LENGTH + free_slots as f64 / insert_rate,
+                    time: YcsbMix::HISTORY_LENGTH + free_slots / insert_rate,
                     cause: format!("--entries {entry_count} and insert_ratio = {insert_ratio:?}"),
                 }
             }

@@ -17,6 +17,13 @@ pub(crate) enum Spacing {
     Poisson,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct SecondaryKey {
+    pub(crate) value_bytes: usize,
+    pub(crate) lookups_per_insert: f64,
+}
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct ParcelMix {
@@ -47,6 +54,8 @@ pub(crate) struct ParcelMix {
     #[serde(deserialize_with = "deserialize_pair")]
     pub(crate) lookup_recent_age_s: [f64; 2],
     pub(crate) lookup_miss_ratio: f64,
+    #[serde(default)]
+    pub(crate) read_back_ratio: f64,
     pub(crate) scan_window_s: f64,
     pub(crate) scan_cold_ratio: f64,
     pub(crate) scan_reverse_ratio: f64,
@@ -55,6 +64,7 @@ pub(crate) struct ParcelMix {
     pub(crate) scan_page_count: [u32; 2],
     pub(crate) burst_factor: f64,
     pub(crate) burst_period_s: f64,
+    pub(crate) secondary_key: Option<SecondaryKey>,
 }
 
 /// Unlike the implementation for arrays, this refuses a third element.
@@ -115,6 +125,14 @@ impl ParcelMix {
         ] {
             ensure!(value.is_finite(), "{key} is {value}, and must be finite");
         }
+        let max_read_back_ratio = (self.lookup_ratio / self.get_write_ratio()).min(1.0);
+        validate_range("read_back_ratio", self.read_back_ratio, 0.0..=max_read_back_ratio)?;
+        if let Some(SecondaryKey { value_bytes, lookups_per_insert }) = self.secondary_key {
+            validate_range("secondary_key.value_bytes", value_bytes, 16..=MAX_VALUE_BYTES)?;
+            validate_range("secondary_key.lookups_per_insert", lookups_per_insert, 0.0..=1000.0)?;
+            validate_range("with secondary_key, depot_count", self.depot_count, 1..=65_535)?;
+            validate_range("with secondary_key, delete_ratio", self.delete_ratio, 0.0..=0.0)?;
+        }
         let resolution = self.timestamp_resolution_us;
         validate_range("timestamp_resolution_us", resolution, 1..=i64::MAX as u64)?;
         validate_range("depot_count", self.depot_count, 1..=65_536)?;
@@ -124,6 +142,16 @@ impl ParcelMix {
         validate_pair("late_delay_s", self.late_delay_s, -INFINITY..=INFINITY)?;
         validate_pair("lookup_recent_age_s", self.lookup_recent_age_s, 0.0..=INFINITY)?;
         validate_pair("scan_page_count", self.scan_page_count, 1..=u32::MAX)
+    }
+
+    pub(crate) fn get_write_ratio(&self) -> f64 {
+        self.insert_ratio + self.update_ratio + self.delete_ratio
+    }
+
+    /// Returns the operations per event second, with those of a secondary key.
+    pub(super) fn get_operation_density(&self) -> f64 {
+        let secondary_count = self.secondary_key.map_or(0.0, |key| 1.0 + key.lookups_per_insert);
+        self.event_rate / self.insert_ratio + self.event_rate * secondary_count
     }
 
     /// Returns `w(d)` for each depot.
