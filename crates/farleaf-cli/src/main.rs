@@ -3,6 +3,7 @@
 mod allocator;
 mod arguments;
 mod commands;
+mod data_directory;
 mod encoding;
 mod logging;
 mod output;

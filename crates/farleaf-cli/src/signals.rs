@@ -1,6 +1,7 @@
 //! The signals that ask a server to stop, and those that must not stop it.
 
-use std::io;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGTTOU, SIGUSR1, SIGUSR2, SIGXFSZ};
 use signal_hook::iterator::Signals;
@@ -9,6 +10,8 @@ use signal_hook::iterator::Signals;
 /// closed terminal, log rotation, a log write to a terminal from the background, and a log file at
 /// the file size limit.
 const IGNORED_SIGNALS: [i32; 5] = [SIGHUP, SIGUSR1, SIGUSR2, SIGTTOU, SIGXFSZ];
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// While this value exists, `SIGINT` and `SIGTERM` are queued and do not end the process.
 pub(crate) struct StopSignals(Signals);
@@ -29,6 +32,18 @@ impl StopSignals {
     /// Returns whether a signal has arrived since the last call.
     pub(crate) fn poll_signal(&mut self) -> bool {
         self.0.pending().next().inspect(|signal| tracing::info!(signal, "stopping")).is_some()
+    }
+
+    /// Returns whether a further signal arrived within `timeout`.
+    pub(crate) fn wait_with_timeout(&mut self, timeout: Duration) -> bool {
+        let started_at = Instant::now();
+        while started_at.elapsed() < timeout {
+            if self.poll_signal() {
+                return true;
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+        false
     }
 
     pub(crate) fn wait_for_signal(&mut self) {

@@ -2,9 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The random identity of one start, or one reset, of a memory server.
+/// The random identity of the contents of a memory server. An empty start and a reset change it, and
+/// a start from an image keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
+
+/// The random identity of one start of a memory server, empty or from an image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StartId(pub u64);
 
 /// A configuration number. A new server is at epoch 0.
 #[derive(
@@ -43,14 +48,20 @@ pub enum Call {
     RaiseEpoch { incarnation: Incarnation, epoch: Epoch },
     /// Makes this a new, empty server at epoch 0. It is refused if `incarnation` differs.
     Reset { incarnation: Incarnation },
+    /// Sets a flag of the connection's lease. The server is ready while a live lease has the flag.
+    /// Answers [`Answer::Done`].
+    SetReady,
 }
 
 /// The reply to a [`Call`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Answer {
-    Server(ServerInfo),
-    Opened { slot: u32 },
+    /// With the starts that have led to its contents, in order. The last is the running process.
+    Server(ServerInfo, Vec<StartId>),
+    Opened {
+        slot: u32,
+    },
     Leases(LeaseTable),
     Done,
     Refused(Refusal),

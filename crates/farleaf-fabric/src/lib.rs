@@ -19,7 +19,7 @@ mod ticket;
 mod time;
 pub mod wire;
 
-pub use control::{Epoch, Incarnation, LeaseId};
+pub use control::{Epoch, Incarnation, LeaseId, StartId};
 pub use fabric::{Fabric, SeededBug, Traffic};
 pub use handshake::Token;
 pub use link::{Link, LinkError};

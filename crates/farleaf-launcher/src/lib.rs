@@ -1,6 +1,6 @@
 //! Local clusters with one process per node.
 //!
-//! Dropping a [`Node`] kills its process, and the kernel kills it if this process dies first.
+//! Dropping a [`Node`] stops its process, and the kernel stops it if this process dies first.
 //!
 //! ```no_run
 //! # use farleaf_launcher::{Launcher, MemorySettings};
@@ -23,8 +23,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 
-pub use process::{Process, get_cpu_seconds};
+pub use process::{Process, StopMode, get_cpu_seconds};
 
+/// The environment variable that stands for `--data-dir`.
+pub const DATA_DIRECTORY_VARIABLE: &str = "FARLEAF_DATA_DIR";
 /// Bound on the time until a node listens. A memory server first touches all of its capacity.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
 const READY_PREFIX: &str = "listening on ";
@@ -38,15 +40,23 @@ pub struct MemorySettings {
     pub thread_count: usize,
     /// The value of `--latency`.
     pub latency: Duration,
+    /// The value of `--data-dir`. `None` stands for `--no-save`.
+    pub data_directory: Option<PathBuf>,
     /// Further arguments of `farleaf memory`.
     pub extra_arguments: Vec<String>,
 }
 
 impl MemorySettings {
-    /// Returns the settings for one thread and an injected latency of 5 µs.
+    /// Returns the settings for one thread, an injected latency of 5 µs and no image.
     pub fn new(capacity_bytes: u64) -> Self {
         let latency = Duration::from_micros(5);
-        Self { capacity_bytes, thread_count: 1, latency, extra_arguments: Vec::new() }
+        Self {
+            capacity_bytes,
+            thread_count: 1,
+            latency,
+            data_directory: None,
+            extra_arguments: Vec::new(),
+        }
     }
 }
 
@@ -55,12 +65,19 @@ impl MemorySettings {
 pub struct Launcher {
     executable: PathBuf,
     environment: Vec<(OsString, OsString)>,
+    stop_mode: StopMode,
 }
 
 impl Launcher {
     /// Creates a launcher. Its children inherit the environment and standard error.
     pub fn new(executable: impl Into<PathBuf>) -> Self {
-        Self { executable: executable.into(), environment: Vec::new() }
+        Self { executable: executable.into(), environment: Vec::new(), stop_mode: StopMode::Kill }
+    }
+
+    /// Sets how the nodes end when they are dropped or this process dies.
+    pub fn with_stop_mode(mut self, stop_mode: StopMode) -> Self {
+        self.stop_mode = stop_mode;
+        self
     }
 
     /// Sets an environment variable, such as `FARLEAF_TOKEN`, for every child.
@@ -90,7 +107,12 @@ impl Launcher {
             format!("--latency={}ns", settings.latency.as_nanos()),
         ];
         arguments.extend_from_slice(&settings.extra_arguments);
-        self.start_nodes(count, &arguments, base_port)
+        let mut launcher = self.clone();
+        match &settings.data_directory {
+            Some(path) => launcher = launcher.with_variable(DATA_DIRECTORY_VARIABLE, path),
+            None => arguments.push("--no-save".to_owned()),
+        }
+        launcher.start_nodes(count, &arguments, base_port)
     }
 
     /// Starts `count` RESP servers for the formatted pool at `memory_addresses`.
@@ -132,7 +154,7 @@ impl Launcher {
         let mut command = self.create_command();
         command.args(arguments).args(["--listen", address]);
         command.stdin(Stdio::null()).stdout(Stdio::piped());
-        let mut process = Process::spawn(command)?;
+        let mut process = Process::spawn_with_stop_mode(command, self.stop_mode)?;
         let output = BufReader::new(process.take_output().expect("standard output is piped"));
         let (sender, address) = mpsc::sync_channel(1);
         // The thread reads to the end, so that the node never blocks on a full pipe.

@@ -24,19 +24,43 @@ static SPAWNER: LazyLock<SyncSender<SpawnRequest>> = LazyLock::new(|| {
     sender
 });
 
-/// A child process. It is killed when this value is dropped or this process dies.
+/// How a child process ends when its [`Process`] is dropped or this process dies.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum StopMode {
+    /// By `SIGKILL`.
+    #[default]
+    Kill,
+    /// By `SIGTERM`, on which a memory server saves its image.
+    Terminate,
+}
+
+impl StopMode {
+    fn get_signal(self) -> Signal {
+        match self {
+            Self::Kill => Signal::KILL,
+            Self::Terminate => Signal::TERM,
+        }
+    }
+}
+
+/// A child process. It is stopped when this value is dropped or this process dies.
 #[derive(Debug)]
 pub struct Process {
     child: Child,
+    stop_mode: StopMode,
 }
 
 impl Process {
     /// Starts `command` in its own process group, so that terminal signals reach the parent only.
-    pub fn spawn(mut command: Command) -> Result<Self> {
+    pub fn spawn(command: Command) -> Result<Self> {
+        Self::spawn_with_stop_mode(command, StopMode::Kill)
+    }
+
+    pub(crate) fn spawn_with_stop_mode(mut command: Command, stop_mode: StopMode) -> Result<Self> {
         let program = command.get_program().to_owned();
         let parent = process::getpid();
         let bind_to_parent = move || {
-            process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            process::set_parent_process_death_signal(Some(stop_mode.get_signal()))?;
             // The parent may have died before the call above.
             if process::getppid() == Some(parent) {
                 Ok(())
@@ -55,7 +79,8 @@ impl Process {
         let (sender, reply) = mpsc::sync_channel(1);
         SPAWNER.send((command, sender)).expect("the spawner thread never ends");
         let child = reply.recv().expect("the spawner thread answers every request");
-        Ok(Self { child: child.with_context(|| format!("cannot start {}", program.display()))? })
+        let child = child.with_context(|| format!("cannot start {}", program.display()))?;
+        Ok(Self { child, stop_mode })
     }
 
     /// Returns the process id.
@@ -114,7 +139,9 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.kill();
+        self.send_signal(self.stop_mode.get_signal());
+        self.resume();
+        let _ = self.child.wait();
     }
 }
 

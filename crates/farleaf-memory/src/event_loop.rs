@@ -229,7 +229,9 @@ impl EventLoop {
         }
         if self.shared.memory.take_reset_flag() {
             let memory = self.shared.memory.clone();
-            std::thread::spawn(move || memory.prefault(get_core_count().div_ceil(4)));
+            let prefault = move || memory.prefault(get_core_count().div_ceil(4));
+            // At a limit on threads, the pages are allocated when they are written.
+            let _ = std::thread::Builder::new().spawn(prefault);
         }
     }
 

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use farleaf_fabric::control::LeaseInfo;
 use farleaf_fabric::{Address, Epoch, LeaseId, Timestamp};
+use serde::{Deserialize, Serialize};
 
 /// Beyond this many retired ids, the oldest is forgotten. For that id to open again, its `Open`
 /// call would have to stay in transit while all the later leases are retired.
@@ -28,6 +29,11 @@ pub(crate) struct Access {
 }
 
 impl Lease {
+    fn new(id: LeaseId, slot: usize, is_live: bool) -> Arc<Self> {
+        let access = Mutex::new(Access { is_live, unstored_words: Vec::new() });
+        Arc::new(Self { id, slot, access })
+    }
+
     pub(crate) fn lock_access(&self) -> MutexGuard<'_, Access> {
         self.access.lock().expect("no thread panics while it executes verbs")
     }
@@ -37,6 +43,16 @@ pub(crate) struct Row {
     pub(crate) lease: Arc<Lease>,
     epoch: Epoch,
     pub(crate) ended_at: Option<Timestamp>,
+    /// The flag of `SetReady`.
+    pub(crate) is_ready: bool,
+}
+
+/// A [`Leases`] table in an image. Every lease in it has ended.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedLeases {
+    /// Indexed by scratch slot.
+    rows: Vec<Option<(LeaseId, Epoch)>>,
+    retirement_order: VecDeque<LeaseId>,
 }
 
 #[derive(Default)]
@@ -48,12 +64,37 @@ pub(crate) struct Leases {
 }
 
 impl Leases {
+    /// The leases count as ended at time 0, so other workers get the whole time to read their slots.
+    pub(crate) fn from_saved(SavedLeases { rows, retirement_order }: SavedLeases) -> Self {
+        let restore_row = |(slot, row): (usize, Option<(LeaseId, Epoch)>)| {
+            let (id, epoch) = row?;
+            let lease = Lease::new(id, slot, false);
+            Some(Row { lease, epoch, ended_at: Some(Timestamp(0)), is_ready: false })
+        };
+        Self {
+            rows: rows.into_iter().enumerate().map(restore_row).collect(),
+            retired_ids: retirement_order.iter().copied().collect(),
+            retirement_order,
+        }
+    }
+
+    pub(crate) fn to_saved(&self) -> SavedLeases {
+        let save_row = |row: &Option<Row>| row.as_ref().map(|row| (row.lease.id, row.epoch));
+        let rows = self.rows.iter().map(save_row).collect();
+        SavedLeases { rows, retirement_order: self.retirement_order.clone() }
+    }
+
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Row> {
         self.rows.iter_mut().flatten()
     }
 
     pub(crate) fn find_row(&mut self, id: LeaseId) -> Option<&mut Row> {
         self.iter_mut().find(|row| row.lease.id == id)
+    }
+
+    /// Returns the row of `lease` if it is live. After a `Reset`, another lease can have its id.
+    pub(crate) fn find_live_row(&mut self, lease: &Arc<Lease>) -> Option<&mut Row> {
+        self.iter_mut().find(|row| Arc::ptr_eq(&row.lease, lease) && row.ended_at.is_none())
     }
 
     /// Returns whether `id` is well-formed and was never opened or revoked.
@@ -69,10 +110,10 @@ impl Leases {
         slot_count: usize,
     ) -> Option<Arc<Lease>> {
         let slot = (0..slot_count).find(|&slot| self.rows.get(slot).is_none_or(Option::is_none))?;
-        let access = Mutex::new(Access { is_live: true, unstored_words: Vec::new() });
-        let lease = Arc::new(Lease { id, slot, access });
+        let lease = Lease::new(id, slot, true);
         self.rows.resize_with(self.rows.len().max(slot + 1), || None);
-        self.rows[slot] = Some(Row { lease: lease.clone(), epoch, ended_at: None });
+        self.rows[slot] =
+            Some(Row { lease: lease.clone(), epoch, ended_at: None, is_ready: false });
         Some(lease)
     }
 

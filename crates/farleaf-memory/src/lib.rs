@@ -1,6 +1,6 @@
 //! The passive memory server of Farleaf, which stands in for an RDMA network card.
 //!
-//! [`Memory`] and [`Connection`] are the core, which does no I/O and reads no clock. [`Server`]
+//! [`Memory`] and [`Connection`] are the core, which opens no socket and reads no clock. [`Server`]
 //! serves it over TCP. The simulator drives the same core one step at a time, with an
 //! [`Execution`].
 //!
@@ -16,13 +16,18 @@
 mod connection;
 mod event_loop;
 mod execution;
+mod image;
+mod image_directory;
 mod leases;
 mod memory;
+mod metrics;
 mod peer;
 mod server;
 mod words;
 
 pub use connection::{Connection, Request};
 pub use execution::{Execution, Step};
+pub use image::ImageError;
+pub use image_directory::IMAGE_FILE_NAME;
 pub use memory::{Memory, MemoryOptions};
 pub use server::{Server, ServerOptions};

@@ -1,5 +1,6 @@
 //! The state that all connections of a server share: its regions and its access rights.
 
+use std::fs::File;
 use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, fence};
@@ -8,10 +9,15 @@ use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, LeaseTable, Refusal, ServerInfo};
 use farleaf_fabric::wire::{METADATA_REGION_BYTES, Verb, WORD_BYTES};
-use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, Timestamp};
+use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, StartId, Timestamp};
 
+use crate::image::{ImageError, SavedControl, read_image, write_image};
 use crate::leases::{Lease, Leases, Row};
 use crate::words::{Words, load_words, store_words};
+
+/// Beyond this many starts, the oldest is forgotten. The pool takes the server for an old image only
+/// if no worker has joined during all of them.
+const MAX_STARTS: usize = 4096;
 
 /// The sizes and the lease timeout of a [`Memory`].
 #[derive(Clone, Copy, Debug)]
@@ -40,12 +46,21 @@ impl Default for MemoryOptions {
 struct Control {
     incarnation: Incarnation,
     epoch: Epoch,
+    /// The starts that have saved the images from which this one descends, oldest first.
+    earlier_starts: Vec<StartId>,
     leases: Leases,
+}
+
+impl Control {
+    fn new(incarnation: Incarnation) -> Self {
+        Self { incarnation, epoch: Epoch(0), earlier_starts: Vec::new(), leases: Leases::default() }
+    }
 }
 
 /// The regions and the lease table of one server.
 pub struct Memory {
     options: MemoryOptions,
+    start: StartId,
     /// Indexed by [`Region`].
     regions: [Words; 3],
     /// Verbs never take this lock. It is taken before the lock of any lease.
@@ -58,7 +73,8 @@ pub struct Memory {
 impl Memory {
     /// Creates an empty server at epoch 0. No page is allocated before it is written.
     ///
-    /// `incarnation` must be random: it also seeds the incarnations that follow each `Reset`.
+    /// `incarnation` must be random: it is also the id of this start, and seeds the incarnations
+    /// that follow each `Reset`.
     pub fn new(options: MemoryOptions, incarnation: Incarnation) -> io::Result<Arc<Self>> {
         let slot_bytes = options.scratch_slot_bytes as usize;
         if !slot_bytes.is_multiple_of(WORD_BYTES) {
@@ -70,14 +86,58 @@ impl Memory {
             Words::map_dense(METADATA_REGION_BYTES as usize)?,
             Words::map_sparse(options.scratch_slot_count as usize * slot_bytes)?,
         ];
-        let control = Control { incarnation, epoch: Epoch(0), leases: Leases::default() };
         Ok(Arc::new(Self {
             options,
+            start: StartId(incarnation.0),
             regions,
-            control: Mutex::new(control),
+            control: Mutex::new(Control::new(incarnation)),
             lease_table_version: AtomicU32::new(0),
             was_reset: AtomicBool::new(false),
         }))
+    }
+
+    /// Ends every lease, writes the state of the server to the empty `file`, and returns its length.
+    /// No connection may execute a frame afterwards, or the image would be old.
+    pub fn save_image(&self, file: &File, thread_count: usize) -> io::Result<u64> {
+        let mut control = self.lock_control();
+        control.leases.iter_mut().for_each(|row| self.end_row(row, Timestamp(0)));
+        let saved = SavedControl {
+            incarnation: control.incarnation,
+            epoch: control.epoch,
+            starts: self.list_starts(&control),
+            leases: control.leases.to_saved(),
+            lease_table_version: self.get_lease_table_version(),
+            scratch_slot_bytes: self.options.scratch_slot_bytes,
+        };
+        // A free slot is zeroed before its next use.
+        let slot_words = self.options.scratch_slot_bytes as usize / WORD_BYTES;
+        let slots: Vec<_> = control.leases.iter_mut().map(|row| row.lease.slot).collect();
+        drop(control);
+        let slots = slots
+            .into_iter()
+            .map(|slot| (Region::Scratch, slot * slot_words..(slot + 1) * slot_words));
+        let whole_regions = [Region::Data, Region::Metadata]
+            .map(|region| (region, 0..self.regions[region as usize].len()));
+        write_image(file, &self.regions, slots.chain(whole_regions), saved, thread_count)
+    }
+
+    /// Gives this new server the state that [`Memory::save_image`] wrote to `file`, under the id of
+    /// its own start. After an error it is empty.
+    pub fn load_image(&self, file: &File, thread_count: usize) -> Result<(), ImageError> {
+        let mut control = self.lock_control();
+        let saved = read_image(file, &self.regions, self.options.scratch_slot_bytes, thread_count);
+        let SavedControl { incarnation, epoch, mut starts, leases, lease_table_version, .. } =
+            saved.inspect_err(|_| self.reset(&mut control, Timestamp(0)))?;
+        starts.drain(..starts.len().saturating_sub(MAX_STARTS));
+        let leases = Leases::from_saved(leases);
+        *control = Control { incarnation, epoch, earlier_starts: starts, leases };
+        self.lease_table_version.store(lease_table_version, Release);
+        Ok(())
+    }
+
+    /// Returns whether a live lease has the flag of `SetReady`.
+    pub fn is_ready(&self) -> bool {
+        self.lock_control().leases.iter_mut().any(|row| row.is_ready && row.ended_at.is_none())
     }
 
     /// Returns the options.
@@ -85,9 +145,17 @@ impl Memory {
         &self.options
     }
 
+    /// Returns whether the server has ever joined a pool. Otherwise it needs no image.
+    pub fn is_formatted(&self) -> bool {
+        self.lock_control().epoch > Epoch(0)
+    }
+
     /// Returns what `Describe` answers.
     pub fn get_info(&self) -> ServerInfo {
-        let control = self.lock_control();
+        self.describe(&self.lock_control())
+    }
+
+    fn describe(&self, control: &Control) -> ServerInfo {
         ServerInfo {
             incarnation: control.incarnation,
             epoch: control.epoch,
@@ -177,8 +245,16 @@ impl Memory {
         now: Timestamp,
     ) -> Result<Answer, Refusal> {
         match *call {
-            Call::Describe => return Ok(Answer::Server(self.get_info())),
+            Call::Describe => {
+                let control = self.lock_control();
+                return Ok(Answer::Server(self.describe(&control), self.list_starts(&control)));
+            }
             Call::ListLeases => return Ok(Answer::Leases(self.get_lease_table(now))),
+            Call::SetReady => {
+                let leases = &mut self.lock_control().leases;
+                let row = own_lease.as_ref().and_then(|lease| leases.find_live_row(lease));
+                row.ok_or(Refusal::LeaseUnavailable)?.is_ready = true;
+            }
             Call::Open { .. } if own_lease.is_some() => return Err(Refusal::LeaseUnavailable),
             Call::Open { incarnation, epoch, lease } => {
                 let lease = own_lease.insert(self.open_lease(incarnation, epoch, lease)?);
@@ -215,10 +291,7 @@ impl Memory {
     /// Ends `lease` unless it has ended. Returns whether it was live.
     pub(crate) fn end_lease(&self, lease: &Arc<Lease>, now: Timestamp) -> bool {
         let mut control = self.lock_control();
-        // After a `Reset`, another lease can have the same id.
-        let is_live_row = |row: &&mut Row| Arc::ptr_eq(&row.lease, lease) && row.ended_at.is_none();
-        let row = control.leases.find_row(lease.id).filter(is_live_row);
-        row.map(|row| self.end_row(row, now)).is_some()
+        control.leases.find_live_row(lease).map(|row| self.end_row(row, now)).is_some()
     }
 
     fn open_lease(
@@ -257,10 +330,15 @@ impl Memory {
     fn reset(&self, control: &mut Control, now: Timestamp) {
         control.leases.iter_mut().for_each(|row| self.end_row(row, now));
         self.regions.iter().for_each(|words| words.zero(0..words.len() * WORD_BYTES));
-        let incarnation = Incarnation(fastrand::Rng::with_seed(control.incarnation.0).u64(1..));
-        *control = Control { incarnation, epoch: Epoch(0), leases: Leases::default() };
+        // Two starts from one image must not reach the same incarnation.
+        let seed = control.incarnation.0 ^ self.start.0.rotate_left(1);
+        *control = Control::new(Incarnation(fastrand::Rng::with_seed(seed).u64(1..)));
         self.increment_version();
         self.was_reset.store(true, Relaxed);
+    }
+
+    fn list_starts(&self, control: &Control) -> Vec<StartId> {
+        [&control.earlier_starts[..], &[self.start]].concat()
     }
 
     fn zero_slot(&self, slot: usize) {

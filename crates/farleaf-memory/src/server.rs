@@ -2,21 +2,29 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use farleaf_fabric::{Incarnation, Timestamp, Token};
-use farleaf_socket::{Acceptor, bind_listener};
+use farleaf_socket::{Acceptor, BoundSocket, HttpServer, bind_listener};
 
 use crate::event_loop::EventLoop;
+use crate::image_directory::{IMAGE_FILE_NAME, ImageDirectory};
 use crate::memory::{Memory, MemoryOptions};
+use crate::metrics::MemoryEndpoints;
 
 /// The settings of a [`Server`].
 #[derive(Clone, Debug)]
 pub struct ServerOptions {
     /// The address to listen on. Port 0 chooses a free port.
     pub listen: String,
+    /// The address for `/metrics` and `/ready`.
+    pub metrics_listen: Option<String>,
+    /// With one, the server starts from the image in its subdirectory for the port, and
+    /// [`Server::stop_and_save`] writes the next image there.
+    pub data_directory: Option<PathBuf>,
     /// The region sizes and the lease timeout.
     pub memory: MemoryOptions,
     /// The secret of the pool. Without one, `listen` must be a loopback address.
@@ -42,6 +50,8 @@ impl ServerOptions {
     pub fn new(listen: impl Into<String>, capacity_bytes: u64) -> Self {
         Self {
             listen: listen.into(),
+            metrics_listen: None,
+            data_directory: None,
             memory: MemoryOptions { capacity_bytes, ..MemoryOptions::default() },
             token: None,
             thread_count: get_core_count().min(8),
@@ -72,22 +82,32 @@ impl Shared {
     }
 }
 
-/// A running memory server. Dropping it shuts it down.
+/// A running memory server. Dropping it shuts it down without saving.
 pub struct Server {
     address: SocketAddr,
     memory: Arc<Memory>,
     acceptor: Option<Acceptor>,
     threads: Vec<JoinHandle<()>>,
+    http_server: Option<HttpServer>,
+    directory: Option<ImageDirectory>,
 }
 
 impl Server {
-    /// Listens, allocates the data region, and returns once connections are served.
+    /// Allocates the data region, loads the image, and returns once connections are served. The
+    /// port refuses connections until then. An error leaves the image in its directory.
     pub fn start(options: ServerOptions) -> io::Result<Self> {
         if options.thread_count == 0 {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "thread_count must not be 0"));
         }
         let missing_secret = options.token.is_none().then_some("a token (FARLEAF_TOKEN)");
-        let listener = bind_listener(&options.listen, missing_secret)?;
+        let socket = bind_socket(&options, missing_secret)?;
+        let address = socket.get_address();
+        let open_directory = |parent: &Path| {
+            ImageDirectory::open(&locate_directory(parent, address), options.memory.capacity_bytes)
+        };
+        let directory = options.data_directory.as_deref().map(open_directory).transpose()?;
+        let http_listener = options.metrics_listen.as_ref().map(|it| bind_listener(it, None));
+        let http_listener = http_listener.transpose()?;
         let incarnation = Incarnation(getrandom::u64().map_err(io::Error::other)?);
         let memory = Memory::new(options.memory, incarnation).map_err(|error| {
             let capacity = options.memory.capacity_bytes;
@@ -97,6 +117,7 @@ impl Server {
             )
         })?;
         memory.prefault(get_core_count());
+        directory.iter().try_for_each(|directory| directory.load_image(&memory))?;
 
         let shared =
             Arc::new(Shared { memory: memory.clone(), options, started_at: Instant::now() });
@@ -107,9 +128,23 @@ impl Server {
             let builder = thread::Builder::new().name(format!("memory-{index}"));
             threads.push(builder.spawn(move || event_loop.run().expect("epoll and timerfd work"))?);
         }
-        let address = listener.local_addr()?;
-        let acceptor = Acceptor::start(listener, inboxes, shared.options.max_connections, b"")?;
-        Ok(Self { address, memory, acceptor: Some(acceptor), threads })
+        let start_http = |listener| HttpServer::start(listener, MemoryEndpoints(shared.clone()));
+        let http_server = http_listener.map(start_http).transpose()?;
+        directory.iter().try_for_each(ImageDirectory::remove_image)?;
+        let acceptor = socket.listen().and_then(|listener| {
+            Acceptor::start(listener, inboxes, shared.options.max_connections, b"")
+        });
+        let mut server = Self { address, memory, acceptor: None, threads, http_server, directory };
+        match acceptor {
+            Ok(acceptor) => server.acceptor = Some(acceptor),
+            Err(error) => return server.stop_and_save().and(Err(error)),
+        }
+        Ok(server)
+    }
+
+    /// Returns the address of `/metrics` and `/ready`.
+    pub fn get_metrics_address(&self) -> Option<SocketAddr> {
+        self.http_server.as_ref().map(HttpServer::get_address)
     }
 
     /// Returns the address that the server listens on.
@@ -122,16 +157,49 @@ impl Server {
         &self.memory
     }
 
+    /// Closes every connection, and then saves the image if there is a data directory and the server
+    /// is formatted. After an error the memory is intact, and the call can be repeated.
+    pub fn stop_and_save(&mut self) -> io::Result<()> {
+        self.directory.iter_mut().for_each(ImageDirectory::release_serving_lock);
+        self.stop_serving();
+        let directory = self.directory.as_ref().filter(|_| self.memory.is_formatted());
+        directory.map_or(Ok(()), |directory| directory.save_image(&self.memory))
+    }
+
     /// Closes every connection and frees the memory. To its clients, this is a crash.
     pub fn shutdown(self) {}
-}
 
-impl Drop for Server {
-    fn drop(&mut self) {
+    fn stop_serving(&mut self) {
         self.acceptor = None;
         for thread in self.threads.drain(..) {
             // The panic of a thread was reported when it happened.
             let _ = thread.join();
         }
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.stop_serving();
+    }
+}
+
+fn locate_directory(data_directory: &Path, address: SocketAddr) -> PathBuf {
+    data_directory.join(address.port().to_string())
+}
+
+/// For port 0 it chooses a port that has no image, since that would belong to another server.
+fn bind_socket(options: &ServerOptions, missing_secret: Option<&str>) -> io::Result<BoundSocket> {
+    let is_any_port = options.listen.rsplit(':').next().is_some_and(|port| port.parse() == Ok(0));
+    let mut rejected_sockets = Vec::new();
+    loop {
+        let socket = BoundSocket::bind(&options.listen, missing_secret)?;
+        let has_image = |parent: &PathBuf| {
+            locate_directory(parent, socket.get_address()).join(IMAGE_FILE_NAME).exists()
+        };
+        if !(is_any_port && options.data_directory.as_ref().is_some_and(has_image)) {
+            return Ok(socket);
+        }
+        rejected_sockets.push(socket);
     }
 }

@@ -41,11 +41,15 @@ impl Words {
         let share = self.len().div_ceil(thread_count).max(1).next_multiple_of(HUGE_PAGE_WORDS);
         std::thread::scope(|scope| {
             for words in self.chunks(share) {
-                scope.spawn(move || {
+                let touch_pages = move || {
                     for word in words.iter().step_by(page_words) {
                         let _ = word.compare_exchange(0, 0, Relaxed, Relaxed);
                     }
-                });
+                };
+                // At a limit on threads, this one does the work.
+                if std::thread::Builder::new().spawn_scoped(scope, touch_pages).is_err() {
+                    touch_pages();
+                }
             }
         });
     }

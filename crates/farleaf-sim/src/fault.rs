@@ -4,7 +4,7 @@ use farleaf_pool::cluster::{add_server, drain_server, replace_server};
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
-use crate::network::{Crash, Cut, Direction, HostId, ServerId};
+use crate::network::{Crash, Cut, Direction, HostId, Image, ServerId};
 use crate::workload::choose;
 
 const CRASHES: [Crash; 3] = [Crash::Immediate, Crash::Process, Crash::Machine];
@@ -21,6 +21,8 @@ pub(crate) enum FaultClass {
     Memory,
     /// A planned change of the members.
     Membership,
+    /// Memory servers stop gracefully and resume. Any number may overlap.
+    Restart,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +38,12 @@ pub(crate) enum Fault {
     KillServer(ServerId),
     /// The same, with no connection reset before the restart.
     LoseMachine(ServerId),
+    /// The process restarts from its image, and from a copy of that image when healed.
+    RestoreOldImage(ServerId),
+    /// The process saves its image and exits, and resumes when healed.
+    StopServer(ServerId),
+    /// The same for every member at once.
+    StopAllServers,
     PauseServer(ServerId),
     /// The worker and the server reach only each other.
     IsolatePair(HostId, ServerId),
@@ -48,6 +56,8 @@ pub(crate) enum Fault {
 #[derive(Default)]
 pub(crate) struct Injection {
     cuts: Vec<Cut>,
+    /// The servers that have stopped, with what they have saved.
+    images: Vec<(ServerId, Option<Image>)>,
     /// A host that exits by itself: a membership command or a closing worker.
     pub(crate) exiting_host: Option<HostId>,
 }
@@ -73,6 +83,7 @@ impl Fault {
                 Self::KillServer(server),
                 Self::KillServer(server),
                 Self::LoseMachine(server),
+                Self::RestoreOldImage(server),
                 Self::PauseServer(server),
                 Self::IsolatePair(worker, server),
                 Self::Cut(Cut { host: None, server: Some(server), direction }),
@@ -80,6 +91,9 @@ impl Fault {
                 Self::SkewWorkerClock(worker, speed_percent),
                 Self::SkewServerClock(server, speed_percent),
             ],
+            FaultClass::Restart => {
+                &[Self::StopServer(server), Self::StopServer(server), Self::StopAllServers]
+            }
             FaultClass::Membership => {
                 &[Self::AddServer, Self::DrainServer(server), Self::ReplaceServer(server)]
             }
@@ -120,6 +134,19 @@ impl Fault {
                 injection.cuts.push(Cut { server: Some(server), ..Cut::default() });
                 network.kill_server(server);
             }
+            Self::RestoreOldImage(server) => {
+                let image = network.stop_server(server);
+                network.resume_server(server, image.as_ref());
+                injection.images.push((server, image));
+            }
+            Self::StopServer(_) | Self::StopAllServers => {
+                for server in servers {
+                    let is_chosen = !matches!(self, Self::StopServer(it) if it != server);
+                    if is_chosen && network.get_memory(server).is_some() {
+                        injection.images.push((server, network.stop_server(server)));
+                    }
+                }
+            }
             Self::PauseServer(server) => network.set_server_paused(server, true),
             Self::IsolatePair(worker, server) => {
                 injection.cuts = Cut::isolate_pair(worker, server, &workers, &servers);
@@ -147,6 +174,9 @@ impl Fault {
         tracing::info!(time = cluster.network.get_time().0, "healing {self:?}");
         let network = &mut cluster.network;
         injection.cuts.iter().for_each(|&cut| network.heal_cut(cut));
+        for (server, image) in &injection.images {
+            network.resume_server(*server, image.as_ref());
+        }
         match self {
             Self::KillWorker(..) | Self::CloseWorker(_) => _ = cluster.start_worker(),
             Self::PauseWorker(worker) => network.set_host_paused(worker, false),

@@ -39,8 +39,8 @@ pub use farleaf_bench::simulation::FleetOptions;
 pub use health::LOCK_RECOVERY_TIME;
 pub use load::Load;
 pub use network::{
-    Crash, Cut, Direction, HostId, LinkSpeed, LinkVariation, LockWord, Network, NetworkOptions,
-    ServerId,
+    Crash, Cut, Direction, HostId, Image, LinkSpeed, LinkVariation, LockWord, Network,
+    NetworkOptions, ServerId,
 };
 pub use required_event::RequiredEvent;
 pub use run::{RunReport, run_seed};

@@ -4,6 +4,7 @@ mod clock;
 mod faults;
 mod fencing;
 mod host;
+mod image;
 mod link_speed;
 mod server;
 
@@ -22,6 +23,7 @@ pub use self::faults::{Crash, Cut, Direction};
 use self::fencing::FencingMonitor;
 pub use self::fencing::LockWord;
 use self::host::Host;
+pub use self::image::Image;
 pub use self::link_speed::{LinkSpeed, LinkVariation};
 use self::server::Server;
 

@@ -15,7 +15,7 @@ use crate::plan::Plan;
 use crate::requests::create_delete;
 use crate::workload::choose;
 
-use FaultClass::{Compute, Membership, Memory};
+use FaultClass::{Compute, Membership, Memory, Restart};
 
 /// The faults that can overlap, in the order of their injection.
 const EPISODES: &[&[FaultClass]] = &[
@@ -30,6 +30,9 @@ const EPISODES: &[&[FaultClass]] = &[
     &[Membership, Compute],
     &[Compute, Membership],
     &[Membership, Memory],
+    &[Restart, Compute],
+    &[Restart, Restart, Restart],
+    &[Membership, Restart],
 ];
 /// The requests that must succeed after the last fault.
 const FINAL_REQUESTS: usize = 100;
@@ -107,7 +110,7 @@ struct Run {
     fault_count: u64,
     /// The epoch in which the pool recovered from the last episode.
     recovered_epoch: u64,
-    /// `None` unless the last episode had a `Memory` fault.
+    /// `None` unless the last episode had a `Memory` or `Restart` fault.
     eviction_window: Option<EvictionWindow>,
 }
 
@@ -123,6 +126,7 @@ struct EvictionWindow {
 impl Run {
     fn run_episode(&mut self) {
         let classes = choose(&mut self.random, EPISODES);
+        self.eviction_window = None;
         let mut active = Vec::<(Fault, Injection, FaultClass)>::new();
         for &class in classes {
             if self.cluster.get_workers().is_empty() {
@@ -146,6 +150,12 @@ impl Run {
                 }
                 _ => self.run_for_random_time(),
             }
+            // A rolling restart that waits for the port only.
+            if let Some((fault, injection, _)) =
+                active.pop_if(|(_, _, class)| *class == Restart && self.random.bool())
+            {
+                self.heal_fault(fault, &injection, class);
+            }
         }
         let exiting: Vec<_> = active.iter().filter_map(|it| it.1.exiting_host).collect();
         for &host in &exiting {
@@ -154,15 +164,8 @@ impl Run {
             }
         }
         self.random.shuffle(&mut active);
-        self.eviction_window = None;
         for (fault, injection, class) in active {
-            fault.heal(&injection, &mut self.cluster);
-            if class == Memory {
-                self.eviction_window = Some(EvictionWindow {
-                    deadline: self.cluster.network.get_time() + MAX_EVICTION_DELAY,
-                    eviction_count: self.get_eviction_count(),
-                });
-            }
+            self.heal_fault(fault, &injection, class);
             self.run_to_random_verb();
         }
         self.run_for_random_time();
@@ -173,6 +176,16 @@ impl Run {
             if !self.cluster.get_servers().contains(&server) {
                 self.cluster.network.kill_server(server);
             }
+        }
+    }
+
+    fn heal_fault(&mut self, fault: Fault, injection: &Injection, class: FaultClass) {
+        fault.heal(injection, &mut self.cluster);
+        if matches!(class, Memory | Restart) {
+            self.eviction_window = Some(EvictionWindow {
+                deadline: self.cluster.network.get_time() + MAX_EVICTION_DELAY,
+                eviction_count: self.get_eviction_count(),
+            });
         }
     }
 

@@ -20,7 +20,7 @@ fn create_network(options: NetworkOptions) -> Network {
 
 async fn open_link(fabric: &Fabric) -> Rc<Link> {
     let link = fabric.connect(&SERVER.get_address());
-    let Ok(Answer::Server(info)) = link.call(&Call::Describe).await else { panic!("no answer") };
+    let Ok(Answer::Server(info, _)) = link.call(&Call::Describe).await else { panic!("no answer") };
     let lease = LeaseId(fabric.generate_random() >> 1);
     let open = Call::Open { incarnation: info.incarnation, epoch: info.epoch, lease };
     assert!(matches!(link.call(&open).await, Ok(Answer::Opened { .. })));

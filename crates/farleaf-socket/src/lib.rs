@@ -10,5 +10,5 @@ mod socket;
 
 pub use acceptor::{Acceptor, Inbox, InboxSender, create_inbox};
 pub use http::{Endpoints, HttpServer};
-pub use listener::bind_listener;
+pub use listener::{BoundSocket, bind_listener};
 pub use socket::Socket;

@@ -1,5 +1,6 @@
 //! Opens a listening socket.
 
+use std::fmt::Display;
 use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 
@@ -9,17 +10,43 @@ use socket2::{Domain, Type};
 /// A whole cluster can connect at once. The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
 
-/// Listens on `address`, and raises the limit on open files of the process to its hard limit.
-///
-/// `missing_secret` names the secret of the server if none is set. Only a loopback address is
-/// accepted then.
-pub fn bind_listener(address: &str, missing_secret: Option<&str>) -> io::Result<TcpListener> {
-    resolve_and_bind(address, missing_secret).map_err(|error| {
-        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
-    })
+/// A socket that has its port and refuses connections, for a server that is still starting.
+pub struct BoundSocket {
+    socket: socket2::Socket,
+    address: SocketAddr,
 }
 
-fn resolve_and_bind(address: &str, missing_secret: Option<&str>) -> io::Result<TcpListener> {
+impl BoundSocket {
+    /// Binds to `address`, and raises the limit on open files of the process to its hard limit.
+    ///
+    /// `missing_secret` names the secret of the server if none is set. Only a loopback address is
+    /// accepted then.
+    pub fn bind(address: &str, missing_secret: Option<&str>) -> io::Result<Self> {
+        resolve_and_bind(address, missing_secret).map_err(|error| add_address(error, address))
+    }
+
+    /// Returns the address, with the port that the kernel chose for port 0.
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Starts to listen.
+    pub fn listen(self) -> io::Result<TcpListener> {
+        self.socket.listen(BACKLOG).map_err(|error| add_address(error, self.address))?;
+        Ok(self.socket.into())
+    }
+}
+
+/// As [`BoundSocket::bind`], and listens at once.
+pub fn bind_listener(address: &str, missing_secret: Option<&str>) -> io::Result<TcpListener> {
+    BoundSocket::bind(address, missing_secret)?.listen()
+}
+
+fn add_address(error: io::Error, address: impl Display) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+}
+
+fn resolve_and_bind(address: &str, missing_secret: Option<&str>) -> io::Result<BoundSocket> {
     // Clients that try one address of a name such as `localhost` try IPv4.
     let address = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
     let address = address.ok_or(io::ErrorKind::AddrNotAvailable)?;
@@ -35,6 +62,6 @@ fn resolve_and_bind(address: &str, missing_secret: Option<&str>) -> io::Result<T
     let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
     socket.bind(&address.into())?;
-    socket.listen(BACKLOG)?;
-    Ok(socket.into())
+    let address = socket.local_addr()?.as_socket().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    Ok(BoundSocket { socket, address })
 }

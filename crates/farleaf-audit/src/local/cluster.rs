@@ -77,7 +77,7 @@ impl Cluster {
     pub fn start_memory_server(&self, index: usize) -> Result<Node> {
         let mut command =
             self.make_command(&["memory", "--threads", "1", "--capacity", &self.options.capacity])?;
-        command.args(self.options.torn_reads.then_some("--force-torn-reads"));
+        command.arg("--no-save").args(self.options.torn_reads.then_some("--force-torn-reads"));
         let mut node = Node::spawn_process(command)?;
         let address = node.read_address()?;
         self.network.update_routes(|routes| routes.memory_addresses[index] = Some(address));

@@ -64,7 +64,9 @@ async fn read_from_server(
     load: ReadLoad,
 ) -> Result<RoundTrips> {
     let link = fabric.connect(address);
-    let Answer::Server(server) = link.call(&Call::Describe).await? else { bail!("no description") };
+    let Answer::Server(server, _) = link.call(&Call::Describe).await? else {
+        bail!("no description")
+    };
     let lease = LeaseId(fabric.generate_random() >> 1 | 1);
     let open = Call::Open { incarnation: server.incarnation, epoch: server.epoch, lease };
     if let Answer::Refused(refusal) = link.call(&open).await? {

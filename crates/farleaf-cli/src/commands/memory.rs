@@ -8,9 +8,12 @@ use clap::Args;
 use farleaf_memory::{Server, ServerOptions};
 
 use crate::arguments::{parse_address, parse_capacity, parse_duration};
+use crate::data_directory::DataDirectoryArguments;
 use crate::output::announce_addresses;
 use crate::secrets::TokenArguments;
 use crate::signals::StopSignals;
+
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
@@ -26,6 +29,11 @@ pub(crate) struct Arguments {
     /// The delay injected before each frame
     #[arg(long, value_name = "DURATION", default_value = "5us", value_parser = parse_duration)]
     latency: Duration,
+    /// Serve /metrics and /ready over HTTP on this address
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    metrics: Option<String>,
+    #[command(flatten)]
+    data_directory: DataDirectoryArguments,
     #[command(flatten)]
     token: TokenArguments,
     /// A random extra delay of up to this much
@@ -40,7 +48,11 @@ pub(crate) struct Arguments {
 impl Arguments {
     pub(crate) fn run(self) -> Result<()> {
         let defaults = ServerOptions::new(self.listen, self.capacity);
-        let server = Server::start(ServerOptions {
+        // A signal that arrives while the image is loaded must not end the process.
+        let mut signals = StopSignals::register()?;
+        let mut server = Server::start(ServerOptions {
+            metrics_listen: self.metrics,
+            data_directory: self.data_directory.get_path(),
             token: self.token.read_token()?,
             thread_count: self.threads.map_or(defaults.thread_count, usize::from),
             latency: self.latency,
@@ -48,9 +60,15 @@ impl Arguments {
             force_torn_reads: self.force_torn_reads,
             ..defaults
         })?;
-        let mut signals = StopSignals::register()?;
-        announce_addresses(server.get_address(), None);
+        announce_addresses(server.get_address(), server.get_metrics_address());
         signals.wait_for_signal();
+        // The memory may be the last copy, and one full disk can fail the saves of all servers.
+        while let Err(error) = server.stop_and_save() {
+            tracing::error!(%error, "trying again in {SAVE_RETRY_DELAY:?}; a second signal discards the memory");
+            if signals.wait_with_timeout(SAVE_RETRY_DELAY) {
+                return Ok(server.stop_and_save()?);
+            }
+        }
         Ok(())
     }
 }

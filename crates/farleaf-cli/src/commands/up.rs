@@ -2,16 +2,22 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
+use farleaf::admin::{AdminError, FormatError};
 use farleaf::{MEMORY_VARIABLE, Options, TOKEN_VARIABLE, admin};
-use farleaf_launcher::{Launcher, MemorySettings, Node, list_addresses};
+use farleaf_launcher::{Launcher, MemorySettings, Node, StopMode, list_addresses};
 
 use crate::arguments::{UsageError, parse_capacity};
+use crate::data_directory::DataDirectoryArguments;
 use crate::output_queue::STANDARD_OUTPUT;
 use crate::secrets::TokenArguments;
 use crate::signals::StopSignals;
+
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
@@ -25,9 +31,11 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_capacity)]
     capacity: u64,
     /// The first of consecutive ports, for the memory servers and then the RESP servers. 0 chooses
-    /// free ports
+    /// free ports, and implies --no-save
     #[arg(long, value_name = "PORT", default_value = "7400")]
     base_port: u16,
+    #[command(flatten)]
+    data_directory: DataDirectoryArguments,
     #[command(flatten)]
     token: TokenArguments,
 }
@@ -45,11 +53,18 @@ impl Arguments {
         let launcher = Launcher::new(std::env::current_exe()?)
             .with_variable(TOKEN_VARIABLE, OsStr::from_bytes(secret));
 
-        let settings = MemorySettings::new(self.capacity);
-        let memory_nodes =
-            launcher.start_memory_servers(self.memory_servers.into(), &settings, get_port(0))?;
+        // A pool is tied to its addresses, so it cannot resume on other ports.
+        let data_directory = self.data_directory.get_path().filter(|_| self.base_port != 0);
+        let settings = MemorySettings { data_directory, ..MemorySettings::new(self.capacity) };
+        // From its start on, a memory server has the only copy of its image.
+        let memory_launcher = launcher.clone().with_stop_mode(StopMode::Terminate);
+        let mut memory_nodes = memory_launcher.start_memory_servers(
+            self.memory_servers.into(),
+            &settings,
+            get_port(0),
+        )?;
         let addresses = list_addresses(&memory_nodes);
-        admin::format_pool(&Options::new(&addresses).with_token(secret))?;
+        format_or_resume(&Options::new(&addresses).with_token(secret))?;
         let mut compute_nodes = launcher.start_compute_servers(
             self.compute_servers.into(),
             &addresses,
@@ -58,18 +73,65 @@ impl Arguments {
         )?;
 
         let mut signals = StopSignals::register()?;
-        STANDARD_OUTPUT.push_line(describe_cluster(&memory_nodes, &compute_nodes));
+        let data_directory = settings.data_directory.as_deref();
+        STANDARD_OUTPUT.push_line(describe_cluster(&memory_nodes, &compute_nodes, data_directory));
         signals.wait_for_signal();
         // The RESP servers need the memory servers to finish their operations.
-        compute_nodes.iter_mut().for_each(|node| node.terminate());
-        for node in &mut compute_nodes {
-            node.wait_for_exit()?;
-        }
-        Ok(())
+        let compute_result = stop_nodes(&mut compute_nodes, &mut signals);
+        stop_nodes(&mut memory_nodes, &mut signals).and(compute_result)
     }
 }
 
-fn describe_cluster(memory_nodes: &[Node], compute_nodes: &[Node]) -> String {
+/// Formats the servers of `options`, unless they have resumed a pool that can serve.
+fn format_or_resume(options: &Options) -> Result<()> {
+    match admin::format_pool(options) {
+        Err(AdminError::Format(FormatError::AlreadyFormatted { .. })) => {}
+        result => return Ok(result?),
+    }
+    let status = admin::get_status(options).context("cannot resume the saved pool")?;
+    if status.is_stopped {
+        tracing::warn!(
+            status.lost_shards,
+            "the saved pool lacks too many servers. Use its --memory-servers and --base-port, run \
+             `farleaf recover`, or remove the data directory"
+        );
+    }
+    let is_in_pool = |address: &&String| {
+        status.evicted_servers.contains(address)
+            || status.memory_servers.iter().any(|member| member.address == **address)
+    };
+    for address in options.get_memory_servers().iter().filter(|address| !is_in_pool(address)) {
+        tracing::warn!("{address} is not in the saved pool. `farleaf add {address}` adds it");
+    }
+    Ok(())
+}
+
+/// Sends `SIGTERM` to the running `nodes` and waits for them. It passes further signals on.
+fn stop_nodes(nodes: &mut [Node], signals: &mut StopSignals) -> Result<()> {
+    let mut running: Vec<_> = nodes.iter_mut().collect();
+    running.retain_mut(|node| node.get_exit_status().is_none());
+    let mut has_signal = true;
+    while running.iter_mut().any(|node| node.get_exit_status().is_none()) {
+        if has_signal {
+            for node in &mut running {
+                node.terminate();
+                node.resume();
+            }
+        }
+        has_signal = signals.wait_with_timeout(EXIT_POLL_INTERVAL);
+    }
+    for node in running {
+        let status = node.wait_for_exit()?;
+        ensure!(status.success(), "the server at {} failed to stop: {status}", node.get_address());
+    }
+    Ok(())
+}
+
+fn describe_cluster(
+    memory_nodes: &[Node],
+    compute_nodes: &[Node],
+    data_directory: Option<&Path>,
+) -> String {
     let mut lines = Vec::new();
     for (role, nodes) in [("memory server", memory_nodes), ("RESP server", compute_nodes)] {
         for node in nodes {
@@ -81,6 +143,8 @@ fn describe_cluster(memory_nodes: &[Node], compute_nodes: &[Node]) -> String {
     lines.push("  farleaf put hello world && farleaf scan".to_owned());
     let resp_address = compute_nodes.first().and_then(|node| node.get_address().rsplit_once(':'));
     lines.extend(resp_address.map(|(_, port)| format!("  redis-cli -p {port} GET hello")));
-    lines.push("\nThe cluster is ready. Ctrl-C stops it and discards its data.".to_owned());
+    let save_note = |path: &Path| format!("saves its data in {}", path.display());
+    let note = data_directory.map_or_else(|| "discards its data".to_owned(), save_note);
+    lines.push(format!("\nThe cluster is ready. Ctrl-C stops it and {note}."));
     lines.join("\n")
 }

@@ -31,7 +31,7 @@ fn start_server(mut command: Command, output: &File) -> (Process, String) {
 /// Makes every server log while `output` takes no bytes, and requires that they go on.
 fn assert_servers_survive(output: &File, prepare_process: fn(&Process)) {
     let start_memory_server =
-        |_| start_server(create_command(&["memory", "--capacity=16MiB"]), output);
+        |_| start_server(create_command(&["memory", "--capacity=16MiB", "--no-save"]), output);
     let (mut processes, addresses): (Vec<_>, Vec<_>) = (0..3).map(start_memory_server).unzip();
     let memory_option = format!("--memory={}", addresses.join(","));
     create_command(&["init", &memory_option]).expect_success();

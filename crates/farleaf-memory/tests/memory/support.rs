@@ -87,7 +87,7 @@ pub trait Client: Sized {
     }
 
     fn open_lease(&mut self, id: u64) -> Answer {
-        let Answer::Server(info) = self.run_call(Call::Describe) else { panic!("wrong answer") };
+        let Answer::Server(info, _) = self.run_call(Call::Describe) else { panic!("wrong answer") };
         self.run_call(Call::Open {
             incarnation: info.incarnation,
             epoch: info.epoch,

@@ -24,6 +24,7 @@ use super::joiner::{Discovery, Joiner};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::Record;
 use super::report::Report;
+use super::starts::Starts;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
@@ -59,6 +60,8 @@ pub(super) struct Attempt<'a> {
     lease: RefCell<PartialLease>,
     /// The connections that the survey has left, by member.
     contacts: RefCell<Vec<Option<Contact>>>,
+    /// The starts of each member that the survey has found or on which the lease is open.
+    starts: RefCell<Vec<Option<Starts>>>,
     failures: RefCell<Vec<Failures>>,
     changed: Notify,
 }
@@ -73,12 +76,14 @@ impl<'a> Attempt<'a> {
                 (contacts[member], members[member]) = (Some(contact), open_link);
             }
         }
+        let get_starts = |contact: &Option<Contact>| Some(contact.as_ref()?.starts.clone());
         let fabric = joiner.fabric.clone();
         Self {
             joiner,
             fabric: &joiner.fabric,
             mode,
             lease: RefCell::new(PartialLease { id: lease_id, fabric, configuration, members }),
+            starts: RefCell::new(contacts.iter().map(get_starts).collect()),
             contacts: RefCell::new(contacts),
             failures: RefCell::new(vec![Failures::default(); member_count]),
             changed: Notify::default(),
@@ -105,13 +110,16 @@ impl<'a> Attempt<'a> {
     ) -> Result<(PartialLease, Vec<Option<JoinError>>), JoinError> {
         let wait_for_members = async {
             self.wait_until_settled().await;
-            Ok(())
+            let lease = self.get_lease();
+            self.check_starts(&lease).await.map(|()| lease)
         };
-        if let Err(error) = self.run_with_members(wait_for_members).await {
-            self.close().await;
-            return Err(error);
-        }
-        let lease = self.get_lease();
+        let lease = match self.run_with_members(wait_for_members).await {
+            Ok(lease) => lease,
+            Err(error) => {
+                self.close().await;
+                return Err(error);
+            }
+        };
         let get_error =
             |member: usize| lease.members[member].is_none().then(|| self.get_error(member));
         let errors = (0..lease.members.len()).map(get_error).collect();
@@ -131,6 +139,15 @@ impl<'a> Attempt<'a> {
 
     fn get_lease(&self) -> PartialLease {
         self.lease.borrow().clone()
+    }
+
+    /// Fails if a member of `lease` runs from an old image. No answer of a member counts before this.
+    async fn check_starts(&self, lease: &PartialLease) -> Result<(), JoinError> {
+        let (known, starts) = (&self.joiner.known_starts, self.starts.borrow().clone());
+        match self.mode {
+            Mode::Participant => known.record(lease, &starts).await,
+            Mode::Observer => known.verify(lease, &starts).await.map(drop),
+        }
     }
 
     fn get_member(&self, member: usize) -> Member {
@@ -164,6 +181,7 @@ impl<'a> Attempt<'a> {
                 let contact = self.connect_member(member).await?;
                 let address = contact.get_address();
                 let slot = limit_request(self.fabric, &address, contact.open_lease(id)).await?;
+                self.starts.borrow_mut()[member] = Some(contact.starts);
                 OpenLink { slot, link: contact.link }
             }
         };
@@ -196,7 +214,7 @@ impl<'a> Attempt<'a> {
                 None => connect_persistently(self.fabric, &address).await,
             };
             let error = match contact {
-                Ok(contact) if contact.info.incarnation != incarnation => {
+                Ok(contact) if !self.joiner.known_starts.is_member(&contact, incarnation) => {
                     JoinError::Restarted { address: address.clone() }
                 }
                 Ok(contact) if contact.info.epoch > epoch => {
@@ -229,7 +247,7 @@ impl<'a> Attempt<'a> {
         let poll_epoch = async {
             while contact.info.epoch < configuration.epoch {
                 self.fabric.sleep(POLL_INTERVAL / 2).await;
-                contact.info = describe_server(&contact.link).await?;
+                (contact.info, contact.starts) = describe_server(&contact.link).await?;
             }
             Ok(())
         };
@@ -276,7 +294,9 @@ impl<'a> Attempt<'a> {
     async fn observe(&self) -> Result<Lease, JoinError> {
         self.wait_until_settled().await;
         let lease = self.get_lease();
-        lease.to_complete().ok_or_else(|| self.get_error(lease.list_missing()[0]))
+        let complete =
+            lease.to_complete().ok_or_else(|| self.get_error(lease.list_missing()[0]))?;
+        self.check_starts(&lease).await.map(|()| complete)
     }
 
     async fn participate(&self) -> Result<Lease, JoinError> {
@@ -300,6 +320,9 @@ impl<'a> Attempt<'a> {
             let wait_until_open = || self.changed.wait_until(|| count_missing() == 0);
             select(pin!(wait_until_open()), pin!(self.wait_until_suspected(suspect))).await;
             if count_missing() > 0 {
+                if !self.fabric.has_bug(SeededBug("vote-with-old-image")) {
+                    self.check_starts(&lease).await?;
+                }
                 let get_error = || self.get_error(suspect);
                 lease.run_vote(self.joiner, suspect, get_error, wait_until_open()).await?;
             }
@@ -316,7 +339,8 @@ impl<'a> Attempt<'a> {
         }
         let repairs =
             try_join_all(lease.list_links().map(|(_, link)| record.write_if_absent(link)));
-        let (_, is_changing) = futures::try_join!(repairs, lease.has_accepted_change())?;
+        let (_, is_changing, ()) =
+            futures::try_join!(repairs, lease.has_accepted_change(), self.check_starts(&lease))?;
         let lease = Lease { is_changing, ..lease.to_complete().expect("no member is missing") };
         // Only a live lease can recover an ended one. If live leases took every slot, an epoch
         // change would end them all and leave no slot for that.

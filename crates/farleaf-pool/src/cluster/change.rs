@@ -125,7 +125,9 @@ impl Configuration {
     }
 
     fn add_member(&mut self, address: &str, info: &ServerInfo) -> Result<(), ChangeError> {
-        let member = Member::new(address, info, self.geometry);
+        let is_free = |slot: &u8| self.members.iter().all(|member| member.start_slot != *slot);
+        let start_slot = (0..=u8::MAX).find(is_free).expect("there are fewer members than slots");
+        let member = Member::new(address, info, self.geometry, start_slot);
         let address = address.to_owned();
         if address.len() > MAX_ADDRESS_BYTES {
             return Err(ChangeError::AddressTooLong { address });

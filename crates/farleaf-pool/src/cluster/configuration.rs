@@ -30,6 +30,8 @@ pub struct Member {
     pub is_draining: bool,
     /// The extents from this index on were never assigned, so they hold only zeros.
     pub(super) clean_extent_start: u32,
+    /// The index of its start record on every member. No other member has the same.
+    pub(super) start_slot: u8,
 }
 
 impl Member {
@@ -37,13 +39,19 @@ impl Member {
         (info.capacity_bytes / geometry.get_extent_bytes()).min(MAX_EXTENTS.into()) as u32
     }
 
-    pub(super) fn new(address: &str, info: &ServerInfo, geometry: Geometry) -> Self {
+    pub(super) fn new(
+        address: &str,
+        info: &ServerInfo,
+        geometry: Geometry,
+        start_slot: u8,
+    ) -> Self {
         Self {
             address: address.to_owned(),
             incarnation: info.incarnation,
             extent_count: Self::count_extents(info, geometry),
             is_draining: false,
             clean_extent_start: 0,
+            start_slot,
         }
     }
 }

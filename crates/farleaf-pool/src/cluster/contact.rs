@@ -8,6 +8,7 @@ use farleaf_fabric::control::{Answer, Call, LeaseTable, Refusal, ServerInfo};
 use farleaf_fabric::{Epoch, Fabric, Incarnation, LeaseId, Link};
 
 use super::error::JoinError;
+use super::starts::Starts;
 
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The bits of a lease id that come from the id of its process. The high bits order the turns of
@@ -39,9 +40,11 @@ fn reject_answer(link: &Link) -> JoinError {
     JoinError::Unreachable { address: link.get_address().to_owned(), reason }
 }
 
-pub(super) async fn describe_server(link: &Rc<Link>) -> Result<ServerInfo, JoinError> {
+pub(super) async fn describe_server(link: &Rc<Link>) -> Result<(ServerInfo, Starts), JoinError> {
     match send_call(link, &Call::Describe).await? {
-        Answer::Server(info) => Ok(info),
+        Answer::Server(info, starts) if !starts.is_empty() => {
+            Ok((info, Starts::new(info.incarnation, &starts)))
+        }
         _ => Err(reject_answer(link)),
     }
 }
@@ -118,6 +121,7 @@ pub(super) async fn limit_request<T>(
 pub(super) struct Contact {
     pub(super) link: Rc<Link>,
     pub(super) info: ServerInfo,
+    pub(super) starts: Starts,
 }
 
 impl Contact {
@@ -127,8 +131,9 @@ impl Contact {
 
     /// Asks the server of `link`, which has had no lease, to describe itself.
     pub(super) async fn describe_link(fabric: &Fabric, link: Rc<Link>) -> Result<Self, JoinError> {
-        let info = limit_request(fabric, link.get_address(), describe_server(&link)).await?;
-        Ok(Self { link, info })
+        let (info, starts) =
+            limit_request(fabric, link.get_address(), describe_server(&link)).await?;
+        Ok(Self { link, info, starts })
     }
 
     pub(super) fn get_address(&self) -> String {

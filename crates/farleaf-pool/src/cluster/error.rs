@@ -41,7 +41,7 @@ pub enum JoinError {
          data: connect again after `farleaf init`"
     )]
     PoolLost,
-    #[error("memory server {address} has restarted and lost its data")]
+    #[error("memory server {address} has restarted empty or from an old image")]
     Restarted { address: String },
     #[error("memory server {address} has no scratch slot for another lease")]
     NoFreeSlot { address: String },
@@ -156,7 +156,9 @@ pub enum ChangeError {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum FormatError {
-    #[error("memory server {address} already belongs to a formatted pool")]
+    #[error(
+        "memory server {address} already belongs to a formatted pool: to discard that, stop the server and remove its image"
+    )]
     AlreadyFormatted { address: String },
     #[error(
         "memory server {address} is claimed by an unfinished `init` or `add` with other servers: \

@@ -7,6 +7,7 @@ use super::configuration::Configuration;
 use super::contact::Contact;
 use super::error::JoinError;
 use super::metadata::{CLAIM_WORD, read_word};
+use super::starts::KnownStarts;
 
 /// Fails if a server at one of `seed_addresses` belongs to another pool than `configuration`, which
 /// was read from the first of `contacts`.
@@ -47,12 +48,17 @@ pub(super) async fn confirm_pool(
     try_join_all(seed_addresses.iter().filter(needs_check).map(check_server)).await.map(drop)
 }
 
-/// Returns whether another incarnation answers at the address of every member of `configuration`.
-pub(super) fn is_pool_lost(configuration: &Configuration, contacts: &[Contact]) -> bool {
+/// Returns whether another incarnation or an old image answers at the address of every member of
+/// `configuration`.
+pub(super) fn is_pool_lost(
+    configuration: &Configuration,
+    contacts: &[Contact],
+    known_starts: &KnownStarts,
+) -> bool {
     configuration.members.iter().all(|member| {
         let is_successor = |contact: &Contact| {
             contact.link.get_address() == member.address
-                && contact.info.incarnation != member.incarnation
+                && !known_starts.is_member(contact, member.incarnation)
         };
         contacts.iter().any(is_successor)
     })

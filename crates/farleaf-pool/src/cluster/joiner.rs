@@ -19,6 +19,7 @@ use super::heartbeat::monitor_link;
 use super::identity::{confirm_pool, is_pool_lost};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::RecordSlot;
+use super::starts::KnownStarts;
 
 /// After one formatted server has answered, the others get this long.
 const SURVEY_GRACE: Duration = Duration::from_millis(20);
@@ -41,6 +42,7 @@ pub struct Joiner {
     seed_addresses: Vec<String>,
     configuration: RefCell<Option<Rc<Configuration>>>,
     installed_epoch: Cell<Epoch>,
+    pub(super) known_starts: KnownStarts,
     /// The address of the member whose failure ended the last lease.
     suspect: RefCell<Option<String>>,
     /// Own leases that took no node lock, to release through the next connections.
@@ -65,6 +67,7 @@ impl Joiner {
             seed_addresses: addresses,
             configuration: RefCell::default(),
             installed_epoch: Cell::default(),
+            known_starts: KnownStarts::default(),
             suspect: RefCell::default(),
             abandoned_leases: RefCell::default(),
             spare_links: RefCell::default(),
@@ -191,7 +194,9 @@ impl Joiner {
         // The random order spreads the reads of all workers over the members.
         contacts.sort_by_cached_key(|c| (Reverse(c.info.epoch), self.fabric.generate_random()));
         let mut error = JoinError::NotFormatted { address: contacts[0].get_address() };
-        let is_lost = known.as_ref().is_some_and(|it| is_pool_lost(it, &contacts));
+        let is_lost =
+            known.as_ref().is_some_and(|it| is_pool_lost(it, &contacts, &self.known_starts));
+        contacts.retain(|contact| !self.known_starts.is_old_image(contact));
         let mut contacts: Vec<_> = contacts.into_iter().map(|contact| (contact, None)).collect();
         while contacts.first().is_some_and(|(contact, _)| contact.info.epoch > known_epoch) {
             let lease_id = generate_lease_id(&self.fabric);

@@ -10,7 +10,7 @@ use super::configuration::{Configuration, MAX_EXTENTS};
 use super::error::JoinError;
 
 /// Version of everything that a pool stores: metadata, tables, nodes and scratch slots.
-pub(super) const POOL_FORMAT_VERSION: u32 = 1;
+pub(super) const POOL_FORMAT_VERSION: u32 = 2;
 pub(super) const MAX_SCRATCH_SLOTS: u32 = 32_768;
 pub(super) const PROPOSAL_SLOT_COUNT: u32 = 256;
 /// Per extent: the marker word, then the copy lock word.
@@ -24,6 +24,8 @@ pub(super) const CONFIGURATION_SLOT_BYTES: usize = 320 << 10;
 pub(super) const CLAIM_WORD: Address = Address { region: Region::Metadata, offset: 0 };
 /// See [`AcceptorState`](super::acceptor::AcceptorState).
 pub(super) const ACCEPTOR_WORD: Address = CLAIM_WORD.add_offset(64);
+/// One word for each `start_slot`.
+const START_RECORDS: Address = CLAIM_WORD.add_offset(2048);
 const PROPOSALS: Address = CLAIM_WORD.add_offset(4096);
 const REPORTS: Address =
     PROPOSALS.add_offset(PROPOSAL_SLOT_COUNT as u64 * PROPOSAL_SLOT_BYTES as u64);
@@ -39,6 +41,10 @@ const _: () = assert!(
 /// Returns the address of the suspicion report of the lease in scratch slot `slot`.
 pub(super) fn locate_report(slot: u32) -> Address {
     REPORTS.add_offset(u64::from(slot) * WORD_BYTES as u64)
+}
+
+pub(super) fn locate_start_record(start_slot: u8) -> Address {
+    START_RECORDS.add_offset(u64::from(start_slot) * WORD_BYTES as u64)
 }
 
 pub(super) fn locate_marker(extent: u32) -> Address {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Notify, SeededBug};
-use futures::future::{Either, join_all, select, try_join};
+use futures::future::{Either, join_all, select, try_join3};
 
 use super::acceptor::AcceptorState;
 use super::admission::prepare_admission;
@@ -19,6 +19,7 @@ use super::heartbeat::{TICK, wait_for_tick};
 use super::joiner::Joiner;
 use super::lease::Lease;
 use super::metadata::{ACCEPTOR_WORD, read_word};
+use super::readiness::tolerates_loss;
 use super::report::{Report, read_reports};
 use super::suspicion::monitor_members;
 use super::transfers::Transfers;
@@ -41,6 +42,9 @@ const MAX_READMISSION_WAIT: Duration = Duration::from_secs(40);
 const MAX_BATCH_WAIT: Duration = Duration::from_secs(8);
 /// The mean time between two looks at the reports of backlogs, by any workers.
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The mean time between two attempts to declare the members ready, by any workers.
+const READINESS_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_READINESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Between two batches of moves, sessions run this many times as long as a batch stopped them.
 const SESSION_TO_STALL_RATIO: u32 = 8;
 const MAX_COUNTED_STALL: Duration = Duration::from_secs(2);
@@ -79,7 +83,11 @@ impl Upkeep {
     /// Works until the lease must end, and leaves the reason with `joiner`.
     pub(super) async fn run(&self, joiner: &Joiner) -> SessionEnd {
         let work = async {
-            let upkeep = try_join(self.transfers.run_urgent_copies(), self.maintain_pool(joiner));
+            let upkeep = try_join3(
+                self.transfers.run_urgent_copies(),
+                self.maintain_pool(joiner),
+                self.report_readiness(),
+            );
             let has_failed = match select(pin!(self.watch_changes(joiner)), pin!(upkeep)).await {
                 Either::Left((result, _)) => result.is_err(),
                 Either::Right((Err(_), _)) => true,
@@ -230,6 +238,22 @@ impl Upkeep {
             join_all(configuration.evicted_addresses.iter().map(probe)).await;
         }
         std::future::pending().await
+    }
+
+    /// Declares the members ready once the pool can lose any one of them.
+    async fn report_readiness(&self) -> Result<(), JoinError> {
+        if !self.lease.fabric.has_bug(SeededBug("ready-with-one-copy")) {
+            if !tolerates_loss(&self.lease.configuration) {
+                return Ok(());
+            }
+            self.wait_for_transfers().await;
+        }
+        loop {
+            self.wait_for_turn(READINESS_INTERVAL, MAX_READINESS_INTERVAL).await?;
+            if self.lease.to_partial().declare_ready().await? {
+                return Ok(());
+            }
+        }
     }
 
     /// Leaves the sessions most of the time, if the next change stops them.

@@ -56,6 +56,11 @@ pub(super) struct FencingMonitor {
 }
 
 impl FencingMonitor {
+    /// Forgets the revocations on `incarnation`, which an old image may lack.
+    pub(super) fn forget_revocations(&mut self, incarnation: Incarnation) {
+        self.revoked.retain(|(other, _)| *other != incarnation);
+    }
+
     /// Notes the leases that `frame`, which is about to execute on `memory`, must end.
     pub(super) fn observe_frame(&mut self, memory: &Memory, frame: &[u8]) {
         let Some((header, body)) = frame.split_first_chunk() else { return };

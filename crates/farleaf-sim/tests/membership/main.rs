@@ -7,3 +7,4 @@ mod identity;
 mod load;
 mod moves;
 mod random;
+mod restarts;

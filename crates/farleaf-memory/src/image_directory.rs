@@ -1,0 +1,158 @@
+//! The directory in which one server keeps its image between a stop and the next start.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use crate::image::ImageError;
+use crate::memory::Memory;
+
+/// The name of the image in `DIRECTORY/PORT`.
+pub const IMAGE_FILE_NAME: &str = "image";
+/// The name of the image until it is complete and synced.
+const PARTIAL_FILE_NAME: &str = "image.partial";
+const LOCK_FILE_NAME: &str = "lock";
+/// These threads mostly wait for the disk, so their number does not depend on the cores.
+const IO_THREAD_COUNT: usize = 8;
+
+pub(crate) struct ImageDirectory {
+    path: PathBuf,
+    /// Held while the server serves. A second server that finds it held fails.
+    serving_lock: Option<File>,
+    /// The directory itself, locked until the image is saved. The next server waits for it.
+    _saving_lock: File,
+}
+
+impl ImageDirectory {
+    /// Creates and locks the directory at `path`, and verifies that it can take an image of
+    /// `capacity_bytes`.
+    pub(crate) fn open(path: &Path, capacity_bytes: u64) -> io::Result<Self> {
+        let open_directory = || {
+            let directory = Self::lock(std::path::absolute(path)?)?;
+            directory.verify_writable(capacity_bytes)?;
+            Ok(directory)
+        };
+        open_directory().map_err(|error| add_context(error, "cannot use the data directory", path))
+    }
+
+    fn lock(path: PathBuf) -> io::Result<Self> {
+        create_directory(&path)?;
+        let serving_lock = create_file(&path.join(LOCK_FILE_NAME))?;
+        serving_lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other("another memory server is using it"),
+            TryLockError::Error(error) => error,
+        })?;
+        let saving_lock = File::open(&path)?;
+        if saving_lock.try_lock().is_err() {
+            tracing::info!("waiting until the previous server has saved its image");
+            saving_lock.lock()?;
+        }
+        Ok(Self { path, serving_lock: Some(serving_lock), _saving_lock: saving_lock })
+    }
+
+    /// This also removes the rest of an interrupted save.
+    fn verify_writable(&self, capacity_bytes: u64) -> io::Result<()> {
+        let partial_path = self.path.join(PARTIAL_FILE_NAME);
+        let mut file = create_file(&partial_path)?;
+        fs::remove_file(partial_path)?;
+        // An image frees its space when it is loaded, and must stay loadable on a full disk.
+        if self.get_image_path().try_exists()? {
+            return Ok(());
+        }
+        file.write_all(&[0])?;
+        let volume = rustix::fs::statvfs(&self.path)?;
+        let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
+        if free_bytes < capacity_bytes {
+            let message = format!(
+                "it has {free_bytes} free bytes, and an image can need the capacity of \
+                 {capacity_bytes} bytes; choose another with --data-dir, or pass --no-save"
+            );
+            return Err(io::Error::new(ErrorKind::StorageFull, message));
+        }
+        Ok(())
+    }
+
+    fn get_image_path(&self) -> PathBuf {
+        self.path.join(IMAGE_FILE_NAME)
+    }
+
+    /// Loads the image into the new `memory`, which stays empty if it is missing or damaged.
+    pub(crate) fn load_image(&self, memory: &Memory) -> io::Result<()> {
+        let (path, started_at) = (self.get_image_path(), Instant::now());
+        let file = File::open(&path).map_err(ImageError::from);
+        match file.and_then(|file| memory.load_image(&file, IO_THREAD_COUNT)) {
+            Ok(()) => {
+                let (epoch, elapsed) = (memory.get_info().epoch.0, started_at.elapsed());
+                tracing::info!(path = %path.display(), epoch, ?elapsed, "loaded the image");
+            }
+            Err(ImageError::Io(error)) if error.kind() == ErrorKind::NotFound => {}
+            Err(error @ ImageError::Damaged) => {
+                tracing::warn!(path = %path.display(), %error, "starting empty");
+            }
+            Err(error) => {
+                let error = io::Error::other(format!("{error}; remove the file to start empty"));
+                return Err(add_context(error, "cannot load", &path));
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the image durably. After the first write it is old, and a crash must not bring it back.
+    pub(crate) fn remove_image(&self) -> io::Result<()> {
+        let path = self.get_image_path();
+        let result = match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            result => result.and_then(|()| sync_directory(&self.path)),
+        };
+        result.map_err(|error| add_context(error, "cannot remove", &path))
+    }
+
+    /// Lets the next server wait for the image instead of failing.
+    pub(crate) fn release_serving_lock(&mut self) {
+        self.serving_lock = None;
+    }
+
+    /// Saves `memory`, and returns when the image is durable.
+    pub(crate) fn save_image(&self, memory: &Memory) -> io::Result<()> {
+        let (path, partial_path) = (self.get_image_path(), self.path.join(PARTIAL_FILE_NAME));
+        let started_at = Instant::now();
+        let write_file = || {
+            create_directory(&self.path)?;
+            let file = create_file(&partial_path)?;
+            let byte_count = memory.save_image(&file, IO_THREAD_COUNT)?;
+            file.sync_all()?;
+            fs::rename(&partial_path, &path)?;
+            sync_directory(&self.path).map(|()| byte_count)
+        };
+        let byte_count = write_file().map_err(|error| {
+            // Other servers may share the disk.
+            let _ = fs::remove_file(&partial_path);
+            add_context(error, "cannot save", &path)
+        })?;
+        let elapsed = started_at.elapsed();
+        tracing::info!(path = %path.display(), byte_count, ?elapsed, "saved the image");
+        Ok(())
+    }
+}
+
+/// Creates the missing directories of the absolute `path` durably, for their owner only.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let missing_count = path.ancestors().take_while(|directory| !directory.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
+}
+
+/// An image holds the keys and values of users, so only the owner may read it.
+fn create_file(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(true).mode(0o600).open(path)
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+fn add_context(error: io::Error, action: &str, path: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("{action} {}: {error}", path.display()))
+}

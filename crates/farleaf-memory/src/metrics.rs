@@ -1,0 +1,41 @@
+//! The content of `/metrics` and `/ready`.
+
+use std::sync::Arc;
+
+use farleaf_socket::Endpoints;
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use crate::server::Shared;
+
+pub(crate) struct MemoryEndpoints(pub(crate) Arc<Shared>);
+
+impl Endpoints for MemoryEndpoints {
+    async fn encode_metrics(&self) -> String {
+        let memory = &self.0.memory;
+        let (info, leases) =
+            (memory.get_info(), memory.get_lease_table(self.0.read_clock()).leases);
+        let live_count = leases.iter().filter(|lease| lease.ended_for_ms.is_none()).count();
+        let mut registry = Registry::with_prefix("farleaf_memory");
+        for (name, help, value) in [
+            ("ready", "1 if /ready answers 200", memory.is_ready().into()),
+            ("epoch", "The epoch of this server, 0 outside a pool", info.epoch.0),
+            ("capacity_bytes", "Size of the data region", info.capacity_bytes),
+            ("live_leases", "Leases that have not ended", live_count as u64),
+            ("used_scratch_slots", "Leases that are not released", leases.len() as u64),
+            ("scratch_slots", "The limit of used_scratch_slots", info.scratch_slot_count.into()),
+        ] {
+            registry.register(name, help, ConstGauge::new(value));
+        }
+        let mut body = String::new();
+        text::encode(&mut body, &registry).expect("a String accepts every write");
+        body
+    }
+
+    fn check_readiness(&self) -> Result<(), &'static str> {
+        let reason = "no compute server confirms that this server is a member of a pool with two \
+                      copies of every shard";
+        if self.0.memory.is_ready() { Ok(()) } else { Err(reason) }
+    }
+}

@@ -1,0 +1,131 @@
+//! Detects a member that has resumed from an old image.
+//!
+//! A server lists the starts from which its contents descend. Before a worker uses a member, it
+//! records the last of them on every member that its lease is open on. So each write that an image
+//! lacks was preceded by the record of a start that the image lacks too.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use farleaf_fabric::wire::WORD_BYTES;
+use farleaf_fabric::{Address, Incarnation, Link, SeededBug, StartId};
+use futures::future::try_join_all;
+
+use super::contact::Contact;
+use super::error::JoinError;
+use super::lease::PartialLease;
+use super::metadata::{locate_start_record, wait_for_verb};
+
+/// The bits of a record that come from the incarnation. They tell it from the record of an earlier
+/// member with the same slot.
+const INCARNATION_MASK: u64 = 0xffff << 48;
+
+/// The starts of one server as record words, oldest first. It is never empty.
+#[derive(Clone)]
+pub(super) struct Starts(Rc<[u64]>);
+
+impl Starts {
+    pub(super) fn new(incarnation: Incarnation, starts: &[StartId]) -> Self {
+        // The top bit is set, so an unwritten word is the record of no incarnation.
+        let tag = (incarnation.0 | 1 << 63) & INCARNATION_MASK;
+        let encode = |start: &StartId| tag | start.0 & !INCARNATION_MASK;
+        Self(starts.iter().map(encode).collect())
+    }
+
+    fn get_latest(&self) -> u64 {
+        self.0[self.0.len() - 1]
+    }
+
+    /// Returns whether `record` names a start of this incarnation from which the server does not
+    /// descend.
+    fn lacks(&self, record: u64) -> bool {
+        (record ^ self.get_latest()) & INCARNATION_MASK == 0 && !self.0.contains(&record)
+    }
+}
+
+/// A record that does not name the running start of its member.
+pub(super) struct OutdatedRecord<'a> {
+    link: &'a Link,
+    address: Address,
+    word: u64,
+    latest: u64,
+}
+
+/// For each incarnation, the latest start that one worker knows to be recorded.
+#[derive(Default)]
+pub(super) struct KnownStarts(RefCell<BTreeMap<Incarnation, u64>>);
+
+impl KnownStarts {
+    /// Returns whether the server of `contact` is known to run from an old image.
+    pub(super) fn is_old_image(&self, contact: &Contact) -> bool {
+        self.0.borrow().get(&contact.info.incarnation).is_some_and(|&it| contact.starts.lacks(it))
+    }
+
+    /// Returns whether the server of `contact` has the contents of `incarnation`, as far as is known.
+    pub(super) fn is_member(&self, contact: &Contact, incarnation: Incarnation) -> bool {
+        contact.info.incarnation == incarnation && !self.is_old_image(contact)
+    }
+
+    /// Verifies the `starts` of each member that has answered against the records on the open
+    /// members of `lease`.
+    ///
+    /// A member may have restarted since it listed its starts, so a mismatch only fails this
+    /// attempt. The next one has a newer list, and finds the member in [`KnownStarts::is_old_image`].
+    pub(super) async fn verify<'a>(
+        &self,
+        lease: &'a PartialLease,
+        starts: &[Option<Starts>],
+    ) -> Result<Vec<OutdatedRecord<'a>>, JoinError> {
+        let members = &lease.configuration.members;
+        let slot_count = members.iter().map(|it| usize::from(it.start_slot) + 1).max().unwrap_or(0);
+        let tables = try_join_all(lease.list_links().map(|(_, link)| {
+            wait_for_verb(link, link.read(locate_start_record(0), slot_count * WORD_BYTES))
+        }));
+        let (mut outdated, mut has_mismatch) = (Vec::new(), false);
+        for (table, (_, link)) in tables.await?.iter().zip(lease.list_links()) {
+            for (index, member) in members.iter().enumerate() {
+                let Some(starts) = &starts[index] else { continue };
+                let (word, latest) =
+                    (table.get_word(member.start_slot.into()), starts.get_latest());
+                if starts.lacks(word) && !lease.fabric.has_bug(SeededBug("trust-old-image")) {
+                    self.0.borrow_mut().insert(member.incarnation, word);
+                    has_mismatch = true;
+                } else if word != latest && lease.members[index].is_some() {
+                    let address = locate_start_record(member.start_slot);
+                    outdated.push(OutdatedRecord { link, address, word, latest });
+                }
+            }
+        }
+        if has_mismatch {
+            lease.fabric.count_event("old_image_detected");
+            return Err(JoinError::Reconfiguring);
+        }
+        Ok(outdated)
+    }
+
+    /// Verifies the open members of `lease`, and records their running starts on all of them. The
+    /// lease may then vote and write.
+    pub(super) async fn record(
+        &self,
+        lease: &PartialLease,
+        starts: &[Option<Starts>],
+    ) -> Result<(), JoinError> {
+        let swap_record = async |record: OutdatedRecord<'_>| {
+            let OutdatedRecord { link, address, word, latest } = record;
+            let swap = wait_for_verb(link, link.compare_and_swap(address, word, latest));
+            let is_recorded = [word, latest].contains(&swap.await?.get_word(0));
+            is_recorded.then_some(()).ok_or(JoinError::Reconfiguring)
+        };
+        try_join_all(self.verify(lease, starts).await?.into_iter().map(swap_record)).await?;
+        if lease.fabric.has_bug(SeededBug("forget-used-starts")) {
+            return Ok(());
+        }
+        // If every server is restored from a copy, only the running workers can tell.
+        for (index, _) in lease.list_links() {
+            let latest = starts[index].as_ref().expect("an open member has answered").get_latest();
+            self.0.borrow_mut().insert(lease.configuration.members[index].incarnation, latest);
+        }
+        Ok(())
+    }
+}
