@@ -1,5 +1,7 @@
 //! The processes of a run, and the disruptions that can be applied to them.
 
+use std::fs::File;
+use std::ops::Range;
 use std::process::{ChildStdin, Stdio};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -11,6 +13,7 @@ use farleaf_launcher::{Launcher, MemorySettings, Node, Process};
 use tracing::level_filters::LevelFilter;
 
 use crate::faults::{Disruption, Target};
+use crate::images::MemoryLauncher;
 use crate::network::{Cut, Direction, Network, Proxy};
 use crate::protocol::{Assignment, write_message};
 use crate::recorder::Recorder;
@@ -23,6 +26,17 @@ const PIPE_BYTES: usize = 1 << 20;
 struct MemoryServer {
     node: Node,
     proxy: Proxy,
+    /// What it saved at its last graceful stop.
+    image: Option<File>,
+}
+
+impl MemoryServer {
+    /// Kills the process, if it runs, and sends new connections to `node`.
+    fn replace_node(&mut self, node: Node) -> Result<()> {
+        self.proxy.set_upstream(Some(node.get_address().parse()?));
+        self.node = node;
+        Ok(())
+    }
 }
 
 struct ComputeServer {
@@ -44,7 +58,7 @@ impl ComputeServer {
 
 pub(crate) struct Cluster {
     launcher: Launcher,
-    memory_settings: MemorySettings,
+    memory_launcher: MemoryLauncher,
     /// The assignment of the latest compute server.
     assignment: Assignment,
     recorder: Arc<Recorder>,
@@ -66,11 +80,12 @@ impl Cluster {
         memory_settings
             .extra_arguments
             .extend(settings.torn_reads.then(|| "--force-torn-reads".into()));
+        let launcher = Launcher::new(std::env::current_exe()?)
+            .with_variable(TOKEN_VARIABLE, "")
+            .with_variable("FARLEAF_LOG", LevelFilter::current().to_string());
         let mut cluster = Self {
-            launcher: Launcher::new(std::env::current_exe()?)
-                .with_variable(TOKEN_VARIABLE, "")
-                .with_variable("FARLEAF_LOG", LevelFilter::current().to_string()),
-            memory_settings,
+            memory_launcher: MemoryLauncher::new(launcher.clone(), memory_settings)?,
+            launcher,
             assignment,
             recorder,
             network: Network::default(),
@@ -95,15 +110,34 @@ impl Cluster {
 
     /// Starts a memory server that is not in the pool yet, and returns its address.
     pub(crate) fn start_memory_server(&mut self) -> Result<String> {
-        let node = self.start_memory_node()?;
+        let node = self.memory_launcher.start_node(None)?;
         let proxy = self.network.start_proxy(node.get_address().parse()?)?;
         let address = proxy.get_address().to_string();
-        self.memory_servers.push(MemoryServer { node, proxy });
+        self.memory_servers.push(MemoryServer { node, proxy, image: None });
         Ok(address)
     }
 
-    fn start_memory_node(&self) -> Result<Node> {
-        Ok(self.launcher.start_memory_servers(1, &self.memory_settings, None)?.remove(0))
+    /// Returns the index of one memory server, or of all for `None`.
+    fn select_memory_servers(&self, index: Option<usize>) -> Range<usize> {
+        index.map_or(0..self.memory_servers.len(), |index| index..index + 1)
+    }
+
+    fn stop_memory_servers(&mut self, indexes: Range<usize>) -> Result<()> {
+        let servers = &mut self.memory_servers[indexes];
+        servers.iter().for_each(|server| server.proxy.set_upstream(None));
+        let nodes = servers.iter_mut().map(|server| &mut server.node).collect();
+        for (image, server) in self.memory_launcher.stop_nodes(nodes)?.into_iter().zip(servers) {
+            server.image = image;
+        }
+        Ok(())
+    }
+
+    /// Starts the servers from their images, and then makes all of them reachable.
+    fn resume_memory_servers(&mut self, indexes: Range<usize>) -> Result<()> {
+        let servers = &mut self.memory_servers[indexes];
+        let start_node = |it: &MemoryServer| self.memory_launcher.start_node(it.image.as_ref());
+        let nodes: Vec<_> = servers.iter().map(start_node).collect::<Result<_>>()?;
+        servers.iter_mut().zip(nodes).try_for_each(|(server, node)| server.replace_node(node))
     }
 
     /// Stops a drained memory server. The newest one takes its index.
@@ -143,6 +177,7 @@ impl Cluster {
                 | Disruption::Pause(target)
                 | Disruption::Cut(target, _) => target == Target::Compute(index),
                 Disruption::CutLink { compute, .. } => compute == index,
+                Disruption::Stop(_) | Disruption::RestoreImage(_) => false,
             })
         };
         let servers = self.compute_servers.iter().enumerate();
@@ -163,6 +198,12 @@ impl Cluster {
                 self.get_process(target).kill();
                 return Ok(start);
             }
+            Disruption::Stop(index) => {
+                let start = clock.get_time();
+                self.stop_memory_servers(self.select_memory_servers(index))?;
+                return Ok(start);
+            }
+            Disruption::RestoreImage(index) => self.resume_memory_servers(index..index + 1)?,
             Disruption::Pause(target) => self.get_process(target).pause(),
             Disruption::Cut(target, direction) => self.add_cut(&[target], direction)?,
             Disruption::CutLink { compute, memory, direction } => {
@@ -186,7 +227,7 @@ impl Cluster {
         Ok(self.network.add_cut(cut)?)
     }
 
-    /// Heals every cut, resumes every paused process, and replaces every killed one.
+    /// Heals every cut, resumes every paused process, and replaces every killed or stopped one.
     pub(crate) fn reverse_disruptions(&mut self) -> Result<()> {
         self.network.heal_cuts();
         for disruption in std::mem::take(&mut self.disruptions) {
@@ -196,14 +237,14 @@ impl Cluster {
                     self.compute_servers[index] = self.start_compute_server()?;
                 }
                 Disruption::Kill(Target::Memory(index)) => {
-                    let node = self.start_memory_node()?;
                     self.memory_servers[index]
-                        .proxy
-                        .set_upstream(Some(node.get_address().parse()?));
-                    self.memory_servers[index].node = node;
+                        .replace_node(self.memory_launcher.start_node(None)?)?;
+                }
+                Disruption::Stop(index) => {
+                    self.resume_memory_servers(self.select_memory_servers(index))?
                 }
                 Disruption::Pause(target) => self.get_process(target).resume(),
-                Disruption::Cut(..) | Disruption::CutLink { .. } => {}
+                Disruption::Cut(..) | Disruption::CutLink { .. } | Disruption::RestoreImage(_) => {}
             }
         }
         Ok(())
@@ -216,12 +257,12 @@ impl Cluster {
         }
     }
 
-    /// Fails if a process has ended that no disruption killed.
+    /// Fails if a process has ended that no disruption killed or stopped.
     pub(crate) fn check_processes(&mut self) -> Result<()> {
         let compute_targets = (0..self.compute_servers.len()).map(Target::Compute);
         for target in compute_targets.chain((0..self.memory_servers.len()).map(Target::Memory)) {
             if let Some(status) = self.get_process(target).get_exit_status()
-                && !self.disruptions.contains(&Disruption::Kill(target))
+                && !self.disruptions.iter().any(|disruption| disruption.ends_process(target))
             {
                 bail!("the process of {target:?} ended by itself: {status}");
             }

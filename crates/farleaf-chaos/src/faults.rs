@@ -34,6 +34,14 @@ pub enum FaultKind {
     MemoryKill,
     /// SIGKILL a memory server, and restart it empty at once
     MemoryRestart,
+    /// SIGTERM a memory server, and restart it from its image later
+    MemoryStop,
+    /// SIGTERM and restart each memory server in turn, waiting only for its port
+    RollingRestart,
+    /// SIGTERM all memory servers at once, and restart them
+    PoolRestart,
+    /// A pool restart, after which one memory server is replaced by one with a copy of its image
+    OldImage,
     /// SIGSTOP a memory server
     MemoryPause,
     /// Cut a memory server off
@@ -76,7 +84,24 @@ pub(crate) enum Disruption {
     Kill(Target),
     Pause(Target),
     Cut(Target, Option<Direction>),
-    CutLink { compute: usize, memory: usize, direction: Option<Direction> },
+    CutLink {
+        compute: usize,
+        memory: usize,
+        direction: Option<Direction>,
+    },
+    /// `SIGTERM` to the memory server with this index, or to all.
+    Stop(Option<usize>),
+    /// Replaces a memory server, without a gap, by one that starts from its last image again.
+    RestoreImage(usize),
+}
+
+impl Disruption {
+    pub(crate) fn ends_process(self, target: Target) -> bool {
+        match (self, target) {
+            (Self::Stop(stopped), Target::Memory(index)) => stopped.is_none_or(|it| it == index),
+            _ => self == Self::Kill(target),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,6 +109,8 @@ pub(crate) enum Step {
     Inject(Disruption),
     Sleep(Duration),
     WaitForRedundancy,
+    /// Reverses the disruptions so far.
+    Reverse,
     /// Starts to replace a memory server, which continues during the later steps.
     StartReplacement(usize),
 }
@@ -142,6 +169,20 @@ impl Schedule {
             }
             MemoryKill => vec![Inject(Kill(memory)), hold],
             MemoryRestart => vec![Inject(Kill(memory))],
+            MemoryStop => vec![Inject(Stop(Some(memory_index))), hold],
+            RollingRestart => {
+                let mut indexes: Vec<_> = (0..self.memory_count).collect();
+                random.shuffle(&mut indexes);
+                indexes
+                    .into_iter()
+                    .flat_map(|it| [Inject(Stop(Some(it))), delay, Reverse])
+                    .collect()
+            }
+            PoolRestart => vec![Inject(Stop(None)), hold],
+            OldImage => {
+                let restore = Inject(RestoreImage(memory_index));
+                vec![Inject(Stop(None)), Reverse, hold, WaitForRedundancy, restore]
+            }
             MemoryPause => vec![Inject(Pause(memory)), hold],
             MemoryCut => vec![Inject(Cut(memory, None)), hold],
             MemoryCutOneWay => vec![Inject(Cut(memory, one_way)), hold],
@@ -190,6 +231,7 @@ mod tests {
                     Step::Inject(Kill(target) | Pause(target) | Cut(target, _)) => {
                         matches!(target, Target::Memory(_))
                     }
+                    Step::Inject(RestoreImage(_)) => true,
                     _ => false,
                 });
                 assert!(losses.count() <= 1, "{fault:?}");

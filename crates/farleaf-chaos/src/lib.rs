@@ -10,6 +10,7 @@ mod cluster;
 mod compute;
 mod controller;
 mod faults;
+mod images;
 mod locks;
 mod network;
 mod protocol;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGTTOU, SIGUSR1, SIGUSR2, SIGXFSZ};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGTTOU, SIGUSR1, SIGUSR2, SIGXCPU, SIGXFSZ};
 use signal_hook::iterator::Signals;
 
 /// By default each of these ends or suspends a process, and one cause sends it to many servers: a
@@ -13,7 +13,8 @@ const IGNORED_SIGNALS: [i32; 5] = [SIGHUP, SIGUSR1, SIGUSR2, SIGTTOU, SIGXFSZ];
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// While this value exists, `SIGINT` and `SIGTERM` are queued and do not end the process.
+/// While this value exists, `SIGINT`, `SIGTERM` and `SIGXCPU` are queued and do not end the process.
+/// Servers under equal load reach a limit on processor time together.
 pub(crate) struct StopSignals(Signals);
 
 impl StopSignals {
@@ -26,7 +27,7 @@ impl StopSignals {
                 libc::signal(signal, libc::SIG_IGN)
             };
         }
-        Signals::new([SIGINT, SIGTERM]).map(Self)
+        Signals::new([SIGINT, SIGTERM, SIGXCPU]).map(Self)
     }
 
     /// Returns whether a signal has arrived since the last call.

@@ -1,6 +1,8 @@
 //! The processes of a pool on loopback.
 
 use std::fs::File;
+use std::net::SocketAddrV4;
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -8,6 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::net::{self, AddressFamily, SocketType, sockopt};
 use serde_json::Value;
 
 use super::Options;
@@ -27,7 +30,10 @@ pub struct Cluster {
     pub memory_nodes: Vec<Node>,
     pub compute_nodes: Vec<Node>,
     pub compute_addresses: Vec<String>,
+    /// A memory server finds its image by its port.
+    memory_ports: Vec<(u16, OwnedFd)>,
     options: Options,
+    data_directory: PathBuf,
     log_path: PathBuf,
     dump_path: PathBuf,
     /// The addresses of the proxies, separated by commas.
@@ -50,7 +56,11 @@ impl Cluster {
             memory_nodes: Vec::new(),
             compute_nodes: Vec::new(),
             compute_addresses: vec![String::new(); COMPUTE_SERVER_COUNT],
+            memory_ports: (0..MEMORY_SERVER_COUNT)
+                .map(|_| reserve_port())
+                .collect::<Result<_>>()?,
             options: options.clone(),
+            data_directory: directory.join("data"),
             log_path: directory.join("servers.log"),
             dump_path: directory.join("latest.dump"),
             pool_addresses: proxies.join(","),
@@ -77,8 +87,9 @@ impl Cluster {
     pub fn start_memory_server(&self, index: usize) -> Result<Node> {
         let mut command =
             self.make_command(&["memory", "--threads", "1", "--capacity", &self.options.capacity])?;
-        command.arg("--no-save").args(self.options.torn_reads.then_some("--force-torn-reads"));
-        let mut node = Node::spawn_process(command)?;
+        command.env("FARLEAF_DATA_DIR", &self.data_directory);
+        command.args(self.options.torn_reads.then_some("--force-torn-reads"));
+        let mut node = Node::spawn_process(command, self.memory_ports[index].0)?;
         let address = node.read_address()?;
         self.network.update_routes(|routes| routes.memory_addresses[index] = Some(address));
         Ok(node)
@@ -91,7 +102,7 @@ impl Cluster {
         let mut spawned = None;
         // The proxies wait for the routes, so they know the pid at its first connection.
         self.network.update_routes(|routes| {
-            let result = spawned.insert(Node::spawn_process(command));
+            let result = spawned.insert(Node::spawn_process(command, 0));
             routes.compute_pids[index] = result.as_ref().map_or(0, Node::get_pid);
         });
         let mut node = spawned.expect("the update has run")?;
@@ -141,6 +152,15 @@ impl Cluster {
             thread::sleep(STATUS_INTERVAL);
         }
     }
+}
+
+/// Returns a free port, and a socket that keeps it from outgoing connections. A server can listen on it.
+fn reserve_port() -> Result<(u16, OwnedFd)> {
+    let flags = net::SocketFlags::CLOEXEC;
+    let socket = net::socket_with(AddressFamily::INET, SocketType::STREAM, flags, None)?;
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    net::bind(&socket, &SocketAddrV4::new([127, 0, 0, 1].into(), 0))?;
+    Ok((SocketAddrV4::try_from(net::getsockname(&socket)?)?.port(), socket))
 }
 
 fn is_redundant(status: &Value) -> bool {

@@ -49,6 +49,8 @@ const ACTIONS: [Action; 5] = [
 enum Fault {
     Compute(usize, Action),
     Memory(usize, Action),
+    /// `SIGTERM` to a memory server, and the same command line when the fault ends.
+    Stop(usize),
     Link {
         compute: usize,
         memory: usize,
@@ -103,6 +105,11 @@ fn generate_round(rng: &mut Rng) -> Vec<(Vec<Fault>, Duration)> {
         BEYOND_WRITE_TIMEOUT,
     ));
     round.push((vec![Fault::Memory(memory, Action::Kill)], Duration::ZERO));
+    let mut stops: Vec<_> = (0..MEMORY_SERVER_COUNT).map(Fault::Stop).collect();
+    for stop_count in [2, MEMORY_SERVER_COUNT] {
+        rng.shuffle(&mut stops);
+        round.push((stops[..stop_count].to_vec(), Duration::from_millis(rng.u64(..1800))));
+    }
     round.extend(generate_late_write_round(rng));
     rng.shuffle(&mut round);
     round
@@ -176,6 +183,7 @@ impl Injector<'_> {
                 network.update_routes(|routes| routes.memory_addresses[index] = None);
                 return memory_nodes[index].send_signal(Signal::KILL);
             }
+            Fault::Stop(index) => return memory_nodes[index].send_signal(Signal::TERM),
             Fault::Compute(index, Action::Pause) => {
                 return compute_nodes[index].send_signal(Signal::STOP);
             }
@@ -206,6 +214,10 @@ impl Injector<'_> {
                 self.recorder.addresses.write().unwrap()[index] = Some(address);
             }
             Fault::Memory(index, Action::Kill) => {
+                cluster.memory_nodes[index] = cluster.start_memory_server(index)?;
+            }
+            Fault::Stop(index) => {
+                cluster.memory_nodes[index].wait_for_exit()?;
                 cluster.memory_nodes[index] = cluster.start_memory_server(index)?;
             }
             Fault::Compute(index, Action::Pause) => {

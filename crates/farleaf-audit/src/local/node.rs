@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 
 pub struct Node {
@@ -12,10 +12,10 @@ pub struct Node {
 }
 
 impl Node {
-    /// Starts `command` on a free port. The process is killed when the calling thread ends.
+    /// Starts `command` on `port`, or on a free one for 0. The process is killed when the calling thread ends.
     #[expect(unsafe_code, reason = "`pre_exec` is the only way to set the parent death signal")]
-    pub fn spawn_process(mut command: Command) -> Result<Self> {
-        command.args(["--listen", "127.0.0.1:0"]).stdout(Stdio::piped());
+    pub fn spawn_process(mut command: Command, port: u16) -> Result<Self> {
+        command.args(["--listen", &format!("127.0.0.1:{port}")]).stdout(Stdio::piped());
         // SAFETY: The closure makes one system call, and neither allocates nor takes a lock.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         let child = command.spawn().with_context(|| format!("cannot start {command:?}"))?;
@@ -40,6 +40,13 @@ impl Node {
             Some(status) => bail!("process {} ended by itself with {status}", self.get_pid()),
             None => Ok(()),
         }
+    }
+
+    /// Waits for a successful exit.
+    pub fn wait_for_exit(&mut self) -> Result<()> {
+        let status = self.child.wait()?;
+        ensure!(status.success(), "process {} failed to stop: {status}", self.get_pid());
+        Ok(())
     }
 
     pub fn send_signal(&mut self, signal: Signal) -> Result<()> {

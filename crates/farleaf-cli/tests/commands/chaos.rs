@@ -11,7 +11,9 @@ fn run_chaos(arguments: &[&str], expected_code: i32) -> (Value, String) {
     let directory = tempfile::tempdir().unwrap();
     let mut command = create_command(&["chaos", "--json", "--seed=1", "--lock-bound=2min"]);
     command.args(["--rate=3000", "--memory-servers=4", "--compute-servers=3", "--capacity=64MiB"]);
-    let output = run_to_exit(command.args(arguments).current_dir(&directory), expected_code);
+    command.args(arguments).current_dir(&directory).env("TMPDIR", directory.path());
+    let output = run_to_exit(&mut command, expected_code);
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 1, "only the timeline stays");
     let timeline = fs::read_to_string(directory.path().join("chaos.svg")).unwrap();
     (serde_json::from_slice(&output.stdout).unwrap(), timeline)
 }
@@ -23,6 +25,14 @@ fn a_short_run_breaks_no_promise() {
     assert!(report["operations"] != 0 && report["faults"] != 0, "{report}");
     assert_eq!(report["fault_kinds"]["combined"]["faults"], report["faults"]);
     assert!(timeline.contains("<svg") && timeline.contains("combined"));
+}
+
+#[test]
+fn graceful_restarts_and_old_images_break_no_promise() {
+    for kind in ["rolling-restart", "old-image"] {
+        let (report, _) = run_chaos(&["--duration=3s", &format!("--faults={kind}")], 0);
+        assert!(report["violations"] == 0 && report["faults"] != 0, "{report}");
+    }
 }
 
 #[test]

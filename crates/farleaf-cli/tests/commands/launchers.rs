@@ -76,6 +76,7 @@ fn bench_reports_checked_answers_as_json() {
     let mut command = create_command(&SMALL_BENCH);
     command.args(["--duration=1s", "--write-timeout=60s"]).current_dir(&directory);
     let report = command.expect_json();
+    assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
     assert!(report["wrong_answers"] == 0 && report["failed_operations"] == 0, "{report}");
     for field in ["ops_per_second", "wire_bytes_per_op", "pool_bytes_per_entry", "cpu_seconds"] {
         assert!(report[field].as_f64().unwrap() > 0.0, "{field}");

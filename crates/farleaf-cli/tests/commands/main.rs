@@ -8,5 +8,6 @@ mod losses;
 mod maintenance;
 mod overload;
 mod refusals;
+mod restarts;
 mod support;
 mod survival;

@@ -6,7 +6,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use farleaf::{Options, blocking};
-use farleaf_launcher::{Launcher, MemorySettings, Node, list_addresses};
+use farleaf_launcher::{Launcher, MemorySettings, Node, Process, list_addresses};
+use rustix::process::Pid;
 use serde_json::Value;
 
 /// Bounds each wait, generously enough for a small, busy machine.
@@ -24,6 +25,10 @@ pub fn create_command(arguments: &[&str]) -> Command {
     let mut command = create_launcher().create_command();
     command.env_remove("FARLEAF_MEMORY").args(arguments);
     command
+}
+
+pub fn get_pid(process: &Process) -> Pid {
+    Pid::from_raw(process.get_id().cast_signed()).unwrap()
 }
 
 /// Runs a command to its end, and checks its exit status.

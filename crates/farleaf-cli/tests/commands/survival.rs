@@ -7,13 +7,9 @@ use std::process::{Command, Stdio};
 
 use farleaf_launcher::{Process, list_addresses};
 use redis::Commands;
-use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 
 use crate::support::*;
-
-fn get_pid(process: &Process) -> Pid {
-    Pid::from_raw(process.get_id().cast_signed()).unwrap()
-}
 
 /// Starts `command` with both outputs on `output`, and returns its address once it listens.
 fn start_server(mut command: Command, output: &File) -> (Process, String) {

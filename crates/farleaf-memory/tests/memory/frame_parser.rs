@@ -1,7 +1,7 @@
 //! Seeded property tests: random frames against a model, and corrupted frames against the parser.
 
-use farleaf_fabric::control::Call;
-use farleaf_fabric::wire::Verb;
+use farleaf_fabric::control::{Answer, Call};
+use farleaf_fabric::wire::{METADATA_REGION_BYTES, Verb};
 use farleaf_fabric::{Address, Epoch, LeaseId, Region, Timestamp};
 use farleaf_memory::{Connection, Execution, Memory, Request, Step};
 use fastrand::Rng;
@@ -115,4 +115,68 @@ fn a_corrupted_frame_is_refused_or_gets_a_well_formed_reply() {
         }
     }
     assert!(executed_count > 1000 && refused_count > 1000, "{executed_count}, {refused_count}");
+}
+
+/// Returns a number that is often small, so that calls name each other's leases, and often extreme.
+fn generate_number(random: &mut Rng) -> u64 {
+    [random.u64(..8), random.u64(..8), u64::MAX, 1 << 63, random.u64(..)][random.usize(..5)]
+}
+
+#[test]
+fn any_sequence_of_control_calls_is_answered() {
+    let mut opened_count = 0;
+    for seed in 0..300 {
+        let (memory, mut random) = (create_memory(), Rng::with_seed(seed));
+        let mut clients = [(); 5].map(|()| connect(&memory));
+        for _ in 0..200 {
+            let (info, lease) = (memory.get_info(), LeaseId(generate_number(&mut random)));
+            let incarnation = info.incarnation;
+            let epoch =
+                if random.u8(..4) > 0 { info.epoch } else { Epoch(generate_number(&mut random)) };
+            let (call, client) = (random.u8(..20), &mut clients[random.usize(..5)]);
+            let call = match call {
+                0 => Call::Reset { incarnation },
+                1..=2 => Call::RaiseEpoch { incarnation, epoch },
+                3..=8 => Call::Open { incarnation, epoch, lease },
+                9..=10 => Call::Revoke { lease },
+                11..=13 => Call::Release { lease },
+                14 => Call::SetReady,
+                15 => Call::Describe,
+                16 => Call::ListLeases,
+                _ => {
+                    client.close(Timestamp(0));
+                    *client = connect(&memory);
+                    continue;
+                }
+            };
+            opened_count += usize::from(matches!(client.run_call(call), Answer::Opened { .. }));
+            let leases = client.list_leases().leases;
+            let is_live = |id| leases.iter().any(|it| it.id == id && it.ended_for_ms.is_none());
+            assert!(
+                !client.has_live_lease() || client.get_lease().is_some_and(is_live),
+                "seed {seed}"
+            );
+            assert!(leases.iter().all(|it| it.slot < SLOT_COUNT), "seed {seed}");
+        }
+    }
+    assert!(opened_count > 1000, "{opened_count}");
+}
+
+#[test]
+fn a_verb_with_any_offset_and_length_is_executed_only_within_its_region() {
+    let (memory, mut random) = (create_memory(), Rng::with_seed(1));
+    let mut client = connect(&memory).with_lease(1);
+    let region_bytes = [CAPACITY_BYTES, METADATA_REGION_BYTES, (SLOT_COUNT * SLOT_BYTES).into(), 0];
+    for _ in 0..20_000 {
+        let region = random.usize(..4);
+        let region_words = region_bytes[region] / 8;
+        let offset = [region_words.wrapping_sub(random.u64(..4)), generate_number(&mut random)];
+        let offset = offset[random.usize(..2)] % (1 << 40);
+        let length = generate_number(&mut random) % (1 << 20);
+        // A READ, as wire.rs encodes it.
+        let head = offset << 24 | length << 4 | (region as u64) << 2;
+        let reply = client.handle_frame(&encode_frame(&head.to_le_bytes(), false), Timestamp(0));
+        let is_valid = region < 3 && length <= 1 << 17 && offset + length <= region_words;
+        assert_eq!(reply.is_ok(), is_valid, "region {region}, offset {offset}, length {length}");
+    }
 }

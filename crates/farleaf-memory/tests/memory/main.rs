@@ -3,6 +3,7 @@
 mod barriers;
 mod control_calls;
 mod frame_parser;
+mod images;
 mod steps;
 mod support;
 mod tcp;

@@ -1,6 +1,7 @@
 //! The TCP server: authentication, limits, timeouts and isolation between connections.
 
 use std::io::{ErrorKind, Read, Write};
+use std::net::Shutdown;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -191,4 +192,27 @@ fn a_thousand_clients_join_at_once_and_shutdown_closes_them() {
     assert_eq!(clients[0].list_leases().leases.len(), 1000);
     server.shutdown();
     assert!(clients.into_iter().all(|client| client.wait_for_close() == 0));
+}
+
+#[test]
+fn random_bytes_before_or_after_the_handshake_harm_no_other_connection() {
+    let server = start_server(|_| {});
+    let mut observer = TcpClient::connect(&server).with_lease(1);
+    observer.write_bytes(locate_data(0), &[7; 8]);
+    for seed in 0..300 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut client = match random.bool() {
+            true => TcpClient::connect(&server),
+            false => TcpClient::connect_without_handshake(&server),
+        };
+        let mut bytes = vec![0; random.usize(..3000)];
+        random.fill(&mut bytes);
+        if random.bool() {
+            bytes = encode_frame(&bytes, random.bool());
+        }
+        // The server may close the connection first.
+        let _ = client.0.write_all(&bytes).and_then(|()| client.0.shutdown(Shutdown::Write));
+        client.wait_for_close();
+    }
+    assert_eq!(observer.read_bytes(locate_data(0), 8), [7; 8]);
 }

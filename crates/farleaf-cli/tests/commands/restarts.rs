@@ -1,0 +1,261 @@
+//! Graceful restarts of memory servers, and the images that they save.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farleaf::blocking;
+use farleaf_launcher::{MemorySettings, Process};
+use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
+use tempfile::TempDir;
+
+use crate::support::*;
+
+const KEY_COUNT: usize = 20_000;
+
+/// A loaded pool whose servers save images.
+struct SavingPool {
+    pool: Pool,
+    directory: TempDir,
+    /// The servers are on consecutive ports, followed by their metrics ports.
+    base_port: u16,
+}
+
+impl SavingPool {
+    fn start(server_count: u16) -> Self {
+        let (directory, base_port) = (TempDir::new().unwrap(), find_free_ports(2 * server_count));
+        let start_node = |port| {
+            let settings = MemorySettings {
+                data_directory: Some(directory.path().into()),
+                extra_arguments: vec![format!("--metrics=127.0.0.1:{}", port + server_count)],
+                ..MemorySettings::new(64 << 20)
+            };
+            create_launcher().start_memory_servers(1, &settings, Some(port)).unwrap().remove(0)
+        };
+        let pool = Pool { nodes: (base_port..base_port + server_count).map(start_node).collect() };
+        pool.run(&["init"]);
+        let pool = Self { pool, directory, base_port };
+        pool.write_entries("first");
+        pool
+    }
+
+    fn write_entries(&self, value: &str) {
+        let client = self.pool.connect_client();
+        let entries = (0..KEY_COUNT).map(|index| (format!("key:{index:06}"), value.repeat(20)));
+        client.put_many(entries).unwrap();
+        client.close();
+    }
+
+    #[track_caller]
+    fn assert_entries(&self, value: &str) {
+        let output = self.pool.run(&["scan", "--prefix=key:", "--timeout=2min"]);
+        let value = value.repeat(20);
+        assert_eq!(output.lines().filter(|line| line.ends_with(&value)).count(), KEY_COUNT);
+    }
+
+    fn stop_servers(&mut self, indexes: &[usize]) {
+        indexes.iter().for_each(|&index| self.pool.nodes[index].terminate());
+        for &index in indexes {
+            assert!(self.pool.nodes[index].wait_for_exit().unwrap().success());
+        }
+    }
+
+    /// Kills the servers that still run, and returns when each listens again.
+    fn start_servers(&mut self, indexes: &[usize]) {
+        indexes.iter().for_each(|&index| self.pool.nodes[index].restart().unwrap());
+    }
+
+    fn locate_image(&self, index: usize) -> PathBuf {
+        self.directory.path().join(format!("{}/image", self.base_port + index as u16))
+    }
+
+    fn fetch_page(&self, index: usize, path: &str) -> String {
+        let port = self.base_port + (self.pool.nodes.len() + index) as u16;
+        let mut stream = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        response
+    }
+
+    fn is_ready(&self, index: usize) -> bool {
+        self.fetch_page(index, "/ready").contains(" 200 OK")
+    }
+
+    /// Runs `action` while a client writes, and requires every acknowledged write afterwards.
+    fn run_with_writes(&mut self, action: impl FnOnce(&mut Self)) {
+        let (client, acknowledged_count) = (self.pool.connect_client(), AtomicUsize::new(0));
+        let write_next = |_| {
+            if client.put(format!("new:{}", acknowledged_count.load(Relaxed)), "value").is_ok() {
+                acknowledged_count.fetch_add(1, Relaxed);
+            }
+        };
+        run_with_load(1, write_next, || {
+            action(self);
+            let earlier_count = acknowledged_count.load(Relaxed);
+            wait_until("writes resume", || acknowledged_count.load(Relaxed) > earlier_count + 1);
+        });
+        self.pool.wait_for_redundancy();
+        assert_keys_exist(&client, acknowledged_count.into_inner());
+        self.assert_entries("first");
+    }
+}
+
+fn assert_keys_exist(client: &blocking::Client, key_count: usize) {
+    let values = client.get_many((0..key_count).map(|index| format!("new:{index}"))).unwrap();
+    assert_eq!(values.iter().position(Option::is_none), None);
+}
+
+#[test]
+fn a_rolling_restart_that_waits_only_for_each_port_loses_nothing() {
+    SavingPool::start(3).run_with_writes(|pool| {
+        for index in [0, 1, 2, 2, 0, 1] {
+            pool.stop_servers(&[index]);
+            pool.start_servers(&[index]);
+        }
+    });
+}
+
+#[test]
+fn a_restart_of_all_servers_at_once_loses_nothing() {
+    SavingPool::start(4).run_with_writes(|pool| {
+        for order in [[0, 1, 2, 3], [3, 1, 0, 2]] {
+            pool.stop_servers(&order);
+            pool.start_servers(&order);
+        }
+    });
+}
+
+#[test]
+fn once_a_server_is_ready_the_next_may_restart_without_its_disk() {
+    let mut pool = SavingPool::start(3);
+    pool.run_with_writes(|pool| {
+        for index in [0, 1, 2, 0] {
+            pool.stop_servers(&[index]);
+            let _ = fs::remove_file(pool.locate_image(index));
+            pool.start_servers(&[index]);
+            wait_until("the server is ready", || pool.is_ready(index));
+        }
+    });
+    // No worker has verified these images.
+    pool.stop_servers(&[0, 1, 2]);
+    pool.start_servers(&[0, 1, 2]);
+    assert!(pool.fetch_page(0, "/ready").contains(" 503 "));
+    assert!(pool.fetch_page(0, "/metrics").contains("farleaf_memory_ready 0"));
+}
+
+#[test]
+fn a_killed_server_or_a_torn_image_starts_empty_beside_servers_that_saved() {
+    let mut pool = SavingPool::start(3);
+    for is_killed in [true, false] {
+        pool.stop_servers(&[0, 1]);
+        if !is_killed {
+            pool.stop_servers(&[2]);
+            let image = fs::read(pool.locate_image(2)).unwrap();
+            fs::write(pool.locate_image(2), &image[..image.len() / 2]).unwrap();
+        }
+        pool.start_servers(&[2, 0, 1]);
+        let status = pool.pool.create_command(&["status"]).expect_json();
+        let states = status["memory_servers"].as_array().unwrap().iter().map(|it| &it["state"]);
+        assert!(states.eq(["up", "up", "restarted"]), "{status}");
+        let client = pool.pool.connect_client();
+        pool.pool.wait_for_redundancy();
+        client.close();
+        pool.assert_entries("first");
+    }
+}
+
+#[test]
+fn a_copy_of_an_image_is_not_trusted_after_later_writes() {
+    let mut pool = SavingPool::start(3);
+    pool.stop_servers(&[0, 1, 2]);
+    let old_image = fs::read(pool.locate_image(0)).unwrap();
+    pool.start_servers(&[0, 1, 2]);
+    assert!(!pool.locate_image(0).exists(), "a crash must not bring the image back");
+    pool.write_entries("second");
+    pool.stop_servers(&[0, 1, 2]);
+    fs::write(pool.locate_image(0), old_image).unwrap();
+    pool.start_servers(&[0, 1, 2]);
+    let status = pool.pool.create_command(&["status"]).expect_json();
+    assert_eq!(status["memory_servers"][0]["state"], "restarted");
+    pool.assert_entries("second");
+    let _client = pool.pool.connect_client();
+    pool.pool.wait_for_redundancy();
+    pool.assert_entries("second");
+}
+
+#[test]
+fn servers_save_on_sigint_at_their_processor_time_limit_and_at_their_descriptor_limit() {
+    let mut pool = SavingPool::start(3);
+    let mut idle_connections = Vec::new();
+    for (node, signal) in pool.pool.nodes.iter_mut().zip([Signal::INT, Signal::XCPU, Signal::TERM])
+    {
+        let limit = Rlimit { current: Some(64), maximum: Some(64) };
+        prlimit(Some(get_pid(node)), Resource::Nofile, limit).unwrap();
+        idle_connections.extend((0..100).map(|_| TcpStream::connect(node.get_address()).unwrap()));
+        let process = procfs::process::Process::new(node.get_id().cast_signed()).unwrap();
+        wait_until("the descriptors are used up", || process.fd_count().unwrap() >= 64);
+        kill_process(get_pid(node), signal).unwrap();
+        assert!(node.wait_for_exit().unwrap().success());
+    }
+    pool.start_servers(&[0, 1, 2]);
+    pool.assert_entries("first");
+}
+
+#[test]
+fn a_server_keeps_its_memory_until_a_failed_save_can_be_repeated() {
+    let mut pool = SavingPool::start(3);
+    let pids: Vec<_> = pool.pool.nodes.iter().map(|node| get_pid(node)).collect();
+    let limit_file_size = |current| {
+        for &pid in &pids {
+            prlimit(Some(pid), Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+        }
+    };
+    // A failed save removes this file.
+    let partial_paths = [0, 1, 2].map(|index| pool.locate_image(index).with_extension("partial"));
+    partial_paths.iter().for_each(|path| fs::write(path, "").unwrap());
+    limit_file_size(Some(4096));
+    pool.pool.nodes.iter_mut().for_each(|node| node.terminate());
+    wait_until("every save has failed", || !partial_paths.iter().any(|path| path.exists()));
+    assert!(!pool.locate_image(0).exists());
+    limit_file_size(None);
+    pool.pool.nodes.iter_mut().for_each(|node| assert!(node.wait_for_exit().unwrap().success()));
+    pool.start_servers(&[0, 1, 2]);
+    pool.assert_entries("first");
+}
+
+#[test]
+fn an_unusable_data_directory_is_an_error_at_start() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    create_command(&["memory", "--listen=127.0.0.1:0", "--capacity=16MiB"])
+        .env("FARLEAF_DATA_DIR", file.path())
+        .expect_failure(1, "cannot use the data directory");
+}
+
+#[test]
+fn up_keeps_its_data_in_the_working_directory() {
+    let (directory, base_port) = (TempDir::new().unwrap(), find_free_ports(4));
+    let memory_option = format!("--memory=127.0.0.1:{base_port}");
+    let start_cluster = || {
+        let mut command = create_command(&["up", "--memory-servers=3", "--compute-servers=1"]);
+        command.args(["--capacity=16MiB", &format!("--base-port={base_port}")]);
+        command.env_remove("FARLEAF_DATA_DIR").current_dir(&directory).stdout(Stdio::piped());
+        let mut process = Process::spawn(command).unwrap();
+        let mut lines = BufReader::new(process.take_output().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains("is ready")));
+        process
+    };
+    let mut process = start_cluster();
+    create_command(&["put", "key", "value", &memory_option]).expect_success();
+    process.terminate();
+    assert!(process.wait_for_exit().unwrap().success());
+    assert!(directory.path().join(format!("farleaf-data/{base_port}/image")).exists());
+    let mut process = start_cluster();
+    assert_eq!(create_command(&["get", "key", &memory_option]).expect_success().trim(), "value");
+    process.terminate();
+    process.wait_for_exit().unwrap();
+}

@@ -1,0 +1,137 @@
+//! What an image holds, and what a damaged or unsuitable one gives.
+
+use std::fs::{self, File};
+use std::io::{Read, Seek, Write};
+use std::sync::Arc;
+
+use farleaf_fabric::control::{Answer, Call, Refusal};
+use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, StartId};
+use farleaf_memory::{IMAGE_FILE_NAME, ImageError, Memory, Server, ServerOptions};
+use farleaf_socket::BoundSocket;
+use fastrand::Rng;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+const NEW_START: u64 = 78;
+const ADDRESSES: [Address; 4] = [
+    Address { region: Region::Data, offset: (1 << 20) - 4104 },
+    Address { region: Region::Data, offset: CAPACITY_BYTES - 8192 },
+    Address { region: Region::Metadata, offset: 0 },
+    Address { region: Region::Scratch, offset: 8 },
+];
+const DATA: [u8; 8192] = [7; 8192];
+
+/// Returns a server in epoch 3 with `DATA` at `ADDRESSES`, live lease 1 and revoked id 2.
+fn create_image() -> Vec<u8> {
+    let memory = create_memory();
+    connect(&memory).run_call(Call::RaiseEpoch { incarnation: INCARNATION, epoch: Epoch(3) });
+    let mut client = connect(&memory).with_lease(1);
+    ADDRESSES.iter().for_each(|&address| client.write_bytes(address, &DATA));
+    client.run_call(Call::Revoke { lease: LeaseId(2) });
+    client.run_call(Call::SetReady);
+    assert!(memory.is_ready());
+    let mut file = tempfile::tempfile().unwrap();
+    memory.save_image(&file, 3).unwrap();
+    assert!(!client.has_live_lease());
+    let mut image = Vec::new();
+    file.rewind().and_then(|()| file.read_to_end(&mut image)).unwrap();
+    image
+}
+
+fn load_image(image: &[u8]) -> (Arc<Memory>, Result<(), ImageError>) {
+    let mut file: File = tempfile::tempfile().unwrap();
+    file.write_all(image).unwrap();
+    let memory = Memory::new(*create_memory().get_options(), Incarnation(NEW_START)).unwrap();
+    let result = memory.load_image(&file, 3);
+    (memory, result)
+}
+
+#[test]
+fn an_image_has_the_regions_the_leases_and_the_revocations() {
+    let image = create_image();
+    assert!(image.len() < 64 << 10, "zero pages are left out");
+    let (memory, result) = load_image(&image);
+    result.unwrap();
+    let Answer::Server(info, starts) = connect(&memory).run_call(Call::Describe) else {
+        panic!("wrong answer")
+    };
+    assert_eq!((info.incarnation, info.epoch), (INCARNATION, Epoch(3)));
+    assert_eq!(starts, [StartId(INCARNATION.0), StartId(NEW_START)]);
+    assert!(!memory.is_ready());
+    for id in [1, 2] {
+        assert_eq!(connect(&memory).open_lease(id), Answer::Refused(Refusal::LeaseUnavailable));
+    }
+    let mut client = connect(&memory).with_lease(3);
+    let row = client.list_leases().leases[0];
+    assert_eq!((row.id, row.slot, row.ended_for_ms), (LeaseId(1), 0, Some(0)));
+    for address in ADDRESSES {
+        assert!(client.read_bytes(address, DATA.len()) == DATA, "{address:?}");
+    }
+}
+
+#[test]
+fn a_truncated_or_corrupted_image_gives_an_empty_server() {
+    let intact_image = create_image();
+    for seed in 0..600 {
+        let (mut image, mut random) = (intact_image.clone(), Rng::with_seed(seed));
+        // The manifest and the trailer are at the end.
+        let range_length = if random.bool() { 200 } else { image.len() };
+        let index = image.len() - random.usize(1..=range_length);
+        match random.bool() {
+            true => image.truncate(index),
+            false => image[index] ^= 1 << random.u8(..8),
+        }
+        let (memory, result) = load_image(&image);
+        assert!(matches!(result, Err(ImageError::Damaged)), "seed {seed}: {result:?}");
+        let info = memory.get_info();
+        assert!(info.incarnation != INCARNATION && info.epoch == Epoch(0), "seed {seed}");
+        let mut client = connect(&memory).with_lease(1);
+        for address in ADDRESSES {
+            assert!(client.read_bytes(address, DATA.len()) == [0; DATA.len()], "seed {seed}");
+        }
+    }
+}
+
+/// Returns options with a port that stays reserved for as long as the socket exists.
+fn create_options(directory: &TempDir) -> (ServerOptions, BoundSocket) {
+    let socket = BoundSocket::bind("127.0.0.1:0", None).unwrap();
+    let mut options = ServerOptions::new(socket.get_address().to_string(), CAPACITY_BYTES);
+    options.data_directory = Some(directory.path().into());
+    (options, socket)
+}
+
+#[test]
+fn a_server_outside_a_pool_saves_nothing() {
+    let directory = TempDir::new().unwrap();
+    let (options, socket) = create_options(&directory);
+    Server::start(options).unwrap().stop_and_save().unwrap();
+    let path = directory.path().join(socket.get_address().port().to_string());
+    assert!(path.exists() && !path.join(IMAGE_FILE_NAME).exists());
+}
+
+#[test]
+fn an_image_of_another_capacity_is_an_error_and_stays() {
+    let directory = TempDir::new().unwrap();
+    let (mut options, socket) = create_options(&directory);
+    options.memory = *create_memory().get_options();
+    let path = directory.path().join(socket.get_address().port().to_string());
+    fs::create_dir(&path)
+        .and_then(|()| fs::write(path.join(IMAGE_FILE_NAME), create_image()))
+        .unwrap();
+    let mut other_options = options.clone();
+    other_options.memory.capacity_bytes *= 2;
+    let error = Server::start(other_options).err().unwrap().to_string();
+    assert!(error.contains(&format!("a capacity of {CAPACITY_BYTES} bytes")), "{error}");
+    assert_eq!(Server::start(options).unwrap().get_memory().get_info().incarnation, INCARNATION);
+}
+
+#[test]
+fn two_servers_cannot_share_a_directory() {
+    let directory = TempDir::new().unwrap();
+    let (mut options, socket) = create_options(&directory);
+    let _server = Server::start(options.clone()).unwrap();
+    options.listen = format!("127.0.0.2:{}", socket.get_address().port());
+    let error = Server::start(options).err().unwrap().to_string();
+    assert!(error.contains("another memory server is using it"), "{error}");
+}
