@@ -15,7 +15,9 @@ pub const IMAGE_FILE_NAME: &str = "image";
 const PARTIAL_FILE_NAME: &str = "image.partial";
 const LOCK_FILE_NAME: &str = "lock";
 /// These threads mostly wait for the disk, so their number does not depend on the cores.
-const IO_THREAD_COUNT: usize = 8;
+const LOAD_THREAD_COUNT: usize = 8;
+/// One thread copies while the other writes. More contend for the lock of the file (journal/restarts.md).
+const SAVE_THREAD_COUNT: usize = 2;
 
 pub(crate) struct ImageDirectory {
     path: PathBuf,
@@ -82,7 +84,7 @@ impl ImageDirectory {
     pub(crate) fn load_image(&self, memory: &Memory) -> io::Result<()> {
         let (path, started_at) = (self.get_image_path(), Instant::now());
         let file = File::open(&path).map_err(ImageError::from);
-        match file.and_then(|file| memory.load_image(&file, IO_THREAD_COUNT)) {
+        match file.and_then(|file| memory.load_image(&file, LOAD_THREAD_COUNT)) {
             Ok(()) => {
                 let (epoch, elapsed) = (memory.get_info().epoch.0, started_at.elapsed());
                 tracing::info!(path = %path.display(), epoch, ?elapsed, "loaded the image");
@@ -121,7 +123,7 @@ impl ImageDirectory {
         let write_file = || {
             create_directory(&self.path)?;
             let file = create_file(&partial_path)?;
-            let byte_count = memory.save_image(&file, IO_THREAD_COUNT)?;
+            let byte_count = memory.save_image(&file, SAVE_THREAD_COUNT)?;
             file.sync_all()?;
             fs::rename(&partial_path, &path)?;
             sync_directory(&self.path).map(|()| byte_count)

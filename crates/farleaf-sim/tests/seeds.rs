@@ -97,3 +97,10 @@ fn seeds_catch_every_seeded_bug() {
         assert!(!run_seeds(0..MAX_SEEDS, Some(bug)).failures.is_empty(), "no seed catches {bug:?}");
     }
 }
+
+#[test]
+fn seeds_catch_an_old_or_incomplete_image() {
+    for bug in [SeededBug("trust-old-image"), SeededBug("image-without-leases")] {
+        assert!(!run_seeds(0..MAX_SEEDS, Some(bug)).failures.is_empty(), "no seed catches {bug:?}");
+    }
+}

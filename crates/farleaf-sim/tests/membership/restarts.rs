@@ -6,8 +6,7 @@ use farleaf_sim::{Crash, Cut, Image, NetworkOptions, ServerId};
 
 use crate::harness::{Pool, milliseconds};
 
-fn start_pool(seed: u64, server_count: usize, bug: Option<&'static str>) -> Pool {
-    let seeded_bug = bug.map(SeededBug);
+fn start_pool(seed: u64, server_count: usize, seeded_bug: Option<SeededBug>) -> Pool {
     let options = NetworkOptions { jitter_percent: 50, seeded_bug, ..NetworkOptions::default() };
     let mut pool = Pool::new(seed, server_count, options);
     pool.start_workers(3);
@@ -80,7 +79,7 @@ fn one_server_may_be_killed_while_the_others_save() {
 
 /// Returns a pool in which server 0 has resumed from an image that lacks later writes. The workers
 /// that made them have been killed, so only the other members can tell.
-fn restore_old_image(bug: Option<&'static str>) -> Pool {
+fn restore_old_image(bug: Option<SeededBug>) -> Pool {
     let mut pool = start_pool(1, 4, bug);
     let image = restart_gracefully(&mut pool, ServerId(0));
     pool.check_writes();
@@ -92,7 +91,7 @@ fn restore_old_image(bug: Option<&'static str>) -> Pool {
 #[test]
 fn the_other_members_expose_an_old_image() {
     for (bug, expected) in
-        [(None, MemberState::Restarted), (Some("trust-old-image"), MemberState::Up)]
+        [(None, MemberState::Restarted), (Some(SeededBug("trust-old-image")), MemberState::Up)]
     {
         let mut pool = restore_old_image(bug);
         assert_eq!(pool.get_status().memory_servers[0].state, expected);
@@ -106,7 +105,7 @@ fn the_other_members_expose_an_old_image() {
 
 #[test]
 fn an_old_image_helps_to_evict_no_member() {
-    for bug in [None, Some("vote-with-old-image")] {
+    for bug in [None, Some(SeededBug("vote-with-old-image"))] {
         let mut pool = restore_old_image(bug);
         let image = pool.network.stop_server(ServerId(1));
         pool.start_worker();
@@ -151,7 +150,7 @@ fn the_right_image_is_accepted_after_an_old_one_with_the_only_copies() {
 
 #[test]
 fn running_workers_refuse_a_pool_whose_servers_are_all_restored_from_copies() {
-    for bug in [None, Some("forget-used-starts")] {
+    for bug in [None, Some(SeededBug("forget-used-starts"))] {
         let mut pool = start_pool(1, 3, bug);
         let images = stop_all_servers(&mut pool);
         for _ in 0..2 {
@@ -184,7 +183,7 @@ fn once_a_restarted_server_is_ready_the_next_may_lose_its_disk() {
 
 #[test]
 fn no_server_is_ready_while_a_shard_has_one_copy() {
-    for bug in [None, Some("ready-with-one-copy")] {
+    for bug in [None, Some(SeededBug("ready-with-one-copy"))] {
         let mut pool = start_pool(1, 5, bug);
         // Two losses use up the reserve.
         for index in 0..2 {
@@ -199,7 +198,7 @@ fn no_server_is_ready_while_a_shard_has_one_copy() {
 
 #[test]
 fn no_server_becomes_ready_during_a_vote() {
-    for bug in [None, Some("ready-during-vote")] {
+    for bug in [None, Some(SeededBug("ready-during-vote"))] {
         let mut pool = start_pool(1, 4, bug);
         let cut = Cut { host: Some(pool.workers[0].0), server: Some(ServerId(3)), direction: None };
         pool.network.add_cut(cut);
