@@ -137,7 +137,13 @@ fn start_long_settlement() -> Cluster {
 fn only_one_live_worker_settles_an_ended_lease() {
     let mut cluster = start_long_settlement();
     cluster.wait_until(|cluster| cluster.network.get_event_count("lease_settled") > 0);
-    let retry_count = cluster.network.get_event_count("lock_retried");
+    // Every worker's sweep repairs the unposted nodes that it finds. Only a recoverer repairs others.
+    let get_counts = |worker| cluster.network.get_fabric(worker).get_event_counts();
+    let mut recoverers: Vec<_> = cluster.get_workers().into_iter().map(get_counts).collect();
+    recoverers
+        .retain(|counts| counts.get("linked_node_repaired") > counts.get("unposted_node_found"));
+    assert_eq!(recoverers.len(), 1, "{recoverers:?}");
+    let retry_count = recoverers[0].get("lock_retried").copied().unwrap_or(0);
     assert!(retry_count < 100, "retry_count is {retry_count}");
     assert_eq!(cluster.network.get_event_count("settlement_awaited"), 10);
     cluster.finish();
