@@ -28,6 +28,8 @@ const MAX_MANIFEST_BYTES: u64 = 1 << 30;
 const PAGE_WORDS: usize = 4096 / WORD_BYTES;
 const SEGMENT_PAGES: usize = 256;
 const SEGMENT_WORDS: usize = SEGMENT_PAGES * PAGE_WORDS;
+/// The most of an image that stays in the page cache, if the disk keeps up (journal/restarts.md).
+const WRITEBACK_BYTES: u64 = 128 << 20;
 
 /// Why an image was not loaded.
 #[derive(Debug, thiserror::Error)]
@@ -96,9 +98,11 @@ impl Segment {
         self.checksum = xxh3_64(buffer);
         self.file_offset = file_length.fetch_add(length.get(), Relaxed);
         file.write_all_at(buffer, self.file_offset)?;
-        // This starts the writeback, so the disk works while the other segments are copied.
-        let advice = rustix::fs::Advice::DontNeed;
-        let _ = rustix::fs::fadvise(file, self.file_offset, Some(length), advice);
+        // The first call starts the writeback, so the disk works while other segments are copied. The
+        // second frees pages that are written, so the next ones reuse their memory.
+        for offset in [self.file_offset, self.file_offset.saturating_sub(WRITEBACK_BYTES)] {
+            let _ = rustix::fs::fadvise(file, offset, Some(length), rustix::fs::Advice::DontNeed);
+        }
         Ok(Some(self))
     }
 
