@@ -110,7 +110,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         "client" => tokio::runtime::Runtime::new()?.block_on(run_tasks(&options, concurrency))?,
         "worker" => thread::scope(|scope| {
             let (options, thread_count) = (&options, options.get_thread_count());
-            let spawn_thread = |_| scope.spawn(move || run_worker(options, concurrency / thread_count));
+            let spawn_thread =
+                |_| scope.spawn(move || run_worker(options, concurrency / thread_count));
             let threads: Vec<_> = (0..thread_count).map(spawn_thread).collect();
             threads.into_iter().map(|thread| thread.join().expect("no answer is wrong")).sum()
         }),

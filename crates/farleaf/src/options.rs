@@ -11,6 +11,7 @@ pub const MEMORY_VARIABLE: &str = "FARLEAF_MEMORY";
 /// The environment variable that holds the secret of the pool.
 pub const TOKEN_VARIABLE: &str = "FARLEAF_TOKEN";
 
+const MAX_ELASTIC_THREAD_COUNT: usize = 16;
 const MAX_THREAD_COUNT: usize = 1024;
 const MIN_NODE_ENTRIES: usize = 4;
 
@@ -27,6 +28,8 @@ pub struct Options {
     pub(crate) engine: EngineOptions,
     token: Option<Token>,
     pub(crate) thread_count: usize,
+    /// Whether a client adds threads under load.
+    is_elastic: bool,
     connect_timeout: Option<Duration>,
 }
 
@@ -59,7 +62,7 @@ impl Options {
             .filter(|address| !address.is_empty())
             .collect();
         let engine = EngineOptions { memory_servers, ..EngineOptions::default() };
-        Self { engine, token: None, thread_count: 1, connect_timeout: None }
+        Self { engine, token: None, thread_count: 1, is_elastic: true, connect_timeout: None }
     }
 
     /// Creates default options from `FARLEAF_MEMORY` and, if it is set, `FARLEAF_TOKEN`.
@@ -77,17 +80,22 @@ impl Options {
         self
     }
 
-    /// Sets the number of worker threads. The default is 1. Each has its own lease, connections and
-    /// share of the cache.
+    /// Fixes the number of worker threads. Each has its own lease, connections and share of the cache.
+    ///
+    /// By default a [`Client`](crate::Client) starts with one, and adds one whenever they are
+    /// saturated, up to 16 or one less than the number of cores.
     #[must_use]
     pub fn with_threads(mut self, thread_count: usize) -> Self {
         self.thread_count = thread_count;
+        self.is_elastic = false;
         self
     }
 
-    /// Sets the bound on cached inner nodes, for all threads together. The default is 512 MiB.
+    /// Sets the bound on cached inner nodes, for all threads together. A client then adds no thread
+    /// by itself. The default is 512 MiB, and as much again for each added thread.
     #[must_use]
     pub fn with_cache_bytes(mut self, cache_bytes: usize) -> Self {
+        self.is_elastic = false;
         self.engine.cache_bytes = cache_bytes;
         self
     }
@@ -164,6 +172,15 @@ impl Options {
     /// Returns the timeout of an operation.
     pub fn get_timeout(&self) -> Duration {
         self.engine.timeout
+    }
+
+    /// Returns the number of threads that a client may have under load.
+    pub(crate) fn get_max_thread_count(&self) -> usize {
+        if !self.is_elastic {
+            return self.thread_count;
+        }
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        (core_count - 1).clamp(1, MAX_ELASTIC_THREAD_COUNT)
     }
 
     pub(crate) fn get_connect_timeout(&self) -> Duration {

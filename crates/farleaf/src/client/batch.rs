@@ -2,7 +2,7 @@
 
 use farleaf_tree::{Bytes, Cause, Condition, Error, Request, Write};
 
-use super::thread::Outcome;
+use super::lane::Outcome;
 use super::{Client, copy_bytes, unwrap_value, validate_entry};
 
 /// A larger batch runs as consecutive messages, so that it neither overloads a worker nor times out
@@ -53,8 +53,11 @@ impl Client {
         &self,
         requests: &mut impl Iterator<Item = Request>,
     ) -> Result<Vec<Outcome>, Error> {
-        let requests = requests.take(MAX_MESSAGE_REQUESTS.min(self.0.max_pending)).collect();
-        self.0.threads[self.assign_thread()].submit_batch(requests).await
+        let requests = requests
+            .take(MAX_MESSAGE_REQUESTS.min(self.0.threads.options.engine.max_pending))
+            .collect();
+        let thread_index = self.assign_thread();
+        self.get_inboxes()[thread_index].submit_batch(requests).await
     }
 }
 

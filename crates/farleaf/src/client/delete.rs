@@ -15,11 +15,11 @@ impl Client {
         while let Some(range) = rest.take() {
             let parts;
             (parts, rest) = self.cut_parts(range).await;
-            let replies = (parts.into_iter().zip(&self.0.threads))
-                .map(|(part, thread)| thread.submit_request(Request::DeleteRange(part)));
+            let replies = (parts.into_iter().enumerate())
+                .map(|(index, part)| self.submit_request(index, Request::DeleteRange(part)));
             let mut errors = Vec::new();
             for outcome in join_all(replies).await {
-                match outcome.flatten() {
+                match outcome {
                     Ok(Response::Deleted(count)) => key_count += count,
                     Ok(_) => unreachable!("the response to a range delete is Response::Deleted"),
                     Err(error) => errors.push(error),
@@ -34,7 +34,7 @@ impl Client {
 
     /// Returns at most one part of `range` per thread, and the rest.
     async fn cut_parts(&self, mut range: KeyRange) -> (Vec<KeyRange>, Option<KeyRange>) {
-        let threads = &self.0.threads;
+        let threads = self.get_inboxes();
         let fences = threads[0].request_fences(range.clone(), false).await.unwrap_or_default();
         let groups = fences.chunks(fences.len().div_ceil(threads.len()).max(1));
         let cuts = groups.filter_map(|group| cut_at_key(&mut range, group.last()?.clone(), false));

@@ -4,7 +4,7 @@ use std::mem;
 
 use farleaf_tree::{Entries, Error, Request};
 
-use super::thread::{Outcome, Reply};
+use super::inbox::SingleReply;
 use super::{Client, validate_entry};
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -73,7 +73,7 @@ impl Client {
 pub(crate) struct ChunkLoader<'a> {
     client: &'a Client,
     thread_index: usize,
-    in_flight: Option<(Reply<Outcome>, usize)>,
+    in_flight: Option<(SingleReply, usize)>,
     loaded_count: u64,
 }
 
@@ -86,8 +86,8 @@ impl<'a> ChunkLoader<'a> {
     pub(crate) async fn submit_chunk(&mut self, chunk: Entries) -> Result<(), BulkLoadError> {
         self.wait_for_chunk().await?;
         if let entry_count @ 1.. = chunk.len() {
-            let thread = &self.client.0.threads[self.thread_index];
-            self.in_flight = Some((thread.submit_request(Request::Load(chunk)), entry_count));
+            let reply = self.client.submit_request(self.thread_index, Request::Load(chunk));
+            self.in_flight = Some((reply, entry_count));
         }
         Ok(())
     }
@@ -96,7 +96,7 @@ impl<'a> ChunkLoader<'a> {
     pub(crate) async fn wait_for_chunk(&mut self) -> Result<u64, BulkLoadError> {
         if let Some((reply, entry_count)) = self.in_flight.take() {
             let loaded_count = self.loaded_count;
-            reply.await.flatten().map_err(|error| BulkLoadError { loaded_count, error })?;
+            reply.await.map_err(|error| BulkLoadError { loaded_count, error })?;
             self.loaded_count += entry_count as u64;
         }
         Ok(self.loaded_count)

@@ -2,8 +2,11 @@
 
 mod batch;
 mod delete;
+mod inbox;
+mod lane;
 mod load;
 mod partition;
+mod saturation;
 mod scan;
 mod thread;
 
@@ -17,14 +20,30 @@ use futures::FutureExt;
 use futures::channel::oneshot::{self, Receiver};
 use futures::future::{Shared, try_join_all};
 
+use self::inbox::{Inbox, LANE_COUNT, SingleReply};
 pub use self::load::BulkLoadError;
 pub(crate) use self::load::ChunkLoader;
 pub use self::scan::Scan;
-use self::thread::WorkerThread;
+use self::thread::ThreadGroup;
 use crate::{ConnectError, IntoKeyRange, Metrics, Options, keys};
 
-/// A calling thread sends this many consecutive messages to one worker, which can then batch them.
-const MESSAGES_PER_WORKER: usize = 64;
+/// A calling thread sends this many consecutive requests to one worker, which can then batch them.
+const REQUESTS_PER_WORKER: usize = 64;
+
+/// The position of a calling thread. Threads share no counter, and start at different workers.
+#[derive(Clone, Copy)]
+struct Caller {
+    lane_index: usize,
+    request_count: usize,
+}
+
+thread_local! {
+    static CALLER: Cell<Caller> = {
+        static CALLER_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let index = CALLER_COUNT.fetch_add(1, Ordering::Relaxed);
+        Cell::new(Caller { lane_index: index % LANE_COUNT, request_count: index * REQUESTS_PER_WORKER })
+    };
+}
 
 /// A handle to the index. It is cheap to clone, and its futures work under any executor.
 ///
@@ -49,12 +68,18 @@ const MESSAGES_PER_WORKER: usize = 64;
 #[derive(Clone)]
 pub struct Client(Arc<Workers>);
 
+/// Aligned, so that operations do not read the cache line of its reference count.
+#[repr(align(128))]
 struct Workers {
-    threads: Vec<WorkerThread>,
-    next_index: AtomicUsize,
-    max_pending: usize,
-    /// Completes when the last thread drops the sender.
+    threads: Arc<ThreadGroup>,
+    /// Completes when the last thread has exited.
     exit: Shared<Receiver<()>>,
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        self.threads.close();
+    }
 }
 
 /// Observes the worker threads of a client without keeping it open.
@@ -87,11 +112,12 @@ impl Client {
     pub async fn connect(options: &Options) -> Result<Self, ConnectError> {
         options.validate()?;
         let (exit_sender, exit) = oneshot::channel();
-        let (exit_sender, exit) = (Arc::new(exit_sender), exit.shared());
-        let start_thread = |index| WorkerThread::start(options.clone(), index, exit_sender.clone());
-        let threads = try_join_all((0..options.thread_count).map(start_thread)).await?;
-        let max_pending = options.engine.max_pending;
-        Ok(Self(Arc::new(Workers { threads, next_index: AtomicUsize::new(0), max_pending, exit })))
+        let (exit_sender, threads) = (Arc::new(exit_sender), Arc::new(ThreadGroup::new(options)));
+        // If connecting fails or is cancelled, dropping this stops the threads.
+        let client = Self(Arc::new(Workers { threads: threads.clone(), exit: exit.shared() }));
+        let start_thread = |index| threads.clone().start_thread(index, exit_sender.clone());
+        try_join_all((0..options.thread_count).map(start_thread)).await?;
+        Ok(client)
     }
 
     /// Returns the value of `key`.
@@ -165,18 +191,19 @@ impl Client {
 
     /// Runs any request, such as a write that returns the previous value.
     pub async fn execute(&self, request: Request) -> Result<Response, Error> {
-        self.choose_thread().submit_request(request).await?
+        let (inbox_index, lane_index) = self.choose_lane(1);
+        self.get_inboxes()[inbox_index].execute(lane_index, request).await
     }
 
     /// Returns the counters of each worker thread.
     pub async fn get_metrics(&self) -> Result<Vec<Metrics>, Error> {
-        try_join_all(self.0.threads.iter().map(WorkerThread::request_metrics)).await
+        try_join_all(self.get_inboxes().iter().map(Inbox::request_metrics)).await
     }
 
     /// Finishes the operations that have started, releases all locks and leaves the pool. Later
     /// operations of every handle fail as not applied.
     pub async fn close(&self) {
-        self.0.threads.iter().for_each(WorkerThread::begin_close);
+        self.0.threads.close();
         self.0.exit.clone().await.ok();
     }
 
@@ -195,27 +222,36 @@ impl Client {
         Ok(matches!(response, Response::Written { applied: true, .. }))
     }
 
-    /// Chooses the worker for one message. Calling threads share no counter, and start at different
-    /// workers.
-    fn choose_thread(&self) -> &WorkerThread {
-        static CALLER_COUNT: AtomicUsize = AtomicUsize::new(0);
-        thread_local! {
-            static MESSAGE_COUNT: Cell<usize> =
-                Cell::new(CALLER_COUNT.fetch_add(1, Ordering::Relaxed) * MESSAGES_PER_WORKER);
-        }
-        let message_count = MESSAGE_COUNT.replace(MESSAGE_COUNT.get().wrapping_add(1));
-        &self.0.threads[message_count / MESSAGES_PER_WORKER % self.0.threads.len()]
+    #[inline]
+    fn get_inboxes(&self) -> &[Inbox] {
+        self.0.threads.get_inboxes()
+    }
+
+    /// Returns the indexes of the worker and of the lane for work that counts as `request_count`.
+    #[inline]
+    fn choose_lane(&self, request_count: usize) -> (usize, usize) {
+        let caller = CALLER.get();
+        CALLER.set(Caller {
+            request_count: caller.request_count.wrapping_add(request_count),
+            ..caller
+        });
+        (caller.request_count / REQUESTS_PER_WORKER % self.get_inboxes().len(), caller.lane_index)
     }
 
     /// Chooses the index of the worker for a large piece of work, in rotation.
     fn assign_thread(&self) -> usize {
-        self.0.next_index.fetch_add(1, Ordering::Relaxed) % self.0.threads.len()
+        self.choose_lane(REQUESTS_PER_WORKER).0
+    }
+
+    /// Starts `request` on the worker at `thread_index`.
+    fn submit_request(&self, thread_index: usize, request: Request) -> SingleReply {
+        self.get_inboxes()[thread_index].submit_request(CALLER.get().lane_index, request)
     }
 }
 
 impl fmt::Debug for Client {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Client").field("thread_count", &self.0.threads.len()).finish()
+        formatter.debug_struct("Client").field("thread_count", &self.get_inboxes().len()).finish()
     }
 }
 

@@ -9,7 +9,7 @@ use std::{mem, vec};
 use farleaf_tree::{Bytes, Entries, KeyRange, MAX_KEY_BYTES};
 use futures::FutureExt;
 
-use super::thread::{Reply, WorkerThread};
+use super::inbox::{Inbox, Reply};
 
 /// The step is the median over this many parts of the page, which ignores a gap between key runs.
 const SAMPLE_COUNT: usize = 9;
@@ -65,7 +65,7 @@ impl FenceQueue {
         &mut self,
         rest: &mut KeyRange,
         is_reverse: bool,
-        thread: &WorkerThread,
+        thread: &Inbox,
     ) -> Option<KeyRange> {
         if let Some(outcome) = self.reply.as_mut().and_then(FutureExt::now_or_never) {
             (self.fences, self.reply) = (outcome.unwrap_or_default().into_iter(), None);

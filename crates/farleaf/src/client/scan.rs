@@ -10,8 +10,8 @@ use farleaf_tree::{Bytes, Entries, Error, KeyRange, Request, Response};
 use futures::{FutureExt, Stream};
 
 use super::Client;
+use super::inbox::SingleReply;
 use super::partition::{FenceQueue, cut_range};
-use super::thread::{Outcome, Reply};
 
 /// Pages start small, so that a caller who stops early has not paid for much, and grow
 /// geometrically, so that a long scan takes few round trips.
@@ -69,7 +69,7 @@ pub struct Scan {
 /// A range, and its first page.
 struct PageRead {
     range: KeyRange,
-    reply: Reply<Outcome>,
+    reply: SingleReply,
 }
 
 impl Scan {
@@ -155,7 +155,7 @@ impl Scan {
             self.reads.push_back(read);
         }
         while let Some(read) = self.reads.front_mut() {
-            let outcome = ready!(read.reply.poll_unpin(context)).flatten();
+            let outcome = ready!(read.reply.poll_unpin(context));
             let range = self.reads.pop_front().expect("the read was polled").range;
             let Response::Page { mut entries, is_last } =
                 outcome.inspect_err(|_| self.reads.clear())?
@@ -198,7 +198,7 @@ impl Scan {
                 self.reads.push_front(read);
             }
         }
-        let max_read_count = (READS_PER_THREAD * self.client.0.threads.len()).min(MAX_READS);
+        let max_read_count = (READS_PER_THREAD * self.client.get_inboxes().len()).min(MAX_READS);
         let part_count = self.part_entry_count;
         // A short page says little about the next keys.
         let can_extrapolate = (1..page.len() * 4).contains(&part_count);
@@ -208,7 +208,7 @@ impl Scan {
         while self.reads.len() < max_read_count
             && let Some(rest) = &mut self.rest
         {
-            let thread = &self.client.0.threads[self.thread_index];
+            let thread = &self.client.get_inboxes()[self.thread_index];
             let part = match &mut self.fences {
                 _ if (self.reads.len() + 1) * part_count >= self.remaining_count => None,
                 Some(fences) => fences.cut_range(rest, self.is_reverse, thread),
@@ -227,11 +227,11 @@ impl Scan {
 
     /// Requests the first page of `range`. The parts of a long scan go to each thread in turn.
     fn request_page(&mut self, range: KeyRange, page_limit: usize) -> PageRead {
-        let (threads, limit) = (&self.client.0.threads, page_limit.min(self.remaining_count));
+        let (threads, limit) = (self.client.get_inboxes(), page_limit.min(self.remaining_count));
         self.thread_index =
             (self.thread_index + usize::from(self.part_entry_count > 0)) % threads.len();
         let request = Request::Scan { range: range.clone(), reverse: self.is_reverse, limit };
-        PageRead { range, reply: threads[self.thread_index].submit_request(request) }
+        PageRead { range, reply: self.client.submit_request(self.thread_index, request) }
     }
 }
 

@@ -1,248 +1,232 @@
-//! A thread that runs a [`Worker`] for other threads, and the queue that feeds it.
-//!
-//! A request costs its caller one allocation, for the reply, and one short critical section. The
-//! thread takes the whole queue at once, and is woken by a system call only if it sleeps.
+//! The threads that run a [`Worker`] each for the callers of one client.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::task::{Context, Poll, ready};
-use std::{io, mem, thread};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
+use std::{array, io, thread};
 
-use farleaf_tree::{Bytes, Cause, Completion, Error, KeyRange, Request, Response};
-use futures::FutureExt;
-use futures::channel::oneshot::{self, Receiver, Sender};
+use farleaf_tree::{Cause, Completion, Error, Request};
+use futures::channel::oneshot::{self, Sender};
 use slab::Slab;
 
-use crate::transport::WorkerWaker;
-use crate::{ConnectError, Metrics, Options, Worker};
+use super::inbox::{Inbox, LANE_COUNT, Message, iterate_bits};
+use super::lane::{Outcome, RELAY_TIMEOUT, SlotIndex};
+use super::saturation::SaturationMonitor;
+use crate::{ConnectError, Options, Worker};
 
-pub(super) type Outcome = Result<Response, Error>;
-
-enum Message {
-    Single(Request, Sender<Outcome>),
-    Batch(Vec<Request>, Sender<Vec<Outcome>>),
-    Fences { range: KeyRange, is_reverse: bool, sender: Sender<Vec<Bytes>> },
-    Metrics(Sender<Metrics>),
+/// The worker threads of a client, and those that it may still add.
+pub(super) struct ThreadGroup {
+    pub(super) options: Options,
+    inboxes: Vec<Inbox>,
+    /// The leading inboxes that callers use.
+    active_count: AtomicUsize,
 }
 
-struct Inbox {
-    queue: Mutex<Queue>,
-    max_request_count: usize,
-    waker: WorkerWaker,
-}
+/// Shared by the threads of a group, and so dropped when the last one exits.
+pub(super) type ExitSender = Arc<Sender<()>>;
 
-#[derive(Default)]
-struct Queue {
-    messages: Vec<Message>,
-    request_count: usize,
-    is_closed: bool,
-}
-
-impl Inbox {
-    fn lock_queue(&self) -> MutexGuard<'_, Queue> {
-        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn push_message(&self, message: Message, request_count: usize) -> Result<(), Error> {
-        let mut queue = self.lock_queue();
-        if queue.is_closed {
-            return Err(Error::NotApplied(Cause::Closed));
+impl ThreadGroup {
+    pub(super) fn new(options: &Options) -> Self {
+        let create_inbox = |_| Inbox::new(options.engine.max_pending);
+        Self {
+            options: options.clone(),
+            inboxes: (0..options.get_max_thread_count()).map(create_inbox).collect(),
+            active_count: AtomicUsize::new(options.thread_count),
         }
-        if queue.request_count >= self.max_request_count {
-            return Err(Error::NotApplied(Cause::Overloaded));
-        }
-        queue.request_count += request_count;
-        queue.messages.push(message);
-        let is_first = queue.messages.len() == 1;
-        drop(queue);
-        if is_first {
-            self.waker.wake();
-        }
-        Ok(())
     }
 
-    /// Exchanges the queued messages for the empty `messages`. Returns whether more can follow.
-    fn take_messages(&self, messages: &mut Vec<Message>) -> bool {
-        let mut queue = self.lock_queue();
-        mem::swap(&mut queue.messages, messages);
-        queue.request_count = 0;
-        !queue.is_closed
+    /// Returns the inbox of each worker. A later call returns at least as many.
+    #[inline]
+    pub(super) fn get_inboxes(&self) -> &[Inbox] {
+        &self.inboxes[..self.active_count.load(Ordering::Acquire)]
     }
 
-    fn close(&self) {
-        self.lock_queue().is_closed = true;
-        self.waker.wake();
+    pub(super) fn close(&self) {
+        self.inboxes.iter().for_each(Inbox::close);
     }
-}
 
-/// Closes an inbox when it is dropped, so that the thread of a cancelled connect exits.
-struct InboxGuard(Arc<Inbox>);
-
-impl Drop for InboxGuard {
-    fn drop(&mut self) {
-        self.0.close();
-    }
-}
-
-/// The future reply to a message. Dropping it does not cancel the request.
-pub(super) struct Reply<T> {
-    receiver: Result<Receiver<T>, Error>,
-    is_read_only: bool,
-}
-
-impl<T> Future for Reply<T> {
-    type Output = Result<T, Error>;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let receiver = self.receiver.as_mut().map_err(|error| error.clone())?;
-        // The sender is dropped only if the thread has failed or has given up closing.
-        Poll::Ready(ready!(receiver.poll_unpin(context)).map_err(|_| match self.is_read_only {
-            true => Error::NotApplied(Cause::Closed),
-            false => Error::OutcomeUnknown(Cause::Closed),
-        }))
-    }
-}
-
-pub(super) struct WorkerThread {
-    inbox: InboxGuard,
-}
-
-impl WorkerThread {
-    /// The thread drops `exit_sender` when it exits.
-    pub(super) async fn start(
-        options: Options,
+    /// Starts the thread at `index`, and waits until it has joined the pool.
+    pub(super) async fn start_thread(
+        self: Arc<Self>,
         index: usize,
-        exit_sender: Arc<Sender<()>>,
-    ) -> Result<Self, ConnectError> {
-        let (inbox_sender, inbox_receiver) = oneshot::channel();
-        thread::Builder::new().name(format!("farleaf-{index}")).spawn(move || {
-            run_thread(&options, inbox_sender);
-            drop(exit_sender);
-        })?;
-        let inbox = inbox_receiver.await.map_err(|_| io::Error::other("the thread panicked"))??;
-        Ok(Self { inbox })
-    }
-
-    pub(super) fn submit_request(&self, request: Request) -> Reply<Outcome> {
-        self.send_message(1, is_read_only(&request), |sender| Message::Single(request, sender))
-    }
-
-    /// Submits `requests`, which must not be empty, as one message.
-    pub(super) fn submit_batch(&self, requests: Vec<Request>) -> Reply<Vec<Outcome>> {
-        let is_read_only = requests.iter().all(is_read_only);
-        self.send_message(requests.len(), is_read_only, |sender| Message::Batch(requests, sender))
-    }
-
-    pub(super) fn request_fences(&self, range: KeyRange, is_reverse: bool) -> Reply<Vec<Bytes>> {
-        self.send_message(1, true, |sender| Message::Fences { range, is_reverse, sender })
-    }
-
-    pub(super) fn request_metrics(&self) -> Reply<Metrics> {
-        self.send_message(1, true, Message::Metrics)
-    }
-
-    fn send_message<T>(
-        &self,
-        request_count: usize,
-        is_read_only: bool,
-        create_message: impl FnOnce(Sender<T>) -> Message,
-    ) -> Reply<T> {
+        exit_sender: ExitSender,
+    ) -> Result<(), ConnectError> {
         let (sender, receiver) = oneshot::channel();
-        let pushed = self.inbox.0.push_message(create_message(sender), request_count);
-        Reply { receiver: pushed.map(|()| receiver), is_read_only }
+        self.spawn_thread(index, exit_sender, |result| drop(sender.send(result)))?;
+        receiver.await.map_err(|_| io::Error::other("the thread panicked"))?
     }
 
-    /// Refuses new requests. The thread exits once the earlier ones have finished.
-    pub(super) fn begin_close(&self) {
-        self.inbox.0.close();
+    /// Starts the thread at `index` in the background, and gives it requests once it has joined.
+    fn add_thread(self: &Arc<Self>, index: usize, exit_sender: ExitSender) {
+        let log_failure =
+            |error: ConnectError| tracing::warn!(%error, "cannot add a worker thread");
+        let group = self.clone();
+        let spawning = self.clone().spawn_thread(index, exit_sender, move |result| match result {
+            Ok(()) => group.active_count.store(index + 1, Ordering::Release),
+            Err(error) => log_failure(error),
+        });
+        spawning.unwrap_or_else(|error| log_failure(error.into()));
     }
-}
 
-fn is_read_only(request: &Request) -> bool {
-    matches!(request, Request::Get(_) | Request::Scan { .. })
-}
-
-fn run_thread(options: &Options, inbox_sender: Sender<Result<InboxGuard, ConnectError>>) {
-    let mut worker = match Worker::connect(options) {
-        Ok(worker) => worker,
-        Err(error) => return drop(inbox_sender.send(Err(error))),
-    };
-    let (max_request_count, waker) = (options.engine.max_pending, worker.get_waker());
-    let inbox = Arc::new(Inbox { queue: Mutex::default(), max_request_count, waker });
-    drop(inbox_sender.send(Ok(InboxGuard(inbox.clone()))));
-
-    let mut callers = Callers::default();
-    let serving = catch_unwind(AssertUnwindSafe(|| serve_inbox(&inbox, &mut worker, &mut callers)));
-    // After a failure, no caller may wait for a message that stays in the queue.
-    inbox.close();
-    inbox.take_messages(&mut Vec::new());
-    match serving {
-        Ok(Ok(())) => worker.close_with(|completion| callers.complete_request(completion)),
-        Ok(Err(error)) => tracing::error!(%error, "a worker thread failed"),
-        Err(panic) => resume_unwind(panic),
+    fn spawn_thread(
+        self: Arc<Self>,
+        index: usize,
+        exit_sender: ExitSender,
+        report_connection: impl FnOnce(Result<(), ConnectError>) + Send + 'static,
+    ) -> io::Result<()> {
+        let run_thread = move || match Worker::connect(&self.options) {
+            Ok(worker) => {
+                self.inboxes[index].waker.get_or_init(|| worker.get_waker());
+                report_connection(Ok(()));
+                self.run_worker(index, worker, &exit_sender);
+            }
+            Err(error) => report_connection(Err(error)),
+        };
+        thread::Builder::new().name(format!("farleaf-{index}")).spawn(run_thread).map(drop)
     }
-}
 
-fn serve_inbox(inbox: &Inbox, worker: &mut Worker, callers: &mut Callers) -> io::Result<()> {
-    let mut messages = Vec::new();
-    loop {
-        let is_open = inbox.take_messages(&mut messages);
-        messages.drain(..).for_each(|message| callers.submit_message(worker, message));
-        if !is_open {
-            return Ok(());
+    fn run_worker(self: &Arc<Self>, index: usize, mut worker: Worker, exit_sender: &ExitSender) {
+        let inbox = &self.inboxes[index];
+        // Callers spread their requests evenly, so the load of the last worker stands for all.
+        let can_add_thread = (self.options.thread_count..self.inboxes.len()).contains(&(index + 1));
+        let mut monitor = can_add_thread.then(SaturationMonitor::new);
+        let mut callers = Callers::new(inbox);
+        let serving = catch_unwind(AssertUnwindSafe(|| {
+            while callers.submit_requests(&mut worker) {
+                let now = callers.complete_requests(&mut worker)?;
+                if monitor.take_if(|monitor| monitor.record_turn(now)).is_some() {
+                    self.add_thread(index + 1, exit_sender.clone());
+                }
+            }
+            // From here on no turn checks a relay, and single outcomes need none.
+            callers.expire_relays(Instant::now() + RELAY_TIMEOUT);
+            worker.close_with(|completion| {
+                callers.store_completion(completion);
+                callers.publish_outcomes(Instant::now());
+            });
+            io::Result::Ok(())
+        }));
+        // After a failure, no caller may wait for a request that stays in a queue.
+        inbox.close();
+        inbox.take_messages(&mut Vec::new());
+        callers.publish_outcomes(Instant::now());
+        inbox.lanes.iter().for_each(|lane| lane.fail_pending());
+        match serving {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => tracing::error!(%error, "a worker thread failed"),
+            Err(panic) => resume_unwind(panic),
         }
-        worker.poll(None)?;
+    }
+}
+
+/// Who waits for each pending request of a worker. The upper half of a tag is the index of a lane, or
+/// `LANE_COUNT` plus that of a batch. The lower half is the index of the request within it.
+struct Callers<'a> {
+    inbox: &'a Inbox,
+    batches: Slab<Batch>,
+    /// For each lane, the outcomes of this turn.
+    outcomes: [Vec<(SlotIndex, Outcome)>; LANE_COUNT],
+    /// The lanes that have some.
+    outcome_mask: u64,
+    /// The lanes whose published outcomes a task is to relay, and when to check them next.
+    relay_mask: u64,
+    relay_deadline: Instant,
+    /// Empty between turns, and kept for their capacity.
+    messages: Vec<Message>,
+    requests: Vec<(SlotIndex, Request)>,
+}
+
+struct Batch {
+    outcomes: Vec<Outcome>,
+    pending_count: usize,
+    sender: Sender<Vec<Outcome>>,
+}
+
+impl<'a> Callers<'a> {
+    fn new(inbox: &'a Inbox) -> Self {
+        Self {
+            inbox,
+            batches: Slab::new(),
+            outcomes: array::from_fn(|_| Vec::new()),
+            outcome_mask: 0,
+            relay_mask: 0,
+            relay_deadline: Instant::now(),
+            messages: Vec::new(),
+            requests: Vec::new(),
+        }
+    }
+
+    /// Passes all that is queued to `worker`. Returns whether more can follow.
+    fn submit_requests(&mut self, worker: &mut Worker) -> bool {
+        let (is_open, lane_mask) = self.inbox.take_messages(&mut self.messages);
+        for lane_index in iterate_bits(lane_mask) {
+            self.inbox.lanes[lane_index].take_requests(&mut self.requests);
+            for (index, request) in self.requests.drain(..) {
+                worker.submit((lane_index as u64) << 32 | u64::from(index), request);
+            }
+        }
+        for message in self.messages.drain(..) {
+            match message {
+                Message::Batch(requests, sender) => {
+                    let pending_count = requests.len();
+                    let outcomes = vec![Err(Error::OutcomeUnknown(Cause::Closed)); pending_count];
+                    let index = self.batches.insert(Batch { outcomes, pending_count, sender });
+                    let tags = ((LANE_COUNT + index) as u64) << 32..;
+                    tags.zip(requests).for_each(|(tag, request)| worker.submit(tag, request));
+                }
+                Message::Fences { range, is_reverse, sender } => {
+                    worker.request_fences(&range, is_reverse, sender);
+                }
+                Message::Metrics(sender) => drop(sender.send(worker.get_metrics())),
+            }
+        }
+        is_open
+    }
+
+    /// Polls `worker` once and delivers its completions. Returns the time after the poll.
+    fn complete_requests(&mut self, worker: &mut Worker) -> io::Result<Instant> {
+        worker.poll((self.relay_mask != 0).then(|| self.relay_deadline - Instant::now()))?;
         while let Some(completion) = worker.pop_completion() {
-            callers.complete_request(completion);
+            self.store_completion(completion);
         }
+        let now = Instant::now();
+        if now >= self.relay_deadline {
+            self.expire_relays(now);
+        }
+        self.publish_outcomes(now);
+        Ok(now)
     }
-}
 
-/// Who waits for each pending request. A tag holds the index of the caller in its upper half, and
-/// the index of the request within a batch in its lower half.
-#[derive(Default)]
-struct Callers(Slab<Caller>);
-
-enum Caller {
-    Single(Sender<Outcome>),
-    Batch { outcomes: Vec<Outcome>, pending_count: usize, sender: Sender<Vec<Outcome>> },
-}
-
-impl Callers {
-    fn submit_message(&mut self, worker: &mut Worker, message: Message) {
-        let first_tag = (self.0.vacant_key() as u64) << 32;
-        match message {
-            Message::Single(request, sender) => {
-                self.0.insert(Caller::Single(sender));
-                worker.submit(first_tag, request);
-            }
-            Message::Batch(requests, sender) => {
-                let pending_count = requests.len();
-                let outcomes = vec![Err(Error::OutcomeUnknown(Cause::Closed)); pending_count];
-                self.0.insert(Caller::Batch { outcomes, pending_count, sender });
-                (first_tag..).zip(requests).for_each(|(tag, request)| worker.submit(tag, request));
-            }
-            Message::Fences { range, is_reverse, sender } => {
-                worker.request_fences(&range, is_reverse, sender);
-            }
-            Message::Metrics(sender) => drop(sender.send(worker.get_metrics())),
+    fn expire_relays(&mut self, now: Instant) {
+        self.relay_deadline = now + RELAY_TIMEOUT;
+        for index in iterate_bits(self.relay_mask) {
+            self.relay_mask ^= u64::from(!self.inbox.lanes[index].expire_relay(now)) << index;
         }
     }
 
-    /// A send fails if the caller has dropped its future, which is allowed.
-    fn complete_request(&mut self, Completion { tag, result, .. }: Completion) {
-        let caller_index = (tag >> 32) as usize;
-        if let Caller::Batch { outcomes, pending_count, .. } = &mut self.0[caller_index] {
-            outcomes[tag as u32 as usize] = result;
-            *pending_count -= 1;
-            if *pending_count == 0
-                && let Caller::Batch { outcomes, sender, .. } = self.0.remove(caller_index)
-            {
-                drop(sender.send(outcomes));
-            }
-        } else if let Caller::Single(sender) = self.0.remove(caller_index) {
-            drop(sender.send(result));
+    #[inline]
+    fn store_completion(&mut self, Completion { tag, result, .. }: Completion) {
+        let (source_index, index) = ((tag >> 32) as usize, tag as SlotIndex);
+        if let Some(outcomes) = self.outcomes.get_mut(source_index) {
+            self.outcome_mask |= 1 << source_index;
+            return outcomes.push((index, result));
+        }
+        let batch = &mut self.batches[source_index - LANE_COUNT];
+        batch.outcomes[index as usize] = result;
+        batch.pending_count -= 1;
+        if batch.pending_count == 0 {
+            let Batch { outcomes, sender, .. } = self.batches.remove(source_index - LANE_COUNT);
+            // The send fails if the caller has dropped its future, which is allowed.
+            drop(sender.send(outcomes));
+        }
+    }
+
+    fn publish_outcomes(&mut self, now: Instant) {
+        for index in iterate_bits(std::mem::take(&mut self.outcome_mask)) {
+            let is_relayed =
+                self.inbox.lanes[index].publish_outcomes(&mut self.outcomes[index], now);
+            self.relay_mask |= u64::from(is_relayed) << index;
         }
     }
 }

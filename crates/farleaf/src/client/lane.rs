@@ -1,0 +1,249 @@
+//! The single requests of one calling thread to one worker, and their outcomes.
+//!
+//! Requests and outcomes cross between the threads in vectors, so that an operation needs no
+//! allocation and no cache line of its own on the other core. The worker wakes only one task for a
+//! vector of outcomes. That task *relays* them: it stores each in its slot and wakes the other tasks,
+//! from inside their executor, where a wake-up is far cheaper (journal/async-client.md).
+
+use std::mem;
+use std::ops::Deref;
+use std::pin::Pin;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use farleaf_tree::{Cause, Error, Request, Response};
+use slab::Slab;
+
+/// The woken task may not poll its future soon, or ever. After this long the worker relays instead.
+pub(super) const RELAY_TIMEOUT: Duration = Duration::from_millis(1);
+/// The worker delivers fewer outcomes than this itself.
+const MIN_RELAYED_COUNT: usize = 4;
+
+pub(super) type Outcome = Result<Response, Error>;
+pub(super) type SlotIndex = u32;
+
+#[derive(Default)]
+#[repr(align(128))]
+pub(super) struct Lane(Mutex<State>);
+
+/// A waker can own a task with a [`Ticket`], so none is woken or dropped while this is locked.
+#[derive(Default)]
+struct State {
+    slots: Slab<Slot>,
+    requests: Vec<(SlotIndex, Request)>,
+    /// Published by the worker, and not yet in their slots.
+    outcomes: Vec<(SlotIndex, Outcome)>,
+    /// When the first of `outcomes` was published.
+    published_at: Option<Instant>,
+    is_closed: bool,
+}
+
+enum Slot {
+    Pending {
+        waker: Option<Waker>,
+        is_read_only: bool,
+    },
+    Finished(Outcome),
+    /// Pending, and its ticket was dropped.
+    Abandoned,
+}
+
+impl Slot {
+    fn replace_waker(&mut self, new: Option<Waker>) -> Option<Waker> {
+        match self {
+            Self::Pending { waker, .. } => mem::replace(waker, new),
+            _ => new,
+        }
+    }
+}
+
+#[inline]
+pub(super) fn is_read_only(request: &Request) -> bool {
+    matches!(request, Request::Get(_) | Request::Scan { .. })
+}
+
+/// Returns the error of a request whose worker has exited without an outcome for it.
+pub(super) fn create_exit_error(is_read_only: bool) -> Error {
+    if is_read_only {
+        Error::NotApplied(Cause::Closed)
+    } else {
+        Error::OutcomeUnknown(Cause::Closed)
+    }
+}
+
+impl Lane {
+    #[inline]
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Queues `request`, unless `max_count` are queued. Returns its slot, and whether it is the first.
+    #[inline]
+    pub(super) fn push_request(
+        &self,
+        request: Request,
+        waker: Option<Waker>,
+        max_count: usize,
+    ) -> Result<(SlotIndex, bool), Error> {
+        let mut state = self.lock_state();
+        if state.is_closed || state.requests.len() >= max_count {
+            let cause = if state.is_closed { Cause::Closed } else { Cause::Overloaded };
+            return Err(Error::NotApplied(cause));
+        }
+        let slot = Slot::Pending { waker, is_read_only: is_read_only(&request) };
+        let index = state.slots.insert(slot) as SlotIndex;
+        state.requests.push((index, request));
+        Ok((index, state.requests.len() == 1))
+    }
+
+    /// Exchanges the queued requests for the empty `requests`.
+    pub(super) fn take_requests(&self, requests: &mut Vec<(SlotIndex, Request)>) {
+        mem::swap(&mut self.lock_state().requests, requests);
+    }
+
+    /// Takes `outcomes`. Returns whether a task is to relay them, in which case the worker must call
+    /// [`Lane::expire_relay`] later.
+    pub(super) fn publish_outcomes(
+        &self,
+        outcomes: &mut Vec<(SlotIndex, Outcome)>,
+        now: Instant,
+    ) -> bool {
+        let mut state = self.lock_state();
+        if !state.outcomes.is_empty() {
+            state.outcomes.append(outcomes);
+            return true;
+        }
+        mem::swap(&mut state.outcomes, outcomes);
+        let get_waker = |(index, _): &(SlotIndex, _)| match &state.slots[*index as usize] {
+            Slot::Pending { waker, .. } => waker.clone(),
+            _ => None,
+        };
+        if state.outcomes.len() >= MIN_RELAYED_COUNT
+            && let Some(waker) = state.outcomes.iter().find_map(get_waker)
+        {
+            state.published_at = Some(now);
+            drop(state);
+            waker.wake();
+            return true;
+        }
+        relay_outcomes(state);
+        false
+    }
+
+    /// Delivers the outcomes that no task has relayed in time. Returns whether others still wait.
+    pub(super) fn expire_relay(&self, now: Instant) -> bool {
+        let state = self.lock_state();
+        match state.published_at {
+            Some(published_at) if now - published_at < RELAY_TIMEOUT => return true,
+            _ => relay_outcomes(state),
+        }
+        false
+    }
+
+    /// Refuses further requests.
+    pub(super) fn close(&self) {
+        self.lock_state().is_closed = true;
+    }
+
+    /// Delivers the published outcomes of a closed lane, and fails each request that has none.
+    pub(super) fn fail_pending(&self) {
+        relay_outcomes(self.lock_state());
+        let mut state = self.lock_state();
+        let State { slots, outcomes, .. } = &mut *state;
+        outcomes.extend(slots.iter().filter_map(|(index, slot)| match slot {
+            Slot::Pending { is_read_only, .. } => {
+                Some((index as SlotIndex, Err(create_exit_error(*is_read_only))))
+            }
+            _ => None,
+        }));
+        relay_outcomes(state);
+    }
+}
+
+/// Stores the published outcomes in their slots, unlocks `state`, and wakes their tasks.
+fn relay_outcomes(mut state: MutexGuard<'_, State>) {
+    let State { slots, outcomes, published_at, .. } = &mut *state;
+    let mut wakers = Vec::with_capacity(outcomes.len());
+    *published_at = None;
+    for (index, outcome) in outcomes.drain(..) {
+        match mem::replace(&mut slots[index as usize], Slot::Finished(outcome)) {
+            Slot::Pending { waker, .. } => wakers.extend(waker),
+            _ => drop(slots.remove(index as usize)),
+        }
+    }
+    drop(state);
+    wakers.into_iter().for_each(Waker::wake);
+}
+
+/// The future outcome of a request in the lane that `L` points to. Dropping it does not cancel the
+/// request.
+pub(super) struct Ticket<L: Deref<Target = Lane>> {
+    lane: L,
+    /// `None` once the outcome was returned.
+    index: Option<SlotIndex>,
+}
+
+impl<L: Deref<Target = Lane>> Ticket<L> {
+    /// `index` must be a result of [`Lane::push_request`] on `lane`.
+    #[inline]
+    pub(super) fn new(lane: L, index: SlotIndex) -> Self {
+        Self { lane, index: Some(index) }
+    }
+}
+
+impl<L: Deref<Target = Lane> + Unpin> Future for Ticket<L> {
+    type Output = Outcome;
+
+    #[inline]
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome> {
+        let index = self.index.expect("a finished future is not polled");
+        let poll = poll_slot(&self.lane, index as usize, context.waker());
+        self.index = self.index.filter(|_| poll.is_pending());
+        poll
+    }
+}
+
+impl<L: Deref<Target = Lane>> Drop for Ticket<L> {
+    #[inline]
+    fn drop(&mut self) {
+        if let Some(index) = self.index {
+            abandon_slot(&self.lane, index as usize);
+        }
+    }
+}
+
+fn poll_slot(lane: &Lane, index: usize, task_waker: &Waker) -> Poll<Outcome> {
+    let mut state = lane.lock_state();
+    if !state.outcomes.is_empty() {
+        // Without its waker, this task does not wake itself.
+        let own_waker = state.slots[index].replace_waker(None);
+        relay_outcomes(state);
+        drop(own_waker);
+        state = lane.lock_state();
+    }
+    match &mut state.slots[index] {
+        Slot::Pending { waker: Some(waker), .. } if waker.will_wake(task_waker) => Poll::Pending,
+        slot @ Slot::Pending { .. } => {
+            let old_waker = slot.replace_waker(Some(task_waker.clone()));
+            drop(state);
+            drop(old_waker);
+            Poll::Pending
+        }
+        _ => match state.slots.remove(index) {
+            Slot::Finished(outcome) => Poll::Ready(outcome),
+            _ => unreachable!("a slot with a ticket is not abandoned"),
+        },
+    }
+}
+
+#[cold]
+fn abandon_slot(lane: &Lane, index: usize) {
+    let mut state = lane.lock_state();
+    let slot = mem::replace(&mut state.slots[index], Slot::Abandoned);
+    if matches!(slot, Slot::Finished(_)) {
+        state.slots.remove(index);
+    }
+    // The task of this ticket may be the one that was woken to relay.
+    relay_outcomes(state);
+}

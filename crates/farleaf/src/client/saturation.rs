@@ -1,0 +1,62 @@
+//! Detects that a worker thread limits the rate of its client.
+//!
+//! A worker uses its whole core at any moderate rate, since it batches whatever has accumulated. It is
+//! saturated only if its turns are long too. A thread that must share its core never looks saturated,
+//! and another one would not help it.
+
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
+const WINDOW: Duration = Duration::from_millis(50);
+const MIN_CPU_FRACTION: f64 = 0.85;
+/// Longer than the busy poll of a turn.
+const MIN_TURN_CPU_TIME: Duration = Duration::from_micros(300);
+
+pub(super) struct SaturationMonitor {
+    started_at: Instant,
+    initial_cpu_time: Duration,
+    turn_count: u32,
+}
+
+impl SaturationMonitor {
+    /// Starts a window for the calling thread.
+    pub(super) fn new() -> Self {
+        let cpu_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
+        Self {
+            started_at: Instant::now(),
+            initial_cpu_time: cpu_time.unwrap_or_default(),
+            turn_count: 0,
+        }
+    }
+
+    /// Counts a turn that ended at `now`. Returns whether it ends a saturated window.
+    pub(super) fn record_turn(&mut self, now: Instant) -> bool {
+        self.turn_count += 1;
+        if now - self.started_at < WINDOW {
+            return false;
+        }
+        let ended = std::mem::replace(self, Self::new());
+        is_saturated(
+            now - ended.started_at,
+            self.initial_cpu_time - ended.initial_cpu_time,
+            ended.turn_count,
+        )
+    }
+}
+
+fn is_saturated(duration: Duration, cpu_time: Duration, turn_count: u32) -> bool {
+    cpu_time >= duration.mul_f64(MIN_CPU_FRACTION) && cpu_time >= MIN_TURN_CPU_TIME * turn_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_full_core_with_long_turns_is_saturated() {
+        assert!(is_saturated(WINDOW, WINDOW, 50));
+        assert!(!is_saturated(WINDOW, WINDOW, 500));
+        assert!(!is_saturated(WINDOW, WINDOW / 2, 10));
+    }
+}
