@@ -119,7 +119,7 @@ impl Target {
         };
         Ok(match self {
             Self::Library(pool) => Box::new(connect_worker(&create_options(pool))?),
-            Self::Client(pool) => Box::new(client::ClientDriver::connect(&create_options(pool))?),
+            Self::Client(pool) => Box::new(client::connect(&create_options(pool))?),
             Self::Resp(addresses) => {
                 Box::new(resp::connect(&addresses[index as usize % addresses.len()], plan)?)
             }

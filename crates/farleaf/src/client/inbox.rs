@@ -3,7 +3,6 @@
 //! A single request goes through the [`Lane`] of its calling thread. Batches and queries are rare, and
 //! go as messages through one shared queue. The worker is woken by a system call only if it sleeps.
 
-use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -67,22 +66,19 @@ impl Inbox {
         Self { lanes, max_request_count, waker: OnceLock::new(), shared: SharedQueues::default() }
     }
 
-    /// Submits `request` through the lane at `lane_index` when it is first polled.
+    /// Submits `request` through the lane at `lane_index`, for the task of `waker`.
     #[inline]
-    pub(super) async fn execute(&self, lane_index: usize, request: Request) -> Outcome {
-        let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-        let index = self.push_request(lane_index, request, Some(waker))?;
-        let ticket = Ticket::new(&*self.lanes[lane_index], index);
-        // The slot has the waker, so polling the ticket now would lock the lane in vain.
-        let mut is_woken = false;
-        poll_fn(
-            |_| if mem::replace(&mut is_woken, true) { Poll::Ready(()) } else { Poll::Pending },
-        )
-        .await;
-        ticket.await
+    pub(super) fn submit_for_task(
+        &self,
+        lane_index: usize,
+        request: Request,
+        waker: &Waker,
+    ) -> Result<Ticket<&Lane>, Error> {
+        let index = self.push_request(lane_index, request, Some(waker.clone()))?;
+        Ok(Ticket::new(&self.lanes[lane_index], index))
     }
 
-    /// Submits `request` now.
+    /// Submits `request` for a task that polls the reply later.
     pub(super) fn submit_request(&self, lane_index: usize, request: Request) -> SingleReply {
         let index = self.push_request(lane_index, request, None);
         SingleReply(index.map(|index| Ticket::new(self.lanes[lane_index].clone(), index)))

@@ -11,16 +11,19 @@ mod scan;
 mod thread;
 
 use std::cell::Cell;
-use std::fmt;
+use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+use std::{fmt, mem};
 
 use farleaf_tree::{Bytes, Condition, Error, Request, Response, Write};
-use futures::FutureExt;
 use futures::channel::oneshot::{self, Receiver};
 use futures::future::{Shared, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 
 use self::inbox::{Inbox, LANE_COUNT, SingleReply};
+use self::lane::{Lane, Ticket};
 pub use self::load::BulkLoadError;
 pub(crate) use self::load::ChunkLoader;
 pub use self::scan::Scan;
@@ -82,6 +85,32 @@ impl Drop for Workers {
     }
 }
 
+/// The future of one request. Nested `async` functions would each hold a copy of the request, and
+/// spread the state of a task over more cache lines.
+enum Execution<'a> {
+    Unstarted(&'a Client, Request),
+    Started(Ticket<&'a Lane>),
+    Refused,
+}
+
+impl Future for Execution<'_> {
+    type Output = Result<Response, Error>;
+
+    #[inline]
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        if let Self::Started(ticket) = &mut *self {
+            return ticket.poll_unpin(context);
+        }
+        let Self::Unstarted(client, request) = mem::replace(&mut *self, Self::Refused) else {
+            panic!("a finished future was polled");
+        };
+        let (inbox_index, lane_index) = client.choose_lane(1);
+        let inbox = &client.get_inboxes()[inbox_index];
+        *self = Self::Started(inbox.submit_for_task(lane_index, request, context.waker())?);
+        Poll::Pending
+    }
+}
+
 /// Observes the worker threads of a client without keeping it open.
 #[derive(Clone, Debug)]
 pub(crate) struct ExitWatcher {
@@ -127,7 +156,7 @@ impl Client {
 
     /// Sets `key` to `value`.
     pub async fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<(), Error> {
-        self.write_if(key, Some(copy_bytes(value)), Condition::Always).await.map(drop)
+        self.write_if(copy_bytes(key), Some(copy_bytes(value)), Condition::Always).await.map(drop)
     }
 
     /// Sets `key` to `value` if it is absent, and returns whether it was.
@@ -136,7 +165,7 @@ impl Client {
         key: impl AsRef<[u8]>,
         value: impl AsRef<[u8]>,
     ) -> Result<bool, Error> {
-        self.write_if(key, Some(copy_bytes(value)), Condition::Absent).await
+        self.write_if(copy_bytes(key), Some(copy_bytes(value)), Condition::Absent).await
     }
 
     /// Sets `key` to `value` if it is present, and returns whether it was.
@@ -145,12 +174,12 @@ impl Client {
         key: impl AsRef<[u8]>,
         value: impl AsRef<[u8]>,
     ) -> Result<bool, Error> {
-        self.write_if(key, Some(copy_bytes(value)), Condition::Present).await
+        self.write_if(copy_bytes(key), Some(copy_bytes(value)), Condition::Present).await
     }
 
     /// Deletes `key`, and returns whether it was present.
     pub async fn delete(&self, key: impl AsRef<[u8]>) -> Result<bool, Error> {
-        self.write_if(key, None, Condition::Present).await
+        self.write_if(copy_bytes(key), None, Condition::Present).await
     }
 
     /// Changes `key` from `expected` to `new`, where `None` stands for an absent key. If the key is in
@@ -190,9 +219,9 @@ impl Client {
     }
 
     /// Runs any request, such as a write that returns the previous value.
-    pub async fn execute(&self, request: Request) -> Result<Response, Error> {
-        let (inbox_index, lane_index) = self.choose_lane(1);
-        self.get_inboxes()[inbox_index].execute(lane_index, request).await
+    #[inline]
+    pub fn execute(&self, request: Request) -> impl Future<Output = Result<Response, Error>> {
+        Execution::Unstarted(self, request)
     }
 
     /// Returns the counters of each worker thread.
@@ -211,15 +240,15 @@ impl Client {
         ExitWatcher { workers: Arc::downgrade(&self.0), exit: self.0.exit.clone() }
     }
 
-    async fn write_if(
+    fn write_if(
         &self,
-        key: impl AsRef<[u8]>,
+        key: Bytes,
         value: Option<Bytes>,
         condition: Condition,
-    ) -> Result<bool, Error> {
-        let write = Write { key: copy_bytes(key), value, condition, return_previous: false };
-        let response = self.execute(Request::Write(write)).await?;
-        Ok(matches!(response, Response::Written { applied: true, .. }))
+    ) -> impl Future<Output = Result<bool, Error>> {
+        let write = Write { key, value, condition, return_previous: false };
+        let is_applied = |response| matches!(response, Response::Written { applied: true, .. });
+        self.execute(Request::Write(write)).map_ok(is_applied)
     }
 
     #[inline]
