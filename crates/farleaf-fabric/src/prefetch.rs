@@ -15,6 +15,18 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// Starts to take the cache line at `pointer` from the other cores, for a write. Any address is safe.
+#[inline(always)]
+pub fn prefetch_for_write(pointer: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: A prefetch has no visible effect, and processors without this one ignore it.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) pointer, options(nostack, readonly, preserves_flags));
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    prefetch_line(pointer);
+}
+
 #[inline(always)]
 #[allow(unused_variables)]
 fn prefetch_line(pointer: *const u8) {

@@ -13,11 +13,15 @@ use std::time::Duration;
 
 use anyhow::Result;
 use farleaf::{Client, Completion, Error, Options, Request, Response};
+use farleaf_fabric::{prefetch, prefetch_for_write};
 use futures::executor::block_on;
 
 use super::Driver;
 use super::library::list_counters;
 use crate::record::Counters;
+
+/// Tasks are loaded into the cache this many ahead.
+const PREFETCH_DISTANCE: usize = 8;
 
 /// The indexes of the woken tasks.
 struct RunQueue {
@@ -91,7 +95,13 @@ impl<F: Future<Output = Result<Response, Error>> + Unpin, S> ClientDriver<F, S> 
                 self.woken_indexes = indexes;
                 return;
             }
-            indexes.drain(..).for_each(|index| self.poll_task(index));
+            for (position, &index) in indexes.iter().enumerate() {
+                if let Some(&later) = indexes.get(position + PREFETCH_DISTANCE) {
+                    prefetch(&self.tasks[later]);
+                }
+                self.poll_task(index);
+            }
+            indexes.clear();
         }
     }
 }
@@ -108,6 +118,10 @@ where
             self.tasks.push(Task { tag, future: None, waker });
             index
         });
+        if let [.., later, _, _, _, _, soon, _, _] = self.idle_indexes[..] {
+            prefetch(&self.tasks[later]);
+            prefetch_for_write(self.tasks[soon].waker.data().cast());
+        }
         let task = &mut self.tasks[index];
         (task.tag, task.future) = (tag, Some((self.create_future)(request)));
         self.poll_task(index);

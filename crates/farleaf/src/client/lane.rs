@@ -12,6 +12,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
+use farleaf_fabric::prefetch_for_write;
 use farleaf_tree::{Cause, Error, Request, Response};
 use slab::Slab;
 
@@ -19,6 +20,9 @@ use slab::Slab;
 pub(super) const RELAY_TIMEOUT: Duration = Duration::from_millis(1);
 /// The worker delivers fewer outcomes than this itself.
 const MIN_RELAYED_COUNT: usize = 4;
+/// Each atomic operation waits for the cache misses before it, so lines are fetched this many requests
+/// or tasks ahead.
+const PREFETCH_DISTANCE: usize = 8;
 
 pub(super) type Outcome = Result<Response, Error>;
 pub(super) type SlotIndex = u32;
@@ -94,6 +98,10 @@ impl Lane {
         let slot = Slot::Pending { waker, is_read_only: is_read_only(&request) };
         let index = state.slots.insert(slot) as SlotIndex;
         state.requests.push((index, request));
+        // The worker has read this buffer last. An element is at most two cache lines long.
+        let later = state.requests.as_ptr_range().end.wrapping_add(PREFETCH_DISTANCE).cast::<u8>();
+        prefetch_for_write(later);
+        prefetch_for_write(later.wrapping_add(64));
         Ok((index, state.requests.len() == 1))
     }
 
@@ -173,7 +181,13 @@ fn relay_outcomes(mut state: MutexGuard<'_, State>) {
         }
     }
     drop(state);
-    wakers.into_iter().for_each(Waker::wake);
+    let prefetch_task = |waker: &Waker| prefetch_for_write(waker.data().cast());
+    wakers.iter().take(PREFETCH_DISTANCE).for_each(prefetch_task);
+    let mut wakers = wakers.into_iter();
+    while let Some(waker) = wakers.next() {
+        wakers.as_slice().get(PREFETCH_DISTANCE - 1).map(prefetch_task);
+        waker.wake();
+    }
 }
 
 /// The future outcome of a request in the lane that `L` points to. Dropping it does not cancel the
@@ -246,4 +260,75 @@ fn abandon_slot(lane: &Lane, index: usize) {
     }
     // The task of this ticket may be the one that was woken to relay.
     relay_outcomes(state);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::task::Wake;
+
+    use farleaf_tree::{Bytes, KeyRange};
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct WakeCounter(AtomicUsize);
+
+    impl Wake for WakeCounter {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// Publishes `Deleted(index)` for 10 requests at `now`. Returns their tickets and their waker.
+    fn publish_requests(lane: &Lane, now: Instant) -> (Vec<Ticket<&Lane>>, Arc<WakeCounter>) {
+        let (counter, mut outcomes) = (Arc::new(WakeCounter::default()), Vec::new());
+        let push_request = |position| {
+            let waker = Some(counter.clone().into());
+            let (index, _) = lane.push_request(Request::Get(Bytes::new()), waker, 10).unwrap();
+            outcomes.push((index, Ok(Response::Deleted(position))));
+            Ticket::new(lane, index)
+        };
+        let tickets = (0..10).map(push_request).collect();
+        assert!(lane.publish_outcomes(&mut outcomes, now));
+        assert_eq!(counter.0.load(Ordering::Relaxed), 1);
+        (tickets, counter)
+    }
+
+    #[test]
+    fn the_woken_task_relays_the_other_outcomes_when_it_polls_or_drops_its_future() {
+        for is_polled in [true, false] {
+            let lane = Lane::default();
+            let (mut tickets, counter) = publish_requests(&lane, Instant::now());
+            let first = Some(tickets.remove(0)).filter(|_| is_polled);
+            assert_eq!(first.and_then(FutureExt::now_or_never).is_some(), is_polled);
+            assert_eq!(counter.0.load(Ordering::Relaxed), 10);
+            for (position, ticket) in (1..).zip(tickets) {
+                assert_eq!(ticket.now_or_never(), Some(Ok(Response::Deleted(position))));
+            }
+            assert!(lane.lock_state().slots.is_empty());
+        }
+    }
+
+    #[test]
+    fn the_worker_relays_after_the_timeout() {
+        let (lane, now) = (Lane::default(), Instant::now());
+        let (_tickets, counter) = publish_requests(&lane, now);
+        assert!(lane.expire_relay(now + RELAY_TIMEOUT / 2));
+        assert!(!lane.expire_relay(now + RELAY_TIMEOUT));
+        assert_eq!(counter.0.load(Ordering::Relaxed), 11);
+    }
+
+    #[test]
+    fn a_failed_worker_leaves_only_the_outcomes_of_writes_unknown() {
+        let lane = Lane::default();
+        let range = KeyRange { start: std::ops::Bound::Unbounded, end: std::ops::Bound::Unbounded };
+        let tickets = [Request::Get(Bytes::new()), Request::DeleteRange(range)]
+            .map(|request| Ticket::new(&lane, lane.push_request(request, None, 2).unwrap().0));
+        lane.fail_pending();
+        let expected = [Error::NotApplied(Cause::Closed), Error::OutcomeUnknown(Cause::Closed)];
+        assert_eq!(tickets.map(FutureExt::now_or_never), expected.map(|error| Some(Err(error))));
+    }
 }

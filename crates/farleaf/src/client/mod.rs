@@ -141,7 +141,8 @@ impl Client {
     pub async fn connect(options: &Options) -> Result<Self, ConnectError> {
         options.validate()?;
         let (exit_sender, exit) = oneshot::channel();
-        let (exit_sender, threads) = (Arc::new(exit_sender), Arc::new(ThreadGroup::new(options)));
+        let exit_sender = Arc::new(exit_sender);
+        let threads = Arc::new(ThreadGroup::new(options, options.get_max_thread_count()));
         // If connecting fails or is cancelled, dropping this stops the threads.
         let client = Self(Arc::new(Workers { threads: threads.clone(), exit: exit.shared() }));
         let start_thread = |index| threads.clone().start_thread(index, exit_sender.clone());

@@ -27,11 +27,11 @@ pub(super) struct ThreadGroup {
 pub(super) type ExitSender = Arc<Sender<()>>;
 
 impl ThreadGroup {
-    pub(super) fn new(options: &Options) -> Self {
+    pub(super) fn new(options: &Options, max_count: usize) -> Self {
         let create_inbox = |_| Inbox::new(options.engine.max_pending);
         Self {
             options: options.clone(),
-            inboxes: (0..options.get_max_thread_count()).map(create_inbox).collect(),
+            inboxes: (0..max_count).map(create_inbox).collect(),
             active_count: AtomicUsize::new(options.thread_count),
         }
     }
@@ -228,5 +228,37 @@ impl<'a> Callers<'a> {
                 self.inbox.lanes[index].publish_outcomes(&mut self.outcomes[index], now);
             self.relay_mask |= u64::from(is_relayed) << index;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use farleaf_tree::{Bytes, Response};
+    use futures::executor::block_on;
+
+    use super::*;
+    use crate::testing::TestCluster;
+
+    #[test]
+    fn an_added_thread_serves_requests_and_exits_with_the_group() {
+        let cluster = TestCluster::start();
+        let group = Arc::new(ThreadGroup::new(&cluster.get_options(), 3));
+        let (exit_sender, exit) = oneshot::channel();
+        let exit_sender = Arc::new(exit_sender);
+        block_on(group.clone().start_thread(0, exit_sender.clone())).unwrap();
+        group.add_thread(1, exit_sender.clone());
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while group.get_inboxes().len() < 2 && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(10));
+        }
+        let reply = group.get_inboxes()[1].submit_request(0, Request::Get(Bytes::new()));
+        assert_eq!(block_on(reply), Ok(Response::Value(None)));
+
+        // This one joins the pool after the group has closed.
+        group.close();
+        group.add_thread(2, exit_sender);
+        block_on(exit).unwrap_err();
     }
 }

@@ -235,6 +235,38 @@ fn dropping_the_last_blocking_handle_waits_until_the_client_has_closed() {
 }
 
 #[test]
+fn futures_that_are_never_polled_again_delay_no_other_forever() {
+    let cluster = TestCluster::start();
+    let client = connect_client(&cluster.get_options());
+    for _ in 0..20 {
+        let mut stalled: Vec<_> = (0..100).map(|_| Box::pin(client.as_async().get(""))).collect();
+        assert!(stalled.iter_mut().all(|future| future.now_or_never().is_none()));
+        assert_eq!(client.get(""), Ok(None));
+    }
+}
+
+#[test]
+fn tasks_on_many_threads_get_their_own_answers_while_others_are_cancelled() {
+    let cluster = TestCluster::start();
+    let options = cluster.get_options().with_threads(2).with_timeout(LONG_TIMEOUT);
+    let client = block_on(farleaf::Client::connect(&options)).unwrap();
+    let run_task = |client: farleaf::Client, key: [u8; 4]| async move {
+        for round in 0..20 {
+            let value = [&key[..], &[round]].concat();
+            client.get("cancelled").now_or_never();
+            client.put(key, &value).await.unwrap();
+            assert_eq!(client.get(key).await.unwrap().as_deref(), Some(&value[..]));
+        }
+    };
+    // There are more threads than lanes.
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(80).build().unwrap();
+    let spawn_task = |index: u32| runtime.spawn(run_task(client.clone(), index.to_be_bytes()));
+    block_on(futures::future::try_join_all((0..2000).map(spawn_task))).unwrap();
+    block_on(client.close());
+    assert_pool_is_clean(&cluster, 2000);
+}
+
+#[test]
 fn futures_move_between_threads() {
     let cluster = TestCluster::start();
     let options = cluster.get_options();
