@@ -34,11 +34,11 @@ pub struct Pointer {
 
 impl Pointer {
     /// Width of the generation. The remaining bits of a pointer word belong to its user.
-    pub const GENERATION_BITS: u32 = 28;
+    pub const GENERATION_BITS: u32 = 26;
     /// The generation that is followed by 1.
     pub const MAX_GENERATION: u32 = (1 << Self::GENERATION_BITS) - 1;
 
-    /// Returns the pointer in the low 60 bits of a word.
+    /// Returns the pointer in the low 58 bits of a word.
     pub const fn to_word(self) -> u64 {
         self.node.0 as u64 | (self.generation as u64) << 32
     }

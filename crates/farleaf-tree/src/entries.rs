@@ -12,13 +12,14 @@ const NEWEST_COUNT: usize = 16;
 
 /// Appends the first `length` bytes of `source` to `target`.
 #[inline(always)]
-fn append_leading(target: &mut Vec<u8>, source: &[u8], length: usize) {
+pub(crate) fn append_leading(target: &mut Vec<u8>, source: &[u8], length: usize) {
     match source.first_chunk::<SHORT_BYTES>() {
         Some(chunk) if length <= SHORT_BYTES => {
             let end = target.len() + length;
             target.extend_from_slice(chunk);
             target.truncate(end);
         }
+        _ if length <= 4 => source[..length].iter().for_each(|&byte| target.push(byte)),
         _ => target.extend_from_slice(&source[..length]),
     }
 }
@@ -320,6 +321,21 @@ impl Entries {
             self.slots.push(Slot { offset: self.bytes.len() as u32, ..other.slots[index] });
             other.copy_suffix_and_value(index, 0, &mut self.bytes);
         }
+    }
+
+    /// Iterates over the key lengths and the value tags at `indexes`. A value tag is twice the
+    /// length, plus 1 for a reference.
+    #[inline(always)]
+    pub(crate) fn iterate_lengths(
+        &self,
+        indexes: Range<usize>,
+    ) -> impl Iterator<Item = (usize, usize)> {
+        self.slots[indexes].iter().map(|slot| {
+            (
+                slot.key_length as usize,
+                slot.value_length as usize * 2 + usize::from(slot.is_reference),
+            )
+        })
     }
 
     /// Returns whether all keys have one length, and all values too.

@@ -3,6 +3,7 @@
 //! A range is `[low, high)`. An empty `high` stands for infinity.
 
 use std::cmp::Ordering;
+use std::ops::Deref;
 
 use crate::request::Bytes;
 
@@ -102,20 +103,6 @@ pub(crate) fn is_truncated(head: u128) -> bool {
     usize::from(head as u8) > HEAD_BYTES
 }
 
-/// Returns the mask of the first `byte_count` bytes of a head, at most [`HEAD_BYTES`].
-#[inline]
-pub(crate) fn get_head_mask(byte_count: usize) -> u128 {
-    const MASKS: [u128; HEAD_BYTES + 1] = {
-        let (mut masks, mut index) = ([0; HEAD_BYTES + 1], 0);
-        while index <= HEAD_BYTES {
-            masks[index] = !(u128::MAX >> (8 * index));
-            index += 1;
-        }
-        masks
-    };
-    MASKS[byte_count.min(HEAD_BYTES)]
-}
-
 /// Returns the length of the longest common prefix.
 #[inline(always)]
 pub(crate) fn count_common_bytes(left: &[u8], right: &[u8]) -> usize {
@@ -196,6 +183,56 @@ pub(crate) fn join_key(prefix: &[u8], suffix: &[u8]) -> Bytes {
     copy_short(&mut buffer[..prefix.len()], prefix);
     copy_short(&mut buffer[prefix.len()..length], suffix);
     Bytes::from_buf_and_len(buffer, length)
+}
+
+/// Returns the lowest key that starts with `prefix` and has `coordinate` after it.
+#[inline]
+pub(crate) fn create_fence(prefix: &[u8], coordinate: u64) -> Bytes {
+    join_key(prefix, &coordinate.to_be_bytes()[..8 - coordinate.trailing_zeros() as usize / 8])
+}
+
+/// A key whose suffix is replaced with one fixed-size move.
+pub(crate) struct KeyBuffer {
+    bytes: [u8; Self::CAPACITY],
+    length: usize,
+}
+
+impl KeyBuffer {
+    /// The longest prefix and the longest suffix that a block can declare.
+    const CAPACITY: usize = 768;
+
+    #[inline]
+    pub(crate) fn new(key: &[u8]) -> Self {
+        let mut buffer = Self { bytes: [0; Self::CAPACITY], length: 0 };
+        buffer.replace_suffix(0, key, key.len());
+        buffer
+    }
+
+    /// Keeps the first `prefix_length` bytes, and appends the first `length` of `source`.
+    #[inline(always)]
+    pub(crate) fn replace_suffix(&mut self, prefix_length: usize, source: &[u8], length: usize) {
+        let target = &mut self.bytes[prefix_length..];
+        match source.first_chunk::<16>() {
+            Some(chunk) if length <= 16 => target[..16].copy_from_slice(chunk),
+            _ => target[..length].copy_from_slice(&source[..length]),
+        }
+        self.length = prefix_length + length;
+    }
+
+    /// Returns the key, followed by any bytes.
+    #[inline]
+    pub(crate) fn get_padded(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Deref for KeyBuffer {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
 }
 
 /// Copies at most [`INLINE_BYTES`] with three overlapping moves.

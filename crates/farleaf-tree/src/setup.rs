@@ -16,7 +16,7 @@ const FIRST_LEAF: Pointer = Pointer { node: NodeId(2), generation: 1 };
 pub async fn format_pool(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<(), FormatError> {
     // The root starts above a leaf, so that every leaf has a parent.
     let mut root = Node { level: 1, ..Node::default() };
-    root.entries.push(&[], &Child::new(FIRST_LEAF, 0).encode());
+    root.entries.push(&[], &Child::new(FIRST_LEAF, None).encode());
     let (mut table, mut nodes) = (Table::default(), Vec::new());
     for (pointer, node) in [(ROOT, root), (FIRST_LEAF, Node::default())] {
         table.set_entry(
@@ -24,7 +24,7 @@ pub async fn format_pool(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<()
             TableEntry { generation: pointer.generation, state: NodeState::InUse },
         );
         let layout = Layout::plan_any_size(&node).expect("an empty node fits");
-        nodes.push((pointer.node, Image::encode(pointer, &node, &layout).bytes));
+        nodes.push((pointer.node, Image::encode(pointer, &node, layout).bytes));
     }
     nodes.push((ROOT.node.get_table(), table.as_bytes().to_vec()));
     cluster::format(fabric, addresses, &nodes).await

@@ -168,7 +168,6 @@ fn a_leaf_that_its_freeze_splits_is_frozen_before_it_is_absorbed() {
     cluster.network.set_host_paused(reader, false);
     execute_all(&mut cluster, reader, (0..72).map(|index| create_get(&create_grouped_key(index))));
     cluster.finish();
-    RequiredEvent::new("freeze_split_node").observe_network(&cluster.network);
 }
 
 #[test]

@@ -81,23 +81,30 @@ fn create_loaded_pool(server_count: usize) -> (Cluster, HostId) {
     options.server_count = server_count;
     let mut cluster = Cluster::new(1, options);
     let worker = cluster.connect_worker();
-    (0..ENTRY_COUNT).step_by(100).for_each(|it| load_entries(&mut cluster, worker, it..it + 100));
+    // A split leaves copies of entries in unused bytes of its node. Those keep the first values.
+    for start in (0..ENTRY_COUNT).step_by(100) {
+        let mut entries = farleaf_tree::Entries::default();
+        (start..start + 100).for_each(|index| entries.push(&create_key(index), &[0xff; 16]));
+        cluster.execute(worker, Request::Load(entries)).unwrap();
+    }
+    load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
     cluster.run_for(Duration::from_secs(1));
     assert_eq!(cluster.scan_all(worker).len() as u64, ENTRY_COUNT);
     (cluster, worker)
 }
 
-/// Counts the keys that occur in the memory of some server, by their last 8 bytes.
+/// Counts the keys that occur in the memory of some server, by their last 8 bytes and their value.
 fn count_stored_keys(cluster: &Cluster) -> u64 {
-    let mut suffixes: HashSet<Vec<u8>> =
-        (0..ENTRY_COUNT).map(|index| create_key(index)[10..].to_vec()).collect();
+    let mut suffixes: HashSet<Vec<u8>> = (0..ENTRY_COUNT)
+        .map(|index| [&create_key(index)[10..], &create_value(index)].concat())
+        .collect();
     for memory in cluster.get_servers().into_iter().filter_map(|it| cluster.network.get_memory(it))
     {
         let address = Address { region: Region::Data, offset: 0 };
         let words = memory.get_words(address, memory.get_info().capacity_bytes as usize).unwrap();
         let load = |word: &AtomicU64| word.load(Relaxed).to_le_bytes();
         let bytes: Vec<u8> = words.iter().flat_map(load).collect();
-        bytes.windows(8).filter(|it| *it != [0; 8]).for_each(|it| _ = suffixes.remove(it));
+        bytes.windows(24).filter(|it| it[..8] != [0; 8]).for_each(|it| _ = suffixes.remove(it));
     }
     ENTRY_COUNT - suffixes.len() as u64
 }

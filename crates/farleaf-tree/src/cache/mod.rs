@@ -9,9 +9,11 @@ mod tests;
 use farleaf_pool::layout::Pointer;
 use smallvec::SmallVec;
 
-pub(crate) use self::segment::CachedChild;
 use self::segment::Segment;
-use crate::format::block::{Block, UNIT_COUNT};
+pub(crate) use self::segment::{CachedChild, CachedRoute};
+use crate::format::block::Block;
+use crate::format::geometry::MAX_INNER_SLOT_COUNT;
+use crate::format::image::{Difference, Image};
 use crate::format::node::{Child, Route};
 use crate::key::Probe;
 use crate::range_map::{Cursor, PREFETCH_GROUP, RangeMap};
@@ -86,60 +88,99 @@ impl Cache {
         Some(route)
     }
 
-    /// Caches the children in valid blocks of the node at `pointer`, which come with their units in
-    /// key order, in place of the children that they overlap.
+    /// Caches the children in valid blocks of `parent`, which come with their slots in key order, in
+    /// place of the children that they overlap.
     pub(crate) fn insert_blocks<'a>(
         &mut self,
-        pointer: Pointer,
+        parent: Child,
         blocks: impl Iterator<Item = (usize, Block<'a>)>,
     ) {
         let is_usable = |(_, block): &(usize, Block<'_>)| {
             block.get_level() > 0 && block.get_entry_count() > 0 && !block.is_frozen()
         };
-        let blocks: SmallVec<[_; UNIT_COUNT]> = blocks.filter(is_usable).collect();
+        let blocks: SmallVec<[_; MAX_INNER_SLOT_COUNT]> = blocks.filter(is_usable).collect();
         let is_continued = |(_, left): &(usize, Block<'_>), (_, right): &(usize, Block<'_>)| {
-            left.high == right.low
-                && (left.get_level(), left.get_size_shift())
-                    == (right.get_level(), right.get_size_shift())
+            left.get_level() == right.get_level() && right.has_fence(false, &left.get_high(&[]))
         };
-        blocks.chunk_by(is_continued).for_each(|adjacent| self.replace_range(pointer, adjacent));
+        for blocks in blocks.chunk_by(is_continued) {
+            let (first, last) = (&blocks[0].1, &blocks[blocks.len() - 1].1);
+            let children = blocks.iter().flat_map(|&(slot, block)| {
+                block.iterate_children().map(move |route| (slot, route))
+            });
+            self.replace_range(
+                first.get_level(),
+                parent,
+                [&first.get_low(&[]), &last.get_high(&[])],
+                children,
+            );
+        }
+        self.evict_excess();
+    }
+
+    /// Caches the children in the blocks that a commit of the inner node `pointer` has written.
+    pub(crate) fn insert_written(
+        &mut self,
+        pointer: Pointer,
+        image: &Image,
+        difference: &Difference,
+    ) {
+        let (geometry, blocks) = difference.list_written_blocks(image);
+        self.insert_blocks(Child::new(pointer, Some(geometry)), blocks);
+    }
+
+    /// Caches adjacent leaves whose parent is not known. `routes` is not empty.
+    pub(crate) fn insert_leaves(&mut self, routes: Vec<Route>) {
+        let (low, high) = (routes[0].low.clone(), routes[routes.len() - 1].high.clone());
+        let parent = Child::new(Pointer::from_word(0), None);
+        self.replace_range(1, parent, [&low, &high], routes.into_iter().map(|route| (0, route)));
+        self.evict_excess();
+    }
+
+    /// Replaces the geometry of the leaf at `probe` by that of `child`, if it is that node.
+    pub(crate) fn update_leaf(&mut self, probe: Probe<'_>, child: Child) {
+        if let Some(segment) = self.levels.first_mut().and_then(|segments| segments.find_mut(probe))
+        {
+            segment.update_child(probe, child);
+        }
+    }
+
+    fn evict_excess(&mut self) {
         while self.used_bytes > self.capacity_bytes {
             self.evict_segment();
         }
     }
 
-    fn replace_range(&mut self, pointer: Pointer, blocks: &[(usize, Block<'_>)]) {
-        let (first, last) = (&blocks[0].1, &blocks[blocks.len() - 1].1);
-        let (low, high) = (first.get_low(), last.get_high());
-        let (parent, level_count) =
-            (Child::new(pointer, first.get_size_shift()), first.get_level().into());
+    /// Replaces the range of `children`, which come with their slots in `parent` at `parent_level`.
+    fn replace_range(
+        &mut self,
+        parent_level: u8,
+        parent: Child,
+        [low, high]: [&[u8]; 2],
+        children: impl Iterator<Item = (usize, Route)>,
+    ) {
+        let level_count = usize::from(parent_level);
         self.levels.resize_with(self.levels.len().max(level_count), RangeMap::default);
         let mut level =
             Level { segments: &mut self.levels[level_count - 1], used_bytes: &mut self.used_bytes };
-        let Remainder { mut before, after, vacant_high } = level.clear_range(&low, &high);
-        let mut open = before.take_if(|before| before.high == low && before.parent == parent);
+        let Remainder { mut before, after, vacant_high } = level.clear_range(low, high);
+        let mut open = before.take_if(|before| *before.high == *low && before.parent == parent);
         before.into_iter().for_each(|before| level.insert_remainder(before));
-        for (unit, block) in blocks {
-            for route in block.iterate_children() {
-                if !open
-                    .as_mut()
-                    .is_some_and(|open| open.push_child(&route.low, route.child, *unit))
-                {
-                    let mut next = Segment::new(parent, &route.low, &route.high);
-                    next.push_child(&route.low, route.child, *unit);
-                    open.replace(next)
-                        .into_iter()
-                        .for_each(|full| level.insert_segment(full, &route.low));
-                }
+        for (slot, route) in children {
+            if !open.as_mut().is_some_and(|open| open.push_child(&route.low, route.child, slot)) {
+                let mut next = Segment::new(parent, &route.low, &route.high);
+                next.push_child(&route.low, route.child, slot);
+                open.replace(next)
+                    .into_iter()
+                    .for_each(|full| level.insert_segment(full, &route.low));
             }
         }
         let Some(mut open) = open else { unreachable!("a usable block has a child") };
         match after {
-            Some(after) if after.get_fence(0) == high && open.append(&after) => {
+            Some(after) if *after.get_fence(0) == *high && open.append(&after) => {
                 level.insert_segment(open, &after.high)
             }
             after => {
-                level.insert_segment(open, &high);
+                level.insert_segment(open, high);
                 after.into_iter().for_each(|after| level.insert_remainder(after));
             }
         }

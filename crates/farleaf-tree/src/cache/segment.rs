@@ -23,6 +23,8 @@ const CARRY_BYTES: usize = 4;
 const MIN_WORD_DISTANCE: u64 = 1 << 20;
 /// Bound on the slots that a refresh moves.
 const MAX_SLOT_COUNT: usize = 384;
+/// A child may end a run if its range is this many times that of the one before it.
+const MAX_WIDTH_RATIO: i64 = 64;
 /// The search takes this many steps from its estimate before it bisects.
 const MAX_STEP_COUNT: usize = 6;
 
@@ -34,7 +36,7 @@ const CONTINUATION: u8 = 9;
 #[derive(Clone, Copy)]
 #[repr(align(16))]
 struct Slot {
-    /// Seven bytes of the fence, their length in four bits, and in the last four the unit of the
+    /// Seven bytes of the fence, their length in four bits, and in the last four the slot of the
     /// parent's block, or the number of bytes of a continuation.
     word: u64,
     /// The child, or further bytes of its fence.
@@ -77,6 +79,13 @@ pub(super) struct Search<'a> {
 /// The child that the cache names for a probe.
 #[derive(Clone, Copy)]
 pub(crate) struct CachedChild<'a>(Search<'a>);
+
+/// A copy of a [`CachedChild`].
+pub(crate) struct CachedRoute {
+    pub(crate) route: Route,
+    /// The result of [`CachedChild::get_position`].
+    pub(crate) position: Option<f32>,
+}
 
 impl Segment {
     /// Creates a segment without children, whose first child will span from `low` to `high`.
@@ -127,12 +136,12 @@ impl Segment {
         })
     }
 
-    /// Appends a child from the block at `unit`. Returns `false` if it needs another segment.
-    pub(super) fn push_child(&mut self, low: &[u8], child: Child, unit: usize) -> bool {
+    /// Appends a child from the block in `parent_slot`. Returns `false` if it needs another segment.
+    pub(super) fn push_child(&mut self, low: &[u8], child: Child, parent_slot: usize) -> bool {
         let Some(word) = self.get_word(low).ok().filter(|&word| self.has_room(word, 1)) else {
             return false;
         };
-        self.slots.push(Slot { word: word | unit as u64, payload: child.encode() });
+        self.slots.push(Slot { word: word | parent_slot as u64, payload: child.encode() });
         let rest = low.get(self.prefix.len() + WORD_KEY_BYTES..).unwrap_or_default();
         self.slots.extend(rest.chunks(8).map(|chunk| Slot {
             word: word & !0xff | u64::from(CONTINUATION) << 4 | chunk.len() as u64,
@@ -213,6 +222,15 @@ impl Segment {
         }
     }
 
+    /// Gives the child at `probe` the geometry of `new`, if it is the same node.
+    pub(super) fn update_child(&mut self, probe: Probe<'_>, new: Child) {
+        if let Some((index, old)) = self.find_child(probe).map(|it| (it.0.index, it.get_child()))
+            && old.pointer == new.pointer
+        {
+            self.slots[index].payload = Child { geometry: new.geometry, ..old }.encode();
+        }
+    }
+
     /// Estimates the slot of `probe`, which is not right of the segment, and prefetches it. Returns
     /// `None` if it is left of the segment.
     #[inline(always)]
@@ -290,19 +308,27 @@ impl CachedChild<'_> {
         Route { child: self.get_child(), low: self.get_low(), high: self.get_high() }
     }
 
+    pub(crate) fn to_cached_route(self) -> CachedRoute {
+        CachedRoute { route: self.to_route(), position: self.get_position() }
+    }
+
     /// Returns the position of the probe between the fences, from 0 to 1, unless the child is the
-    /// last of its segment.
+    /// last of its segment or may end a run.
     #[inline]
     pub(crate) fn get_position(&self) -> Option<f32> {
         let Search { segment, rank, index } = self.0;
-        let high = segment.slots.get(segment.find_next_child(index))?;
-        let get_distance =
-            |word: u64| ((word >> 8) - (segment.slots[index].word >> 8)) as i64 as f32;
-        Some(get_distance(rank) / get_distance(high.word))
+        let get_coordinate = |word: u64| (word >> 8) as i64;
+        let low = get_coordinate(segment.slots[index].word);
+        let width = get_coordinate(segment.slots.get(segment.find_next_child(index))?.word) - low;
+        let previous = segment.slots.get(index.wrapping_sub(1));
+        let is_wide =
+            previous.is_some_and(|slot| width / MAX_WIDTH_RATIO > low - get_coordinate(slot.word));
+        (!is_wide).then(|| (get_coordinate(rank) - low) as f32 / width as f32)
     }
 
-    /// Returns the parent, and the unit of its block that names the child.
-    pub(crate) fn get_source(&self) -> (Child, usize) {
-        (self.0.segment.parent, self.0.segment.slots[self.0.index].get_detail())
+    /// Returns the parent and the slot of its block that names the child, if they are known.
+    pub(crate) fn get_source(&self) -> Option<(Child, usize)> {
+        let Search { segment, index, .. } = self.0;
+        segment.parent.geometry.map(|_| (segment.parent, segment.slots[index].get_detail()))
     }
 }

@@ -5,8 +5,9 @@ use fastrand::Rng;
 
 use super::*;
 use crate::entries::Entries;
-use crate::format::image::{Image, Layout};
+use crate::format::image::Layout;
 use crate::format::node::Node;
+use crate::format::view::View;
 
 fn create_pointer(number: u32) -> Pointer {
     Pointer { node: NodeId(number), generation: 1 }
@@ -17,11 +18,11 @@ fn encode_parent(pointer: Pointer, fences: &[Bytes], number: u32) -> Image {
     let (high, lows) = fences.split_last().unwrap();
     let mut entries = Entries::default();
     for (low, number) in lows.iter().zip(number..) {
-        entries.push(low, &Child::new(create_pointer(number), 0).encode());
+        entries.push(low, &Child::new(create_pointer(number), None).encode());
     }
     let node =
         Node { level: 1, low: lows[0].clone(), high: high.clone(), entries, ..Node::default() };
-    Image::encode(pointer, &node, &Layout::plan_any_size(&node).unwrap())
+    Image::encode(pointer, &node, Layout::plan_any_size(&node).unwrap())
 }
 
 /// Returns keys with long common prefixes, zero bytes, and keys that are prefixes of others.
@@ -47,8 +48,10 @@ fn routes_agree_with_the_latest_blocks_that_were_inserted() {
                 keys[start..].iter().step_by(step).take(random.usize(2..80)).cloned().collect();
             let pointer = create_pointer(random.u32(..2));
             let image = encode_parent(pointer, &fences, number);
-            let blocks: Vec<_> = image.iterate_blocks().filter(|_| random.u8(..4) > 0).collect();
-            cache.insert_blocks(pointer, blocks.iter().copied());
+            let view = View::from_start(pointer, &image.bytes);
+            let blocks: Vec<_> =
+                view.iterate_inner_blocks().filter(|_| random.u8(..4) > 0).collect();
+            cache.insert_blocks(Child::new(pointer, view.geometry), blocks.iter().copied());
             for route in blocks.iter().flat_map(|(_, block)| block.iterate_children()) {
                 expected.retain(|_, old| {
                     Probe::at(&old.low).is_after(&route.high)
@@ -72,7 +75,7 @@ fn routes_agree_with_the_latest_blocks_that_were_inserted() {
             }
         }
         cache.capacity_bytes = 0;
-        cache.insert_blocks(create_pointer(0), std::iter::empty());
+        cache.insert_blocks(Child::new(create_pointer(0), None), std::iter::empty());
         assert!(cache.levels[0].choose_item(0).is_none());
     }
 }
@@ -85,11 +88,13 @@ fn a_leaf_of_timestamp_keys_takes_under_17_bytes_even_after_refreshes() {
     let mut cache = Cache::new(usize::MAX);
     for number in 0..100 {
         let fences: Vec<Bytes> =
-            (0..=280).map(|index| create_fence(number * 280 + index)).collect();
+            (0..=240).map(|index| create_fence(number * 240 + index)).collect();
         let pointer = create_pointer(number as u32);
         let image = encode_parent(pointer, &fences, 0);
-        cache.insert_blocks(pointer, image.iterate_blocks());
-        cache.insert_blocks(pointer, image.iterate_blocks().skip(number as usize % 16).take(2));
+        let view = View::from_start(pointer, &image.bytes);
+        let parent = Child::new(pointer, view.geometry);
+        cache.insert_blocks(parent, view.iterate_inner_blocks());
+        cache.insert_blocks(parent, view.iterate_inner_blocks().skip(number as usize % 16).take(2));
     }
-    assert!(cache.get_used_bytes() < 17 * 100 * 280, "{}", cache.get_used_bytes());
+    assert!(cache.get_used_bytes() < 17 * 100 * 240, "{}", cache.get_used_bytes());
 }

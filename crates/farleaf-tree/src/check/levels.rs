@@ -4,7 +4,6 @@
 //! child itself and the chain to its left: nodes that are not posted yet, and marked nodes that are
 //! not absorbed yet. So each span is verified by itself, from one parent and its left sibling.
 
-use std::cmp::Ordering;
 use std::rc::Rc;
 
 use farleaf_pool::layout::Pointer;
@@ -208,15 +207,8 @@ fn find_entry_error(node: &Node, image: &Image) -> Option<String> {
     if let Some(index) = (1..entries.len()).find(is_unordered) {
         return Some(format!("key \"{}\" is out of order", entries.get_key(index).escape_ascii()));
     }
-    let mut start = 0;
-    for (unit, block) in image.iterate_blocks() {
-        let end = start + block.get_entry_count();
-        let is_inside =
-            |index| block.locate_probe(Probe::at(entries.get_key(index))) == Ordering::Equal;
-        if end > entries.len() || start < end && !(is_inside(start) && is_inside(end - 1)) {
-            return Some(format!("the block at unit {unit} has a key outside its fences"));
-        }
-        start = end;
+    if let Some(slot) = image.find_misplaced_key(node) {
+        return Some(format!("the block in slot {slot} has a key outside its fences"));
     }
     let is_malformed = |&index: &usize| {
         let value = entries.get_stored(index);

@@ -33,7 +33,7 @@ fn point_to(node: u32) -> Pointer {
 
 fn create_node(level: u8, low: &str, high: &str, left: Option<u32>) -> Node {
     let [low, high] = [low, high].map(|fence| Bytes::from_slice(fence.as_bytes()));
-    let left = left.map(|left| Child::new(point_to(left), 0));
+    let left = left.map(|left| Child::new(point_to(left), None));
     Node { level, low, high, left, ..Node::default() }
 }
 
@@ -46,7 +46,7 @@ fn create_leaf(low: &str, high: &str, left: Option<u32>, keys: &[&str]) -> Node 
 fn create_inner(level: u8, high: &str, left: Option<u32>, children: &[(&str, u32)]) -> Node {
     let mut node = create_node(level, children[0].0, high, left);
     for &(key, child) in children {
-        node.entries.push(key.as_bytes(), &Child::new(point_to(child), 0).encode());
+        node.entries.push(key.as_bytes(), &Child::new(point_to(child), None).encode());
     }
     node
 }
@@ -94,7 +94,7 @@ impl Content {
     fn format_pool(mut self) -> Pool {
         for (&id, node) in &self.nodes {
             let layout = Layout::plan_any_size(node).unwrap();
-            self.images.insert(id, Image::encode(point_to(id), node, &layout).bytes);
+            self.images.insert(id, Image::encode(point_to(id), node, layout).bytes);
         }
         let mut tables = BTreeMap::<NodeId, Table>::new();
         for &node in self.images.keys() {
@@ -236,7 +236,7 @@ fn wrong_fences_and_levels_are_found() {
 #[test]
 fn wrong_left_links_are_found() {
     for (leaf, left) in [(0, Some(3)), (1, None), (2, Some(0)), (3, Some(1))] {
-        let left = left.map(|left| Child::new(point_to(LEAVES[left]), 0));
+        let left = left.map(|left| Child::new(point_to(LEAVES[left]), None));
         format_changed(|it| it.get_node(LEAVES[leaf]).left = left)
             .expect_problem(ProblemKind::LeftLink, LEAVES[leaf]);
     }
@@ -251,7 +251,7 @@ fn wrong_entries_are_found() {
             let leaf = create_leaf("m", "t", Some(LEAVES[1]), &keys);
             content
                 .images
-                .insert(LEAVES[2], Image::encode(point_to(LEAVES[2]), &leaf, &layout).bytes);
+                .insert(LEAVES[2], Image::encode(point_to(LEAVES[2]), &leaf, layout).bytes);
         });
         pool.expect_problem(ProblemKind::Entries, LEAVES[2]);
     }
@@ -263,14 +263,14 @@ fn wrong_entries_are_found() {
 fn dangling_links_are_found() {
     let stale = Pointer { generation: 2, ..point_to(LEAVES[1]) };
     for pointer in [stale, point_to(UNUSED), point_to(256), point_to(u32::MAX)] {
-        format_changed(|it| it.get_node(LEFT_PARENT).set_child(1, Child::new(pointer, 0)))
+        format_changed(|it| it.get_node(LEFT_PARENT).set_child(1, Child::new(pointer, None)))
             .expect_problem(ProblemKind::UnreadableNode, pointer.node.0);
     }
 }
 
 #[test]
 fn wrong_overflow_nodes_are_found() {
-    for (key, length) in [(b"y", 918), (b"z", 917)] {
+    for (key, length) in [(b"y", 917), (b"z", 916)] {
         let image = overflow::encode_node(point_to(CHUNKS[1]), key, &LARGE_VALUE[..length]);
         format_changed(|it| _ = it.images.insert(CHUNKS[1], image))
             .expect_problem(ProblemKind::Overflow, CHUNKS[1]);

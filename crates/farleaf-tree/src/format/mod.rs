@@ -1,14 +1,31 @@
-//! The bytes of nodes. Nothing here does I/O.
+//! The bytes of nodes. Nothing here does I/O. docs/formats.md has the stored layout.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `node` | A node in decoded form |
+//! | `geometry`, `header`, `block`, `search` | The stored parts of a node, each valid by itself |
+//! | `view` | The valid parts among the bytes that a read has returned |
+//! | `layout`, `packing`, `grid` | Which entries go into which block |
+//! | `image`, `difference` | The bytes of a whole node, and the writes that change them |
+//! | `split` | Where to cut a node that has overflowed |
+//! | `forecast` | Where the next leaves of a run will be |
+//! | `overflow` | Values that are too large for a leaf |
 
 pub(crate) mod block;
+mod checksum;
+mod difference;
+pub(crate) mod forecast;
+pub(crate) mod geometry;
+mod grid;
+pub(crate) mod header;
 pub(crate) mod image;
+mod layout;
 pub(crate) mod node;
 pub(crate) mod overflow;
 mod packing;
-pub(crate) mod search;
-mod splice;
+mod search;
 pub(crate) mod split;
-pub(crate) mod stored_key;
 #[cfg(test)]
 mod tests;
 pub(crate) mod varint;
+pub(crate) mod view;

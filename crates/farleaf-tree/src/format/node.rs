@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 
-use super::block::{MAX_SIZE_SHIFT, UNIT_BYTES};
+use super::geometry::SlotGeometry;
 use crate::entries::{Entries, StoredValue};
 use crate::key::{OPEN_RANGE_POSITION, Probe, count_common_bytes, interpolate};
 use crate::request::Bytes;
@@ -16,31 +16,37 @@ use crate::request::Bytes;
 /// The root never moves. It grows by moving its entries down, and never shrinks.
 pub(crate) const ROOT: Pointer = Pointer { node: NodeId(1), generation: 1 };
 
+const SLOT_COUNT_SHIFT: u32 = 32 + Pointer::GENERATION_BITS;
+
+const _: () = assert!(SLOT_COUNT_SHIFT + 5 == 63);
+
 /// A reference from a parent or a right sibling.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Child {
     pub(crate) pointer: Pointer,
-    /// The block size of the node when the reference was written. It is a hint for readers.
-    pub(crate) size_shift: u8,
+    /// A hint for readers: the geometry of the node when the reference was written, or `None` if
+    /// they should read all of it.
+    pub(crate) geometry: Option<SlotGeometry>,
     /// The node is being merged into its right sibling. A mark is irrevocable.
     pub(crate) is_marked: bool,
 }
 
 impl Child {
-    pub(crate) fn new(pointer: Pointer, size_shift: u8) -> Self {
-        Self { pointer, size_shift, is_marked: false }
+    pub(crate) fn new(pointer: Pointer, geometry: Option<SlotGeometry>) -> Self {
+        Self { pointer, geometry, is_marked: false }
     }
 
     pub(crate) fn encode(self) -> [u8; 8] {
-        let flags = u64::from(self.size_shift) << 60 | u64::from(self.is_marked) << 63;
+        let slot_count = self.geometry.map_or(0, SlotGeometry::get_slot_count) as u64;
+        let flags = slot_count << SLOT_COUNT_SHIFT | u64::from(self.is_marked) << 63;
         (self.pointer.to_word() | flags).to_le_bytes()
     }
 
     #[inline]
     pub(crate) fn decode(bytes: &[u8]) -> Self {
         let word = bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
-        let size_shift = (word >> 60 & 7).min(MAX_SIZE_SHIFT.into()) as u8;
-        Self { pointer: Pointer::from_word(word), size_shift, is_marked: word >> 63 == 1 }
+        let geometry = SlotGeometry::new((word >> SLOT_COUNT_SHIFT) as usize % 32);
+        Self { pointer: Pointer::from_word(word), geometry, is_marked: word >> 63 == 1 }
     }
 }
 
@@ -56,7 +62,7 @@ pub(crate) struct Route {
 /// A node that covers `[low, high)`.
 ///
 /// The key of an inner entry is the high fence of the previous child, or `low` for the first.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Node {
     pub(crate) level: u8,
     pub(crate) low: Bytes,
@@ -65,6 +71,18 @@ pub(crate) struct Node {
     /// The node never changes again, and its right sibling takes, or has taken, its entries.
     pub(crate) is_frozen: bool,
     pub(crate) entries: Entries,
+    /// The geometry that readers expect. The node keeps it for as long as its entries fit.
+    pub(crate) geometry: Option<SlotGeometry>,
+    /// If the node ends a run, its newest block goes into the first slot.
+    pub(crate) prefers_reversed: bool,
+}
+
+/// The preferences for the layout are not compared.
+impl PartialEq for Node {
+    fn eq(&self, other: &Self) -> bool {
+        (self.level, &self.low, &self.high, self.left, self.is_frozen, &self.entries)
+            == (other.level, &other.low, &other.high, other.left, other.is_frozen, &other.entries)
+    }
 }
 
 impl Node {
@@ -110,7 +128,7 @@ impl Node {
         let mut entries = Entries::with_capacity(indexes.len().max(128), NODE_BYTES * 5 / 4);
         entries.extend_from(&self.entries, indexes);
         let (low, high) = (Bytes::from_slice(low), Bytes::from_slice(high));
-        Self { level: self.level, low, high, left: None, is_frozen: false, entries }
+        Self { level: self.level, low, high, entries, ..Self::default() }
     }
 
     /// Estimates the share of the node's capacity that its entries take.
@@ -119,8 +137,8 @@ impl Node {
         let prefix_length = count_common_bytes(self.entries.get_key(0), last_key);
         let size = |(key, value): (&[u8], &[u8])| key.len() - prefix_length + value.len() + 1;
         let byte_count: usize = self.entries.iter().map(size).sum();
-        // Block headers and padding take about an eighth of each unit.
-        let byte_fill = byte_count as f32 / (NODE_BYTES - NODE_BYTES * 32 / UNIT_BYTES) as f32;
+        // Block headers and padding take about an eighth of a node.
+        let byte_fill = byte_count as f32 / (NODE_BYTES - NODE_BYTES / 8) as f32;
         byte_fill.max(max_entries.map_or(0.0, |max| self.entries.len() as f32 / max as f32))
     }
 }

@@ -1,18 +1,18 @@
 //! The format of overflow nodes, which hold the values that are too large for a leaf.
 //!
-//! An overflow node is immutable: a checksum, a marker, the key length and the chunk length, the
+//! An overflow node is immutable: a checksum, the key length and the chunk length, the
 //! key, and one chunk of the value. The key lets recovery tell whether the node is linked. The
 //! leaf stores a *reference*: the length of the value in 4 bytes, then a pointer for each chunk.
 
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 
-use super::block::{CHECKSUM_BYTES, compute_checksum};
+use super::checksum::{CHECKSUM_BYTES, open_record, seal_record};
 
 /// Largest value that is stored in its leaf.
 pub(crate) const MAX_INLINE_BYTES: usize = 1024;
-const HEADER_BYTES: usize = 13;
-/// In the position of the flags of a block, this is an invalid block size.
-const MARKER: u8 = 0xff;
+const HEADER_BYTES: usize = 12;
+/// It takes the role of the offset in the checksum. No record of a tree node has this offset.
+const CHECKSUM_DOMAIN: usize = NODE_BYTES;
 
 pub(crate) fn get_chunk_capacity(key: &[u8]) -> usize {
     NODE_BYTES - HEADER_BYTES - key.len()
@@ -24,23 +24,20 @@ pub(crate) fn get_node_length(key: &[u8], chunk_length: usize) -> usize {
 
 pub(crate) fn encode_node(pointer: Pointer, key: &[u8], chunk: &[u8]) -> Vec<u8> {
     let lengths = [key, chunk].map(|bytes| (bytes.len() as u16).to_le_bytes());
-    let mut image =
-        [&[0; CHECKSUM_BYTES][..], &[MARKER], lengths.as_flattened(), key, chunk].concat();
-    let checksum = compute_checksum(pointer, 0, &image[CHECKSUM_BYTES..]);
-    image[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    let mut image = [&[0; CHECKSUM_BYTES][..], lengths.as_flattened(), key, chunk].concat();
+    seal_record(pointer, CHECKSUM_DOMAIN, &mut image);
     image.resize(get_node_length(key, chunk.len()), 0);
     image
 }
 
 /// Returns the key and the chunk, if `image` is an overflow node of that generation.
 pub(crate) fn decode_node(pointer: Pointer, image: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (checksum, rest) = image.split_first_chunk::<CHECKSUM_BYTES>()?;
-    let [MARKER, key_low, key_high, chunk_low, chunk_high, ..] = *rest else { return None };
+    let [key_low, key_high, chunk_low, chunk_high] = *image.get(CHECKSUM_BYTES..)?.first_chunk()?;
     let key_length = usize::from(u16::from_le_bytes([key_low, key_high]));
     let chunk_length = usize::from(u16::from_le_bytes([chunk_low, chunk_high]));
-    let covered = image.get(CHECKSUM_BYTES..HEADER_BYTES + key_length + chunk_length)?;
-    (u64::from_le_bytes(*checksum) == compute_checksum(pointer, 0, covered))
-        .then(|| covered[HEADER_BYTES - CHECKSUM_BYTES..].split_at(key_length))
+    let record = image.get(..HEADER_BYTES + key_length + chunk_length)?;
+    let body = open_record(pointer, CHECKSUM_DOMAIN, record)?;
+    Some(body[HEADER_BYTES - CHECKSUM_BYTES..].split_at(key_length))
 }
 
 pub(crate) fn encode_reference(value_length: usize, pointers: &[Pointer]) -> Vec<u8> {

@@ -1,325 +1,245 @@
-//! Assignment of the entries of a node to blocks.
-//!
-//! A reader guesses the block of a key by interpolating between the fences of the leaf. The packer
-//! puts each entry as close to that guess as the other entries allow.
+//! The choice of a geometry for the entries of a node, and their assignment to its blocks.
 
-use std::iter;
 use std::ops::Range;
 
-use smallvec::SmallVec;
-
-use super::block::{
-    BlockPlan, FIXED_HEADER_BYTES, LINK_BYTES, MAX_SIZE_SHIFT, UNIT_BYTES, UNIT_COUNT,
-    get_value_tag,
-};
+use super::block::{BlockPlan, BlockPosition, FIXED_BYTES};
+use super::geometry::{MAX_INNER_SLOT_COUNT, MAX_SLOT_COUNT, SlotGeometry};
+use super::grid::{Grid, Indexes};
+use super::layout::{Boundary, Layout};
 use super::node::Node;
-use super::varint::get_varint_length;
-use crate::key::{count_common_bytes, get_coordinate};
+use crate::key::{copy_bytes, count_common_bytes};
 
-/// The preferred block size holds at least this many average entries, to bound its overhead.
-const MIN_ENTRIES_PER_BLOCK: usize = 7;
-/// The size of a block of one entry without its keys and its value: seven lengths of two bytes.
-const MAX_BLOCK_OVERHEAD: usize = FIXED_HEADER_BYTES + LINK_BYTES + 14;
+/// The entries per block that a leaf and an inner node may have, if they are of average size.
+const LEAF_BLOCK_ENTRIES: Range<usize> = 4..7;
+const INNER_BLOCK_ENTRIES: Range<usize> = 12..17;
+/// The smallest blocks are chosen with which a node holds this share of what it holds at best.
+const MIN_RELATIVE_CAPACITY: f32 = 0.95;
+/// A geometry is chosen by at most this many entries, and this many prefixes among them.
+const SAMPLE_ENTRY_COUNT: usize = 128;
+const SAMPLE_PREFIX_COUNT: usize = 8;
+/// A node is irregular if its entries are on average this many slots from their cells.
+const MAX_MEAN_DISPLACEMENT: f32 = 1.5;
 
-pub(super) type Blocks = SmallVec<[BlockPlan; UNIT_COUNT]>;
-
-#[derive(Clone, Copy, Default)]
-struct EntryShape {
-    key_length: u16,
-    value_tag: u16,
-    /// Length of the prefix shared with the previous key.
-    shared_length: u16,
+/// Why the entries of a node do not fit.
+pub(super) enum Overflow {
+    /// There are too few slots.
+    Node,
+    /// A slot is too small for one entry.
+    Block,
 }
 
-/// The sizes of the entries of a growing block.
-#[derive(Clone, Copy)]
-struct BlockSize {
-    first: EntryShape,
-    count: usize,
-    prefix_length: usize,
-    payload_bytes: usize,
-    key_length_bytes: usize,
-    value_tag_bytes: usize,
-    has_same_key_length: bool,
-    has_same_value_tag: bool,
+/// The typical sizes in the blocks of a node.
+struct BlockSizes {
+    overhead_bytes: usize,
+    entry_bytes: f32,
+    is_uniform: bool,
 }
 
-impl BlockSize {
-    fn new(first: EntryShape) -> Self {
-        let empty = Self {
-            first,
-            count: 0,
-            prefix_length: usize::MAX,
-            payload_bytes: 0,
-            key_length_bytes: 0,
-            value_tag_bytes: 0,
-            has_same_key_length: true,
-            has_same_value_tag: true,
+impl BlockSizes {
+    /// Samples the entries of `node` from `start` on.
+    fn measure(node: &Node, start: usize) -> Self {
+        let entries = &node.entries;
+        let indexes = start..entries.len().min(start + SAMPLE_ENTRY_COUNT);
+        let Some(first) = entries.iterate_lengths(indexes.clone()).next() else {
+            return Self { overhead_bytes: FIXED_BYTES + 4, entry_bytes: 26.0, is_uniform: true };
         };
-        empty.add_entry(first, first.key_length)
-    }
-
-    #[inline]
-    fn add_entry(self, entry: EntryShape, shared_length: u16) -> Self {
-        let (key_length, value_tag) = (usize::from(entry.key_length), usize::from(entry.value_tag));
+        let (mut byte_count, mut is_uniform) = (0, true);
+        for lengths in entries.iterate_lengths(indexes.clone()) {
+            byte_count += lengths.0 + lengths.1 / 2;
+            is_uniform &= lengths == first;
+        }
+        let width = get_block_entries(node).start.min(indexes.len() - 1);
+        let mut samples: [(usize, usize); SAMPLE_PREFIX_COUNT] = std::array::from_fn(|sample| {
+            let index = start + (indexes.len() - width) * sample / SAMPLE_PREFIX_COUNT;
+            let (low, high) = (entries.get_key(index), entries.get_key(index + width));
+            let prefix_length = count_common_bytes(low, high);
+            let fence_length = if width == 0 { 0 } else { node.get_separator(index + width).len() };
+            (prefix_length, fence_length.saturating_sub(prefix_length))
+        });
+        samples.sort_unstable();
+        // A few blocks always span a carry, and have a short prefix.
+        let (prefix_length, fence_bytes) = samples[SAMPLE_PREFIX_COUNT / 4];
+        let explicit_bytes = if node.level > 0 { 1 + prefix_length } else { 0 };
+        let mean_bytes = byte_count as f32 / indexes.len() as f32;
+        let length_bytes = if is_uniform { f32::from(u8::from(first.1 >= 127)) * 2.0 } else { 2.0 };
         Self {
-            first: self.first,
-            count: self.count + 1,
-            prefix_length: self.prefix_length.min(shared_length.into()),
-            payload_bytes: self.payload_bytes + key_length + value_tag / 2,
-            key_length_bytes: self.key_length_bytes + get_varint_length(key_length),
-            value_tag_bytes: self.value_tag_bytes + get_varint_length(value_tag),
-            has_same_key_length: self.has_same_key_length
-                & (entry.key_length == self.first.key_length),
-            has_same_value_tag: self.has_same_value_tag & (entry.value_tag == self.first.value_tag),
+            overhead_bytes: FIXED_BYTES + explicit_bytes + 2 * fence_bytes.max(2),
+            entry_bytes: (mean_bytes - prefix_length as f32 + length_bytes).max(1.0),
+            is_uniform,
         }
     }
 
-    /// Returns an upper bound on the encoded size. A fence is its length and the length that it
-    /// shares with the adjacent key of the block.
-    #[inline]
-    fn count_bytes(&self, fences: [(usize, usize); 2], is_first: bool) -> usize {
-        let [low_bytes, high_bytes] = fences.map(|(length, shared_length)| {
-            2 * get_varint_length(length) + length - shared_length.min(self.prefix_length)
-        });
-        let key_length_bytes = match self.has_same_key_length {
-            true => get_varint_length(self.first.key_length.into()),
-            false => self.key_length_bytes,
-        };
-        let value_tag_bytes = match self.has_same_value_tag {
-            true => get_varint_length(self.first.value_tag.into()),
-            false => self.value_tag_bytes,
-        };
-        FIXED_HEADER_BYTES
-            + usize::from(is_first) * LINK_BYTES
-            + get_varint_length(self.prefix_length)
-            + (low_bytes + high_bytes + key_length_bytes + value_tag_bytes)
-            + self.count_entry_bytes()
+    /// Returns the mean number of entries in a full block.
+    fn get_capacity(&self, geometry: SlotGeometry) -> f32 {
+        let room = geometry.get_stride().saturating_sub(self.overhead_bytes);
+        let capacity = room as f32 / self.entry_bytes;
+        if self.is_uniform { capacity.floor() } else { capacity - 0.5 }.max(1.0)
     }
+}
 
-    /// Returns the size of the prefix, the suffixes and the values.
-    #[inline]
-    fn count_entry_bytes(&self) -> usize {
-        self.payload_bytes - (self.count - 1) * self.prefix_length
-    }
+fn get_block_entries(node: &Node) -> Range<usize> {
+    if node.level == 0 { LEAF_BLOCK_ENTRIES } else { INNER_BLOCK_ENTRIES }
+}
+
+/// Returns the geometry that suits the entries of `node` from `start` on.
+pub(super) fn choose_geometry(node: &Node, start: usize) -> SlotGeometry {
+    let sizes = BlockSizes::measure(node, start);
+    let max_slot_count = if node.level == 0 { MAX_SLOT_COUNT } else { MAX_INNER_SLOT_COUNT };
+    let candidates = get_block_entries(node).map(|entry_count| {
+        let byte_count = sizes.overhead_bytes + (entry_count as f32 * sizes.entry_bytes) as usize;
+        let slot_count =
+            SlotGeometry::for_block_bytes(byte_count).get_slot_count().min(max_slot_count);
+        let geometry = SlotGeometry::new(slot_count).expect("slot_count is within the limits");
+        (geometry, sizes.get_capacity(geometry) * slot_count as f32)
+    });
+    let best_capacity = candidates.clone().map(|(_, capacity)| capacity).fold(0.0, f32::max);
+    let mut suitable = candidates.filter(|it| it.1 >= best_capacity * MIN_RELATIVE_CAPACITY);
+    suitable.next().expect("the best candidate is suitable").0
 }
 
 pub(super) struct Packer<'a> {
     node: &'a Node,
-    shapes: Vec<EntryShape>,
-    /// The low and the high fence of the node, as [`BlockSize::count_bytes`] takes them.
-    outer_fences: [(usize, usize); 2],
-    pub(super) size_shift: u8,
-    /// The first block has a left link.
-    has_link: bool,
+    geometry: SlotGeometry,
 }
 
 impl<'a> Packer<'a> {
-    /// Creates a packer with the preferred block size for the entries of `node`.
-    pub(super) fn new(node: &'a Node) -> Self {
-        let entries = &node.entries;
-        let first_key = if entries.is_empty() { &[] } else { entries.get_key(0) };
-        let (mut previous_key, mut key_bytes, mut distinct_bytes) = (first_key, 0, 0);
-        let (mut max_entry_bytes, mut shapes) = (0, vec![EntryShape::default(); entries.len()]);
-        for (shape, (key, value)) in shapes.iter_mut().zip(entries.iterate_stored(0..entries.len()))
-        {
-            let shared_length = count_common_bytes(std::mem::replace(&mut previous_key, key), key);
-            key_bytes += key.len();
-            max_entry_bytes = max_entry_bytes.max(key.len() + value.bytes.len());
-            distinct_bytes += key.len() - shared_length + value.bytes.len() + 1;
-            *shape = EntryShape {
-                key_length: key.len() as u16,
-                value_tag: get_value_tag(value) as u16,
-                shared_length: shared_length as u16,
-            };
+    pub(super) fn new(node: &'a Node, geometry: SlotGeometry) -> Self {
+        Self { node, geometry }
+    }
+
+    pub(super) fn pack(&self) -> Result<Layout, Overflow> {
+        let is_run_end = self.node.is_run_end();
+        if !is_run_end && let Some(layout) = self.pack_on_grid() {
+            return Ok(layout);
         }
-        let outer_fences = [(&node.low, first_key), (&node.high, previous_key)]
-            .map(|(fence, key)| (fence.len(), count_common_bytes(fence, key)));
-        let preferred_bytes = 2 * FIXED_HEADER_BYTES
-            + (key_bytes + MIN_ENTRIES_PER_BLOCK * distinct_bytes) / entries.len().max(1);
-        let unit_count = preferred_bytes.div_ceil(UNIT_BYTES).next_power_of_two();
-        let size_shift = (unit_count.ilog2() as u8).min(MAX_SIZE_SHIFT);
-        let mut packer = Self { node, shapes, outer_fences, size_shift, has_link: true };
-        // An entry far above the average would otherwise end every node that reaches it, and a
-        // level of such nodes can have as many entries as the level below.
-        let max_fence_bytes = max_entry_bytes.max(node.low.len()).max(node.high.len());
-        if MAX_BLOCK_OVERHEAD + max_entry_bytes + 2 * max_fence_bytes > UNIT_BYTES << size_shift {
-            while packer.size_shift < MAX_SIZE_SHIFT && !packer.can_hold_each_entry() {
-                packer.size_shift += 1;
-            }
+        let indexes = self.pack_densely(0, self.geometry.get_slot_count())?;
+        if indexes.last() != Some(&self.node.entries.len()) {
+            return Err(Overflow::Node);
         }
-        packer
-    }
-
-    /// Packs a part of a node densely into blocks of the given size.
-    pub(super) fn pack_part(part: &'a Node, size_shift: u8, has_link: bool) -> Option<Blocks> {
-        let (blocks, end) = Self { size_shift, has_link, ..Self::new(part) }.pack_forward(0, |_| 0);
-        (end == part.entries.len()).then_some(blocks)
-    }
-
-    fn can_hold_each_entry(&self) -> bool {
-        let mut shapes = self.shapes.iter().enumerate();
-        shapes.all(|(index, &shape)| self.can_hold(&BlockSize::new(shape), index..index + 1, true))
-    }
-
-    fn get_block_count(&self) -> usize {
-        UNIT_COUNT >> self.size_shift
-    }
-
-    /// Returns the length of the prefix that the keys at `index - 1` and `index` share.
-    pub(super) fn get_shared_length(&self, index: usize) -> usize {
-        self.shapes[index].shared_length.into()
-    }
-
-    #[inline]
-    fn can_hold(&self, size: &BlockSize, entries: Range<usize>, is_first: bool) -> bool {
-        let get_length = |index: usize| match self.node.level {
-            0 => self.get_shared_length(index) + 1,
-            _ => self.shapes[index].key_length.into(),
+        let create_boundary = |(boundary, &index)| {
+            let is_end = boundary + 1 == indexes.len();
+            let fence = if is_end { &self.node.high } else { self.get_dense_fence(index) };
+            Boundary { fence: copy_bytes(fence), index }
         };
-        let low = match entries.start {
-            0 => self.outer_fences[0],
-            start => (get_length(start), get_length(start)),
-        };
-        let high = match entries.end {
-            end if end == self.shapes.len() => self.outer_fences[1],
-            end => (get_length(end), self.get_shared_length(end)),
-        };
-        size.count_bytes([low, high], is_first && self.has_link) <= UNIT_BYTES << self.size_shift
-    }
-
-    /// Fills the block at `block_index` from `start`, while entries fit and `is_eligible` holds.
-    #[inline]
-    fn fill_block(
-        &self,
-        block_index: usize,
-        start: usize,
-        is_eligible: impl Fn(usize) -> bool,
-    ) -> Option<BlockPlan> {
-        let is_first = block_index == 0;
-        // Only the last entries of a block need the exact test, which costs far more than a sum.
-        let (mut size, mut previous) = (BlockSize::new(self.shapes[start]), None);
-        let capacity = (UNIT_BYTES << self.size_shift) - FIXED_HEADER_BYTES;
-        for index in (start + 1..self.shapes.len()).take_while(|&index| is_eligible(index)) {
-            let grown = size.add_entry(self.shapes[index], self.shapes[index].shared_length);
-            if grown.count_entry_bytes() > capacity {
-                break;
-            }
-            previous = Some(std::mem::replace(&mut size, grown));
-        }
-        let fits = |size: &BlockSize| self.can_hold(size, start..start + size.count, is_first);
-        if !fits(&size) {
-            let mut grown = BlockSize::new(self.shapes[start]);
-            let shapes = &self.shapes[start + 1..start + size.count];
-            let grow = |shape: &EntryShape| {
-                grown = grown.add_entry(*shape, shape.shared_length);
-                grown
-            };
-            let sizes =
-                iter::once(BlockSize::new(self.shapes[start])).chain(shapes.iter().map(grow));
-            size = previous.filter(fits).or_else(|| sizes.take_while(fits).last())?;
-        }
-        Some(BlockPlan {
-            unit: block_index << self.size_shift,
-            entries: start..start + size.count,
-            prefix_length: size.prefix_length,
-            has_same_key_length: size.has_same_key_length,
-            has_same_value_tag: size.has_same_value_tag,
+        Ok(Layout {
+            geometry: self.geometry,
+            is_reversed: is_run_end && self.node.prefers_reversed,
+            is_irregular: !is_run_end || self.node.level > 0,
+            boundaries: indexes.iter().enumerate().map(create_boundary).collect(),
         })
     }
 
-    /// Packs from `start`, putting no entry before its target block. Returns the blocks and the
-    /// index of the first entry that does not fit.
-    fn pack_forward(
-        &self,
-        mut start: usize,
-        get_target: impl Fn(usize) -> usize,
-    ) -> (Blocks, usize) {
-        let (mut blocks, mut block_index) = (Blocks::new(), 0);
-        while start < self.shapes.len() && block_index < self.get_block_count() {
-            if block_index > 0 {
-                block_index = block_index.max(get_target(start));
+    /// Returns how many entries from `start` on fit in one node.
+    pub(super) fn count_fitting(mut self, start: usize) -> usize {
+        loop {
+            let slot_count = self.geometry.get_slot_count();
+            match (self.pack_densely(start, slot_count), SlotGeometry::new(slot_count * 3 / 4)) {
+                (Ok(indexes), _) => return indexes[indexes.len() - 1] - start,
+                (Err(_), Some(geometry)) => self.geometry = geometry,
+                (Err(_), None) => return 1,
             }
-            let is_eligible = |index| get_target(index) <= block_index;
-            let Some(block) = self.fill_block(block_index, start, is_eligible) else { break };
-            start = block.entries.end;
-            blocks.push(block);
-            block_index += 1;
         }
-        (blocks, start)
     }
 
-    /// Returns how many entries from `start` fit in one node.
-    pub(super) fn count_fitting(&self, start: usize) -> usize {
-        self.pack_forward(start, |_| 0).1 - start
+    #[inline(always)]
+    fn can_hold(&self, indexes: Range<usize>, fences: [&'a [u8]; 2], is_first: bool) -> bool {
+        let position = BlockPosition { is_first, ..BlockPosition::default() };
+        BlockPlan::new(self.node, indexes, fences, position, self.geometry.get_stride()).is_some()
     }
 
-    /// Lowers each target to the last block that leaves room for the entries after it.
-    fn limit_targets(&self, targets: &mut [u8]) {
-        let mut end = self.shapes.len();
-        for block_index in (0..self.get_block_count()).rev() {
-            let Some(mut start) = end.checked_sub(1) else { return };
-            let mut size = BlockSize::new(self.shapes[start]);
-            while start > 0 {
-                size = size.add_entry(self.shapes[start - 1], self.shapes[start].shared_length);
-                if block_index > 0 && !self.can_hold(&size, start - 1..end, false) {
+    #[inline(always)]
+    fn get_dense_fence(&self, index: usize) -> &'a [u8] {
+        match index {
+            0 => &self.node.low,
+            _ if index == self.node.entries.len() => &self.node.high,
+            _ => self.node.get_separator(index),
+        }
+    }
+
+    /// Fills up to `block_count` blocks with the entries from `first` on, and returns their boundaries.
+    fn pack_densely(&self, first: usize, block_count: usize) -> Result<Indexes, Overflow> {
+        let Node { entries, low, high, .. } = self.node;
+        let (count, mut indexes) = (entries.len(), Indexes::from_slice(&[first]));
+        if count == 0 {
+            indexes.push(0);
+            return self
+                .can_hold(0..0, [low, high], true)
+                .then_some(indexes)
+                .ok_or(Overflow::Block);
+        }
+        let (mut start, mut length) = (first, LEAF_BLOCK_ENTRIES.start);
+        while start < count && indexes.len() <= block_count {
+            let low = self.get_dense_fence(start);
+            let fits =
+                |end| self.can_hold(start..end, [low, self.get_dense_fence(end)], start == first);
+            // Most blocks hold as many entries as the one before.
+            let mut end = count.min(start + length);
+            if fits(end) {
+                end += (end + 1..=count).take_while(|&end| fits(end)).count();
+            } else {
+                end = (start + 1..end).rfind(|&end| fits(end)).ok_or(Overflow::Block)?;
+            }
+            (start, length) = (end, end - start);
+            indexes.push(end);
+        }
+        Ok(indexes)
+    }
+
+    /// Puts each entry into the slot of its cell, or as near to it as the other entries allow.
+    fn pack_on_grid(&self) -> Option<Layout> {
+        let Node { entries, low, high, level, .. } = self.node;
+        let (count, slot_count) = (entries.len(), self.geometry.get_slot_count());
+        // A child must be in one block, so an inner block is never empty and starts at a child.
+        let min_length = usize::from(*level > 0);
+        let is_plausible = count >= min_length * slot_count && count <= 128 * slot_count;
+        let grid = is_plausible.then(|| Grid::new(low, high, entries, slot_count))??;
+        let get_fence = |boundary: usize, index: usize| match boundary {
+            0 => Some(&low[..]),
+            _ if boundary == slot_count => Some(&high[..]),
+            _ if *level == 0 && index == grid.indexes[boundary] => {
+                Some(&grid.fences[boundary - 1][..])
+            }
+            _ => (0 < index && index < count).then(|| self.node.get_separator(index)),
+        };
+        let fits = |slot: usize, start: usize, end: usize| {
+            let (Some(low), Some(high)) = (get_fence(slot, start), get_fence(slot + 1, end)) else {
+                return false;
+            };
+            // An entry separates two fences. Without one, only those of the grid are known to ascend.
+            let is_empty_cell = *level == 0 && grid.indexes[slot..=slot + 1] == [start, end];
+            (start < end || is_empty_cell) && self.can_hold(start..end, [low, high], slot == 0)
+        };
+        let mut indexes = grid.indexes.clone();
+        if !(0..slot_count).all(|slot| fits(slot, indexes[slot], indexes[slot + 1])) {
+            let capacity = BlockSizes::measure(self.node, 0).get_capacity(self.geometry);
+            indexes = grid.balance_indexes(capacity.max(count as f32 / slot_count as f32));
+            for slot in 0..slot_count - 1 {
+                let (start, max_end) =
+                    (indexes[slot], count - min_length * (slot_count - 1 - slot));
+                let end = indexes[slot + 1].max(start + min_length).min(max_end);
+                let mut ends = (start..=end).rev().chain((end < max_end).then_some(end + 1));
+                indexes[slot + 1] = ends.find(|&end| fits(slot, start, end))?;
+            }
+            for slot in (0..slot_count).rev() {
+                let (start, end) = (indexes[slot], indexes[slot + 1]);
+                let max_start = if slot == 0 { 0 } else { end };
+                indexes[slot] = (start..=max_start).find(|&start| fits(slot, start, end))?;
+                if indexes[slot] == start {
                     break;
                 }
-                start -= 1;
             }
-            targets[start..end]
-                .iter_mut()
-                .for_each(|target| *target = (block_index as u8).min(*target));
-            end = start;
         }
-    }
-
-    /// Returns the block in which a reader looks for each entry first.
-    fn compute_targets(&self) -> Vec<u8> {
-        let Node { low, high, entries, .. } = self.node;
-        let skip_count = count_common_bytes(low, high);
-        let origin = get_coordinate(low, skip_count);
-        let end = if high.is_empty() { u64::MAX } else { get_coordinate(high, skip_count) };
-        let scale = self.get_block_count() as f32 / (end - origin).max(1) as f32;
-        let last_block = self.get_block_count() as u8 - 1;
-        let get_target = |(key, _)| {
-            let distance = get_coordinate(key, skip_count) - origin;
-            ((distance as f32 * scale) as u8).min(last_block)
+        let displacement: usize =
+            indexes.iter().zip(&grid.indexes).map(|(&index, &ideal)| index.abs_diff(ideal)).sum();
+        let create_boundary = |(boundary, &index)| {
+            let fence = get_fence(boundary, index).expect("each block that fits has its fences");
+            Boundary { fence: copy_bytes(fence), index }
         };
-        entries.iter().map(get_target).collect()
-    }
-
-    /// Returns the blocks of the node, or `None` if it does not fit with this block size.
-    pub(super) fn pack(&self) -> Option<Blocks> {
-        if self.shapes.is_empty() {
-            let fence_bytes = self.node.low.len() + self.node.high.len();
-            let block = BlockPlan {
-                unit: 0,
-                entries: 0..0,
-                prefix_length: 0,
-                has_same_key_length: false,
-                has_same_value_tag: false,
-            };
-            let byte_count = FIXED_HEADER_BYTES + LINK_BYTES + 7 + fence_bytes;
-            return (byte_count <= UNIT_BYTES << self.size_shift)
-                .then(|| Blocks::from_iter([block]));
-        }
-        let accept = |(blocks, end)| (end == self.shapes.len()).then_some(blocks);
-        if self.node.level > 0 {
-            return accept(self.pack_forward(0, |_| 0));
-        }
-        if self.node.is_run_end() {
-            // Readers of a run's last leaf want its newest entries, so those have a fixed position.
-            let mut blocks = accept(self.pack_forward(0, |_| 0))?;
-            let gap = (self.get_block_count() - blocks.len()) << self.size_shift;
-            blocks[1..].iter_mut().for_each(|block| block.unit += gap);
-            return Some(blocks);
-        }
-        let mut targets = self.compute_targets();
-        accept(self.pack_forward(0, |index| targets[index].into())).or_else(|| {
-            let dense = accept(self.pack_forward(0, |_| 0))?;
-            self.limit_targets(&mut targets);
-            accept(self.pack_forward(0, |index| targets[index].into())).or(Some(dense))
+        Some(Layout {
+            geometry: self.geometry,
+            is_reversed: false,
+            is_irregular: displacement as f32 > MAX_MEAN_DISPLACEMENT * count as f32,
+            boundaries: indexes.iter().enumerate().map(create_boundary).collect(),
         })
     }
 }

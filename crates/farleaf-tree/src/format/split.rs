@@ -4,18 +4,24 @@
 //! then occupy a small part of its range. Such a node sheds nearly full nodes, and any other is cut
 //! evenly. No history is needed, so the rule also works for a writer that arrives with one key.
 
-use std::cell::OnceCell;
 use std::ops::{Range, RangeInclusive};
 
 use super::image::Layout;
 use super::node::Node;
-use super::packing::Packer;
+use super::packing::{Packer, choose_geometry};
 use crate::key::{count_common_bytes, get_coordinate, interpolate, join_key};
 use crate::request::{Bytes, MAX_KEY_BYTES};
 
-/// Fill of a shed leaf. With 8 entries per block it leaves a free position in most blocks, so that
-/// entries stay in the block where readers look first, and a late insert does not split the leaf.
-pub(crate) const RUN_FILL: f32 = 0.89;
+/// The fill of a leaf that is split off a run of evenly spaced keys. Few cells then overflow.
+pub(crate) const EVEN_FILL: f32 = 0.93;
+/// The same for keys at random distances, of which about one in twelve is then outside its cell.
+const RANDOM_FILL: f32 = 0.76;
+/// The spacing of keys is judged by the spans of groups of this many entries.
+const SPACING_GROUP_LENGTH: usize = 5;
+/// Adjacent groups are uneven if their spans differ by this factor. Half of random ones do.
+const MAX_EVEN_RATIO: f32 = 1.5;
+/// With such a factor interpolation fails at any fill, so free space gains nothing.
+const MAX_RANDOM_RATIO: f32 = 16.0;
 /// A gap this many times wider than the entries next to it ends a run.
 const GAP_FACTOR: f32 = 64.0;
 const GAP_SAMPLE_COUNT: usize = 16;
@@ -23,7 +29,8 @@ const GAP_SAMPLE_COUNT: usize = 16;
 const MAX_SPAN_CUTS: usize = 96;
 /// A load of uniform entries measures the capacity of one leaf in this many.
 const LEAVES_PER_SAMPLE: usize = 16;
-const MIN_SAMPLE_LENGTH: usize = 192;
+/// The spacing of keys is measured among this many entries.
+const SPACING_SAMPLE_LENGTH: usize = 256;
 
 /// The measured density of an ascending run whose inserts arrive out of order.
 #[derive(Clone)]
@@ -83,7 +90,7 @@ fn append_parts(
     max_entries: Option<usize>,
     parts: &mut Vec<(Node, Layout)>,
 ) {
-    let splitter = Splitter { node, packer: OnceCell::new(), max_entries };
+    let splitter = Splitter { node, max_entries, fill: choose_fill(node) };
     let (cuts, is_gap) = splitter.choose_cuts(hint);
     if cuts.is_empty() {
         // Runs of marked children are bounded, and so is the size of one entry.
@@ -92,8 +99,9 @@ fn append_parts(
     }
     let (mut start, mut low) = (0, node.low.clone());
     for (end, high) in cuts.into_iter().chain([(node.entries.len(), node.high.clone())]) {
-        let part = node.copy_part(start..end, &low, &high);
+        let mut part = node.copy_part(start..end, &low, &high);
         if let Some(layout) = Layout::plan(&part, max_entries) {
+            part.geometry = Some(layout.geometry);
             parts.push((part, layout));
         } else {
             let inserted = hint
@@ -108,17 +116,31 @@ fn append_parts(
     }
 }
 
-struct Splitter<'a> {
-    node: &'a Node,
-    packer: OnceCell<Packer<'a>>,
-    max_entries: Option<usize>,
+/// Returns the fill at which most entries of a leaf like `node` are in the slot of their cell.
+pub(crate) fn choose_fill(node: &Node) -> f32 {
+    let get_key = |group: usize| node.entries.get_key(group * SPACING_GROUP_LENGTH);
+    let pair_count =
+        (node.entries.len().min(SPACING_SAMPLE_LENGTH) / SPACING_GROUP_LENGTH).saturating_sub(2);
+    let (mut uneven_count, mut clustered_count) = (0, 0);
+    for group in (0..pair_count).filter(|_| node.level == 0) {
+        let share = interpolate(get_key(group + 1), get_key(group), get_key(group + 2));
+        let ratio = share.max(1.0 - share) / share.min(1.0 - share);
+        uneven_count += usize::from(ratio > MAX_EVEN_RATIO);
+        clustered_count += usize::from(ratio > MAX_RANDOM_RATIO);
+    }
+    // A few uneven groups are the edges of runs, or the gaps that late inserts will fill.
+    let is_random = uneven_count * 4 > pair_count && clustered_count * 8 <= pair_count;
+    if is_random { RANDOM_FILL } else { EVEN_FILL }
 }
 
-impl<'a> Splitter<'a> {
-    fn get_packer(&self) -> &Packer<'a> {
-        self.packer.get_or_init(|| Packer::new(self.node))
-    }
+struct Splitter<'a> {
+    node: &'a Node,
+    max_entries: Option<usize>,
+    /// The fill of a node that is split off a run.
+    fill: f32,
+}
 
+impl Splitter<'_> {
     /// Returns the cuts, and whether they are the single cut at the end of a run.
     fn choose_cuts(&self, hint: &SplitHint) -> (Vec<Cut>, bool) {
         let count = self.node.entries.len();
@@ -126,8 +148,8 @@ impl<'a> Splitter<'a> {
             return (Vec::new(), false);
         }
         let gap = hint.inserted.clone().and_then(|inserted| self.find_gap(inserted));
-        if let Some(index) = gap.filter(|&index| self.can_cut(index)) {
-            return (vec![self.create_cut(index)], true);
+        if let Some(cut) = gap.filter(|cut| self.can_cut(cut.0)) {
+            return (vec![cut], true);
         }
         let get_position =
             |index| interpolate(self.get_key(index), &self.node.low, &self.node.high);
@@ -171,36 +193,22 @@ impl<'a> Splitter<'a> {
     }
 
     fn get_capacity(&self, start: usize) -> usize {
-        self.limit_capacity(self.get_packer().count_fitting(start))
+        self.limit_capacity(
+            Packer::new(self.node, choose_geometry(self.node, start)).count_fitting(start),
+        )
     }
 
     fn limit_capacity(&self, capacity: usize) -> usize {
         capacity.min(self.max_entries.unwrap_or(usize::MAX)).max(1)
     }
 
-    /// As [`Splitter::get_capacity`], and measures only the entries near `start`.
-    fn sample_capacity(&self, start: usize) -> usize {
-        let (count, mut sample_length) = (self.node.entries.len(), MIN_SAMPLE_LENGTH);
-        let low = if start == 0 { &self.node.low } else { self.node.get_separator(start) };
-        loop {
-            let end = count.min(start + sample_length);
-            let high = if end == count { &self.node.high } else { self.node.get_separator(end) };
-            let capacity =
-                Packer::new(&self.node.copy_part(start..end, low, high)).count_fitting(0);
-            if end == count || start + capacity < end {
-                return self.limit_capacity(capacity);
-            }
-            sample_length *= 4;
-        }
-    }
-
     fn get_run_count(&self, capacity: usize) -> usize {
-        ((capacity as f32 * RUN_FILL).round() as usize).max(1)
+        ((capacity as f32 * self.fill).round() as usize).max(1)
     }
 
     /// Finds the boundary between the run that received the inserts and unrelated keys. Without a
     /// cut there, those keys would stay in the run's last node for ever.
-    fn find_gap(&self, inserted: RangeInclusive<usize>) -> Option<usize> {
+    fn find_gap(&self, inserted: RangeInclusive<usize>) -> Option<Cut> {
         let count = self.node.entries.len();
         let get_share =
             |key, low, high| interpolate(self.get_key(key), self.get_key(low), self.get_key(high));
@@ -217,7 +225,10 @@ impl<'a> Splitter<'a> {
         let (first, last) = inserted.into_inner();
         let mut above = (last + 1..count).take(2 * GAP_SAMPLE_COUNT);
         let mut below = (1..=first).rev().take(2 * GAP_SAMPLE_COUNT).filter(|_| last + 1 < count);
-        above.find(ends_ascending_run).or_else(|| below.find(starts_descending_run))
+        // The run takes the whole gap, so that interpolation finds the keys above it.
+        let cut_above = |index| (index, Bytes::from_slice(self.get_key(index)));
+        let cut_below = || below.find(starts_descending_run).map(|index| self.create_cut(index));
+        above.find(ends_ascending_run).map(cut_above).or_else(cut_below)
     }
 
     fn list_ascending_cuts(&self, mut get_capacity: impl FnMut(usize) -> usize) -> Vec<usize> {
@@ -240,7 +251,7 @@ impl<'a> Splitter<'a> {
         let (mut leaf_count, mut capacity) = (0, 0);
         self.list_ascending_cuts(|start| {
             if leaf_count % LEAVES_PER_SAMPLE == 0 {
-                capacity = self.sample_capacity(start);
+                capacity = self.get_capacity(start);
             }
             leaf_count += 1;
             capacity
@@ -288,7 +299,10 @@ impl<'a> Splitter<'a> {
         let slack = count / part_count / 10;
         let choose_near = |center: usize, candidates: Range<usize>| {
             let rank = |&index: &usize| {
-                (self.get_packer().get_shared_length(index), index.abs_diff(center))
+                (
+                    count_common_bytes(self.get_key(index - 1), self.get_key(index)),
+                    index.abs_diff(center),
+                )
             };
             candidates.filter(|&index| self.can_cut(index)).min_by_key(rank)
         };

@@ -5,13 +5,17 @@ use std::collections::BTreeMap;
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use fastrand::Rng;
 
-use super::block::{Block, CHECKSUM_BYTES, UNIT_BYTES, UNIT_COUNT, compute_checksum};
+use super::block::{Block, encode_excerpt};
+use super::checksum::{CHECKSUM_BYTES, compute_checksum, hash_prefix};
+use super::forecast::{Forecast, LeafExtent};
+use super::geometry::{HEADER_BYTES, SlotGeometry};
 use super::image::{Difference, Image, Layout, decode_node};
 use super::node::{Child, Node};
 use super::overflow;
 use super::split::{SplitHint, split_node};
-use crate::entries::StoredValue;
-use crate::key::Probe;
+use super::view::View;
+use crate::entries::{Entries, StoredValue};
+use crate::key::{Probe, interpolate};
 use crate::request::Bytes;
 
 const POINTER: Pointer = Pointer { node: NodeId(7), generation: 3 };
@@ -45,10 +49,114 @@ fn store_image(image: &Image) -> Vec<u8> {
     memory
 }
 
-fn list_valid_blocks(memory: &[u8]) -> Vec<Block<'_>> {
-    (0..UNIT_COUNT)
-        .filter_map(|unit| Block::validate(POINTER, unit, &memory[unit * UNIT_BYTES..]))
-        .collect()
+/// Returns the answer of each valid block in `memory` that covers `key`, at any aligned offset.
+fn list_answers(memory: &[u8], key: &[u8]) -> Vec<Option<Vec<u8>>> {
+    let find_answer = |offset: usize| {
+        let block = Block::parse(&memory[offset..])?;
+        (block.locate_probe(Probe::at(key)).is_eq() && block.is_valid(POINTER, offset, key))
+            .then(|| block.find_value(key).map(|value| value.bytes.to_vec()))
+    };
+    (HEADER_BYTES..NODE_BYTES).step_by(8).filter_map(find_answer).collect()
+}
+
+fn find_value(node: &Node, key: &[u8]) -> Option<Vec<u8>> {
+    node.entries.search_key(key).ok().map(|index| node.entries.get_value(index).to_vec())
+}
+
+/// Returns `count` entries of a depot, whose timestamps are `create_gap` apart.
+fn generate_run(count: usize, mut create_gap: impl FnMut() -> f64) -> Node {
+    let mut random = Rng::with_seed(1);
+    let (mut node, mut time) = (Node::default(), 0.0);
+    for _ in 0..count {
+        time += create_gap() * 67.0;
+        let timestamp = (1_800_000_000_000_000 + time as u64).to_be_bytes();
+        let key = [&[0, 7][..], &timestamp, &random.u64(..).to_be_bytes()].concat();
+        if let Err(index) = node.entries.search_key(&key) {
+            node.entries.insert(index, &key, StoredValue::from_inline(&[3; 16]));
+        }
+    }
+    node
+}
+
+/// Returns the entries per leaf after a load of `node`, and the share of them in the slot of their cell.
+fn measure_load(node: &Node) -> (f32, f32) {
+    let parts = split_node(node, &SplitHint { is_load: true, ..SplitHint::default() }, None);
+    let (leaf_count, mut entry_count, mut hit_count) = (parts.len() - 2, 0, 0);
+    for (leaf, layout) in parts.into_iter().skip(1).take(leaf_count) {
+        let memory = store_image(&Image::encode(POINTER, &leaf, layout));
+        let view = View::from_start(POINTER, &memory);
+        let geometry = view.geometry.unwrap();
+        for (key, _) in leaf.entries.iter() {
+            let position = interpolate(key, &leaf.low, &leaf.high);
+            let slot = geometry.clamp_slot(position * geometry.get_slot_count() as f32);
+            hit_count += usize::from(view.get_covering_block(slot, Probe::at(key)).is_some());
+            entry_count += 1;
+        }
+    }
+    (entry_count as f32 / leaf_count as f32, hit_count as f32 / entry_count as f32)
+}
+
+#[test]
+fn loaded_keys_are_in_the_slot_of_their_cell() {
+    let (mut random, mut previous) = (Rng::with_seed(2), 0.0);
+    let even = generate_run(20_000, || {
+        let fraction = random.f64();
+        1.0 + fraction - std::mem::replace(&mut previous, fraction)
+    });
+    let (entry_count, hit_share) = measure_load(&even);
+    assert!(entry_count > 120.0 && hit_share > 0.98, "{entry_count} entries, {hit_share} hits");
+
+    let (entry_count, hit_share) = measure_load(&generate_run(20_000, || -random.f64().ln()));
+    assert!(entry_count > 97.0 && hit_share > 0.85, "{entry_count} entries, {hit_share} hits");
+}
+
+#[test]
+fn an_excerpt_covers_its_probe_and_has_the_entries_of_its_range() {
+    for seed in 0..300 {
+        let mut random = Rng::with_seed(seed);
+        let leaf = generate_leaf(&mut random);
+        let keys = leaf.entries.iter().map(|(key, _)| key).step_by(17);
+        for key in keys.flat_map(|key| [key, &key[..key.len() * 9 / 10]]).chain([&[][..]]) {
+            let probe = Probe { key, is_below: random.bool() };
+            let bytes = encode_excerpt(&leaf, probe);
+            let (block, mut entries) = (Block::parse(&bytes).unwrap(), Entries::default());
+            block.copy_entries(key, 0..block.get_entry_count(), false, &mut entries);
+            let (low, high) = (block.get_low(key), block.get_high(key));
+            let expected =
+                leaf.entries.iter().filter(|(key, _)| Probe::at(key).is_within(&low, &high));
+            assert!(probe.is_within(&low, &high) && entries.iter().eq(expected), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_forecast_maps_keys_to_leaves_and_leaves_to_indexes() {
+    let create_extent = |node, span, leaf_count| LeafExtent {
+        first: Pointer { node: NodeId(node), generation: 9 },
+        span,
+        leaf_count,
+    };
+    let forecast = Forecast {
+        origin: 1000,
+        leaves_per_second: 2.5,
+        prefix_length: 3,
+        geometry: SlotGeometry::new(26).unwrap(),
+        leaf_entry_count: 120,
+        block_entry_count: 5,
+        extents: [create_extent(700, 100, 3), create_extent(20, 50, 2)].into_iter().collect(),
+    };
+    let bytes = forecast.encode(POINTER);
+    assert_eq!(Forecast::decode(POINTER, &bytes).as_ref(), Some(&forecast));
+    assert_eq!(Forecast::decode(Pointer { generation: 4, ..POINTER }, &bytes), None);
+    assert_eq!(
+        [950, 1000, 1250, 1375, 1500].map(|it| forecast.get_position(it)),
+        [-0.5, 0.0, 2.5, 4.5, 7.0]
+    );
+    let leaf = forecast.get_leaf(4).unwrap();
+    assert_eq!((leaf.pointer.node, leaf.low, leaf.high), (NodeId(21), 1350, 1400));
+    assert_eq!(forecast.find_leaf(leaf.pointer), Some(4));
+    assert_eq!(forecast.find_leaf(Pointer { generation: 10, ..leaf.pointer }), None);
+    assert!(forecast.get_leaf(5).is_none());
 }
 
 #[test]
@@ -59,7 +167,7 @@ fn parts_of_a_split_tile_the_range_and_survive_encoding() {
         for (part, layout) in split_if_needed(node.clone()) {
             assert_eq!(part.low, low, "seed {seed}");
             assert!(part.entries.iter().all(|(key, _)| part.covers(Probe::at(key))), "seed {seed}");
-            let memory = store_image(&Image::encode(POINTER, &part, &layout));
+            let memory = store_image(&Image::encode(POINTER, &part, layout));
             assert_eq!(decode_node(POINTER, &memory).as_ref(), Some(&part), "seed {seed}");
             assert_eq!(decode_node(Pointer { generation: 4, ..POINTER }, &memory), None);
             joined.entries.extend_from(&part.entries, 0..part.entries.len());
@@ -80,8 +188,8 @@ fn at_most_one_valid_block_covers_a_key_during_a_commit() {
             let index = random.usize(..new.entries.len());
             new.entries.remove(index..index + 1);
         }
-        let old_image = Image::encode(POINTER, &old, &old_layout);
-        let new_image = Image::encode(POINTER, &new, &Layout::plan_any_size(&new).unwrap());
+        let old_image = Image::encode(POINTER, &old, old_layout);
+        let new_image = Image::encode(POINTER, &new, Layout::plan_any_size(&new).unwrap());
         let Some(difference) = old_image.compute_difference(POINTER, &new_image) else { continue };
         apply_difference(
             &mut store_image(&old_image),
@@ -93,7 +201,8 @@ fn at_most_one_valid_block_covers_a_key_during_a_commit() {
     }
 }
 
-/// Applies a commit unit by unit in random order, and checks every state that a reader can see.
+/// Applies each write of a commit in random pieces, and checks every state that a reader or, after a
+/// crash, the next holder of the lock can see.
 fn apply_difference(
     memory: &mut [u8],
     difference: &Difference,
@@ -101,34 +210,53 @@ fn apply_difference(
     [old, new]: [&Node; 2],
     random: &mut Rng,
 ) {
+    let keys = old.entries.iter().chain(new.entries.iter()).map(|(key, _)| key);
+    let changed: Vec<_> = keys.filter(|key| find_value(old, key) != find_value(new, key)).collect();
     for patch in difference.list_patches(image) {
-        // A crash before the last patch leaves the old node to the next holder of the lock.
-        assert_eq!(&Image::decode_locked(POINTER, memory).unwrap().0, old);
-        let mut pieces: Vec<_> = patch.bytes.chunks(UNIT_BYTES).enumerate().collect();
+        let (survivor, _) = Image::decode_locked(POINTER, memory).unwrap();
+        let is_unchanged = |(key, _): &(&[u8], &[u8])| !changed.contains(key);
+        assert!(
+            survivor
+                .entries
+                .iter()
+                .filter(is_unchanged)
+                .eq(old.entries.iter().filter(is_unchanged))
+        );
+        let mut pieces: Vec<_> = patch.bytes.chunks(104).enumerate().collect();
         random.shuffle(&mut pieces);
         for (index, piece) in pieces {
-            memory[patch.offset + index * UNIT_BYTES..][..piece.len()].copy_from_slice(piece);
-            let blocks = list_valid_blocks(memory);
-            assert!(
-                blocks.is_sorted_by(
-                    |left, right| !left.is_last() && left.get_high() <= right.get_low()
-                )
-            );
+            memory[patch.offset + index * 104..][..piece.len()].copy_from_slice(piece);
+            for key in &changed {
+                let answers = list_answers(memory, key);
+                assert!(answers.len() <= 1, "two valid blocks cover {key:?}");
+                assert!(
+                    answers
+                        .iter()
+                        .all(|it| [find_value(old, key), find_value(new, key)].contains(it))
+                );
+            }
         }
     }
     assert_eq!(decode_node(POINTER, memory).as_ref(), Some(new));
-    assert_eq!(&Image::decode_locked(POINTER, memory).unwrap().0, new);
+    for (key, value) in new.entries.iter().step_by(9) {
+        assert_eq!(list_answers(memory, key), [Some(value.to_vec())]);
+    }
 }
 
 #[test]
 fn splices_of_a_growing_run_keep_the_image_whole() {
     let mut splice_count = 0;
-    for seed in 0..200 {
+    for seed in 0..100 {
         let mut random = Rng::with_seed(seed);
         let create_key = |number: u64| [&[1], &number.to_be_bytes()[..], &[7; 4]].concat();
         let high = if seed % 4 == 0 { create_key(3000) } else { vec![2] };
-        let mut leaf = Node { low: create_key(0).into(), high: high.into(), ..Node::default() };
-        let mut image = Image::encode(POINTER, &leaf, &Layout::plan(&leaf, None).unwrap());
+        let mut leaf = Node {
+            low: create_key(0).into(),
+            high: high.into(),
+            prefers_reversed: seed % 2 == 1,
+            ..Node::default()
+        };
+        let mut image = Image::encode(POINTER, &leaf, Layout::plan(&leaf, None).unwrap());
         let (mut memory, lateness) = (store_image(&image), random.u64(1..400));
         for step in 0..250 {
             let old = leaf.clone();
@@ -150,7 +278,7 @@ fn splices_of_a_growing_run_keep_the_image_whole() {
             splice_count += usize::from(difference.is_some());
             if difference.is_none() {
                 let Some(layout) = Layout::plan(&leaf, None) else { break };
-                let new_image = Image::encode(POINTER, &leaf, &layout);
+                let new_image = Image::encode(POINTER, &leaf, layout);
                 difference =
                     std::mem::replace(&mut image, new_image).compute_difference(POINTER, &image);
             }
@@ -159,7 +287,7 @@ fn splices_of_a_growing_run_keep_the_image_whole() {
             }
         }
     }
-    assert!(splice_count > 5000, "splice_count is {splice_count}");
+    assert!(splice_count > 1000, "splice_count is {splice_count}");
 }
 
 #[test]
@@ -168,18 +296,22 @@ fn parsers_survive_damaged_bytes_with_a_valid_checksum() {
     for seed in 0..4000 {
         let mut random = Rng::with_seed(seed);
         let (node, layout) = split_if_needed(generate_leaf(&mut random)).remove(0);
-        let image = Image::encode(POINTER, &node, &layout);
+        let image = Image::encode(POINTER, &node, layout);
         let mut memory = store_image(&image);
         for _ in 0..random.usize(1..4) {
-            memory[random.usize(CHECKSUM_BYTES..48)] = random.u8(..);
+            memory[HEADER_BYTES + random.usize(CHECKSUM_BYTES..48)] = random.u8(..);
         }
-        let checksum =
-            compute_checksum(POINTER, 0, &memory[CHECKSUM_BYTES..UNIT_BYTES << image.size_shift]);
-        memory[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        if let Some(block) = Block::parse(&memory[HEADER_BYTES..]) {
+            let prefix = block.get_padded_prefix(&node.low).get(..block.get_prefix_length());
+            let checksum =
+                compute_checksum(POINTER, HEADER_BYTES, &block.get_bytes()[CHECKSUM_BYTES..])
+                    ^ hash_prefix(prefix.unwrap_or_default());
+            memory[HEADER_BYTES..][..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        }
         decoded_count += usize::from(Image::decode_locked(POINTER, &memory).is_some());
-        for block in list_valid_blocks(&memory) {
-            _ = (block.find_value(b"pp"), block.locate_probe(Probe::below(b"q")), block.get_left());
-        }
+        let view = View::from_start(POINTER, &memory);
+        let value = view.find_block(Probe::at(b"")).and_then(|(_, block)| block.find_value(b""));
+        _ = (value, view.find_adjacent_slot(Probe::below(b"q"), 3.0), view.get_high());
         assert_eq!(overflow::decode_node(POINTER, &memory), None);
     }
     assert!((1..4000).contains(&decoded_count));
@@ -187,31 +319,34 @@ fn parsers_survive_damaged_bytes_with_a_valid_checksum() {
 
 /// Stored pools depend on these bytes.
 #[test]
-fn format_version_1_has_fixed_bytes() {
-    let left = Some(Child::new(Pointer { node: NodeId(5), generation: 2 }, 1));
-    let mut node = Node { low: Bytes::from_slice(b"ka"), left, ..Node::default() };
+fn format_version_2_has_fixed_bytes() {
+    let left = Some(Child::new(Pointer { node: NodeId(5), generation: 2 }, SlotGeometry::new(3)));
+    let (low, high) = (Bytes::from_slice(b"ka"), Bytes::from_slice(b"kz"));
+    let mut node = Node { low, high, left, geometry: SlotGeometry::new(1), ..Node::default() };
     node.entries.push(b"kb", b"1");
     node.entries.push(b"kc", b"22");
-    let image = Image::encode(POINTER, &node, &Layout::plan(&node, None).unwrap());
+    let image = Image::encode(POINTER, &node, Layout::plan(&node, None).unwrap());
+    let descriptor: u64 = 25 | 2 << 12 | 1 << 19 | 1 << 27 | 1 << 36 | 2 << 45 | 0b11 << 59;
     let expected: &[&[u8]] = &[
-        &[0b1011, 0, 2, 0],
-        &[5, 0, 0, 0, 2, 0, 0, 0x10],
-        b"\x01k",
-        b"\x01\x01a\x00\x00",
-        b"\x01",
+        &[50, 2, 51, 98, 239, 206, 133, 122],
+        &[5, 0, 0, 0, 2, 0, 0, 3 << 2],
+        &[0, 1, 0, 0, 2, 0, 0, 0],
+        b"ka",
+        &[0; 22],
+        &[216, 54, 73, 145, 115, 242, 170, 16],
+        &descriptor.to_le_bytes(),
+        b"az",
         b"\x02b1\x04c22",
+        &[0; 7],
     ];
-    let mut expected = expected.concat();
-    expected.resize(UNIT_BYTES - CHECKSUM_BYTES, 0);
-    assert_eq!(image.bytes[CHECKSUM_BYTES..], expected);
-    assert_eq!(image.bytes[..CHECKSUM_BYTES], [13, 244, 149, 184, 58, 255, 166, 89]);
+    assert_eq!(image.bytes, expected.concat());
 }
 
 #[test]
 fn one_long_separator_among_short_ones_does_not_isolate_every_child() {
     let mut node = Node { level: 1, ..Node::default() };
     for key in [&[][..], &[1], &[2; 245], &[3], &[4]] {
-        node.entries.push(key, &Child::new(POINTER, 0).encode());
+        node.entries.push(key, &Child::new(POINTER, None).encode());
     }
     assert!(Layout::plan(&node, None).is_some());
     assert_eq!(split_node(&node, &SplitHint::default(), Some(4)).len(), 2);

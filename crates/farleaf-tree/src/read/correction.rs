@@ -1,37 +1,69 @@
-//! The next read of a reader whose last one returned no current block that covers its probe.
-
-use std::cmp::Ordering;
-use std::ops::Range;
+//! The next read of an operation whose last one returned no current block that covers its probe.
 
 use farleaf_fabric::Purpose;
 
 use super::Reader;
-use super::attempt::{Attempt, Reply, View};
-use super::guess::{Demand, ESTIMATE_MARGIN, Guess, GuessKind, UNKNOWN_BOTTOM};
-use super::operation::{Progress, ReadOperation, Step};
+use super::location::Location;
+use super::operation::{LeafRead, ReadOperation, Role, Step};
+use super::plan::{MAX_PARALLEL_READS, ReadPlan};
+use crate::cache::CachedRoute;
 use crate::format::node::{Child, Route};
-use crate::key::{Probe, interpolate};
-use crate::routes::window::{ALL_UNITS, Search};
+use crate::format::view::View;
+use crate::key::Probe;
+use crate::request::Bytes;
+use crate::routes::window::Window;
 
-/// A reader asks the holder of the lock when its misses add up to this. That ends the chase of a leaf
+/// An operation asks the holder of the lock when its misses add up to this. That ends the chase of a leaf
 /// that moves faster than it can be followed, and repairs a node that a crash left unreadable.
 const MAX_MISS_WEIGHT: u32 = 32;
-/// The weights of a miss that leads to a left sibling, to other units, and to the parent.
+/// The weights of a miss that leads to a left sibling, to other slots, and to the parent.
 const LINK_WEIGHT: u32 = 1;
 const WIDENING_WEIGHT: u32 = 2;
 const REROUTING_WEIGHT: u32 = 6;
-/// A reader stays on a chain of abandoned leaves only while its other misses weigh less than this. They
-/// add up over the whole chain, so one that is misled in a cycle still asks the holder.
+/// An operation stays on a chain of abandoned leaves only while its other misses weigh less than this.
+/// They add up over the whole chain, so one that is misled in a cycle still asks the holder.
 const MAX_DETOUR_WEIGHT: u32 = 16;
-/// After this many partial reads of one leaf, a reader reads all of it.
-const MAX_LEAF_MISS_COUNT: u32 = 2;
-/// On a link with a smaller congestion window, bytes cost more than round trips.
-const MIN_SPARE_WINDOW_BYTES: usize = 1 << 20;
-/// Blocks added to a read that was just beside the probe.
-const CORRECTION_BLOCKS: usize = 2;
+/// A probe that is at most this many blocks from the one that was read has been displaced by a full
+/// block. One that is further away is in a leaf that has split.
+const MAX_DISPLACEMENT: f32 = 3.0;
+/// The slots that are read for a displaced probe.
+const CORRECTION_SLOTS: usize = 2;
+/// After this many misses, an operation reads whole leaves.
+const MAX_PARTIAL_MISSES: u32 = 3;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    pub(super) round_trips: u32,
+    /// The reads since a block last covered the probe, and their weight.
+    pub(super) miss_count: u32,
+    miss_weight: u32,
+    /// The part of `miss_weight` that is due to the latest unbroken run of left links.
+    link_weight: u32,
+    /// The value of `round_trips` when a request to the holder last timed out.
+    holder_timeout_round_trips: u32,
+}
 
 impl Progress {
-    /// Counts a miss that leads left, in a leaf that the reader reached by a link or by a guess.
+    pub(super) fn is_on_course(&self) -> bool {
+        self.miss_count == 0
+    }
+
+    /// Records that a block has covered the probe.
+    pub(super) fn record_hit(&mut self) {
+        *self = Self { round_trips: self.round_trips, ..Self::default() };
+    }
+
+    /// Starts the count toward the next request to the holder, which is later than the last.
+    pub(super) fn record_holder_timeout(&mut self) {
+        (self.miss_weight, self.link_weight) = (0, 0);
+        self.holder_timeout_round_trips = self.round_trips;
+    }
+
+    fn should_ask_holder(&self) -> bool {
+        self.miss_weight >= (self.holder_timeout_round_trips / 4).max(MAX_MISS_WEIGHT)
+    }
+
+    /// Counts a miss that leads left, in a leaf that was reached by a link or by a guess.
     fn count_link(&mut self, is_via_link: bool) {
         self.miss_weight += LINK_WEIGHT;
         self.link_weight = LINK_WEIGHT + self.link_weight * u32::from(is_via_link);
@@ -52,202 +84,202 @@ impl Progress {
     }
 }
 
+/// What a read without a covering block says about the probe.
+pub(super) enum Miss {
+    /// The read was of a header, of a tail or of a leaf that is not linked, and says nothing.
+    Unlocated,
+    /// The probe is in this slot, or a few steps further.
+    Adjacent { slot: usize, step: isize },
+    /// The probe may be in other slots, or the leaf has changed.
+    Unexplained,
+    /// The probe is left of the leaf, whose low fence is at least `low`.
+    Left { low: Bytes, left: Child, role: Role },
+    /// The whole node is torn, retired, frozen, reused, or not where the probe is.
+    Elsewhere,
+}
+
+impl Miss {
+    pub(super) fn diagnose(read: &LeafRead, view: &View<'_>, probe: Probe<'_>) -> Self {
+        let window = read.main.window;
+        if let Some((low, left)) = view.find_left(probe) {
+            Self::Left { low, left, role: get_link_role(read, view) }
+        } else if window.is_whole_node() {
+            Self::Elsewhere
+        } else if let Some((slot, step)) = view.find_adjacent_slot(probe, MAX_DISPLACEMENT) {
+            Self::Adjacent { slot, step }
+        } else if read.role == Role::Tail || !window.has_slots() {
+            Self::Unlocated
+        } else {
+            Self::Unexplained
+        }
+    }
+
+    /// Returns the more informative of this miss and that of an `earlier` alternative.
+    pub(super) fn combine(self, earlier: Option<Self>) -> Self {
+        match (self, earlier) {
+            (Self::Unlocated, Some(earlier @ Self::Left { .. })) => earlier,
+            (miss, _) => miss,
+        }
+    }
+}
+
+/// Returns the role of a read of the left sibling of the leaf in `view`.
+pub(super) fn get_link_role(read: &LeafRead, view: &View<'_>) -> Role {
+    let is_live = view.header.is_some_and(|header| header.level == 0 && !header.is_frozen);
+    if is_live || read.role == Role::Linked { Role::Linked } else { Role::Routed }
+}
+
 impl Reader {
-    /// `route` is what the parent named, if it was read along with the leaf.
+    /// Posts the next reads of `operation`, whose `read` has ended in `miss`.
     #[inline(never)]
     pub(super) fn correct_read(
         &self,
-        reader: &mut ReadOperation,
-        reply: &Reply<'_>,
-        route: Option<&Route>,
+        operation: &mut ReadOperation,
+        miss: Miss,
+        read: LeafRead,
     ) -> Step {
         let _purpose = Purpose::Misdirected.enter();
-        let (probe, demand) = (reader.job.get_probe(), reader.job.get_demand());
-        let (progress, attempt) = (&mut reader.progress, reply.attempt);
-        let leaf_miss_count = std::mem::take(&mut progress.leaf_miss_count) + 1;
-        // After a request to the holder has timed out, the reader follows the links for longer.
-        if progress.miss_weight >= (progress.holder_timeout_round_trips / 4).max(MAX_MISS_WEIGHT) {
-            return Step::AskHolder(match reply.search(probe).0 {
-                Search::Left(first, left) if progress.is_on_chain() => {
-                    Some(Box::new((first.get_low(), left)))
+        let progress = &mut operation.progress;
+        progress.miss_count += 1;
+        if progress.should_ask_holder() {
+            return Step::AskHolder(match miss {
+                Miss::Left { low, left, .. } if progress.is_on_chain() => {
+                    Some(Box::new((low, left)))
                 }
                 _ => None,
             });
         }
-        match reply.search(probe).0 {
-            Search::Left(first, left) => {
+        let miss_count = progress.miss_count;
+        match miss {
+            Miss::Left { low, left, role } => {
                 self.fabric.count_event("read_stepped_left");
-                progress.count_link(attempt.is_via_link);
-                let is_link_current = self.is_current(&first, attempt.is_via_link);
-                let mut guess = self.guess_left(probe, &first.get_low(), left, route);
-                // An uncached parent costs a descent, so it is not read again between two links.
-                guess.needs_parent &= !(attempt.is_via_link && is_link_current)
-                    || self.worker.cache.borrow().find_child(0, probe).is_some();
-                let is_via_link = is_link_current && guess.child.pointer == left.pointer;
-                Step::Wait(self.post_attempt(guess, demand, is_via_link))
+                progress.count_link(read.role == Role::Linked);
+                self.step_left(operation, read, &low, (left, role))
             }
-            search @ (Search::Outside(_) | Search::Unknown)
-                if reply.main.extent.units != ALL_UNITS =>
-            {
-                self.fabric.count_event("read_widened");
-                progress.count_detour(WIDENING_WEIGHT);
-                let side = if let Search::Outside(side) = search { side } else { Ordering::Equal };
-                let next = self.post_wider_read(reply, (probe, demand), side, leaf_miss_count);
-                if next.guess.child.pointer == attempt.guess.child.pointer {
-                    progress.leaf_miss_count = leaf_miss_count;
-                }
-                Step::Wait(next)
-            }
-            _ => {
+            Miss::Elsewhere => {
                 self.fabric.count_event("read_rerouted");
-                attempt.guess.tail.inspect(|&tail| self.tails.borrow_mut().remove_hint(tail));
-                // Each further attempt on this leaf reads all of it.
-                progress.leaf_miss_count = MAX_LEAF_MISS_COUNT;
                 progress.count_detour(REROUTING_WEIGHT);
                 Step::ReadParent
             }
-        }
-    }
-
-    /// Guesses for a probe that is left of the leaf with the fence `low` and the sibling `left`.
-    /// The parent may lead further than the link.
-    pub(super) fn guess_left(
-        &self,
-        probe: Probe<'_>,
-        low: &[u8],
-        left: Child,
-        route: Option<&Route>,
-    ) -> Guess {
-        let cached = route
-            .is_none()
-            .then(|| self.worker.cache.borrow().find_unmarked_route(0, probe))
-            .flatten();
-        let Some(route) = route.or(cached.as_ref()).filter(|route| !probe.is_before(&route.low))
-        else {
-            return Guess { needs_parent: true, ..Guess::for_whole_leaf(left) };
-        };
-        let guess = self.guess_from_route(route, probe);
-        let is_left_of_link = Probe::at(low).is_after(&route.high);
-        // A hint may name a leaf that the reader has passed, if it cannot tell their fences apart.
-        let is_hint_ahead = |tail| {
-            guess.child.pointer == left.pointer
-                || self.tails.borrow().has_link_between(tail, probe, low)
-        };
-        if is_left_of_link && &route.high[..] == low {
-            Guess { child: left, needs_parent: false, ..guess }
-        } else if is_left_of_link
-            || (guess.child != route.child && guess.tail.is_some_and(is_hint_ahead))
-        {
-            guess
-        } else {
-            // One split is likelier than several.
-            let position = interpolate(probe.key, &route.low, low);
-            let guess = Guess::new(left, GuessKind::Estimated, position, ESTIMATE_MARGIN);
-            Guess { bottom: UNKNOWN_BOTTOM, needs_parent: true, ..guess }
-        }
-    }
-
-    /// Posts a read for a probe that is on `side` of the units of `attempt`, or on an unknown side.
-    fn post_wider_read(
-        &self,
-        reply: &Reply<'_>,
-        (probe, demand): (Probe<'_>, Demand),
-        side: Ordering,
-        leaf_miss_count: u32,
-    ) -> Attempt {
-        let attempt = reply.attempt;
-        let (old, old_units) = (attempt.guess, attempt.get_extent().units);
-        let distance = measure_distance(&reply.main, old.child, probe, side);
-        // A second prediction would probably miss too, and the key would leave for an unposted leaf.
-        let is_in_erratic_tail = matches!(demand, Demand::One)
-            && old.tail == Some(old.child.pointer.node)
-            && self.tails.borrow().is_erratic(old.child.pointer.node);
-        let link =
-            self.session.get_member_link(self.session.get_primary_index(old.child.pointer.node));
-        if is_in_erratic_tail && link.get_window_bytes() >= MIN_SPARE_WINDOW_BYTES {
-            let guess = Guess { kind: GuessKind::Tail, needs_parent: false, ..old };
-            return self.post_units(guess, (ALL_UNITS, false), attempt.is_via_link);
-        }
-        // The read, or that of the parent, has usually improved on an estimate.
-        if old.kind != GuessKind::Interpolated
-            && leaf_miss_count <= MAX_LEAF_MISS_COUNT
-            && let Some(guess) = self.guess_from_cache(probe)
-        {
-            let is_same_leaf = guess.child.pointer == old.child.pointer;
-            let (units, _) = self.choose_units(&guess, Demand::One);
-            let is_new = match is_same_leaf {
-                // The keys of this tail are too uneven for its hint.
-                true if (old.kind, guess.kind) == (GuessKind::Tail, GuessKind::Tail)
-                    && (leaf_miss_count > 1 || distance > Some(ALL_UNITS.end as f32)) =>
-                {
-                    false
+            Miss::Unlocated if miss_count < MAX_PARTIAL_MISSES => {
+                self.fabric.count_event("read_relocated");
+                progress.count_detour(WIDENING_WEIGHT);
+                self.post_by_cache(operation)
+            }
+            Miss::Unlocated if read.role != Role::Tail => {
+                progress.count_detour(REROUTING_WEIGHT);
+                Step::ReadParent
+            }
+            Miss::Adjacent { slot, step }
+                if miss_count < MAX_PARTIAL_MISSES && read.role != Role::Tail =>
+            {
+                self.fabric.count_event("read_displaced");
+                progress.count_detour(WIDENING_WEIGHT);
+                self.read_adjacent_slots(operation, read, slot, step)
+            }
+            Miss::Adjacent { .. } if miss_count < MAX_PARTIAL_MISSES => {
+                progress.count_detour(WIDENING_WEIGHT);
+                self.post_by_cache(operation)
+            }
+            _ => {
+                self.fabric.count_event("read_widened");
+                progress.count_detour(WIDENING_WEIGHT);
+                let mut plan = ReadPlan::new(self, operation.job.get_demand(), miss_count);
+                plan.post_window(Window::for_node(read.get_child()), read.role, 0);
+                if operation.fresh_route.is_none() && read.role != Role::Linked {
+                    plan.request_parent();
                 }
-                true => units.start < old_units.start || units.end > old_units.end,
-                // A link is newer than the cache.
-                false => !attempt.is_via_link || guess.tail.is_some(),
-            };
-            if is_new {
-                let needs_parent = guess.needs_parent && !old.needs_parent;
-                let guess = Guess { needs_parent, ..guess };
-                return self.post_attempt(guess, demand, is_same_leaf && attempt.is_via_link);
+                push_reads(&mut operation.reads, plan)
             }
         }
-        let units = match leaf_miss_count {
-            ..MAX_LEAF_MISS_COUNT if old.kind != GuessKind::Passing => {
-                let near_step = (CORRECTION_BLOCKS << old.child.size_shift)
-                    .max(self.choose_units(&old, Demand::One).0.len());
-                let is_far = distance > Some(2.0 * near_step as f32);
-                choose_neighbors(
-                    old_units,
-                    if is_far { ALL_UNITS.end } else { near_step },
-                    demand,
-                    side,
-                )
+    }
+
+    fn read_adjacent_slots(
+        &self,
+        operation: &mut ReadOperation,
+        read: LeafRead,
+        slot: usize,
+        step: isize,
+    ) -> Step {
+        let demand = operation.job.get_demand();
+        let mut plan = ReadPlan::new(self, demand, operation.progress.miss_count);
+        let (child, role) = (read.get_child(), read.role);
+        if !demand.is_lookup() && demand.is_reverse == (step < 0) {
+            plan.add_margin(CORRECTION_SLOTS as f32);
+            plan.post_grid(child, role, slot as f32 + 0.5, None);
+        } else {
+            let first = if step < 0 { (slot + 1).saturating_sub(CORRECTION_SLOTS) } else { slot };
+            let end = if step < 0 { slot + 1 } else { slot + CORRECTION_SLOTS };
+            plan.post_window(
+                Window::for_slots(child, first..end).include_adjacent_header(),
+                role,
+                slot,
+            );
+            // A scan goes on into the slots that it has read.
+            operation.reads.extend(Some(read).filter(|_| !demand.is_lookup()));
+        }
+        push_reads(&mut operation.reads, plan)
+    }
+
+    /// Goes on from a leaf with the low fence `low`, to its sibling `left` or to where the parent or
+    /// a forecast leads further.
+    fn step_left(
+        &self,
+        operation: &mut ReadOperation,
+        read: LeafRead,
+        low: &[u8],
+        (left, role): (Child, Role),
+    ) -> Step {
+        let (probe, demand) = (operation.job.get_probe(), operation.job.get_demand());
+        let fresh = operation.fresh_route.take();
+        let is_fresh = fresh.is_some();
+        let cached = self.worker.cache.borrow().find_unmarked_route(0, probe);
+        // An uncached parent costs a descent, so it is not read again between two links.
+        let needs_parent = cached.is_some() || !is_fresh && [read.role, role] != [Role::Linked; 2];
+        let route = fresh.map(|route| *route).or(cached);
+        let route = route.filter(|route| !probe.is_before(&route.low));
+        let location = route
+            .map(|route| self.locate_probe(CachedRoute { route, position: None }, probe, is_fresh));
+        let mut plan = ReadPlan::new(self, demand, operation.progress.miss_count);
+        // An ascending scan comes back to this leaf. The parent does not name the leaves of a chain, so
+        // each would cost another walk from its right end.
+        if read.main.window.is_whole_node() && !demand.is_lookup() && !demand.is_reverse {
+            if operation.reads.len() >= MAX_PARALLEL_READS {
+                operation.reads.remove(0);
             }
-            _ => ALL_UNITS,
-        };
-        let needs_link = old.kind == GuessKind::Tail;
-        self.post_units(
-            Guess { needs_parent: false, ..old },
-            (units, needs_link),
-            attempt.is_via_link,
-        )
+            operation.reads.push(LeafRead {
+                role: if read.role == Role::Tail { Role::Routed } else { read.role },
+                ..read
+            });
+        }
+        match location {
+            Some(Location::Grid { route, position }) if Probe::at(low).is_after(&route.high) => {
+                let (child, role) =
+                    if &route.high[..] == low { (left, role) } else { (route.child, Role::Routed) };
+                let fence = plan.post_route(&Route { child, ..route }, role, position);
+                plan.post_following_leaves(fence.filter(|_| operation.reads.is_empty()));
+            }
+            Some(Location::Tail { route, .. })
+                if Probe::at(low).is_after(&route.high) && &route.high[..] != low =>
+            {
+                plan.post_window(Window::for_node(route.child), Role::Tail, 0);
+            }
+            _ => {
+                plan.post_window(Window::for_node(left), role, 0);
+                if needs_parent {
+                    plan.request_parent();
+                }
+            }
+        }
+        push_reads(&mut operation.reads, plan)
     }
 }
 
-/// Returns how many units `probe` is beyond `side` of `view`, at the density of the nearest block.
-fn measure_distance(view: &View<'_>, leaf: Child, probe: Probe<'_>, side: Ordering) -> Option<f32> {
-    let Range { start, end } = view.extent.units;
-    let block = view
-        .extent
-        .get_block(view.bytes, if side.is_lt() { start } else { end - (1 << leaf.size_shift) })?;
-    let (low, high) = (block.get_low(), block.get_high());
-    let block_count = match side {
-        Ordering::Less => 1.0 / (1.0 - interpolate(&low, probe.key, &high)) - 1.0,
-        _ => interpolate(probe.key, &low, &high) - 1.0,
-    };
-    Some(block_count * block.get_unit_count() as f32)
-}
-
-/// Returns `step` units on `side` of `units`, and those that `demand` needs beyond them.
-fn choose_neighbors(
-    units: Range<usize>,
-    step: usize,
-    demand: Demand,
-    side: Ordering,
-) -> Range<usize> {
-    let (start, end) = match (side, demand) {
-        (Ordering::Equal, _) => return ALL_UNITS,
-        (Ordering::Greater, Demand::One) => (units.end, units.end + step),
-        (Ordering::Greater, Demand::Ascending(_)) => (units.end, units.end + step + units.len()),
-        (Ordering::Greater, Demand::Descending(_)) => (units.start, units.end + step),
-        (Ordering::Less, Demand::One) => (units.start.saturating_sub(step), units.start),
-        (Ordering::Less, Demand::Ascending(_)) => (units.start.saturating_sub(step), units.end),
-        (Ordering::Less, Demand::Descending(_)) => {
-            (units.start.saturating_sub(step + units.len()), units.start)
-        }
-    };
-    Some(start..end.min(ALL_UNITS.end)).filter(|units| !units.is_empty()).unwrap_or(ALL_UNITS)
+/// Puts the reads of `plan` ahead of `reads`.
+pub(super) fn push_reads(reads: &mut super::operation::LeafReads, plan: ReadPlan<'_>) -> Step {
+    let (new_reads, step) = plan.finish();
+    reads.extend(new_reads);
+    step
 }
 
 #[cfg(test)]

@@ -6,12 +6,12 @@ use std::time::Duration;
 use farleaf_pool::wait_for_reply;
 
 use super::Reader;
-use super::guess::{Demand, Guess};
-use super::operation::{Job, ReadOperation, Step};
+use super::operation::{Job, LeafRead, ReadOperation, Step};
 use crate::format::block::Block;
 use crate::format::node::Child;
-use crate::key::Probe;
+use crate::key::{KeyBuffer, Probe};
 use crate::request::Bytes;
+use crate::routes::window::Window;
 
 const MIN_HOLDER_TIMEOUT: Duration = Duration::from_millis(10);
 /// While shards are copied, a reader follows left links for this many round trips in any case.
@@ -21,63 +21,69 @@ impl Reader {
     /// Runs [`Step::AskHolder`].
     pub(super) async fn ask_holder(
         self: Rc<Self>,
-        mut reader: ReadOperation,
+        mut operation: Box<ReadOperation>,
         link: Option<Box<(Bytes, Child)>>,
     ) {
-        if !self.is_reader_pending(&reader) {
+        if !self.is_operation_pending(&operation) {
             return;
         }
         // The holder may be waiting for a copy (journal/failover.md).
         if let Some((_, left)) = link.as_deref()
             && self.session.is_copying_shards()
-            && reader.progress.round_trips < MAX_COPY_CHAIN_ROUND_TRIPS
+            && operation.progress.round_trips < MAX_COPY_CHAIN_ROUND_TRIPS
         {
-            return self.follow_chain(reader, *left);
+            return self.follow_chain(operation, *left);
         }
         self.fabric.count_event("read_sent_to_holder");
+        operation.fresh_route = None;
         let started_at = self.fabric.get_time();
         // The holder may be waiting for a shard copy or have failed. Its leaves then stand still, and
         // the reader can catch up. The timeout doubles with each request, so a slow holder is heard.
         let timeout =
-            MIN_HOLDER_TIMEOUT + self.fabric.get_round_trip() * reader.progress.round_trips;
+            MIN_HOLDER_TIMEOUT + self.fabric.get_round_trip() * operation.progress.round_trips;
         let writer = self.writer.upgrade().expect("the tree outlives its tasks");
-        let request = writer.read_from_holder(reader.job.get_probe());
+        let request = writer.read_from_holder(operation.job.get_probe());
         let mut round_trips = 0;
         if let Some((low, left)) = link.as_deref()
             && self.check_abandoned(low, *left, &mut round_trips).await
         {
             self.fabric.count_event("read_followed_abandoned_chain");
-            reader.progress.round_trips += round_trips;
-            return self.follow_chain(reader, *left);
+            operation.progress.round_trips += round_trips;
+            return self.follow_chain(operation, *left);
         }
         let bytes = self.fabric.run_with_timeout(timeout, request).await;
         let elapsed = self.fabric.get_time() - started_at;
-        reader.progress.round_trips +=
+        operation.progress.round_trips +=
             elapsed.div_duration_f32(self.fabric.get_round_trip()) as u32;
         let Some(bytes) = bytes else {
             self.fabric.count_event("holder_read_timed_out");
-            (reader.progress.miss_weight, reader.progress.link_weight) = (0, 0);
-            reader.progress.holder_timeout_round_trips = reader.progress.round_trips;
-            let is_pending = self.is_reader_pending(&reader);
+            operation.progress.record_holder_timeout();
+            let is_pending = self.is_operation_pending(&operation);
             return self
-                .take_step(reader, if is_pending { Step::ReadParent } else { Step::Finish });
+                .take_step(operation, if is_pending { Step::ReadParent } else { Step::Finish });
         };
         let block = Block::parse(&bytes).expect("the holder sends a valid block");
-        let step = match &mut reader.job {
+        let step = match &mut operation.job {
             Job::Lookup(lookup) => {
                 let value = block.find_value(&lookup.key);
-                self.answer_lookup(lookup, reader.progress, value)
+                self.answer_lookup(lookup, operation.progress.round_trips, value)
             }
-            Job::Scan(scan) => self.advance_scan_by_block(scan, &mut reader.progress, &block),
+            Job::Scan(scan) => {
+                let mut fence = KeyBuffer::new(scan.page.get_probe().key);
+                scan.page.emit_block(&block, &mut fence, false);
+                scan.page.move_cursor(&fence);
+                let step = self.finish_scan(scan, &mut operation.progress);
+                step.unwrap_or_else(|| self.post_by_cache(&mut operation))
+            }
         };
-        self.take_step(reader, step);
+        self.take_step(operation, step);
     }
 
     /// Goes on to the leaf `left`, without counting the links that led there.
-    fn follow_chain(self: &Rc<Self>, mut reader: ReadOperation, left: Child) {
-        reader.progress.discount_links();
-        let attempt = self.post_attempt(Guess::for_whole_leaf(left), Demand::One, false);
-        self.take_step(reader, Step::Wait(attempt));
+    fn follow_chain(self: &Rc<Self>, mut operation: Box<ReadOperation>, left: Child) {
+        operation.progress.discount_links();
+        operation.reads.push(LeafRead::new(Window::for_node(left).post_read(&self.session)));
+        self.take_step(operation, Step::Wait);
     }
 
     /// Returns whether `leaf`, whose high fence is `high`, is neither locked nor posted. Its chain then

@@ -1,20 +1,36 @@
-//! Answering a lookup from the block that covers its key.
+//! Lookups. Most of them read one block of a leaf that the cache names. Those pass through two arrays,
+//! and need no allocation.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
+use std::task::Context;
 
-use farleaf_fabric::SeededBug;
+use farleaf_fabric::{Purpose, SeededBug};
 use futures::channel::oneshot;
 
 use super::Reader;
-use super::attempt::Reply;
-use super::guess::GuessKind;
-use super::operation::{Job, Progress, ReadOperation, Step};
+use super::operation::{Job, LeafRead, ReadOperation, Step};
 use crate::entries::StoredValue;
-use crate::key::{Probe, copy_bytes};
+use crate::format::node::Child;
+use crate::key::{OPEN_RANGE_POSITION, Probe, copy_bytes};
 use crate::pending::RequestId;
+use crate::range_map::PREFETCH_GROUP;
 use crate::request::{Bytes, Response};
-use crate::routes::window::Search;
+use crate::routes::window::{Window, WindowRead};
 
+const PREFETCH_DISTANCE: usize = 4;
+
+pub(super) type StagedLookup = (RequestId, Bytes);
+
+/// A lookup that waits for the block of its cell.
+pub(super) struct BlockLookup {
+    id: RequestId,
+    key: Bytes,
+    slot: u8,
+    read: WindowRead,
+}
+
+/// Any other lookup.
 pub(super) struct Lookup {
     pub(super) key: Bytes,
     recipient: Recipient,
@@ -24,7 +40,7 @@ pub(super) struct Lookup {
 enum Recipient {
     Request(RequestId),
     /// A caller of [`Reader::read_reference`], until it has its result.
-    Repair(Box<Option<oneshot::Sender<Vec<u8>>>>),
+    Repair(Option<oneshot::Sender<Vec<u8>>>),
 }
 
 impl Lookup {
@@ -33,68 +49,123 @@ impl Lookup {
     }
 }
 
+fn create_operation(key: Bytes, recipient: Recipient) -> Box<ReadOperation> {
+    ReadOperation::new(Job::Lookup(Lookup { key, recipient }))
+}
+
 impl Reader {
     /// Starts a lookup. The caller follows it with [`Reader::route_reads`].
     #[inline]
     pub(crate) fn start_lookup(self: &Rc<Self>, id: RequestId, key: &[u8]) {
-        self.stage_reader(Job::Lookup(Lookup {
-            key: copy_bytes(key),
-            recipient: Recipient::Request(id),
-        }));
+        let mut staged = self.staged_lookups.borrow_mut();
+        staged.push((id, copy_bytes(key)));
+        if staged.len() == PREFETCH_GROUP {
+            drop(staged);
+            self.route_lookups();
+        }
     }
 
     /// Returns the stored form of the value of `key`, if it is a reference to overflow nodes.
     pub(crate) async fn read_reference(self: &Rc<Self>, key: &[u8]) -> Option<Vec<u8>> {
         let (sender, receiver) = oneshot::channel();
-        let recipient = Recipient::Repair(Box::new(Some(sender)));
-        self.stage_reader(Job::Lookup(Lookup { key: copy_bytes(key), recipient }));
-        self.route_reads();
+        self.start_operation(create_operation(copy_bytes(key), Recipient::Repair(Some(sender))));
         match receiver.await {
             Ok(reference) => Some(reference).filter(|reference| !reference.is_empty()),
             Err(_) => std::future::pending().await,
         }
     }
 
-    /// Returns `None` if no current block of `reply` covers the key.
-    #[inline(always)]
-    pub(super) fn advance_lookup(
-        &self,
-        lookup: &mut Lookup,
-        progress: Progress,
-        reply: &Reply<'_>,
-    ) -> Option<Step> {
-        let (probe, guess) = (Probe::at(&lookup.key), &reply.attempt.guess);
-        let search = match reply.get_guessed_block(probe) {
-            Some((unit, block)) => Search::Found(unit, block),
-            None => reply.search(probe).0,
-        };
-        if guess.kind == GuessKind::Interpolated
-            && guess.child.size_shift < 4
-            && progress.miss_weight == 0
-        {
-            self.record_guess(matches!(search, Search::Found(..) | Search::Left(..)));
+    pub(super) fn route_lookups(self: &Rc<Self>) {
+        let mut staged = self.staged_lookups.borrow_mut();
+        if staged.is_empty() {
+            return;
         }
-        let value = match search {
-            Search::Found(_, block) if self.is_current(&block, reply.attempt.is_via_link) => {
-                block.find_value(&lookup.key)
+        let (mut probes, mut cells) = ([Probe::at(&[]); PREFETCH_GROUP], [None; PREFETCH_GROUP]);
+        let probes = &mut probes[..staged.len()];
+        probes.iter_mut().zip(&*staged).for_each(|(probe, (_, key))| *probe = Probe::at(key));
+        let mut hit_count = 0;
+        self.worker.cache.borrow().visit_leaves(probes, |index, leaf| {
+            hit_count += 1;
+            cells[index] = match leaf.get_position() {
+                Some(position @ OPEN_RANGE_POSITION..) => Some((leaf.get_child(), position)),
+                _ => self
+                    .tails
+                    .borrow()
+                    .find_linked_leaf(leaf.get_child().pointer, probes[index].key),
+            };
+        });
+        self.record_cache_hits(hit_count, staged.len());
+        let _purpose = Purpose::Lookup.enter();
+        for ((id, key), cell) in staged.drain(..).zip(cells) {
+            match cell {
+                Some((child @ Child { geometry: Some(geometry), .. }, position)) => {
+                    let slot = geometry.clamp_slot(position * geometry.get_slot_count() as f32);
+                    self.post_block_lookup(id, key, child, slot);
+                }
+                _ => self.start_operation(create_operation(key, Recipient::Request(id))),
             }
-            Search::Left(..) if self.fabric.has_bug(SeededBug("mismatch-means-absent")) => None,
-            _ => return None,
-        };
-        Some(self.answer_lookup(lookup, progress, value))
+        }
     }
 
     #[inline(always)]
+    fn post_block_lookup(&self, id: RequestId, key: Bytes, child: Child, slot: usize) {
+        let mut read = Window::for_slots(child, slot..slot + 1).post_read(&self.session);
+        let member = self.session.get_primary_index(child.pointer.node);
+        let mut lookups = self.queues[member].lookups.borrow_mut();
+        if self.fabric.has_bug(SeededBug("share-earlier-read"))
+            && let Some(earlier) = lookups.iter().find(|other| other.read.window == read.window)
+        {
+            read = earlier.read.clone();
+        }
+        lookups.push_back(BlockLookup { id, key, slot: slot as u8, read });
+    }
+
+    /// Answers the first of `lookups` whose blocks have arrived.
+    #[inline]
+    pub(super) fn poll_lookups(
+        self: &Rc<Self>,
+        lookups: &mut VecDeque<BlockLookup>,
+        context: &mut Context<'_>,
+    ) {
+        while let Some(lookup) = lookups.front()
+            && let Some(view) = lookup.read.poll_view(context)
+        {
+            lookups.get(PREFETCH_DISTANCE).inspect(|later| later.read.read.prefetch_data());
+            let block = view.get_block(lookup.slot.into(), &lookup.key);
+            // An entry proves that its block covers the key, so only an absent key needs the fences.
+            let value = block.filter(|block| self.is_current(block, false)).and_then(|block| {
+                match block.find_value(&lookup.key) {
+                    Some(value) => (!value.is_reference).then(|| Some(copy_bytes(value.bytes))),
+                    None => block.locate_probe(Probe::at(&lookup.key)).is_eq().then_some(None),
+                }
+            });
+            if let Some(value) = value {
+                self.complete_lookup(lookup.id, value, 1);
+                lookups.pop_front();
+            } else if let Some(lookup) = lookups.pop_front() {
+                self.continue_lookup(lookup);
+            }
+        }
+    }
+
+    #[cold]
+    fn continue_lookup(self: &Rc<Self>, BlockLookup { id, key, read, .. }: BlockLookup) {
+        let mut operation = create_operation(key, Recipient::Request(id));
+        operation.reads.push(LeafRead::new(read));
+        self.take_step(operation, Step::Wait);
+    }
+
+    /// Answers `lookup` with the value in a current block that covers its key.
     pub(super) fn answer_lookup(
         &self,
         lookup: &mut Lookup,
-        progress: Progress,
+        round_trips: u32,
         value: Option<StoredValue<'_>>,
     ) -> Step {
         let reference = value.filter(|value| value.is_reference).map(|value| value.bytes);
         match (&mut lookup.recipient, reference) {
             (&mut Recipient::Request(id), None) => {
-                self.complete_lookup(id, value.map(|value| copy_bytes(value.bytes)), progress)
+                self.complete_lookup(id, value.map(|value| copy_bytes(value.bytes)), round_trips)
             }
             (&mut Recipient::Request(id), Some(reference)) => {
                 return Step::ReadValue(id, reference.to_vec());
@@ -109,20 +180,25 @@ impl Reader {
     /// Completes a lookup from overflow nodes, or starts it again if its value has been replaced.
     pub(super) async fn finish_large_lookup(
         self: Rc<Self>,
-        mut reader: ReadOperation,
+        mut operation: Box<ReadOperation>,
         id: RequestId,
         reference: Vec<u8>,
     ) {
-        reader.progress.round_trips += 1;
-        match self.routes.read_overflow(reader.job.get_probe().key, &reference).await {
-            Some(value) => self.complete_lookup(id, Some(Bytes::from_vec(value)), reader.progress),
-            None if self.worker.pending.is_pending(id) => self.restart_reader(reader),
+        operation.reads.clear();
+        operation.progress.round_trips += 1;
+        match self.routes.read_overflow(operation.job.get_probe().key, &reference).await {
+            Some(value) => self.complete_lookup(
+                id,
+                Some(Bytes::from_vec(value)),
+                operation.progress.round_trips,
+            ),
+            None if self.worker.pending.is_pending(id) => self.start_operation(operation),
             None => {}
         }
     }
 
     #[inline(always)]
-    fn complete_lookup(&self, id: RequestId, value: Option<Bytes>, progress: Progress) {
-        self.worker.pending.complete(id, Ok(Response::Value(value)), Some(progress.round_trips));
+    fn complete_lookup(&self, id: RequestId, value: Option<Bytes>, round_trips: u32) {
+        self.worker.pending.complete(id, Ok(Response::Value(value)), Some(round_trips));
     }
 }

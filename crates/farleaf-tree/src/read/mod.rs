@@ -2,37 +2,52 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `operation`, `queues` | The queues in which readers wait for their reads, without tasks |
-//! | `guess`, `tail` | Which units of which leaf to read |
-//! | `attempt` | A posted read of a leaf, and what it says about a probe |
-//! | `lookup`, `scan`, `page` | Answering from a block that covers the probe |
-//! | `correction`, `holder` | The next read when no block did, and the fallback after many misses |
-//! | `preload` | Filling the cache ahead of need |
+//! | `lookup` | The lookups that one block answers, which are most |
+//! | `operation` | The queues in which all other reads wait, without tasks |
+//! | `location`, `plan` | Which leaf probably holds a key, and which of its slots to read |
+//! | `tails`, `tail_clock` | The same for the newest keys of a run, from the forecast of its tail |
+//! | `scan`, `page` | Filling a page from the blocks that cover its cursor |
+//! | `correction`, `holder` | The next read after a miss, and the fallback after many |
+//! | `overflow` | Large values |
+//! | `preload`, `fences` | Filling the cache ahead of need, and cutting a range into parts |
 
-mod attempt;
 mod correction;
 mod fences;
-mod guess;
 mod holder;
+mod location;
 mod lookup;
 mod operation;
 mod overflow;
 mod page;
+mod plan;
 mod preload;
-mod queues;
 mod scan;
-mod tail;
+mod tail_clock;
+mod tails;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::ops::Deref;
 use std::rc::{Rc, Weak};
+use std::task;
 
+use farleaf_fabric::SeededBug;
+
+use self::lookup::{BlockLookup, StagedLookup};
 use self::operation::ReadOperation;
-use self::queues::ReaderQueues;
-use self::tail::TailHints;
+use self::plan::ScanEstimate;
+use self::tails::Tails;
 use crate::context::Context;
+use crate::format::block::Block;
 use crate::routes::Routes;
 use crate::tree::Tree;
+
+/// The reads that wait for one memory server, in the order of their frames.
+#[derive(Default)]
+struct MemberQueues {
+    lookups: RefCell<VecDeque<BlockLookup>>,
+    operations: RefCell<VecDeque<Box<ReadOperation>>>,
+}
 
 /// The read path of one session.
 pub(crate) struct Reader {
@@ -40,15 +55,13 @@ pub(crate) struct Reader {
     routes: Rc<Routes>,
     /// Serves the reads that have missed too often.
     writer: Weak<Tree>,
-    /// The readers that have yet to post their first read.
-    staged: RefCell<Vec<ReadOperation>>,
-    /// The readers that wait for a read, by the member that it went to.
-    posted: RefCell<ReaderQueues>,
-    tails: RefCell<TailHints>,
-    /// How far a read extends on each side of an interpolated position, as a share of the leaf.
-    margin: Cell<f32>,
-    /// A moving average over the leaves that scans have read.
-    entries_per_unit: Cell<f32>,
+    /// The reads that [`Reader::route_reads`] starts.
+    staged_lookups: RefCell<Vec<StagedLookup>>,
+    #[expect(clippy::vec_box, reason = "an operation moves from queue to queue")]
+    staged_operations: RefCell<Vec<Box<ReadOperation>>>,
+    queues: Vec<MemberQueues>,
+    tails: RefCell<Tails>,
+    scan_estimate: ScanEstimate,
 }
 
 impl Deref for Reader {
@@ -63,14 +76,43 @@ impl Deref for Reader {
 impl Reader {
     pub(crate) fn new(context: Rc<Context>, routes: Rc<Routes>, writer: Weak<Tree>) -> Rc<Self> {
         Rc::new(Self {
-            staged: RefCell::default(),
-            posted: RefCell::new(ReaderQueues::new(context.session.get_member_count())),
+            staged_lookups: RefCell::default(),
+            staged_operations: RefCell::default(),
+            queues: (0..context.session.get_member_count()).map(|_| Default::default()).collect(),
             tails: RefCell::default(),
-            margin: Cell::new(0.0),
-            entries_per_unit: Cell::new(6.0),
+            scan_estimate: ScanEstimate::default(),
             context,
             routes,
             writer,
         })
+    }
+
+    /// Posts the first read of the lookups and scans that were started since the last call.
+    pub(crate) fn route_reads(self: &Rc<Self>) {
+        self.route_lookups();
+        self.route_operations();
+    }
+
+    /// Advances the lookups and scans whose reads have returned.
+    pub(crate) fn poll_reads(self: &Rc<Self>, context: &mut task::Context<'_>) {
+        for queues in &self.queues {
+            self.poll_lookups(&mut queues.lookups.borrow_mut(), context);
+        }
+        // An operation may move to a queue that has been polled.
+        while (0..self.queues.len())
+            .fold(false, |any, member| any | self.poll_operations(member, context))
+        {}
+    }
+
+    /// Returns whether a reader may answer from `block`.
+    ///
+    /// A frozen leaf may have been absorbed and changed in its sibling since. A left link to it
+    /// proves that it had not been when the link was read.
+    #[inline]
+    fn is_current(&self, block: &Block<'_>, is_via_link: bool) -> bool {
+        block.get_level() == 0
+            && (!block.is_frozen()
+                || is_via_link
+                || self.fabric.has_bug(SeededBug("read-frozen-node")))
     }
 }

@@ -1,56 +1,96 @@
-//! The life of a reader: it is routed in a group, and then waits in the queue of the memory server
-//! that it reads from. Only a read of a parent, of an overflow value or from a holder takes a task.
+//! The life of a scan page, or of a lookup that needs more than one block.
+//!
+//! An operation has a stack of posted reads, and waits in the queue of the memory server that has the
+//! top one. It takes what it can from each read, and posts more when they leave it unfinished. Only a
+//! read of a parent, of an overflow value or from a holder takes a task.
 
-use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
+use std::task::Context;
 
-use farleaf_fabric::{Purpose, SeededBug, prefetch};
+use farleaf_fabric::{Purpose, SeededBug, Timestamp, prefetch};
+use farleaf_pool::PendingRead;
+use farleaf_pool::layout::Pointer;
+use smallvec::SmallVec;
 
 use super::Reader;
-use super::attempt::{Attempt, Reply};
-use super::guess::{Demand, Guess};
+use super::correction::{Miss, Progress};
 use super::lookup::Lookup;
-use super::queues::Waiter;
-use super::scan::Scan;
+use super::plan::Demand;
+use super::scan::{Continuation, Scan};
+use crate::format::forecast::{FORECAST_OFFSET, Forecast};
 use crate::format::node::{Child, Route};
+use crate::format::view::View;
 use crate::key::Probe;
 use crate::pending::RequestId;
 use crate::range_map::PREFETCH_GROUP;
 use crate::request::Bytes;
+use crate::routes::window::WindowRead;
 
-const PREFETCH_DISTANCE: usize = 4;
+/// Why a leaf is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    /// A parent names it, or a link that may be out of date.
+    Routed,
+    /// A left link of a live leaf named it after the request began.
+    Linked,
+    /// It is the last leaf of a run.
+    Tail,
+    /// The forecast of this tail names it. It counts only once the tail is known to have linked it.
+    Forecast(Pointer),
+}
 
-/// A lookup or one page of a scan.
+/// A posted read of a leaf.
+#[derive(Clone)]
+pub(super) struct LeafRead {
+    pub(super) main: WindowRead,
+    /// A read of the forecast of the same node.
+    pub(super) forecast: Option<PendingRead>,
+    pub(super) role: Role,
+    /// The slot in which the probe is expected.
+    pub(super) slot: u8,
+    /// The next read of the operation is for the same probe.
+    pub(super) has_alternative: bool,
+}
+
+impl LeafRead {
+    #[inline]
+    pub(super) fn new(main: WindowRead) -> Self {
+        Self { main, forecast: None, role: Role::Routed, slot: 0, has_alternative: false }
+    }
+
+    #[inline]
+    pub(super) fn get_child(&self) -> Child {
+        self.main.window.child
+    }
+}
+
+pub(super) type LeafReads = SmallVec<[LeafRead; 3]>;
+
 pub(super) struct ReadOperation {
     pub(super) job: Job,
     pub(super) progress: Progress,
+    /// The last one is used first.
+    pub(super) reads: LeafReads,
+    pub(super) posted_at: Timestamp,
+    /// The most informative miss among the alternatives so far.
+    miss: Option<Miss>,
+    /// What the parent named when it was read along with the leaf.
+    pub(super) fresh_route: Option<Box<Route>>,
 }
 
 pub(super) enum Job {
     Lookup(Lookup),
-    Scan(Box<Scan>),
+    Scan(Scan),
 }
 
-#[derive(Clone, Copy, Default)]
-pub(super) struct Progress {
-    pub(super) round_trips: u32,
-    /// The weighted reads since a block last covered the probe.
-    pub(super) miss_weight: u32,
-    /// The number of those reads that went to the current leaf.
-    pub(super) leaf_miss_count: u32,
-    /// The part of `miss_weight` that is due to the latest unbroken run of left links.
-    pub(super) link_weight: u32,
-    /// The value of `round_trips` when a request to the holder last timed out.
-    pub(super) holder_timeout_round_trips: u32,
-}
-
-/// What a reader does next.
+/// What an operation does next.
 pub(super) enum Step {
-    /// It waits for a read that it has just posted.
-    Wait(Attempt),
-    /// It waits for a read that it posted along with an earlier one.
-    Resume(Attempt),
+    /// It waits for the reads that it has just posted.
+    Wait,
+    /// As `Wait`, and it reads the parent meanwhile.
+    WaitWithParent,
+    /// It goes on to its next read, which was posted earlier.
+    Resume,
     /// It reads the parent, and then the leaf that the parent names.
     ReadParent,
     /// It asks the holder of the lock for the block. It has the low fence and the left link of the
@@ -61,6 +101,22 @@ pub(super) enum Step {
     /// It reads the values behind the references in its page, and completes.
     ReadPageValues,
     Finish,
+}
+
+/// What one read has done for an operation.
+enum Outcome {
+    /// The operation needs no further block.
+    Finished(Step),
+    Advanced(Continuation),
+    Missed(Miss),
+}
+
+impl ReadOperation {
+    #[inline]
+    pub(super) fn new(job: Job) -> Box<Self> {
+        let (progress, reads, miss, fresh_route) = Default::default();
+        Box::new(Self { job, progress, reads, posted_at: Timestamp(0), miss, fresh_route })
+    }
 }
 
 impl Job {
@@ -81,213 +137,256 @@ impl Job {
     }
 
     #[inline]
-    pub(super) fn get_demand(&self) -> Demand {
+    pub(super) fn get_demand(&self) -> Demand<'_> {
         match self {
-            Self::Lookup(_) => Demand::One,
+            Self::Lookup(_) => Demand::for_lookup(),
             Self::Scan(scan) => scan.page.get_demand(),
         }
+    }
+
+    /// Returns the purpose of the reads that follow no miss.
+    #[inline]
+    fn get_purpose(&self) -> Purpose {
+        if let Self::Lookup(_) = self { Purpose::Lookup } else { Purpose::Scan }
     }
 }
 
 impl Reader {
-    /// Adds a reader to the group that [`Reader::route_reads`] starts.
+    /// Adds an operation to the group that [`Reader::route_reads`] starts.
     #[inline]
-    pub(super) fn stage_reader(self: &Rc<Self>, job: Job) {
-        let mut staged = self.staged.borrow_mut();
-        staged.push(ReadOperation { job, progress: Progress::default() });
+    pub(super) fn stage_operation(self: &Rc<Self>, job: Job) {
+        let mut staged = self.staged_operations.borrow_mut();
+        staged.push(ReadOperation::new(job));
         if staged.len() == PREFETCH_GROUP {
             drop(staged);
-            self.route_reads();
+            self.route_operations();
         }
     }
 
-    /// Posts the first read of the lookups and scans that were started since the last call.
-    pub(crate) fn route_reads(self: &Rc<Self>) {
-        let mut staged = self.staged.borrow_mut();
+    pub(super) fn route_operations(self: &Rc<Self>) {
+        let mut staged = self.staged_operations.borrow_mut();
         if staged.is_empty() {
             return;
         }
-        self.posted.borrow().prefetch_free_slots(staged.len());
-        let (mut probes, mut guesses) = ([Probe::at(&[]); PREFETCH_GROUP], [None; PREFETCH_GROUP]);
-        let probes = &mut probes[..staged.len()];
-        probes.iter_mut().zip(&*staged).for_each(|(probe, reader)| *probe = reader.job.get_probe());
-        self.worker.cache.borrow().visit_leaves(probes, |index, leaf| {
-            guesses[index] = Some(self.guess_from_child(leaf, probes[index]));
-        });
-        let hit_count = guesses.iter().flatten().count() as u64;
+        // The cache misses of these searches overlap, and those of the next ones are avoided.
+        let probes: SmallVec<[_; PREFETCH_GROUP]> =
+            staged.iter().map(|it| it.job.get_probe()).collect();
+        let mut routes: SmallVec<[_; PREFETCH_GROUP]> = probes.iter().map(|_| None).collect();
+        let cache = self.worker.cache.borrow();
+        cache.visit_leaves(&probes, |index, leaf| routes[index] = Some(leaf.to_cached_route()));
+        drop((cache, probes));
+        self.record_cache_hits(routes.iter().flatten().count(), staged.len());
+        for (mut operation, route) in staged.drain(..).zip(routes) {
+            let _purpose = operation.job.get_purpose().enter();
+            let step =
+                route.map_or(Step::ReadParent, |route| self.post_by_route(&mut operation, route));
+            self.take_step(operation, step);
+        }
+    }
+
+    #[inline]
+    pub(super) fn record_cache_hits(&self, hit_count: usize, read_count: usize) {
         self.update_statistics(|statistics| {
-            statistics.cache_hits += hit_count;
-            statistics.cache_misses += staged.len() as u64 - hit_count;
+            statistics.cache_hits += hit_count as u64;
+            statistics.cache_misses += (read_count - hit_count) as u64;
         });
-        staged.drain(..).zip(guesses).for_each(|(reader, guess)| self.start_reader(reader, guess));
     }
 
-    /// Returns `false` if the request of `reader` has timed out.
-    pub(super) fn is_reader_pending(&self, reader: &ReadOperation) -> bool {
-        reader.job.get_request_id().is_none_or(|id| self.worker.pending.is_pending(id))
+    /// Returns `false` if the request of `operation` has timed out.
+    pub(super) fn is_operation_pending(&self, operation: &ReadOperation) -> bool {
+        operation.job.get_request_id().is_none_or(|id| self.worker.pending.is_pending(id))
     }
 
-    pub(super) fn restart_reader(self: &Rc<Self>, reader: ReadOperation) {
-        let guess = self.guess_from_cache(reader.job.get_probe());
-        self.start_reader(reader, guess);
+    pub(super) fn start_operation(self: &Rc<Self>, mut operation: Box<ReadOperation>) {
+        operation.fresh_route = None;
+        let _purpose = operation.job.get_purpose().enter();
+        let step = self.post_by_cache(&mut operation);
+        self.take_step(operation, step);
     }
 
-    /// Posts the read of `guess`, and for a scan those of the following leaves. Without a guess, it
-    /// reads the parent.
-    #[inline(always)]
-    pub(super) fn start_reader(self: &Rc<Self>, mut reader: ReadOperation, guess: Option<Guess>) {
-        let attempt = match (guess, &mut reader.job) {
-            (Some(guess), Job::Lookup(_)) => {
-                let is_first = reader.progress.round_trips == 0;
-                let _purpose =
-                    if is_first { Purpose::Lookup } else { Purpose::Misdirected }.enter();
-                self.post_attempt(guess, Demand::One, false)
-            }
-            (Some(guess), Job::Scan(scan)) => {
-                let _purpose = Purpose::Scan.enter();
-                self.post_scan_reads(scan, guess, false)
-            }
-            (None, _) => return self.take_step(reader, Step::ReadParent),
+    fn get_next_member(&self, operation: &ReadOperation) -> usize {
+        let read = operation.reads.last().expect("a waiting operation has a read");
+        self.session.get_primary_index(read.get_child().pointer.node)
+    }
+
+    pub(super) fn take_step(self: &Rc<Self>, mut operation: Box<ReadOperation>, step: Step) {
+        if let Step::Wait | Step::WaitWithParent = step {
+            operation.progress.round_trips += 1;
+            operation.posted_at = self.fabric.get_time();
+        }
+        let spawn = |purpose: Purpose, task: futures::future::LocalBoxFuture<'static, ()>| {
+            self.spawner.spawn(purpose.instrument(task));
         };
-        self.wait_for_attempt(reader, attempt);
-    }
-
-    #[inline(always)]
-    fn wait_for_attempt(self: &Rc<Self>, mut reader: ReadOperation, mut attempt: Attempt) {
-        reader.progress.round_trips += 1;
-        if attempt.guess.needs_parent {
-            return self.spawner.spawn(
-                Purpose::Misdirected.instrument(self.clone().wait_with_parent(reader, attempt)),
-            );
-        }
-        let member = self.session.get_primary_index(attempt.guess.child.pointer.node);
-        let mut posted = self.posted.borrow_mut();
-        if self.fabric.has_bug(SeededBug("share-earlier-read"))
-            && let Some((_, earlier)) = (0..)
-                .map_while(|position| posted.get_waiter(member, position))
-                .find(|(_, it)| it.get_extent() == attempt.get_extent())
-        {
-            attempt.read = earlier.read.clone();
-        }
-        posted.push_back(member, (reader, attempt));
-    }
-
-    /// Advances the readers whose reads have returned.
-    pub(crate) fn poll_reads(self: &Rc<Self>, context: &mut Context<'_>) {
-        for member in 0..self.session.get_member_count() {
-            let posted = self.posted.borrow();
-            if posted.get_waiter(member, 0).is_none_or(|(_, it)| it.poll_reply(context).is_none()) {
-                continue;
-            }
-            // A frame answers few readers, so the start of the pipeline counts.
-            (1..2 * PREFETCH_DISTANCE).for_each(|index| posted.prefetch_waiter(member, index));
-            (0..PREFETCH_DISTANCE)
-                .map_while(|position| posted.get_waiter(member, position))
-                .for_each(|waiter| self.prefetch_for_reply(waiter));
-            drop(posted);
-            while self.advance_first_reader(member, context) {}
-        }
-    }
-
-    /// Returns `false` if `member` has no reader whose read has returned.
-    #[inline(always)]
-    fn advance_first_reader(self: &Rc<Self>, member: usize, context: &mut Context<'_>) -> bool {
-        let mut posted = self.posted.borrow_mut();
-        posted.prefetch_waiter(member, 2 * PREFETCH_DISTANCE);
-        posted.get_waiter(member, PREFETCH_DISTANCE).inspect(|it| self.prefetch_for_reply(it));
-        let Some((reader, attempt)) = posted.get_front_mut(member) else { return false };
-        let Some(reply) = attempt.poll_reply(context) else { return false };
-        let step = self.handle_reply(reader, &reply, None);
-        let slot = posted.pop_front(member);
-        if matches!(step, Step::Finish) {
-            *slot = None;
-        } else if let Some((reader, _)) = slot.take() {
-            drop(posted);
-            self.take_step(reader, step);
-        }
-        true
-    }
-
-    /// Prefetches what [`Reader::handle_reply`] needs for a waiter.
-    #[inline(always)]
-    fn prefetch_for_reply(&self, (reader, attempt): &Waiter) {
-        attempt.prefetch_reply();
-        attempt.guess.tail.inspect(|&tail| self.tails.borrow().prefetch_hint(tail));
-        if let Job::Scan(scan) = &reader.job {
-            prefetch(&**scan);
-        }
-    }
-
-    /// `route` is what the parent named, if it was read along with the leaf.
-    #[inline(always)]
-    fn handle_reply(
-        &self,
-        reader: &mut ReadOperation,
-        reply: &Reply<'_>,
-        route: Option<&Route>,
-    ) -> Step {
-        if let Some(tail) = reply.attempt.guess.tail {
-            self.record_tail_read(tail, reply);
-        }
-        let step = match &mut reader.job {
-            Job::Lookup(lookup) => self.advance_lookup(lookup, reader.progress, reply),
-            Job::Scan(scan) => {
-                let _purpose = Purpose::Scan.enter();
-                self.advance_scan(scan, &mut reader.progress, reply)
-            }
-        };
-        step.unwrap_or_else(|| self.correct_read(reader, reply, route))
-    }
-
-    pub(super) fn take_step(self: &Rc<Self>, mut reader: ReadOperation, mut step: Step) {
-        while let Step::Resume(attempt) = step {
-            let Some(reply) = attempt.poll_reply(&mut Context::from_waker(Waker::noop())) else {
-                // The read is older than those at the back of the queue.
-                let member = self.session.get_primary_index(attempt.guess.child.pointer.node);
-                return self.posted.borrow_mut().push_front(member, (reader, attempt));
-            };
-            step = self.handle_reply(&mut reader, &reply, None);
-        }
         match step {
-            Step::Wait(attempt) => self.wait_for_attempt(reader, attempt),
-            Step::ReadParent => {
-                self.spawner.spawn(
-                    Purpose::Misdirected.instrument(self.clone().route_by_fresh_parent(reader)),
-                );
+            Step::Wait => {
+                let queues = &self.queues[self.get_next_member(&operation)];
+                queues.operations.borrow_mut().push_back(operation);
             }
-            Step::AskHolder(link) => self
-                .spawner
-                .spawn(Purpose::Misdirected.instrument(self.clone().ask_holder(reader, link))),
-            Step::ReadValue(id, reference) => self.spawner.spawn(
-                Purpose::Lookup.instrument(self.clone().finish_large_lookup(reader, id, reference)),
+            // The read is older than those at the back of the queue.
+            Step::Resume => {
+                let queues = &self.queues[self.get_next_member(&operation)];
+                queues.operations.borrow_mut().push_front(operation);
+            }
+            Step::WaitWithParent => {
+                spawn(Purpose::Misdirected, Box::pin(self.clone().wait_with_parent(operation)))
+            }
+            Step::ReadParent => {
+                spawn(Purpose::Misdirected, Box::pin(self.clone().route_by_parent(operation)))
+            }
+            Step::AskHolder(link) => {
+                spawn(Purpose::Misdirected, Box::pin(self.clone().ask_holder(operation, link)))
+            }
+            Step::ReadValue(id, reference) => spawn(
+                Purpose::Lookup,
+                Box::pin(self.clone().finish_large_lookup(operation, id, reference)),
             ),
             Step::ReadPageValues => {
-                self.spawner.spawn(Purpose::Scan.instrument(self.clone().finish_large_page(reader)))
+                spawn(Purpose::Scan, Box::pin(self.clone().finish_large_page(operation)))
             }
-            Step::Resume(_) | Step::Finish => {}
+            Step::Finish => {}
         }
     }
 
-    async fn route_by_fresh_parent(self: Rc<Self>, mut reader: ReadOperation) {
-        let probe = reader.job.get_probe();
-        let route = self.routes.refresh_route(probe, &mut reader.progress.round_trips).await;
-        let guess = match probe.is_before(&route.low) {
-            // The parent has passed over a marked child, whose keys this leaf takes.
-            true => Guess::for_whole_leaf(route.child),
-            false => Guess { needs_parent: false, ..self.guess_from_route(&route, probe) },
-        };
-        self.start_reader(reader, Some(guess));
+    /// Advances the first operations of `member` whose reads have returned. Returns whether there
+    /// were any.
+    pub(super) fn poll_operations(
+        self: &Rc<Self>,
+        member: usize,
+        context: &mut Context<'_>,
+    ) -> bool {
+        let mut has_advanced = false;
+        loop {
+            let mut queue = self.queues[member].operations.borrow_mut();
+            queue.get(2).inspect(|later| prefetch(&***later));
+            queue
+                .get(1)
+                .and_then(|next| next.reads.last())
+                .inspect(|it| it.main.read.prefetch_data());
+            let step =
+                queue.front_mut().and_then(|operation| self.advance_operation(operation, context));
+            let Some(step) = step else { return has_advanced };
+            let operation = queue.pop_front().expect("the first operation has advanced");
+            drop(queue);
+            self.take_step(operation, step);
+            has_advanced = true;
+        }
     }
 
-    async fn wait_with_parent(self: Rc<Self>, mut reader: ReadOperation, attempt: Attempt) {
-        let mut round_trips = 0;
-        let route = self.routes.refresh_route(reader.job.get_probe(), &mut round_trips).await;
-        reader.progress.round_trips += round_trips - 1;
-        let poll_step = |context: &mut Context<'_>| match attempt.poll_reply(context) {
-            Some(reply) => Poll::Ready(self.handle_reply(&mut reader, &reply, Some(&route))),
-            None => Poll::Pending,
+    /// Uses the next read of `operation`. Returns `None` if that has not returned.
+    #[inline]
+    fn advance_operation(
+        &self,
+        operation: &mut ReadOperation,
+        context: &mut Context<'_>,
+    ) -> Option<Step> {
+        let ReadOperation { job, progress, reads, posted_at, .. } = operation;
+        let (read, later) = reads.split_last().expect("a waiting operation has a read");
+        let bytes = read.main.read.poll_data(context)?;
+        let forecast_bytes = match &read.forecast {
+            Some(forecast) => Some(forecast.poll_data(context)?),
+            None => bytes.get(FORECAST_OFFSET..).filter(|_| read.main.window.is_whole_node()),
         };
-        let step = poll_fn(poll_step).await;
-        self.take_step(reader, step);
+        later.last().inspect(|next| next.main.read.prefetch_data());
+        let view = read.main.window.create_view(bytes);
+        if read.role == Role::Tail || forecast_bytes.is_some() {
+            let forecast = forecast_bytes.map(|bytes| Forecast::decode(view.pointer, bytes));
+            self.record_tail(&view, forecast, job.get_probe(), *posted_at);
+        }
+        if let Some(header) = view.header
+            && header.create_child(view.pointer).geometry != read.get_child().geometry
+        {
+            self.worker
+                .cache
+                .borrow_mut()
+                .update_leaf(job.get_probe(), header.create_child(view.pointer));
+        }
+        let outcome = self.use_view(job, progress, read, &view);
+        let read = reads.pop().expect("the read has been used");
+        Some(match outcome {
+            Outcome::Finished(step) => step,
+            Outcome::Advanced(continuation) => {
+                let mut has_alternative = read.has_alternative;
+                while has_alternative {
+                    has_alternative = operation.reads.pop().is_some_and(|it| it.has_alternative);
+                }
+                (operation.miss, operation.fresh_route) = (None, None);
+                let _purpose = Purpose::Scan.enter();
+                self.continue_scan(operation, continuation)
+            }
+            Outcome::Missed(miss) => {
+                let miss = miss.combine(operation.miss.take());
+                if read.has_alternative {
+                    operation.miss = Some(miss);
+                    return Some(Step::Resume);
+                }
+                self.correct_read(operation, miss, read)
+            }
+        })
+    }
+
+    #[inline(always)]
+    fn use_view(
+        &self,
+        job: &mut Job,
+        progress: &mut Progress,
+        read: &LeafRead,
+        view: &View<'_>,
+    ) -> Outcome {
+        if let Role::Forecast(tail) = read.role
+            && !self.tails.borrow().is_linked(tail, view.pointer)
+        {
+            return Outcome::Missed(Miss::Unlocated);
+        }
+        let (probe, slot) = (job.get_probe(), read.slot.into());
+        let expected = view.get_covering_block(slot, probe).map(|block| (slot, block));
+        let Some((slot, block)) = expected.or_else(|| view.find_block(probe)) else {
+            return match (Miss::diagnose(read, view, probe), job) {
+                (Miss::Left { .. }, Job::Lookup(lookup))
+                    if self.fabric.has_bug(SeededBug("mismatch-means-absent")) =>
+                {
+                    Outcome::Finished(self.answer_lookup(lookup, progress.round_trips, None))
+                }
+                (miss, _) => Outcome::Missed(miss),
+            };
+        };
+        if !self.is_current(&block, read.role == Role::Linked) {
+            return Outcome::Missed(Miss::Elsewhere);
+        }
+        match job {
+            Job::Lookup(lookup) => {
+                let value = block.find_value(&lookup.key);
+                Outcome::Finished(self.answer_lookup(lookup, progress.round_trips, value))
+            }
+            Job::Scan(scan) => {
+                let continuation = self.emit_blocks(&mut scan.page, read, view, slot, block);
+                self.finish_scan(scan, progress)
+                    .map_or(Outcome::Advanced(continuation), Outcome::Finished)
+            }
+        }
+    }
+
+    async fn route_by_parent(self: Rc<Self>, mut operation: Box<ReadOperation>) {
+        let ReadOperation { job, progress, .. } = &mut *operation;
+        let route = self.routes.refresh_route(job.get_probe(), &mut progress.round_trips).await;
+        operation.fresh_route = Some(Box::new(route));
+        let is_first = operation.progress.is_on_course();
+        let purpose = if is_first { operation.job.get_purpose() } else { Purpose::Misdirected };
+        let _purpose = purpose.enter();
+        let step = self.post_by_cache(&mut operation);
+        self.take_step(operation, step);
+    }
+
+    async fn wait_with_parent(self: Rc<Self>, mut operation: Box<ReadOperation>) {
+        let mut round_trips = 0;
+        let route = self.routes.refresh_route(operation.job.get_probe(), &mut round_trips).await;
+        operation.progress.round_trips += round_trips - 1;
+        operation.fresh_route = Some(Box::new(route));
+        // No reply may be left to wake the poll of the queues, so this task takes the first step.
+        let advance = |context: &mut Context<'_>| {
+            self.advance_operation(&mut operation, context)
+                .map_or(std::task::Poll::Pending, std::task::Poll::Ready)
+        };
+        let step = std::future::poll_fn(advance).await;
+        self.take_step(operation, step);
     }
 }

@@ -3,12 +3,11 @@
 //! A page takes a block only if the block covers the cursor, and then moves the cursor to the
 //! block's far fence. So it can neither miss nor repeat a key, whatever splits and merges meanwhile.
 
-use super::guess::Demand;
+use super::plan::Demand;
 use crate::entries::Entries;
 use crate::format::block::Block;
 use crate::format::overflow::decode_reference;
-use crate::format::stored_key::StoredKey;
-use crate::key::{Probe, copy_bytes, join_key};
+use crate::key::{KeyBuffer, Probe, copy_bytes, join_key};
 use crate::request::Span;
 
 pub(super) const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -46,25 +45,16 @@ impl Page {
         if self.is_reverse { Probe::below(&self.span.high) } else { Probe::at(&self.span.low) }
     }
 
-    /// Returns the last position of the range, in the order of the scan.
-    #[inline]
-    pub(super) fn get_far_end(&self) -> Probe<'_> {
-        if self.is_reverse { Probe::at(&self.span.low) } else { Probe::below(&self.span.high) }
-    }
-
     #[inline]
     pub(super) fn count_missing(&self) -> usize {
         self.limit - self.entries.len()
     }
 
     #[inline]
-    pub(super) fn get_demand(&self) -> Demand {
-        self.create_demand(self.count_missing())
-    }
-
-    #[inline]
-    pub(super) fn create_demand(&self, count: usize) -> Demand {
-        if self.is_reverse { Demand::Descending(count) } else { Demand::Ascending(count) }
+    pub(super) fn get_demand(&self) -> Demand<'_> {
+        let Span { low, high } = &self.span;
+        let far_end = if self.is_reverse { Probe::at(low) } else { Probe::below(high) };
+        Demand { entry_count: self.count_missing() as f32, is_reverse: self.is_reverse, far_end }
     }
 
     #[inline]
@@ -75,17 +65,23 @@ impl Page {
     }
 
     /// Appends the entries of `block`. It covers the cursor, or else `is_adjacent` and it continues
-    /// the previous block. Returns its far fence, and the caller passes the last one to
-    /// [`Page::move_cursor`].
+    /// the previous block. `fence` has its prefix, and becomes its far fence. The caller passes the
+    /// last one to [`Page::move_cursor`].
     #[inline(always)]
-    pub(super) fn emit_block<'a>(&mut self, block: &Block<'a>, is_adjacent: bool) -> StoredKey<'a> {
-        let (far_end, Span { low, high }) = (self.get_far_end(), &self.span);
+    pub(super) fn emit_block(
+        &mut self,
+        block: &Block<'_>,
+        fence: &mut KeyBuffer,
+        is_adjacent: bool,
+    ) {
+        let Span { low, high } = &self.span;
+        block.load_fence(!self.is_reverse, fence);
         let (is_at_end, has_low, has_high);
         if self.is_reverse {
-            is_at_end = !block.low.is_right_of(far_end);
+            is_at_end = !Probe::at(low).is_before(fence);
             (has_low, has_high) = (is_at_end, !is_adjacent);
         } else {
-            is_at_end = block.high.is_empty() || block.high.is_right_of(far_end);
+            is_at_end = !Probe::below(high).is_after(fence);
             (has_low, has_high) = (!is_adjacent, is_at_end);
         }
         let start = if has_low { block.count_entries_below(low) } else { 0 };
@@ -105,10 +101,9 @@ impl Page {
             self.entries.prefetch_capacity(MAX_PREFETCH_BYTES);
         }
         let indexes = if self.is_reverse { end - count..end } else { start..start + count };
-        if block.copy_entries(indexes, self.is_reverse, &mut self.entries) {
+        if block.copy_entries(fence.get_padded(), indexes, self.is_reverse, &mut self.entries) {
             self.count_overflow_bytes(first_index);
         }
-        if self.is_reverse { block.low } else { block.high }
     }
 
     #[cold]
@@ -120,9 +115,9 @@ impl Page {
     }
 
     #[inline]
-    pub(super) fn move_cursor(&mut self, fence: StoredKey<'_>) {
+    pub(super) fn move_cursor(&mut self, fence: &[u8]) {
         *(if self.is_reverse { &mut self.span.high } else { &mut self.span.low }) =
-            fence.to_bytes();
+            copy_bytes(fence);
     }
 
     /// Drops the entries, of which there is at least one, and moves the cursor back to the first.

@@ -8,7 +8,7 @@ use super::Reader;
 use crate::format::node::ROOT;
 use crate::key::Probe;
 use crate::request::Bytes;
-use crate::routes::window::{ALL_UNITS, Extent};
+use crate::routes::window::Window;
 
 /// Bound on the reads in flight, so that they delay requests by little.
 const PRELOAD_CONCURRENCY: usize = 96;
@@ -54,12 +54,11 @@ impl Reader {
                     .is_none()
             };
             let indexes = (0..node.entries.len()).filter(is_missing);
-            let pointers: Vec<_> = indexes.map(|index| node.get_child(index).pointer).collect();
-            Some((stream::iter(pointers), Some(route.high).filter(|high| !high.is_empty())))
+            let parents: Vec<_> = indexes.map(|index| node.get_child(index)).collect();
+            Some((stream::iter(parents), Some(route.high).filter(|high| !high.is_empty())))
         };
-        let read_parent = async |pointer| {
-            drop(self.routes.read_inner(Extent { pointer, units: ALL_UNITS }).await)
-        };
+        let read_parent =
+            async |parent| drop(self.routes.read_inner(Window::for_node(parent)).await);
         stream::unfold(Some(start), list_parents)
             .flatten()
             .for_each_concurrent(PRELOAD_CONCURRENCY, read_parent)

@@ -1,76 +1,51 @@
-//! The reads of one page of a scan. The leaves that the cache names are read in parallel.
+//! The progress of one page of a scan, from block to block and from leaf to leaf.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 
 use farleaf_fabric::Timestamp;
 
 use super::Reader;
-use super::attempt::{Attempt, Reply, View};
-use super::guess::{Guess, GuessKind, UNIT_SHARE};
-use super::operation::{Job, Progress, ReadOperation, Step};
+use super::correction::{Progress, get_link_role, push_reads};
+use super::location::Location;
+use super::operation::{Job, LeafRead, ReadOperation, Role, Step};
 use super::page::Page;
+use super::plan::ReadPlan;
 use crate::entries::Entries;
-use crate::format::block::{Block, UNIT_COUNT};
+use crate::format::block::Block;
+use crate::format::geometry::SlotGeometry;
 use crate::format::node::Child;
-use crate::key::{Probe, compare_keys};
+use crate::format::view::View;
+use crate::key::KeyBuffer;
 use crate::pending::RequestId;
-use crate::request::{Bytes, Response, Span};
-use crate::routes::window::{ALL_UNITS, Search};
+use crate::request::{Response, Span};
+use crate::routes::window::Window;
 
 /// A page ends early after this fraction of the timeout. Otherwise a scan with a cold cache on a
 /// slow network could time out at the same page for ever.
 const PAGES_PER_TIMEOUT: u32 = 4;
-/// Bound on the parallel reads of one scan, so that it delays other operations by little.
-const MAX_PARALLEL_LEAVES: usize = 64;
 /// Left links yield one leaf per round trip, so a scan that needs more entries than this reads an
 /// uncached parent instead.
-const MAX_LINKED_ENTRIES: usize = 256;
+const MAX_LINKED_ENTRIES: f32 = 256.0;
 
 pub(super) struct Scan {
     pub(super) id: RequestId,
     started_at: Timestamp,
     pub(super) page: Page,
-    /// The reads of later leaves, each with the fence at which the cursor should reach it.
-    planned: VecDeque<(Bytes, Attempt)>,
-}
-
-impl Scan {
-    /// Keeps the read of a leaf that an ascending scan passes on its way left. The parent does not
-    /// name the leaves of such a chain, so each would cost another walk from its right end.
-    fn keep_passed_leaf(&mut self, reply: &Reply<'_>) {
-        if !self.page.is_reverse
-            && let (Search::Left(first, _), _) = reply.search(self.page.get_probe())
-            && let low = first.get_low()
-            && self.planned.front().is_none_or(|(fence, _)| low < *fence)
-        {
-            let mut attempt = reply.attempt.clone();
-            // The hint of a tail has been updated from this read already.
-            attempt.guess.tail = None;
-            self.planned.truncate(MAX_PARALLEL_LEAVES - 1);
-            self.planned.push_front((low, attempt));
-        }
-    }
+    /// The page has needed more slots than its estimate.
+    is_short: bool,
 }
 
 /// Where a scan continues after a block.
 #[derive(Clone, Copy)]
-enum Continuation {
-    /// In the same leaf.
-    Within,
-    /// In the next leaf. A descending scan has the link to it.
-    NextLeaf(Option<Child>),
-}
-
-impl Continuation {
-    #[inline]
-    fn after_block(block: &Block<'_>, is_reverse: bool) -> Self {
-        match is_reverse {
-            true if block.is_first() => Self::NextLeaf(block.get_left()),
-            false if block.is_last() => Self::NextLeaf(None),
-            _ => Self::Within,
-        }
-    }
+pub(super) enum Continuation {
+    /// In this slot of the same leaf.
+    Slot { child: Child, role: Role, slot: usize },
+    /// In the same leaf, whose blocks move.
+    Tail,
+    /// In the left sibling.
+    Link { left: Child, role: Role },
+    /// In the next leaf.
+    NextLeaf,
 }
 
 impl Reader {
@@ -83,198 +58,118 @@ impl Reader {
         is_reverse: bool,
         limit: usize,
     ) {
-        let Some(span) = span else {
-            return self.complete_page(id, Entries::default(), true, Progress::default());
-        };
+        let Some(span) = span else { return self.complete_page(id, Entries::default(), true, 0) };
         let (page, started_at) = (Page::new(span, is_reverse, limit), self.fabric.get_time());
-        self.stage_reader(Job::Scan(Box::new(Scan {
-            id,
-            started_at,
-            page,
-            planned: VecDeque::new(),
-        })));
+        self.stage_operation(Job::Scan(Scan { id, started_at, page, is_short: false }));
     }
 
-    /// Posts the read of `guess`, and those of further leaves until they probably hold the page.
-    pub(super) fn post_scan_reads(
+    /// Emits `block`, which is in `slot` and covers the cursor, and the blocks that continue it.
+    #[inline]
+    pub(super) fn emit_blocks<'a>(
         &self,
-        scan: &mut Scan,
-        guess: Guess,
-        is_via_link: bool,
-    ) -> Attempt {
-        let Scan { page, planned, .. } = scan;
-        let attempt = self.post_attempt(guess, page.get_demand(), is_via_link);
-        let count_entries = |guess: &Guess| match guess.kind {
-            GuessKind::Interpolated if guess.tail.is_none() => {
-                let share = if page.is_reverse { guess.position } else { 1.0 - guess.position };
-                share * self.estimate_leaf_entries()
+        page: &mut Page,
+        read: &LeafRead,
+        view: &View<'a>,
+        mut slot: usize,
+        mut block: Block<'a>,
+    ) -> Continuation {
+        let (is_reverse, is_via_link) = (page.is_reverse, read.role == Role::Linked);
+        let step = if is_reverse { -block.get_slot_step() } else { block.get_slot_step() };
+        let is_at_edge =
+            |block: &Block<'_>| if is_reverse { block.is_first() } else { block.is_last() };
+        let mut cursor = KeyBuffer::new(page.get_probe().key);
+        let (mut entry_count, mut block_count) = (block.get_entry_count(), 1);
+        page.emit_block(&block, &mut cursor, false);
+        while !page.is_finished() && !is_at_edge(&block) {
+            slot = slot.wrapping_add_signed(step);
+            match view.get_block(slot, &cursor) {
+                Some(next)
+                    if next.has_fence(is_reverse, &cursor)
+                        && self.is_current(&next, is_via_link) =>
+                {
+                    block = next
+                }
+                _ => break,
             }
-            // The cache does not name the leaves around a tail.
-            _ => f32::INFINITY,
-        };
-        let mut missing_count = page.count_missing() as f32 - count_entries(&guess);
-        if missing_count <= 0.0 || !planned.is_empty() {
-            return attempt;
+            page.emit_block(&block, &mut cursor, true);
+            (entry_count, block_count) = (entry_count + block.get_entry_count(), block_count + 1);
         }
-        let (cache, far_end) = (self.worker.cache.borrow(), page.get_far_end());
-        let mut next = cache.find_child(0, page.get_probe());
-        while let Some(leaf) =
-            next.filter(|_| missing_count > 0.0 && planned.len() < MAX_PARALLEL_LEAVES)
-        {
-            let fence = if page.is_reverse { leaf.get_low() } else { leaf.get_high() };
-            let continues =
-                if page.is_reverse { far_end.is_before(&fence) } else { far_end.is_after(&fence) };
-            let probe = Probe { key: &fence, is_below: page.is_reverse };
-            next = continues.then(|| cache.find_child(0, probe)).flatten();
-            let Some(leaf) = next else { break };
-            let guess = Guess { needs_parent: false, ..self.guess_from_child(leaf, probe) };
-            let demand = page.create_demand((missing_count + 1.0) as usize);
-            missing_count -= count_entries(&guess);
-            planned.push_back((fence, self.post_attempt(guess, demand, false)));
+        page.move_cursor(&cursor);
+        if read.role != Role::Tail && read.get_child().geometry.is_some() {
+            self.scan_estimate.record_blocks(entry_count, block_count);
         }
-        attempt
+        match view.header.and_then(|header| header.left) {
+            _ if !is_at_edge(&block) && block.get_slot_step() < 0 => Continuation::Tail,
+            _ if !is_at_edge(&block) => Continuation::Slot {
+                child: Child::new(view.pointer, view.geometry),
+                role: read.role,
+                slot,
+            },
+            Some(left) if is_reverse => {
+                Continuation::Link { left, role: get_link_role(read, view) }
+            }
+            _ => Continuation::NextLeaf,
+        }
     }
 
-    /// Returns `None` if no current block of `reply` covers the cursor.
-    #[inline(never)]
-    pub(super) fn advance_scan(
+    /// Goes on to the read for the cursor of an unfinished page, and posts it if there is none.
+    pub(super) fn continue_scan(
         &self,
-        scan: &mut Scan,
-        progress: &mut Progress,
-        reply: &Reply<'_>,
-    ) -> Option<Step> {
-        let (page, attempt) = (&mut scan.page, reply.attempt);
-        scan.planned.front().inspect(|(_, next)| next.prefetch_reply());
-        let Some(mut continuation) = self.emit_reply(page, reply) else {
-            scan.keep_passed_leaf(reply);
-            return None;
-        };
-        if matches!(continuation, Continuation::Within)
-            && reply.link.is_some()
-            && !page.is_finished()
-        {
-            continuation = self.emit_reply(page, reply).unwrap_or(continuation);
-        }
-        Some(self.finish_scan(scan, progress).unwrap_or_else(|| match continuation {
-            Continuation::Within => Step::Wait(self.post_rest_of_leaf(&scan.page, attempt)),
-            Continuation::NextLeaf(link) => self.enter_next_leaf(scan, link),
-        }))
-    }
-
-    /// As [`Reader::advance_scan`], with a block from the holder of the lock.
-    pub(super) fn advance_scan_by_block(
-        &self,
-        scan: &mut Scan,
-        progress: &mut Progress,
-        block: &Block<'_>,
+        operation: &mut ReadOperation,
+        continuation: Continuation,
     ) -> Step {
-        let fence = scan.page.emit_block(block, false);
-        scan.page.move_cursor(fence);
-        let link = block.get_left().filter(|_| scan.page.is_reverse);
-        self.finish_scan(scan, progress).unwrap_or_else(|| self.enter_next_leaf(scan, link))
-    }
-
-    /// Emits the block that covers the cursor, if there is one, and those that continue it.
-    fn emit_reply(&self, page: &mut Page, reply: &Reply<'_>) -> Option<Continuation> {
-        let is_via_link = reply.attempt.is_via_link;
-        let (first_unit, block, View { extent, bytes }) =
-            match reply.get_guessed_block(page.get_probe()) {
-                Some((unit, block)) => (unit, block, &reply.main),
-                None => match reply.search(page.get_probe()) {
-                    (Search::Found(unit, block), view) => (unit, block, view),
-                    _ => return None,
-                },
-            };
-        self.is_current(&block, is_via_link).then_some(())?;
-        if block.is_first() && block.is_last() {
-            self.record_density(block.get_entry_count(), UNIT_COUNT);
-        }
-        let step = block.get_unit_count() as isize * if page.is_reverse { -1 } else { 1 };
-        let mut fence = page.emit_block(&block, false);
-        let mut continuation = Continuation::after_block(&block, page.is_reverse);
-        let (mut unit, mut last_unit, mut entry_count) = (first_unit, first_unit, 0);
-        while matches!(continuation, Continuation::Within) && !page.is_finished() {
-            unit = unit.wrapping_add_signed(step);
-            if !extent.units.contains(&unit) {
-                break;
-            }
-            let Some(block) = extent.get_block(bytes, unit) else { continue };
-            let near_fence = if page.is_reverse { block.high } else { block.low };
-            if near_fence != fence || !self.is_current(&block, is_via_link) {
-                break;
-            }
-            fence = page.emit_block(&block, true);
-            continuation = Continuation::after_block(&block, page.is_reverse);
-            (last_unit, entry_count) = (unit, entry_count + block.get_entry_count());
-        }
-        if reply.attempt.guess.kind != GuessKind::Tail {
-            self.record_density(entry_count, last_unit.abs_diff(first_unit));
-        }
-        page.move_cursor(fence);
-        Some(continuation)
-    }
-
-    fn record_density(&self, entry_count: usize, unit_count: usize) {
-        // A slight underestimate costs a few bytes, and an overestimate a round trip.
-        let (average, weight) = (self.entries_per_unit.get(), 1.0 / 512.0);
-        let error = entry_count as f32 * 0.97 - average * unit_count as f32;
-        self.entries_per_unit.set((average + error * weight).max(0.05));
-    }
-
-    /// Posts a read of the units that follow those of `attempt`.
-    fn post_rest_of_leaf(&self, page: &Page, attempt: &Attempt) -> Attempt {
-        let (old, units) = (attempt.guess, attempt.get_extent().units);
-        let next_unit = if page.is_reverse { units.start.checked_sub(1) } else { Some(units.end) };
-        let guess = match next_unit.filter(|unit| ALL_UNITS.contains(unit)) {
-            // The blocks of a tail move.
-            _ if old.tail == Some(old.child.pointer.node) => {
-                self.guess_from_cache(page.get_probe())
-            }
-            Some(unit) => Some(Guess {
-                tail: old.tail,
-                ..Guess::for_position(old.child, (unit as f32 + 0.5) * UNIT_SHARE)
-            }),
-            None => None,
+        let ReadOperation { job: Job::Scan(scan), reads, .. } = operation else {
+            unreachable!("only a scan continues")
         };
-        let guess = guess.unwrap_or(Guess::for_whole_leaf(old.child));
-        let is_via_link = attempt.is_via_link && guess.child.pointer == old.child.pointer;
-        self.post_attempt(guess, page.get_demand(), is_via_link)
-    }
-
-    fn enter_next_leaf(&self, scan: &mut Scan, link: Option<Child>) -> Step {
-        let Scan { page, planned, .. } = scan;
-        let probe = page.get_probe();
-        let compare_fence = |fence: &[u8]| match page.is_reverse {
-            true => compare_keys(probe.key, fence),
-            false => compare_keys(fence, probe.key),
+        let (probe, demand) = (scan.page.get_probe(), scan.page.get_demand());
+        let (child, role, slot) = match continuation {
+            Continuation::NextLeaf if !reads.is_empty() => return Step::Resume,
+            Continuation::NextLeaf | Continuation::Tail => return self.post_by_cache(operation),
+            Continuation::Slot { child, role, slot } => (child, role, Some(slot)),
+            Continuation::Link { left, role } => (left, role, None),
         };
-        while let Some((fence, attempt)) =
-            planned.pop_front_if(|(fence, _)| compare_fence(fence).is_le())
+        if let Some(index) =
+            reads.iter().rposition(|read| read.get_child().pointer == child.pointer)
         {
-            if compare_fence(&fence).is_eq()
-                && link.is_none_or(|link| link.pointer == attempt.guess.child.pointer)
-            {
-                return Step::Resume(attempt);
-            }
+            reads.truncate(index + 1);
+            return Step::Resume;
         }
-        let guess = match (self.guess_from_cache(probe), link) {
-            (Some(guess), None) => guess,
-            (Some(guess), Some(link)) if guess.child.pointer == link.pointer => {
-                Guess { needs_parent: false, ..guess }
+        let location = self.find_cached_route(probe).map(|it| self.locate_probe(it, probe, false));
+        if location.is_none() && slot.is_none() && demand.entry_count > MAX_LINKED_ENTRIES {
+            return Step::ReadParent;
+        }
+        let mut plan = ReadPlan::new(self, demand, 0);
+        if slot.is_some() {
+            scan.is_short |= role != Role::Tail;
+            plan.add_margin(1.0);
+        }
+        let slot_count = child.geometry.map_or(1, SlotGeometry::get_slot_count) as f32;
+        let start = slot
+            .map_or(slot_count, |slot| slot as f32 + if demand.is_reverse { 0.999 } else { 0.0 });
+        match location {
+            Some(Location::Grid { route, .. }) if route.child.pointer == child.pointer => {
+                let fence = plan.post_route(
+                    &crate::format::node::Route { child, ..route },
+                    role,
+                    start / slot_count,
+                );
+                plan.post_following_leaves(fence.filter(|_| reads.is_empty()));
             }
-            (None, None) => return Step::ReadParent,
-            (None, Some(_)) if page.count_missing() > MAX_LINKED_ENTRIES => {
-                return Step::ReadParent;
+            // The left sibling ends another run.
+            Some(Location::Tail { route, .. })
+                if slot.is_none() && route.child.pointer == child.pointer =>
+            {
+                plan.post_window(Window::for_node(child), role, 0);
             }
-            (_, Some(link)) => Guess::new(link, GuessKind::Estimated, 1.0, 0.0),
-        };
-        Step::Wait(self.post_scan_reads(scan, guess, link.is_some()))
+            _ => plan.post_grid(child, role, start, None),
+        }
+        push_reads(reads, plan)
     }
 
     /// Ends a page that has made progress, if it is full or late.
     #[inline]
-    fn finish_scan(&self, scan: &mut Scan, progress: &mut Progress) -> Option<Step> {
-        *progress = Progress { round_trips: progress.round_trips, ..Progress::default() };
+    pub(super) fn finish_scan(&self, scan: &mut Scan, progress: &mut Progress) -> Option<Step> {
+        progress.record_hit();
         let page = &mut scan.page;
         if !page.is_finished() {
             let deadline = scan.started_at + self.worker.options.timeout / PAGES_PER_TIMEOUT;
@@ -287,37 +182,39 @@ impl Reader {
                 return (!self.worker.pending.is_pending(scan.id)).then_some(Step::Finish);
             }
         }
+        self.scan_estimate.record_page(scan.is_short);
         if page.overflow_bytes > 0 {
             return Some(Step::ReadPageValues);
         }
-        self.complete_page(
-            scan.id,
-            std::mem::take(&mut page.entries),
-            page.is_exhausted,
-            *progress,
-        );
+        let entries = std::mem::take(&mut page.entries);
+        self.complete_page(scan.id, entries, page.is_exhausted, progress.round_trips);
         Some(Step::Finish)
     }
 
     /// Completes a page with the overflow values that have not been replaced. It is read again only
     /// if that leaves it empty, so a scan always makes progress.
-    pub(super) async fn finish_large_page(self: Rc<Self>, mut reader: ReadOperation) {
-        let Job::Scan(scan) = &mut reader.job else { unreachable!("only a scan has a page") };
-        scan.planned.clear();
-        reader.progress.round_trips += 1;
+    pub(super) async fn finish_large_page(self: Rc<Self>, mut operation: Box<ReadOperation>) {
+        let ReadOperation { job: Job::Scan(scan), reads, progress, .. } = &mut *operation else {
+            unreachable!("only a scan has a page")
+        };
+        reads.clear();
+        progress.round_trips += 1;
         if let Some(entries) = self.resolve_references(&scan.page.entries).await {
             let is_last = scan.page.is_exhausted && entries.len() == scan.page.entries.len();
-            self.complete_page(scan.id, entries, is_last, reader.progress);
+            self.complete_page(scan.id, entries, is_last, progress.round_trips);
         } else if self.worker.pending.is_pending(scan.id) {
             scan.page.rewind();
             scan.started_at = self.fabric.get_time();
-            self.restart_reader(reader);
+            self.start_operation(operation);
         }
     }
 
     #[inline]
-    fn complete_page(&self, id: RequestId, entries: Entries, is_last: bool, progress: Progress) {
-        let response = Response::Page { entries, is_last };
-        self.worker.pending.complete(id, Ok(response), Some(progress.round_trips));
+    fn complete_page(&self, id: RequestId, entries: Entries, is_last: bool, round_trips: u32) {
+        self.worker.pending.complete(
+            id,
+            Ok(Response::Page { entries, is_last }),
+            Some(round_trips),
+        );
     }
 }

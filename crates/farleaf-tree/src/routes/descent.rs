@@ -3,64 +3,78 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use farleaf_pool::layout::Pointer;
+use farleaf_fabric::ReplyData;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, WeakShared};
 use rustc_hash::FxHashMap;
 
 use super::Routes;
-use super::window::{ALL_UNITS, Extent, Search, Window, align_extent};
+use super::window::Window;
 use crate::format::node::{Child, ROOT, Route};
-use crate::key::Probe;
+use crate::format::view::View;
+use crate::key::{OPEN_RANGE_POSITION, Probe, interpolate};
 use crate::request::Bytes;
 
 /// After this many failed descents, the unreadable node is rewritten under its lock.
 const REPAIR_ATTEMPT: u32 = 4;
 
-type InnerRead = LocalBoxFuture<'static, Rc<Window>>;
+/// The slots that are read of a parent whose slot for a probe is only interpolated.
+const GUESSED_SLOTS: f32 = 2.0;
 
-/// The reads of inner nodes that are in flight, by pointer and units.
+type InnerRead = LocalBoxFuture<'static, ReplyData>;
+
+/// The reads of inner nodes that are in flight.
 #[derive(Default)]
-pub(super) struct InnerReads(RefCell<FxHashMap<(Pointer, usize, usize), WeakShared<InnerRead>>>);
+pub(super) struct InnerReads(RefCell<FxHashMap<Window, WeakShared<InnerRead>>>);
 
 impl Routes {
-    /// Reads an extent of an inner node, and caches its blocks.
-    pub(crate) fn read_inner(self: &Rc<Self>, extent: Extent) -> Shared<InnerRead> {
-        let key = (extent.pointer, extent.units.start, extent.units.end);
+    /// Reads a window of an inner node, and caches its blocks.
+    pub(crate) fn read_inner(self: &Rc<Self>, window: Window) -> Shared<InnerRead> {
         let mut in_flight = self.inner_reads.0.borrow_mut();
-        if let Some(shared) = in_flight.get(&key).and_then(WeakShared::upgrade) {
+        if let Some(shared) = in_flight.get(&window).and_then(WeakShared::upgrade) {
             return shared;
         }
-        let (routes, read) = (self.clone(), extent.post_read(&self.session));
+        let (routes, read) = (self.clone(), window.post_read(&self.session).read);
         let receive = async move {
             let data = read.wait().await;
-            routes.inner_reads.0.borrow_mut().remove(&key);
-            routes
-                .worker
-                .cache
-                .borrow_mut()
-                .insert_blocks(extent.pointer, extent.iterate_blocks(&data));
-            Rc::new(Window { extent, data })
+            routes.inner_reads.0.borrow_mut().remove(&window);
+            let view = window.create_view(&data);
+            let parent = Child::new(view.pointer, view.geometry);
+            routes.worker.cache.borrow_mut().insert_blocks(parent, view.iterate_inner_blocks());
+            data
         };
         let shared = receive.boxed_local().shared();
-        in_flight.extend(shared.downgrade().map(|weak| (key, weak)));
+        in_flight.extend(shared.downgrade().map(|weak| (window, weak)));
         shared
     }
 
-    /// Reads the parent of the leaf at `probe` again, starting with the blocks that were cached.
+    /// Returns the part of a parent of leaves that probably names the leaf at `probe`.
+    fn guess_parent_window(&self, probe: Probe<'_>) -> Option<Window> {
+        let cache = self.worker.cache.borrow();
+        if let Some((parent, slot)) = cache.find_child(0, probe).and_then(|leaf| leaf.get_source())
+        {
+            return Some(Window::for_slots(parent, slot..slot + 2));
+        }
+        let Route { child, low, high } = cache.find_route(1, probe)?;
+        let (geometry, position) = (child.geometry?, interpolate(probe.key, &low, &high));
+        let start = position * geometry.get_slot_count() as f32 - (GUESSED_SLOTS - 1.0) / 2.0;
+        let slots =
+            geometry.clamp_slot(start)..geometry.clamp_slot(start + GUESSED_SLOTS - 1.0) + 1;
+        let is_plausible = position >= OPEN_RANGE_POSITION && !probe.is_below && !child.is_marked;
+        is_plausible.then(|| Window::for_slots(child, slots))
+    }
+
+    /// Reads the parent of the leaf at `probe` again, starting with the blocks that probably name it.
     /// The route passes over marked children.
     pub(crate) async fn refresh_route(
         self: &Rc<Self>,
         probe: Probe<'_>,
         round_trips: &mut u32,
     ) -> Route {
-        let source = self.worker.cache.borrow().find_child(0, probe).map(|leaf| leaf.get_source());
-        if let Some((parent, start)) = source {
+        if let Some(window) = self.guess_parent_window(probe) {
             *round_trips += 1;
-            let window = self
-                .read_inner(align_extent(parent, start..start + (2 << parent.size_shift)))
-                .await;
-            if let Some((1, route)) = route_in_window(&window, probe, false) {
+            let data = self.read_inner(window).await;
+            if let Some((1, route)) = find_route_in_view(&window.create_view(&data), probe, false) {
                 return route;
             }
         }
@@ -102,16 +116,11 @@ impl Routes {
         let (mut attempt, mut was_root_low, mut follows_link) = (0, false, false);
         loop {
             *round_trips += 1;
-            let window = self.read_inner(Extent { pointer, units: ALL_UNITS }).await;
-            let is_via_link = std::mem::take(&mut follows_link);
-            let is_linked = || {
-                is_via_link
-                    || window
-                        .extent
-                        .get_block(&window.data, 0)
-                        .is_some_and(|block| !block.is_frozen())
-            };
-            pointer = match route_in_window(&window, probe, is_via_link) {
+            let data = self.read_inner(Window::for_node(Child::new(pointer, None))).await;
+            let (view, is_via_link) =
+                (View::from_start(pointer, &data), std::mem::take(&mut follows_link));
+            let is_linked = is_via_link || view.header.is_some_and(|header| !header.is_frozen);
+            pointer = match find_route_in_view(&view, probe, is_via_link) {
                 Some((node_level, _)) if node_level < level => {
                     // The first read may be a shared one from before the root grew.
                     if std::mem::replace(&mut was_root_low, true) {
@@ -121,7 +130,7 @@ impl Routes {
                 }
                 Some((node_level, _)) if node_level == level => {
                     return Some(Route {
-                        child: Child::new(ROOT, 0),
+                        child: Child::new(ROOT, None),
                         low: Bytes::new(),
                         high: Bytes::new(),
                     });
@@ -131,11 +140,11 @@ impl Routes {
                     is_from_cache = false;
                     route.child.pointer
                 }
-                None => match window.extent.search(&window.data, probe) {
+                None => match view.find_left(probe) {
                     // Left links would lead through every split since the parent was cached, and
                     // leave the parent stale for the next descent.
-                    Search::Left(..) if is_from_cache => take_cached_start(),
-                    Search::Left(_, left) if is_linked() => {
+                    Some(_) if is_from_cache => take_cached_start(),
+                    Some((_, left)) if is_linked => {
                         follows_link = true;
                         left.pointer
                     }
@@ -160,14 +169,12 @@ impl Routes {
 ///
 /// A frozen node counts only if a left link led to it. Otherwise it may have been merged away long
 /// ago, and its blocks stay valid until the node is reused.
-fn route_in_window(window: &Window, probe: Probe<'_>, is_via_link: bool) -> Option<(u8, Route)> {
-    let find_route = |probe: Probe<'_>| match window.extent.search(&window.data, probe) {
-        Search::Found(_, block) if block.get_level() > 0 && (is_via_link || !block.is_frozen()) => {
-            Some((
-                block.get_level(),
-                block.iterate_children().find(|route| !probe.is_after(&route.high))?,
-            ))
-        }
+fn find_route_in_view(view: &View<'_>, probe: Probe<'_>, is_via_link: bool) -> Option<(u8, Route)> {
+    let find_route = |probe: Probe<'_>| match view.find_block(probe) {
+        Some((_, block)) if block.get_level() > 0 && (is_via_link || !block.is_frozen()) => Some((
+            block.get_level(),
+            block.iterate_children().find(|route| !probe.is_after(&route.high))?,
+        )),
         _ => None,
     };
     let (level, mut route) = find_route(probe)?;

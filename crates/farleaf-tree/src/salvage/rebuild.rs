@@ -136,8 +136,8 @@ impl Builder<'_> {
             Some(pointer) => (&mut self.replaced_images, pointer),
             None => (&mut self.new_images, self.tables.claim_node()?),
         };
-        let image = Image::encode(pointer, &node, &layout);
-        self.level.push((node.low, Child::new(pointer, image.size_shift)));
+        let image = Image::encode(pointer, &node, layout);
+        self.level.push((node.low, image.create_child(pointer)));
         images.push((pointer, image.bytes));
         Ok(())
     }

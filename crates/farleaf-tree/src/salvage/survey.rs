@@ -129,7 +129,7 @@ impl ValidNodes {
         };
         let references = indexes.filter(|&index| node.entries.get_stored(index).is_reference);
         let leaf = Leaf {
-            child: Child::new(pointer, image.size_shift),
+            child: image.create_child(pointer),
             left: node.left.map(|left| left.pointer),
             is_frozen: node.is_frozen,
             references: references.map(decode_reference).collect(),

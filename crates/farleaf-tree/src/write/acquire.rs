@@ -10,8 +10,8 @@ use farleaf_pool::{LockAttempt, PoolFull, get_lock_holder, wait_for_reply};
 use super::held::{Guard, LockedNode, Turn};
 use crate::format::image::Image;
 use crate::format::node::Node;
+use crate::format::view::View;
 use crate::key::Probe;
-use crate::routes::window::{ALL_UNITS, Extent, Search};
 use crate::tree::Tree;
 
 /// An attempt reads the whole node, so after this many a waiter polls the lock word in between.
@@ -205,11 +205,7 @@ impl Tree {
             };
             let mut left = None;
             let is_left_of_image = |image: &[u8]| {
-                if let Search::Left(_, child) =
-                    (Extent { pointer, units: ALL_UNITS }).search(image, probe)
-                {
-                    left = Some(child);
-                }
+                left = View::from_start(pointer, image).find_left(probe).map(|(_, left)| left);
                 left.is_some()
             };
             match self.lock_node_unless(pointer, is_left_of_image).await {

@@ -99,7 +99,7 @@ impl Tree {
         for new in shed.iter().filter(|new| new.node.level > 0) {
             adoptions.extend(Box::pin(self.adopt_merges(new)).await);
         }
-        let image = Image::encode(pointer, &guard.node, &layout);
+        let image = Image::encode(pointer, &guard.node, layout);
         let difference = guard.image.compute_difference(pointer, &image);
         guard.image = image;
         self.write_difference(guard, difference).await;
@@ -162,8 +162,7 @@ impl Tree {
         wait_for_reply(self.session.publish(&guard.lock, difference.list_patches(&guard.image)))
             .await;
         if guard.node.level > 0 {
-            let blocks = difference.iterate_written_blocks(&guard.image);
-            self.worker.cache.borrow_mut().insert_blocks(pointer, blocks);
+            self.worker.cache.borrow_mut().insert_written(pointer, &guard.image, &difference);
         }
         if guard.node.entries.get_byte_count() > MAX_BUFFER_BYTES {
             guard.node.entries.compact();
@@ -262,7 +261,7 @@ impl Tree {
             .await?;
             let mut entries = Entries::default();
             for NewNode { spare, node, image } in &new_nodes[first_index..] {
-                let child = Child::new(spare.pointer, image.size_shift);
+                let child = image.create_child(spare.pointer);
                 entries.push_stored(&[], &node.low, StoredValue::from_inline(&child.encode()));
             }
             (root.level, root.entries, hint) = (root.level + 1, entries, SplitHint::default());
@@ -282,9 +281,9 @@ impl Tree {
     ) -> Result<Option<Child>, PoolFull> {
         let spares = self.allocator.allocate(parts.len(), priority).await?;
         for ((mut node, layout), spare) in parts.into_iter().zip(spares) {
-            node.left = left.replace(Child::new(spare.pointer, layout.size_shift));
+            node.left = left.replace(layout.create_child(spare.pointer));
             new_nodes.push(NewNode {
-                image: Image::encode(spare.pointer, &node, &layout),
+                image: Image::encode(spare.pointer, &node, layout),
                 spare,
                 node,
             });

@@ -13,11 +13,11 @@ use super::commit::CommitOutcome;
 use super::held::{Guard, RunnerState, Slot};
 use super::operation::{Action, Answer, Operation};
 use super::run::Run;
-use crate::format::block::{Block, UNIT_BYTES};
+use crate::format::block::encode_excerpt;
+use crate::format::view::View;
 use crate::key::{compare_keys, count_common_bytes, get_coordinate};
 use crate::options::WriteMode;
 use crate::request::Span;
-use crate::routes::window::{ALL_UNITS, Extent};
 use crate::tree::Tree;
 
 /// In `handover` mode, the lock is released after this many commits, so that other workers get it.
@@ -135,14 +135,9 @@ impl Tree {
 
     /// Takes out of the queue of a busy leaf the operations that need not wait for its lock.
     fn divert_queue(self: &Rc<Self>, slot: &Slot, holder: LeaseId, image: &[u8]) {
-        let extent = Extent { pointer: slot.pointer, units: ALL_UNITS };
-        let first = extent.get_block(image, 0);
-        let last =
-            extent.iterate_blocks(image).last().map(|(_, block)| block).filter(Block::is_last);
-        let span = first
-            .zip(last)
-            .map(|(first, last)| Span { low: first.get_low(), high: last.get_high() });
-        let link = first.and_then(|block| Some((block.get_low(), block.get_left()?)));
+        let view = View::from_start(slot.pointer, image);
+        let span = view.get_low().zip(view.get_high()).map(|(low, high)| Span { low, high });
+        let link = view.get_low().zip(view.header.and_then(|header| header.left));
         let may_delegate =
             self.worker.options.write_mode == WriteMode::Delegate && self.can_delegate_to(holder);
         let (mut misrouted, mut waiting) = (Vec::new(), Vec::new());
@@ -195,8 +190,6 @@ impl Tree {
             // Operations that time out during this wait are still reported as not applied.
             self.session.wait_until_writable(slot.pointer.node).await;
         }
-        let image_bytes = &guard.image.bytes;
-        farleaf_fabric::prefetch(&image_bytes[image_bytes.len().saturating_sub(2 * UNIT_BYTES)..]);
         guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
         let (mut batch, taken_at) = (self.take_batch(&slot), self.fabric.get_time());
         self.decline_overdue_operations(&slot, &mut batch);
@@ -248,12 +241,10 @@ impl Tree {
         for &(_, index) in &order {
             let operation = &batch[index];
             answers[index] = match &operation.action {
-                // The image from before the commit covers the probe. A split may move it out of the
-                // next one, and a reader that followed it there could be moved on for ever.
+                // The leaf covers the probe before its commit. A split may move it out of the next
+                // image, and a reader that followed it there could be moved on for ever.
                 read @ Action::Read { .. } => {
-                    let mut blocks = guard.image.iterate_blocks().map(|(_, block)| block);
-                    let block = blocks.find(|block| block.locate_probe(read.get_probe()).is_eq());
-                    Answer::Block(block.expect("the leaf covers the probe").bytes.to_vec())
+                    Answer::Block(encode_excerpt(&guard.node, read.get_probe()))
                 }
                 Action::Write(write) => {
                     match apply_inline_write(&mut guard.node, write, &mut changes) {

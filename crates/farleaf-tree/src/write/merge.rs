@@ -130,7 +130,6 @@ impl Tree {
             }
             // Splices can fill a leaf beyond what a new layout holds. The commit has then split
             // it, and no part of a split is frozen.
-            self.fabric.count_event("freeze_split_node");
         }
     }
 

@@ -57,7 +57,7 @@ impl Tree {
         let Some(first) = guards.first() else { return };
         let create_post = |guard: &Guard| Post {
             pin: self.pin_node(guard),
-            child: Child::new(guard.get_slot().pointer, guard.image.size_shift),
+            child: guard.image.create_child(guard.get_slot().pointer),
             level: guard.node.level,
             high: guard.node.high.clone(),
             is_claimed,
@@ -94,7 +94,7 @@ impl Tree {
             return None;
         }
         let probe = queue.iter().find(|operation| operation.is_write())?.action.get_probe();
-        let (parent, _) = self.worker.cache.borrow().find_child(0, probe)?.get_source();
+        let (parent, _) = self.worker.cache.borrow().find_child(0, probe)?.get_source()?;
         let node = parent.pointer.node;
         (!self.session.is_writable(node) && self.session.has_backup(node)).then_some(node)
     }

@@ -122,9 +122,9 @@ impl Tree {
         let block = Block::parse(&bytes).expect("the holder sends a valid block");
         let (start, mut entries) = (block.count_entries_below(low), Entries::default());
         if start == block.get_entry_count() {
-            return Some(block.get_high()).filter(|high| !high.is_empty());
+            return Some(block.get_high(low)).filter(|high| !high.is_empty());
         }
-        block.copy_entries(start..start + 1, false, &mut entries);
+        block.copy_entries(low, start..start + 1, false, &mut entries);
         Some(Bytes::from_slice(entries.get_key(0)))
     }
 

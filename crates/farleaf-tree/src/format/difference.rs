@@ -1,0 +1,189 @@
+//! The writes that replace one image of a node by another.
+//!
+//! Readers see the words of a write in any order. If a key moved from one block to another, one
+//! reader could see its new block and a later reader its old one. So every old block whose range
+//! changes is retired first. At any moment at most one valid block covers a key.
+//!
+//! The header and the blocks with new ranges are then written as one packet, which lands whole or
+//! not at all. A crash before it leaves the old node intact for the next holder of the lock. A leaf
+//! block that keeps its range is written by itself: that write alone publishes the changes of its keys.
+
+use std::ops::Range;
+
+use farleaf_pool::Patch;
+use farleaf_pool::layout::Pointer;
+use smallvec::SmallVec;
+
+use super::block::{Block, Validity};
+use super::checksum::CHECKSUM_BYTES;
+use super::geometry::{HEADER_BYTES, MAX_SLOT_COUNT, SlotGeometry};
+use super::image::Image;
+use super::node::Node;
+use crate::entries::SHORT_BYTES;
+use crate::key::{Probe, compare_keys};
+
+/// Two writes with a gap of at most this size become one, which saves a verb.
+const MAX_GAP_BYTES: u16 = 16;
+
+/// The writes of one commit.
+#[derive(Default)]
+pub(crate) struct Difference {
+    /// Offsets of old blocks, and their complemented checksums.
+    retired: Vec<(u16, [u8; CHECKSUM_BYTES])>,
+    /// Ascending ranges of the new image.
+    written: SmallVec<[Range<u16>; 4]>,
+}
+
+impl Difference {
+    /// Adds a write that starts after the start of the previous one.
+    fn add_write(&mut self, range: Range<usize>) {
+        let range = range.start as u16..range.end.next_multiple_of(8) as u16;
+        match self.written.last_mut() {
+            Some(last) if range.start <= last.end + MAX_GAP_BYTES => {
+                last.end = last.end.max(range.end)
+            }
+            _ => self.written.push(range),
+        }
+    }
+
+    fn is_written(&self, offset: usize) -> bool {
+        self.written.iter().any(|range| range.contains(&(offset as u16)))
+    }
+
+    /// Lists the writes in the order in which they must be posted. There is at least one.
+    pub(crate) fn list_patches<'a>(&'a self, new: &'a Image) -> impl Iterator<Item = Patch<'a>> {
+        let retire = |(offset, bytes): &'a (u16, [u8; CHECKSUM_BYTES])| {
+            let offset = usize::from(*offset);
+            Patch { offset, bytes, is_primary_only: self.is_written(offset) }
+        };
+        let write = |range: &Range<u16>| {
+            Patch::new(range.start.into(), &new.bytes[range.start.into()..range.end.into()])
+        };
+        self.retired.iter().map(retire).chain(self.written.iter().map(write))
+    }
+
+    /// Returns the geometry of `new`, and its blocks that are written with their slots.
+    pub(crate) fn list_written_blocks<'a>(
+        &self,
+        new: &'a Image,
+    ) -> (SlotGeometry, impl Iterator<Item = (usize, Block<'a>)>) {
+        let geometry = new.layout.geometry;
+        let slots = 0..new.layout.get_block_count();
+        let written = slots.filter(move |&slot| self.is_written(geometry.get_offset(slot)));
+        (geometry, written.map(|slot| (slot, new.get_block(slot))))
+    }
+
+    /// Seeds a bug in the simulator.
+    pub(crate) fn forget_retirements(&mut self) {
+        self.retired.clear();
+    }
+}
+
+impl Image {
+    fn get_block_range(&self, slot: usize) -> Range<usize> {
+        let offset = self.layout.geometry.get_offset(slot);
+        offset..offset + self.get_block(slot).len()
+    }
+
+    /// Returns whether `slot` has the same offset, level and fences in both images.
+    fn has_same_range(&self, other: &Self, slot: usize) -> bool {
+        let [old, new] = [self, other].map(|image| &image.layout);
+        old.geometry == new.geometry
+            && slot < old.get_block_count().min(new.get_block_count())
+            && self.get_block(slot).get_level() == other.get_block(slot).get_level()
+            && (old.get_fences(old.get_slot(slot)).into_iter())
+                .zip(new.get_fences(new.get_slot(slot)))
+                .all(|(old, new)| compare_keys(old, new).is_eq())
+    }
+
+    /// Returns what to write so that `new` replaces this image, or `None` if they are equal.
+    pub(crate) fn compute_difference(&self, pointer: Pointer, new: &Self) -> Option<Difference> {
+        let (mut difference, old) = (Difference::default(), &self.layout);
+        let mut is_kept = [false; MAX_SLOT_COUNT];
+        for (slot, is_kept) in is_kept[..old.get_block_count()].iter_mut().enumerate() {
+            *is_kept = self.has_same_range(new, slot);
+            let (block, offset) = (self.get_block(slot), old.geometry.get_offset(slot));
+            let is_retired = || {
+                let [low, _] = old.get_fences(old.get_slot(slot));
+                block.check_validity(pointer, offset, low) == Validity::Retired
+            };
+            if !(*is_kept || self.has_retired_block && is_retired()) {
+                difference.retired.push((offset as u16, (!block.get_checksum()).to_le_bytes()));
+            }
+        }
+        let has_new_header = self.bytes[..HEADER_BYTES] != new.bytes[..HEADER_BYTES];
+        // The changes of an inner node, and those that come with a new header, depend on each other.
+        let is_atomic = has_new_header || new.get_block(0).get_level() > 0;
+        let is_changed = |&slot: &usize| {
+            !is_kept[slot] || self.get_block(slot).get_bytes() != new.get_block(slot).get_bytes()
+        };
+        let changed: SmallVec<[usize; 32]> =
+            (0..new.layout.get_block_count()).filter(is_changed).collect();
+        let last_dependent = changed.iter().rfind(|&&slot| is_atomic || !is_kept[slot]);
+        let packet_end = last_dependent.map_or(HEADER_BYTES, |&slot| new.get_block_range(slot).end);
+        if has_new_header {
+            difference.add_write(0..packet_end);
+        }
+        for slot in changed {
+            let range = new.get_block_range(slot);
+            let is_dependent = is_atomic || !is_kept[slot];
+            difference.add_write(if is_dependent { range.start..packet_end } else { range });
+        }
+        assert!(difference.retired.is_empty() || !difference.written.is_empty());
+        (!difference.written.is_empty()).then_some(difference)
+    }
+
+    /// Makes this the image of `leaf`, which differs from it only between two keys, and returns
+    /// what to write. Returns `None`, having changed nothing, if the leaf needs a new layout.
+    pub(crate) fn splice(
+        &mut self,
+        pointer: Pointer,
+        leaf: &Node,
+        keys: [&[u8]; 2],
+    ) -> Option<Difference> {
+        debug_assert_eq!(leaf.level, 0, "only a leaf is spliced");
+        let layout = Some(&self.layout).filter(|_| !self.has_retired_block)?;
+        let [first, last] = keys.map(|key| layout.find_block(Probe::at(key)));
+        let (old_count, count) =
+            (layout.boundaries[layout.get_block_count()].index, leaf.entries.len());
+        let mut indexes = SmallVec::<[usize; 32]>::from_slice(&[layout.boundaries[first].index]);
+        let mut index = indexes[0];
+        for boundary in &layout.boundaries[first + 1..=last] {
+            let is_below =
+                |&index: &usize| compare_keys(leaf.entries.get_key(index), &boundary.fence).is_lt();
+            index += (index..count).take_while(is_below).count();
+            indexes.push(index);
+        }
+        indexes.push(layout.boundaries[last + 1].index + count - old_count);
+        let mut plans = SmallVec::<[_; 4]>::new();
+        for (index, range) in (first..).zip(indexes.array_windows()) {
+            plans.push((layout.get_slot(index), layout.plan_block(leaf, index, *range)?));
+        }
+        if layout.is_reversed {
+            plans.reverse();
+        }
+
+        let (mut difference, mut block) = (Difference::default(), Vec::new());
+        for (position, (slot, plan)) in plans.iter().enumerate() {
+            let offset = layout.geometry.get_offset(*slot);
+            block.clear();
+            block.reserve(layout.geometry.get_stride() + 2 * SHORT_BYTES);
+            plan.encode(pointer, offset, &mut block);
+            let range = offset..offset + block.len();
+            self.bytes.resize(self.bytes.len().max(range.end), 0);
+            // A commit always writes, even if its operations restore the bytes.
+            let is_needed = position + 1 == plans.len() && difference.written.is_empty();
+            if is_needed || self.bytes[range.clone()] != block[..] {
+                self.bytes[range.clone()].copy_from_slice(&block);
+                difference.add_write(range);
+            }
+        }
+        drop(plans);
+        let (changed, following) = self.layout.boundaries[first..].split_at_mut(indexes.len());
+        changed.iter_mut().zip(indexes).for_each(|(boundary, index)| boundary.index = index);
+        following
+            .iter_mut()
+            .for_each(|boundary| boundary.index = boundary.index + count - old_count);
+        Some(difference)
+    }
+}

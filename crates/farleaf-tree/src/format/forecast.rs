@@ -1,0 +1,168 @@
+//! The forecast of a tail: the fences and the nodes of the leaves that it will split off.
+//!
+//! Keys are *coordinates* here: the eight bytes after a prefix that the keys of the run share. A
+//! *position* counts leaves from the start of the forecast.
+//!
+//! A forecast is a hint. Its nodes are linked in its order or never, so a left link of the tail that
+//! names one of them proves that those before it have been linked too.
+
+use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
+use smallvec::SmallVec;
+
+use super::checksum::{CHECKSUM_BYTES, open_record, seal_record};
+use super::geometry::{FORECAST_BYTES, SlotGeometry};
+use crate::request::MAX_KEY_BYTES;
+
+pub(crate) const FORECAST_OFFSET: usize = NODE_BYTES - FORECAST_BYTES;
+pub(crate) const MAX_EXTENT_COUNT: usize = 5;
+const FIXED_BYTES: usize = 16;
+const EXTENT_BYTES: usize = 13;
+
+const _: () =
+    assert!(CHECKSUM_BYTES + FIXED_BYTES + MAX_EXTENT_COUNT * EXTENT_BYTES <= FORECAST_BYTES);
+
+/// Leaves with equal key spans, in consecutive nodes of one generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LeafExtent {
+    pub(crate) first: Pointer,
+    /// The difference between the fences of a leaf. It is not 0.
+    pub(crate) span: u32,
+    pub(crate) leaf_count: u8,
+}
+
+impl LeafExtent {
+    #[inline]
+    pub(crate) fn get_pointer(&self, index: usize) -> Pointer {
+        Pointer { node: NodeId(self.first.node.0.wrapping_add(index as u32)), ..self.first }
+    }
+
+    #[inline]
+    pub(crate) fn get_width(&self) -> u64 {
+        u64::from(self.span) * u64::from(self.leaf_count)
+    }
+}
+
+/// One leaf of a forecast.
+#[derive(Clone, Copy)]
+pub(crate) struct ForecastLeaf {
+    pub(crate) pointer: Pointer,
+    pub(crate) low: u64,
+    pub(crate) high: u64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Forecast {
+    /// The low fence of the first leaf.
+    pub(crate) origin: u64,
+    /// How fast the newest key advances.
+    pub(crate) leaves_per_second: f32,
+    pub(crate) prefix_length: u8,
+    pub(crate) geometry: SlotGeometry,
+    /// The expected entries of a leaf, and how many a full block holds.
+    pub(crate) leaf_entry_count: u8,
+    pub(crate) block_entry_count: u8,
+    /// It is not empty.
+    pub(crate) extents: SmallVec<[LeafExtent; MAX_EXTENT_COUNT]>,
+}
+
+impl Forecast {
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub(crate) fn encode(&self, tail: Pointer) -> [u8; FORECAST_BYTES] {
+        assert!((1..=MAX_EXTENT_COUNT).contains(&self.extents.len()));
+        let mut bytes = [0; FORECAST_BYTES];
+        let (fixed, extents) = bytes[CHECKSUM_BYTES..].split_at_mut(FIXED_BYTES);
+        fixed[..8].copy_from_slice(&self.origin.to_le_bytes());
+        fixed[8..12].copy_from_slice(&self.leaves_per_second.to_le_bytes());
+        let slot_count = self.geometry.get_slot_count() as u8;
+        fixed[12..].copy_from_slice(&[
+            self.prefix_length,
+            slot_count,
+            self.leaf_entry_count,
+            self.block_entry_count,
+        ]);
+        for (target, extent) in
+            extents.as_chunks_mut::<EXTENT_BYTES>().0.iter_mut().zip(&self.extents)
+        {
+            target[..8].copy_from_slice(&extent.first.to_word().to_le_bytes());
+            target[8..12].copy_from_slice(&extent.span.to_le_bytes());
+            target[12] = extent.leaf_count;
+        }
+        seal_record(tail, FORECAST_OFFSET, &mut bytes);
+        bytes
+    }
+
+    /// Returns the forecast in `bytes`, which were read at [`FORECAST_OFFSET`] of `tail`.
+    pub(crate) fn decode(tail: Pointer, bytes: &[u8]) -> Option<Self> {
+        let body = open_record(tail, FORECAST_OFFSET, bytes.get(..FORECAST_BYTES)?)?;
+        let (fixed, extents) = body.split_first_chunk::<FIXED_BYTES>()?;
+        let [.., prefix_length, slot_count, leaf_entry_count, block_entry_count] = *fixed;
+        let decode_extent = |bytes: &[u8; EXTENT_BYTES]| {
+            let first = Pointer::from_word(u64::from_le_bytes(*bytes.first_chunk()?));
+            let span = u32::from_le_bytes(*bytes[8..].first_chunk()?);
+            (span > 0 && bytes[12] > 0).then_some(LeafExtent { first, span, leaf_count: bytes[12] })
+        };
+        let forecast = Self {
+            origin: u64::from_le_bytes(*fixed.first_chunk()?),
+            leaves_per_second: f32::from_le_bytes(*fixed[8..].first_chunk()?),
+            prefix_length,
+            geometry: SlotGeometry::new(slot_count.into())?,
+            leaf_entry_count,
+            block_entry_count,
+            extents: extents.as_chunks().0.iter().map_while(decode_extent).collect(),
+        };
+        forecast.origin.checked_add(forecast.extents.iter().map(LeafExtent::get_width).sum())?;
+        let is_valid = !forecast.extents.is_empty()
+            && usize::from(prefix_length) < MAX_KEY_BYTES
+            && leaf_entry_count.min(block_entry_count) > 0;
+        is_valid.then_some(forecast)
+    }
+
+    pub(crate) fn get_leaf_count(&self) -> usize {
+        self.extents.iter().map(|extent| usize::from(extent.leaf_count)).sum()
+    }
+
+    #[inline]
+    pub(crate) fn get_leaf(&self, mut index: usize) -> Option<ForecastLeaf> {
+        let mut origin = self.origin;
+        for extent in &self.extents {
+            if index < extent.leaf_count.into() {
+                let low = origin + u64::from(extent.span) * index as u64;
+                let high = low + u64::from(extent.span);
+                return Some(ForecastLeaf { pointer: extent.get_pointer(index), low, high });
+            }
+            (origin, index) = (origin + extent.get_width(), index - usize::from(extent.leaf_count));
+        }
+        None
+    }
+
+    /// Returns the position of `coordinate`, which is negative below the first leaf. Its integer part
+    /// is exact within the forecast.
+    #[inline]
+    pub(crate) fn get_position(&self, coordinate: u64) -> f64 {
+        let Some(mut distance) = coordinate.checked_sub(self.origin) else {
+            return -((self.origin - coordinate) as f64) / f64::from(self.extents[0].span);
+        };
+        let (mut extents, mut leaf_count) = (&self.extents[..], 0);
+        while let [extent, _, ..] = extents
+            && let Some(rest) = distance.checked_sub(extent.get_width())
+        {
+            (distance, leaf_count) = (rest, leaf_count + u32::from(extent.leaf_count));
+            extents = &extents[1..];
+        }
+        f64::from(leaf_count) + distance as f64 / f64::from(extents[0].span)
+    }
+
+    /// Returns the index of the leaf in the node `pointer`.
+    #[inline]
+    pub(crate) fn find_leaf(&self, pointer: Pointer) -> Option<usize> {
+        let mut first_index = 0;
+        for extent in &self.extents {
+            let index = pointer.node.0.wrapping_sub(extent.first.node.0) as usize;
+            if index < extent.leaf_count.into() && pointer.generation == extent.first.generation {
+                return Some(first_index + index);
+            }
+            first_index += usize::from(extent.leaf_count);
+        }
+        None
+    }
+}

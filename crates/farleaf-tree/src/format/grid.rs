@@ -1,0 +1,85 @@
+//! Cells of equal key span. A reader interpolates between the fences of a node to find the cell of
+//! its key, and reads the slot with that number.
+
+use smallvec::SmallVec;
+
+use super::geometry::MAX_SLOT_COUNT;
+use crate::entries::Entries;
+use crate::key::{count_common_bytes, create_fence, get_coordinate};
+use crate::request::{Bytes, MAX_KEY_BYTES};
+
+/// A fence keeps the bytes that resolve this fraction of a cell.
+const FENCE_RESOLUTION: u64 = 32;
+
+/// An index into the entries for each boundary of the cells, the outer two included.
+pub(super) type Indexes = SmallVec<[usize; MAX_SLOT_COUNT + 2]>;
+
+pub(super) struct Grid {
+    /// The fences between the cells.
+    pub(super) fences: Vec<Bytes>,
+    /// The number of entries below each boundary.
+    pub(super) indexes: Indexes,
+}
+
+impl Grid {
+    /// Divides `[low, high)`, which holds `entries`. Returns `None` if the range is too narrow.
+    pub(super) fn new(
+        low: &[u8],
+        high: &[u8],
+        entries: &Entries,
+        cell_count: usize,
+    ) -> Option<Self> {
+        let skip_count = count_common_bytes(low, high);
+        let origin = get_coordinate(low, skip_count);
+        let end = if high.is_empty() { u64::MAX } else { get_coordinate(high, skip_count) };
+        let width = (end - origin) / cell_count as u64;
+        let dropped_bytes = ((width / FENCE_RESOLUTION).checked_ilog2()? as usize / 8)
+            .max((skip_count + 8).saturating_sub(MAX_KEY_BYTES));
+        let unit = 1_u64.checked_shl(8 * dropped_bytes as u32).filter(|&unit| unit <= width)?;
+        let mut grid = Self { fences: Vec::with_capacity(cell_count), indexes: Indexes::new() };
+        let mut coordinates = entries.iter().map(|(key, _)| get_coordinate(key, skip_count));
+        let (mut index, mut next) = (0, coordinates.next());
+        grid.indexes.push(0);
+        for cell in 1..cell_count as u64 {
+            let boundary = (origin + width * cell + unit / 2) & !(unit - 1);
+            while next.is_some_and(|coordinate| coordinate < boundary) {
+                (index, next) = (index + 1, coordinates.next());
+            }
+            grid.fences.push(create_fence(&low[..skip_count], boundary));
+            grid.indexes.push(index);
+        }
+        grid.indexes.push(entries.len());
+        Some(grid)
+    }
+
+    /// Returns the boundaries that are nearest to those of the cells, with at most `capacity` entries
+    /// between two of them.
+    ///
+    /// `index - boundary * capacity` must not ascend, so this is an isotonic regression, which the
+    /// pool adjacent violators algorithm solves. A full cell thus passes entries to either side.
+    pub(super) fn balance_indexes(&self, capacity: f32) -> Indexes {
+        let mut pools = SmallVec::<[(f32, usize); MAX_SLOT_COUNT + 2]>::new();
+        for (boundary, &index) in self.indexes.iter().enumerate() {
+            let (mut sum, mut count) = (index as f32 - boundary as f32 * capacity, 1);
+            while let Some(&(left_sum, left_count)) = pools.last()
+                && left_sum * (count as f32) < sum * left_count as f32
+            {
+                (sum, count) = (sum + left_sum, count + left_count);
+                pools.pop();
+            }
+            pools.push((sum, count));
+        }
+        let (cell_count, entry_count) =
+            (self.fences.len() + 1, self.indexes[self.fences.len() + 1]);
+        let min_mean = entry_count as f32 - cell_count as f32 * capacity;
+        let means = pools.iter().flat_map(|&(sum, count)| {
+            std::iter::repeat_n((sum / count as f32).max(min_mean).min(0.0), count)
+        });
+        let get_index = |(boundary, mean): (usize, f32)| {
+            ((mean + boundary as f32 * capacity + 0.5) as usize).min(entry_count)
+        };
+        let mut indexes: Indexes = means.enumerate().map(get_index).collect();
+        (indexes[0], indexes[cell_count]) = (0, entry_count);
+        indexes
+    }
+}

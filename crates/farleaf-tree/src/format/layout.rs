@@ -1,0 +1,121 @@
+//! Which entries of a node go into which slot.
+//!
+//! | Node | Layout |
+//! | --- | --- |
+//! | Most nodes | One block per cell of a [`Grid`](super::grid::Grid). A full block passes entries on. |
+//! | The last node of an ascending run | Dense, from the first slot on |
+//! | The same, if its inserts are far out of order | Dense, with the newest block in the first slot |
+
+use farleaf_pool::layout::Pointer;
+
+use super::block::{BlockPlan, BlockPosition};
+use super::geometry::SlotGeometry;
+use super::node::{Child, Node};
+use super::packing::{Overflow, Packer, choose_geometry};
+use crate::key::Probe;
+use crate::request::Bytes;
+
+/// The low fence of a block, or the high fence of the node.
+pub(super) struct Boundary {
+    pub(super) fence: Bytes,
+    /// The number of entries below the fence.
+    pub(super) index: usize,
+}
+
+/// Where the entries of a node go.
+pub(crate) struct Layout {
+    pub(super) geometry: SlotGeometry,
+    /// The last block is in slot 0. Otherwise the first block is.
+    pub(super) is_reversed: bool,
+    /// Interpolation between the fences of the node does not find the blocks.
+    pub(super) is_irregular: bool,
+    /// In key order. There is one more than there are blocks.
+    pub(super) boundaries: Vec<Boundary>,
+}
+
+impl Layout {
+    /// Returns a layout with the geometry of `node`, or else with the one that suits its entries.
+    /// Returns `None` if the node should be split.
+    pub(crate) fn plan(node: &Node, max_entries: Option<usize>) -> Option<Self> {
+        if max_entries.is_some_and(|max| node.entries.len() > max) {
+            return None;
+        }
+        let result = node.geometry.map(|geometry| Packer::new(node, geometry).pack());
+        if let Some(Ok(layout)) = result {
+            return Some(layout);
+        }
+        let mut geometry = choose_geometry(node, 0);
+        if Some(geometry) == node.geometry && matches!(result, Some(Err(Overflow::Node))) {
+            return None;
+        }
+        loop {
+            match Packer::new(node, geometry).pack() {
+                Ok(layout) => return Some(layout),
+                Err(Overflow::Node) => return None,
+                // An entry far above the average would otherwise end every node that reaches it,
+                // and a level of such nodes can have as many entries as the level below.
+                Err(Overflow::Block) => {
+                    geometry = SlotGeometry::new(geometry.get_slot_count() * 3 / 4)?
+                }
+            }
+        }
+    }
+
+    /// As [`Layout::plan`], and tries larger blocks before it gives up.
+    pub(crate) fn plan_any_size(node: &Node) -> Option<Self> {
+        Self::plan(node, None).or_else(|| {
+            let slot_counts = (1..choose_geometry(node, 0).get_slot_count()).rev();
+            slot_counts
+                .filter_map(SlotGeometry::new)
+                .find_map(|it| Packer::new(node, it).pack().ok())
+        })
+    }
+
+    /// Returns the reference to a node with this layout.
+    pub(crate) fn create_child(&self, pointer: Pointer) -> Child {
+        Child::new(pointer, Some(self.geometry).filter(|_| !self.is_irregular))
+    }
+
+    pub(super) fn get_block_count(&self) -> usize {
+        self.boundaries.len() - 1
+    }
+
+    /// Returns the slot of the block at `index` in key order. It is its own inverse.
+    #[inline]
+    pub(super) fn get_slot(&self, index: usize) -> usize {
+        if self.is_reversed { self.get_block_count() - 1 - index } else { index }
+    }
+
+    #[inline]
+    pub(super) fn get_fences(&self, index: usize) -> [&[u8]; 2] {
+        [&self.boundaries[index].fence, &self.boundaries[index + 1].fence]
+    }
+
+    /// Returns the index of the block that covers `probe`, which the node covers.
+    pub(super) fn find_block(&self, probe: Probe<'_>) -> usize {
+        let inner = &self.boundaries[1..self.get_block_count()];
+        inner.partition_point(|boundary| !probe.is_before(&boundary.fence))
+    }
+
+    /// Plans the block at `index` for the entries of `node` at `start..end`, if they fit.
+    #[inline(always)]
+    pub(super) fn plan_block<'a>(
+        &'a self,
+        node: &'a Node,
+        index: usize,
+        [start, end]: [usize; 2],
+    ) -> Option<BlockPlan<'a>> {
+        let position = BlockPosition {
+            is_first: index == 0,
+            is_last: index + 1 == self.get_block_count(),
+            is_reversed: self.is_reversed,
+        };
+        BlockPlan::new(
+            node,
+            start..end,
+            self.get_fences(index),
+            position,
+            self.geometry.get_stride(),
+        )
+    }
+}

@@ -1,0 +1,76 @@
+//! Which leaf probably holds a key, and how its blocks are laid out. A wrong guess only costs
+//! another read.
+
+use farleaf_pool::layout::Pointer;
+
+use super::Reader;
+use super::tails::{TailEstimate, TailLocation};
+use crate::cache::CachedRoute;
+use crate::format::node::Route;
+use crate::key::{OPEN_RANGE_POSITION, Probe, interpolate};
+
+/// A leaf is the end of a run if its range is this many times that of the leaf before it.
+const MIN_TAIL_SPANS: f32 = 64.0;
+
+pub(super) enum Location {
+    /// In a leaf on a grid, at a position from 0 to 1.
+    Grid { route: Route, position: f32 },
+    /// In the last leaf of a run, at a height that counts the spans of the leaf before it.
+    Tail { route: Route, height: Option<f32> },
+    /// In a tail with a forecast, or in a leaf that it may have split off by now.
+    Forecast { tail: Pointer, estimate: TailEstimate },
+    /// In a leaf that was split off before the forecast of its tail begins.
+    Unknown,
+}
+
+impl Reader {
+    /// Returns where `probe` is, given the route that its parent has named. With `is_fresh`, the
+    /// parent has just been read.
+    #[inline]
+    pub(super) fn locate_probe(
+        &self,
+        cached: CachedRoute,
+        probe: Probe<'_>,
+        is_fresh: bool,
+    ) -> Location {
+        let CachedRoute { route, position } = cached;
+        if let Some(position @ (0.0 | OPEN_RANGE_POSITION..)) = position {
+            return Location::Grid { route, position };
+        }
+        let tail = route.child.pointer;
+        match self.tails.borrow().locate_probe(tail, probe, self.fabric.get_time()) {
+            Some(TailLocation::Linked { route, position }) => {
+                return Location::Grid { route, position };
+            }
+            Some(TailLocation::Recent(estimate)) => return Location::Forecast { tail, estimate },
+            Some(TailLocation::Earlier) if !is_fresh => return Location::Unknown,
+            _ => {}
+        }
+        let position =
+            if probe.is_infinite() { 1.0 } else { interpolate(probe.key, &route.low, &route.high) };
+        let is_near_low = position < OPEN_RANGE_POSITION;
+        // A descending scan may start anywhere between the newest key of a run and the next run.
+        if probe.key == &route.low[..] && !probe.is_infinite() || !is_near_low && !probe.is_below {
+            return Location::Grid { route, position };
+        }
+        let cache = self.worker.cache.borrow();
+        let previous =
+            (!route.low.is_empty()).then(|| cache.find_route(0, Probe::below(&route.low)));
+        let Some(previous) =
+            previous.flatten().filter(|previous| previous.child.geometry.is_some())
+        else {
+            return match is_near_low {
+                true => Location::Tail { route, height: None },
+                false => Location::Grid { route, position },
+            };
+        };
+        let count_spans = |end: &[u8]| 1.0 / interpolate(&route.low, &previous.low, end) - 1.0;
+        match is_near_low {
+            true => Location::Tail { height: Some(count_spans(probe.key)), route },
+            false if count_spans(&route.high) > MIN_TAIL_SPANS => {
+                Location::Tail { route, height: None }
+            }
+            false => Location::Grid { route, position },
+        }
+    }
+}

@@ -1,0 +1,349 @@
+//! Which slots of which leaves to read for a probe. The leaves of a page are read in parallel.
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use farleaf_pool::layout::Pointer;
+
+use super::Reader;
+use super::location::Location;
+use super::operation::{LeafRead, LeafReads, ReadOperation, Role, Step};
+use super::tails::TailEstimate;
+use crate::cache::CachedRoute;
+use crate::format::forecast::FORECAST_OFFSET;
+use crate::format::geometry::{FORECAST_BYTES, SlotGeometry};
+use crate::format::node::{Child, Route};
+use crate::key::{Probe, copy_bytes, interpolate};
+use crate::request::Bytes;
+use crate::routes::window::Window;
+
+/// Bound on the parallel reads of one scan, so that it delays other operations by little.
+pub(super) const MAX_PARALLEL_READS: usize = 64;
+/// A tail splits before its keys reach this many spans of the leaf before it. A higher probe is above
+/// the newest key, or else the cache is stale.
+const MAX_TAIL_HEIGHT: f32 = 1.3;
+/// The share of the slots of a tail that such a span takes, and the error of that in slots.
+const TAIL_SPAN_SHARE: f32 = 0.9;
+const TAIL_MARGIN: f32 = 1.0;
+/// A lookup reads the tail on a mere chance that its key is there only if this many slots suffice.
+const MAX_ALTERNATIVE_SLOTS: usize = 6;
+
+/// How many entries an operation needs, and on which side of its probe.
+#[derive(Clone, Copy)]
+pub(super) struct Demand<'a> {
+    /// It is 0 for a lookup.
+    pub(super) entry_count: f32,
+    pub(super) is_reverse: bool,
+    /// The last position of the range, in the order of the scan.
+    pub(super) far_end: Probe<'a>,
+}
+
+impl Demand<'_> {
+    pub(super) fn for_lookup() -> Self {
+        Self { entry_count: 0.0, is_reverse: false, far_end: Probe::at(&[]) }
+    }
+
+    pub(super) fn is_lookup(&self) -> bool {
+        self.entry_count == 0.0
+    }
+
+    /// Returns the fence of `route` at which the scan leaves it, unless the range ends before.
+    fn find_exit<'r>(&self, route: &'r Route) -> Option<&'r Bytes> {
+        match self.is_reverse {
+            true => self.far_end.is_before(&route.low).then_some(&route.low),
+            false => self.far_end.is_after(&route.high).then_some(&route.high),
+        }
+    }
+}
+
+/// How many slots hold the entries of a page.
+pub(super) struct ScanEstimate {
+    /// A moving average over the blocks that scans have read.
+    entries_per_slot: Cell<f32>,
+    /// A read has this many further slots per square root of the expected ones.
+    margin: Cell<f32>,
+}
+
+impl Default for ScanEstimate {
+    fn default() -> Self {
+        Self { entries_per_slot: Cell::new(4.5), margin: Cell::new(0.1) }
+    }
+}
+
+impl ScanEstimate {
+    /// The margin settles where one page in this many needs another read.
+    const PAGES_PER_SHORTFALL: f32 = 20.0;
+    const MARGIN_STEP: f32 = 1.0 / 64.0;
+
+    #[inline]
+    fn count_slots(&self, entry_count: f32) -> f32 {
+        let slot_count = entry_count / self.entries_per_slot.get();
+        slot_count + self.margin.get() * slot_count.sqrt()
+    }
+
+    #[inline]
+    pub(super) fn record_blocks(&self, entry_count: usize, slot_count: usize) {
+        let average = self.entries_per_slot.get();
+        let error = entry_count as f32 - average * slot_count as f32;
+        self.entries_per_slot.set((average + error / 1024.0).max(0.05));
+    }
+
+    #[inline]
+    pub(super) fn record_page(&self, is_short: bool) {
+        let change = f32::from(u8::from(is_short)) - 1.0 / Self::PAGES_PER_SHORTFALL;
+        self.margin.set((self.margin.get() + change * Self::MARGIN_STEP).clamp(0.0, 2.0));
+    }
+}
+
+/// The reads that an operation posts at once.
+pub(super) struct ReadPlan<'a> {
+    reader: &'a Reader,
+    /// In the order of their use.
+    reads: LeafReads,
+    demand: Demand<'a>,
+    /// The slots of a typical leaf that the page needs beyond `reads`.
+    missing_slots: f32,
+    /// The misses since the operation last found a block.
+    miss_count: u32,
+    needs_parent: bool,
+}
+
+impl<'a> ReadPlan<'a> {
+    #[inline]
+    pub(super) fn new(reader: &'a Reader, demand: Demand<'a>, miss_count: u32) -> Self {
+        let missing_slots = reader.scan_estimate.count_slots(demand.entry_count);
+        Self {
+            reader,
+            reads: LeafReads::new(),
+            demand,
+            missing_slots,
+            miss_count,
+            needs_parent: false,
+        }
+    }
+
+    /// Posts a read of `window`, in which the probe is expected at `slot`.
+    #[inline]
+    pub(super) fn post_window(&mut self, window: Window, role: Role, slot: usize) {
+        let read = LeafRead::new(window.post_read(&self.reader.session));
+        self.reads.push(LeafRead { role, slot: slot as u8, ..read });
+    }
+
+    /// Makes the next read an alternative to the previous one.
+    pub(super) fn add_alternative(&mut self) {
+        self.reads.last_mut().expect("an alternative follows a read").has_alternative = true;
+    }
+
+    pub(super) fn add_margin(&mut self, slot_count: f32) {
+        self.missing_slots += slot_count;
+    }
+
+    pub(super) fn request_parent(&mut self) {
+        self.needs_parent = true;
+    }
+
+    /// Returns the slots from the position `start` in the direction of the scan that the page needs.
+    /// It leaves the rest of the demand to the following leaves.
+    #[inline]
+    fn take_slots(&mut self, geometry: SlotGeometry, start: f32) -> Range<usize> {
+        let slot_count = geometry.get_slot_count() as f32;
+        let available = if self.demand.is_reverse { start } else { slot_count - start };
+        let taken = self.missing_slots.min(available);
+        self.missing_slots -= available;
+        let [low, high] =
+            if self.demand.is_reverse { [start - taken, start] } else { [start, start + taken] };
+        geometry.clamp_slot(low)..geometry.clamp_slot(high) + 1
+    }
+
+    /// Posts a read of a leaf on a grid, from the position `start`, which counts slots. It reads no
+    /// slot beyond the position `limit`, which is from 0 to 1.
+    #[inline]
+    pub(super) fn post_grid(&mut self, child: Child, role: Role, start: f32, limit: Option<f32>) {
+        let Some(geometry) = child.geometry else {
+            self.missing_slots -= self.reader.scan_estimate.count_slots(32.0);
+            return self.post_window(Window::for_node(child), role, 0);
+        };
+        let (mut slots, slot) = (self.take_slots(geometry, start), geometry.clamp_slot(start));
+        match limit.map(|limit| limit * geometry.get_slot_count() as f32) {
+            Some(limit) if self.demand.is_reverse => {
+                slots.start = slots.start.max(geometry.clamp_slot(limit - 0.5).min(slot))
+            }
+            Some(limit) => {
+                slots.end = slots.end.min(geometry.clamp_slot(limit + 0.5).max(slot) + 1)
+            }
+            None => {}
+        }
+        let window = Window::for_slots(child, slots);
+        // A descending scan needs the left link if the leaf has split since its parent was read.
+        let window = if self.demand.is_reverse { window.include_adjacent_header() } else { window };
+        self.post_window(window, role, slot);
+    }
+
+    /// As [`ReadPlan::post_grid`] at a position from 0 to 1. Returns the fence at which the scan
+    /// needs the next leaf.
+    #[inline]
+    pub(super) fn post_route(&mut self, route: &Route, role: Role, position: f32) -> Option<Bytes> {
+        let exit = (!self.demand.is_lookup()).then(|| self.demand.find_exit(route));
+        let far_end = self.demand.far_end;
+        let limit = (exit == Some(None) && !far_end.is_infinite())
+            .then(|| interpolate(far_end.key, &route.low, &route.high));
+        let slot_count = route.child.geometry.map_or(0, SlotGeometry::get_slot_count);
+        self.post_grid(route.child, role, position * slot_count as f32, limit);
+        exit.flatten().filter(|_| self.missing_slots > 0.0).map(|fence| copy_bytes(fence))
+    }
+
+    /// Posts the header of a tail and its `slots`, as alternatives if they are not adjacent.
+    fn post_tail(
+        &mut self,
+        tail: Child,
+        slots: Option<Range<usize>>,
+        slot: usize,
+        needs_forecast: bool,
+    ) {
+        let window = slots.map(|slots| Window::for_slots(tail, slots).include_adjacent_header());
+        let first = window.filter(Window::has_header).unwrap_or(Window::for_header(tail));
+        self.post_window(first, Role::Tail, slot);
+        if needs_forecast && !first.is_whole_node() {
+            let read = self.reader.session.read(tail.pointer.node, FORECAST_OFFSET, FORECAST_BYTES);
+            self.reads.last_mut().expect("the header is posted").forecast = Some(read);
+        }
+        if let Some(window) = window.filter(|window| !window.has_header()) {
+            self.add_alternative();
+            self.post_window(window, Role::Tail, slot);
+        }
+    }
+
+    /// Posts the reads of a tail without a forecast. Its blocks ascend from the first slot.
+    fn post_open_tail(
+        &mut self,
+        route: &Route,
+        height: Option<f32>,
+        is_fresh: bool,
+    ) -> Option<Bytes> {
+        let tail = route.child;
+        match (tail.geometry, height) {
+            (Some(geometry), Some(height @ ..MAX_TAIL_HEIGHT))
+                if self.miss_count <= u32::from(is_fresh) =>
+            {
+                let start = height * TAIL_SPAN_SHARE * geometry.get_slot_count() as f32;
+                let slots = self.take_slots(geometry, start);
+                let first = geometry.clamp_slot(start - TAIL_MARGIN).min(slots.start);
+                let end = (geometry.clamp_slot(start + TAIL_MARGIN) + 1).max(slots.end);
+                self.post_tail(tail, Some(first..end), geometry.clamp_slot(start), false);
+                let exit = self.demand.find_exit(route).filter(|_| self.demand.is_reverse);
+                return exit.filter(|_| self.missing_slots > 0.0).cloned();
+            }
+            (_, Some(MAX_TAIL_HEIGHT..)) if !is_fresh && !self.demand.is_reverse => {
+                self.post_tail(tail, None, 0, true);
+                self.request_parent();
+            }
+            _ => self.post_window(Window::for_node(tail), Role::Tail, 0),
+        }
+        None
+    }
+
+    /// Posts the reads for a probe that is in a tail with a forecast, or has just left it.
+    fn post_forecast(&mut self, tail: Pointer, estimate: TailEstimate) -> Option<Bytes> {
+        let TailEstimate { geometry, needs_forecast, .. } = estimate;
+        let (child, is_lookup) = (Child::new(tail, Some(geometry)), self.demand.is_lookup());
+        let is_in_doubt = estimate.may_be_linked && estimate.may_be_in_tail;
+        let leaf = estimate.leaf.as_ref().filter(|_| match is_lookup || self.miss_count > 0 {
+            true => estimate.may_be_linked,
+            false => estimate.is_likely_linked,
+        });
+        let (mut slots, slot, available_slots) =
+            estimate.choose_slots(self.demand.is_reverse, self.missing_slots);
+        if self.miss_count > u32::from(!is_in_doubt) {
+            slots = 0..geometry.get_slot_count();
+        }
+        let reads_tail = leaf.is_none()
+            || estimate.may_be_in_tail
+                && (self.miss_count > 0 || is_lookup && slots.len() <= MAX_ALTERNATIVE_SLOTS);
+        self.post_tail(child, Some(slots).filter(|_| reads_tail), slot, needs_forecast);
+        if let Some((route, position)) = leaf {
+            self.add_alternative();
+            return self.post_route(route, Role::Forecast(tail), *position).filter(|_| !reads_tail);
+        }
+        self.missing_slots -= available_slots;
+        let low = estimate.low.filter(|low| self.demand.far_end.is_before(low));
+        low.filter(|_| self.demand.is_reverse && self.missing_slots > 0.0)
+    }
+
+    /// Posts the reads for `location`. Returns the fence at which the scan needs the next leaf.
+    #[inline]
+    fn post_location(&mut self, location: Location, is_fresh: bool) -> Option<Bytes> {
+        match location {
+            Location::Grid { route, position } => self.post_route(&route, Role::Routed, position),
+            Location::Tail { route, height } => self.post_open_tail(&route, height, is_fresh),
+            Location::Forecast { tail, estimate } => self.post_forecast(tail, estimate),
+            Location::Unknown => None,
+        }
+    }
+
+    /// Posts the reads of the leaves from `fence` on, until they probably hold the page.
+    #[inline]
+    pub(super) fn post_following_leaves(&mut self, mut fence: Option<Bytes>) {
+        let needs_parent = self.needs_parent;
+        while let Some(key) = fence.take().filter(|_| self.reads.len() < MAX_PARALLEL_READS) {
+            let probe = Probe { key: &key, is_below: self.demand.is_reverse };
+            let Some(cached) = self.reader.find_cached_route(probe) else { break };
+            fence = match self.reader.locate_probe(cached, probe, false) {
+                // An earlier read has the header of the tail, which proves the link or not.
+                Location::Forecast {
+                    tail,
+                    estimate: TailEstimate { leaf: Some((route, position)), .. },
+                } if self.demand.is_reverse => {
+                    self.post_route(&route, Role::Forecast(tail), position)
+                }
+                location => self.post_location(location, false),
+            };
+        }
+        self.needs_parent = needs_parent;
+    }
+
+    /// Returns the reads in the order of [`ReadOperation::reads`], and the step that waits for them.
+    #[inline]
+    pub(super) fn finish(mut self) -> (LeafReads, Step) {
+        self.reads.reverse();
+        let step = match self.needs_parent {
+            _ if self.reads.is_empty() => Step::ReadParent,
+            true => Step::WaitWithParent,
+            false => Step::Wait,
+        };
+        (self.reads, step)
+    }
+}
+
+impl Reader {
+    #[inline]
+    pub(super) fn find_cached_route(&self, probe: Probe<'_>) -> Option<CachedRoute> {
+        Some(self.worker.cache.borrow().find_child(0, probe)?.to_cached_route())
+    }
+
+    /// Replaces the reads of `operation` by those that its fresh route, or else the cache, suggests.
+    pub(super) fn post_by_cache(&self, operation: &mut ReadOperation) -> Step {
+        let probe = operation.job.get_probe();
+        let route = match &operation.fresh_route {
+            Some(route) => Some(CachedRoute { route: Route::clone(route), position: None }),
+            None => self.find_cached_route(probe),
+        };
+        route.map_or(Step::ReadParent, |route| self.post_by_route(operation, route))
+    }
+
+    #[inline]
+    pub(super) fn post_by_route(&self, operation: &mut ReadOperation, cached: CachedRoute) -> Step {
+        let (probe, is_fresh) = (operation.job.get_probe(), operation.fresh_route.is_some());
+        let mut plan =
+            ReadPlan::new(self, operation.job.get_demand(), operation.progress.miss_count);
+        if is_fresh && probe.is_before(&cached.route.low) {
+            // The parent has passed over a marked child, whose keys this leaf takes.
+            plan.post_window(Window::for_node(cached.route.child), Role::Routed, 0);
+        } else {
+            let fence = plan.post_location(self.locate_probe(cached, probe, is_fresh), is_fresh);
+            plan.post_following_leaves(fence);
+        }
+        let (reads, step) = plan.finish();
+        operation.reads = reads;
+        step
+    }
+}

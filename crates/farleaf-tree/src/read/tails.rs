@@ -1,0 +1,343 @@
+//! What this worker knows of the *tails* that have a forecast: the last leaves of runs of ascending
+//! keys, which split faster than any cache follows.
+//!
+//! The forecast gives the leaf and the slot of a key. The left link of the tail tells which of those
+//! leaves exist. A clock predicts the rest: whether a key will have left the tail when a read arrives.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::time::Duration;
+
+use farleaf_fabric::Timestamp;
+use farleaf_pool::layout::Pointer;
+use rustc_hash::FxHashMap;
+
+use super::Reader;
+use super::tail_clock::TailClock;
+use crate::cache::Cache;
+use crate::format::forecast::Forecast;
+use crate::format::geometry::SlotGeometry;
+use crate::format::header::Header;
+use crate::format::node::{Child, Route};
+use crate::format::view::View;
+use crate::key::{Probe, compare_keys, copy_bytes, create_fence, get_coordinate};
+use crate::request::Bytes;
+
+const MAX_TAIL_COUNT: usize = 1 << 15;
+/// A forecast is read again after this time, since its speed may have changed.
+const MAX_FORECAST_AGE: Duration = Duration::from_secs(1);
+/// It is also read when the tail is in one of this many last extents, but not more often than this.
+const MIN_FUTURE_EXTENTS: usize = 2;
+const MIN_FORECAST_AGE: Duration = Duration::from_millis(10);
+/// The error, in slots, of the offset of a key in a dense tail whose leaves are full.
+const MIN_SLOT_MARGIN: f64 = 0.4;
+/// Keys at random distances have emptier leaves, and this much more error per empty share.
+const SLOT_MARGIN_PER_SLACK: f64 = 5.0;
+
+/// Where a probe is in a run.
+pub(super) enum TailLocation {
+    /// Below the forecast.
+    Earlier,
+    /// In a leaf that the tail has linked, at a position from 0 to 1.
+    Linked {
+        route: Route,
+        position: f32,
+    },
+    Recent(TailEstimate),
+}
+
+/// The expected state of a tail, when a read for a probe above its known left link arrives.
+pub(super) struct TailEstimate {
+    pub(super) geometry: SlotGeometry,
+    pub(super) needs_forecast: bool,
+    /// The leaf that the forecast has for the probe, and the position in that from 0 to 1.
+    pub(super) leaf: Option<(Route, f32)>,
+    pub(super) may_be_linked: bool,
+    pub(super) is_likely_linked: bool,
+    pub(super) may_be_in_tail: bool,
+    /// The low fence of the tail, if the probe is still in it and the fence is predictable.
+    pub(super) low: Option<Bytes>,
+    is_reversed: bool,
+    /// In slots above that fence: the probe, the end of the entries, and their errors.
+    probe_height: f32,
+    top_height: f32,
+    probe_margin: f32,
+    top_margin: f32,
+    /// How many slots the newest key is above `top_height`, because late inserts have yet to come.
+    top_lead: f32,
+    /// The slots that the entries of one slot of a leaf take in the tail.
+    density: f32,
+}
+
+impl TailEstimate {
+    /// Returns the slots of the tail that hold the probe and the entries of `demand_slots` slots of a
+    /// leaf, the likeliest slot of the probe, and how many such slots the tail has for the scan.
+    pub(super) fn choose_slots(
+        &self,
+        is_reverse: bool,
+        demand_slots: f32,
+    ) -> (Range<usize>, usize, f32) {
+        let Self {
+            geometry, probe_height: probe, top_height: top, probe_margin, top_margin, ..
+        } = *self;
+        let demand = demand_slots * self.density;
+        let (below, above) = if is_reverse { (demand, 0.0) } else { (0.0, demand) };
+        let (start, expected, end) = if self.is_reversed {
+            let (depth, margin) = (top - probe, top_margin + probe_margin);
+            // The newest block has the longest keys, and is half empty.
+            let max_depth = (depth + self.top_lead + margin).clamp(0.0, depth.max(0.0) + margin);
+            (
+                depth - margin - above,
+                depth,
+                max_depth + below + 0.5 * f32::from(u8::from(is_reverse)),
+            )
+        } else {
+            let lowest = (probe - probe_margin).min(top - top_margin);
+            let highest = (probe + probe_margin + above).min(top + top_margin);
+            (lowest - below, probe.min(top), highest)
+        };
+        let available = match self.is_reversed {
+            true => probe.min(top + top_margin),
+            false => probe.min(top - top_margin).max(0.0),
+        };
+        let slots = geometry.clamp_slot(start)..geometry.clamp_slot(end) + 1;
+        (slots, geometry.clamp_slot(expected), available / self.density)
+    }
+}
+
+struct Tail {
+    /// The bytes that precede a coordinate.
+    prefix: Bytes,
+    forecast: Forecast,
+    forecast_read_at: Timestamp,
+    /// This many leaves of the forecast are known to be linked.
+    linked_count: usize,
+    /// The position at which the entries would end if they had no gaps.
+    clock: TailClock,
+    /// The moving average of how far the newest key is above that.
+    lead: f64,
+    is_reversed: bool,
+}
+
+impl Tail {
+    /// Returns the position of `probe`, which is infinite for a key without the prefix.
+    #[inline]
+    fn get_position(&self, probe: Probe<'_>) -> f64 {
+        let length = self.prefix.len();
+        match compare_keys(&probe.key[..length.min(probe.key.len())], &self.prefix) {
+            _ if probe.is_infinite() => f64::INFINITY,
+            Ordering::Less => f64::NEG_INFINITY,
+            Ordering::Equal => {
+                let coordinate = get_coordinate(probe.key, length);
+                self.forecast.get_position(coordinate.saturating_sub(probe.is_below.into()))
+            }
+            Ordering::Greater => f64::INFINITY,
+        }
+    }
+
+    /// Returns the number of slots that the entries of a leaf take in the tail.
+    #[inline]
+    fn count_leaf_slots(&self) -> f64 {
+        f64::from(self.forecast.leaf_entry_count) / f64::from(self.forecast.block_entry_count)
+    }
+
+    /// Returns how many leaves the tail holds when it splits.
+    #[inline]
+    fn get_capacity(&self) -> f64 {
+        (self.forecast.geometry.get_slot_count() as f64 - 0.5) / self.count_leaf_slots()
+    }
+
+    fn create_route(&self, index: usize) -> Option<Route> {
+        let leaf = self.forecast.get_leaf(index)?;
+        let [low, high] = [leaf.low, leaf.high].map(|fence| create_fence(&self.prefix, fence));
+        Some(Route { child: Child::new(leaf.pointer, Some(self.forecast.geometry)), low, high })
+    }
+
+    fn estimate(&self, position: f64, now: Timestamp) -> TailEstimate {
+        let (leaf_slots, capacity) = (self.count_leaf_slots(), self.get_capacity());
+        let (top, margin) = (self.clock.predict_position(now), self.clock.get_margin());
+        let (index, geometry) = (position.floor(), self.forecast.geometry);
+        let slot_count = geometry.get_slot_count() as f64;
+        // How far the entries are beyond the point at which the leaf of the probe is split off.
+        let excess = top - (index + capacity);
+        let base = ((top - capacity).floor() + 1.0).min(index).max(self.linked_count as f64);
+        let slack = (1.0 - leaf_slots / slot_count - 0.08).max(0.0);
+        let slot_margin = MIN_SLOT_MARGIN + SLOT_MARGIN_PER_SLACK * slack;
+        let doubt = margin + slot_margin / leaf_slots;
+        let last_extents = self.forecast.extents.iter().rev().take(MIN_FUTURE_EXTENTS);
+        let last_count: usize = last_extents.map(|extent| usize::from(extent.leaf_count)).sum();
+        let is_ending = top > (self.forecast.get_leaf_count() - last_count) as f64;
+        let age = now.max(self.forecast_read_at) - self.forecast_read_at;
+        let may_be_linked = excess > -doubt;
+        let leaf = may_be_linked.then(|| self.create_route(index as usize)).flatten();
+        let low = self.forecast.get_leaf(base as usize).filter(|_| margin < 0.5);
+        TailEstimate {
+            geometry,
+            needs_forecast: age > if is_ending { MIN_FORECAST_AGE } else { MAX_FORECAST_AGE },
+            leaf: leaf.map(|route| (route, (position - index) as f32)),
+            may_be_linked,
+            is_likely_linked: excess > 0.0,
+            may_be_in_tail: excess < doubt,
+            low: low.map(|leaf| create_fence(&self.prefix, leaf.low)),
+            is_reversed: self.is_reversed,
+            probe_height: ((position - base) * leaf_slots) as f32,
+            top_height: ((top - base) * leaf_slots) as f32,
+            probe_margin: slot_margin as f32,
+            top_margin: (margin * leaf_slots) as f32,
+            top_lead: (self.lead.max(0.0) * leaf_slots) as f32,
+            density: (leaf_slots / slot_count) as f32,
+        }
+    }
+
+    /// Learns from the header of the tail. Returns `false` if its link is not in the forecast.
+    fn record_header(&mut self, header: &Header<'_>, posted_at: Timestamp) -> bool {
+        let index = header.left.and_then(|left| self.forecast.find_leaf(left.pointer));
+        let Some(index) = index.filter(|_| !header.is_frozen) else { return false };
+        let (base, is_new) = (index as f64 + 1.0, index >= self.linked_count);
+        (self.linked_count, self.is_reversed) =
+            (self.linked_count.max(index + 1), header.is_reversed);
+        if header.is_reversed {
+            let height = (header.first_slot as f64 + 0.5) / self.count_leaf_slots();
+            self.clock.record_position(base + height, posted_at);
+        }
+        self.clock.record_link(base..base + self.get_capacity(), is_new, posted_at);
+        true
+    }
+
+    /// Learns from the newest block of the tail, if `view` has it.
+    fn record_top(&mut self, view: &View<'_>, posted_at: Timestamp) {
+        let Some((slot, block)) = view.find_last_block(&self.prefix) else { return };
+        let position = self.get_position(Probe::at(&block.get_low(&self.prefix)));
+        if self.is_reversed && position.is_finite() {
+            self.lead += (position - self.clock.predict_position(posted_at) - self.lead) / 4.0;
+        } else if !self.is_reversed {
+            let share = block.get_entry_count() as f64 / f64::from(self.forecast.block_entry_count);
+            let height = (slot as f64 + share) / self.count_leaf_slots();
+            self.clock.record_position(self.linked_count as f64 + height, posted_at);
+        }
+    }
+
+    /// Moves the first `count` leaves, which are linked, into the cache, in place of a part of the
+    /// range of the tail.
+    fn cache_leaves(&self, cache: &mut Cache, pointer: Pointer, count: usize) {
+        let Some(last) = count.checked_sub(1).and_then(|index| self.create_route(index)) else {
+            return;
+        };
+        let tail = cache.find_route(0, Probe::below(&last.high));
+        let Some(tail) = tail.filter(|tail| tail.child.pointer == pointer) else { return };
+        let first = self.get_position(Probe::at(&tail.low)).ceil() as usize;
+        let leaves = (first..count).filter_map(|index| self.create_route(index));
+        let mut routes: Vec<_> = leaves.collect();
+        if !routes.is_empty() && !Probe::at(&last.high).is_after(&tail.high) {
+            routes.push(Route { low: last.high, ..tail });
+            cache.insert_leaves(routes);
+        }
+    }
+}
+
+/// The tails of one session.
+#[derive(Default)]
+pub(super) struct Tails(FxHashMap<Pointer, Box<Tail>>);
+
+impl Tails {
+    /// Returns the leaf that `tail` is known to have linked for `key`, and the position in that.
+    #[inline]
+    pub(super) fn find_linked_leaf(&self, tail: Pointer, key: &[u8]) -> Option<(Child, f32)> {
+        let tail = self.0.get(&tail)?;
+        let position = tail.get_position(Probe::at(key));
+        let index =
+            (0.0..tail.linked_count as f64).contains(&position).then_some(position as u32)?;
+        let pointer = tail.forecast.get_leaf(index as usize)?.pointer;
+        Some((
+            Child::new(pointer, Some(tail.forecast.geometry)),
+            (position - f64::from(index)) as f32,
+        ))
+    }
+
+    /// Returns `None` if no forecast of `tail` is known.
+    #[inline]
+    pub(super) fn locate_probe(
+        &self,
+        tail: Pointer,
+        probe: Probe<'_>,
+        now: Timestamp,
+    ) -> Option<TailLocation> {
+        let tail = self.0.get(&tail)?;
+        let position = tail.get_position(probe);
+        Some(if position < 0.0 {
+            TailLocation::Earlier
+        } else if position < tail.linked_count as f64 {
+            let route = tail.create_route(position as usize)?;
+            TailLocation::Linked { route, position: position.fract() as f32 }
+        } else {
+            TailLocation::Recent(tail.estimate(position.min(f64::from(u32::MAX)), now))
+        })
+    }
+
+    /// Returns whether `leaf` is known to have been linked by `tail`. Until then a rollback can erase
+    /// what it holds.
+    pub(super) fn is_linked(&self, tail: Pointer, leaf: Pointer) -> bool {
+        let Some(tail) = self.0.get(&tail) else { return false };
+        tail.forecast.find_leaf(leaf).is_some_and(|index| index < tail.linked_count)
+    }
+
+    /// Takes over `forecast`, if the link in `header` is one of its leaves.
+    fn adopt_forecast(
+        &mut self,
+        cache: &mut Cache,
+        (pointer, header): (Pointer, &Header<'_>),
+        (forecast, prefix): (Forecast, &[u8]),
+        posted_at: Timestamp,
+    ) {
+        let Some(index) = header.left.and_then(|left| forecast.find_leaf(left.pointer)) else {
+            return;
+        };
+        let (mut clock, mut lead) = (TailClock::new(index as f64 + 1.5, posted_at), 0.0);
+        let (mut shift, mut linked_count) = (0, 0);
+        if let Some(old) = self.0.remove(&pointer) {
+            let dropped_count = old.forecast.find_leaf(forecast.extents[0].first);
+            // The leaves before a linked one of the same forecast are linked too.
+            old.cache_leaves(cache, pointer, dropped_count.unwrap_or(old.linked_count));
+            if let Some(count) = dropped_count {
+                (clock, lead, shift) = (old.clock, old.lead, count);
+                linked_count = old.linked_count.saturating_sub(count);
+            }
+        } else if self.0.len() >= MAX_TAIL_COUNT {
+            self.0.clear();
+        }
+        clock.follow_forecast(shift as f64, forecast.leaves_per_second);
+        let (prefix, forecast_read_at, is_reversed) =
+            (copy_bytes(prefix), posted_at, header.is_reversed);
+        let tail =
+            Tail { prefix, forecast, forecast_read_at, linked_count, clock, lead, is_reversed };
+        self.0.insert(pointer, Box::new(tail));
+    }
+}
+
+impl Reader {
+    /// Learns from a read of a tail for `probe`. `forecast` is `Some` if that was read too.
+    pub(super) fn record_tail(
+        &self,
+        view: &View<'_>,
+        forecast: Option<Option<Forecast>>,
+        probe: Probe<'_>,
+        posted_at: Timestamp,
+    ) {
+        let (mut tails, pointer) = (self.tails.borrow_mut(), view.pointer);
+        let is_withdrawn = forecast == Some(None);
+        if let (Some(header), Some(Some(forecast))) = (&view.header, forecast) {
+            let length = forecast.prefix_length.into();
+            if let Some(prefix) = header.low_prefix.get(..length).or(probe.key.get(..length)) {
+                let cache = &mut self.worker.cache.borrow_mut();
+                tails.adopt_forecast(cache, (pointer, header), (forecast, prefix), posted_at);
+            }
+        }
+        let Some(tail) = tails.0.get_mut(&pointer) else { return };
+        if view.header.is_none_or(|header| tail.record_header(&header, posted_at)) && !is_withdrawn
+        {
+            return tail.record_top(view, posted_at);
+        }
+        tail.cache_leaves(&mut self.worker.cache.borrow_mut(), pointer, tail.linked_count);
+        tails.0.remove(&pointer);
+    }
+}
