@@ -6,6 +6,9 @@ use crate::workload::{Mix, Workload};
 
 /// The bytes of an entry in a leaf beyond its key and value, with its share of the inner nodes.
 const ENTRY_OVERHEAD_BYTES: f64 = 6.0;
+/// A longer value takes whole overflow nodes, which leaves up to one node unused.
+const MAX_INLINE_BYTES: usize = 1024;
+const OVERFLOW_PADDING_BYTES: f64 = 4096.0;
 /// Both copies of the spare nodes of one worker.
 const WORKER_BYTES: f64 = (8 << 20) as f64;
 /// Both copies of the partly filled leaves of one depot.
@@ -39,7 +42,12 @@ fn estimate_entry_bytes(workload: &Workload) -> f64 {
     let is_append_only = matches!(&workload.mix, Mix::Parcel(mix)
         if mix.update_ratio + mix.late_ratio == 0.0 && mix.timestamp_resolution_us == 1);
     let fill = if is_append_only && !workload.has_hashed_keys() { 0.8 } else { 0.55 };
-    2.0 * (workload.get_entry_bytes() + ENTRY_OVERHEAD_BYTES) / fill
+    let max_value_bytes = match &workload.mix {
+        Mix::Parcel(mix) => mix.value_bytes[1],
+        Mix::Ycsb(mix) => mix.value_bytes,
+    };
+    let padding = if max_value_bytes > MAX_INLINE_BYTES { OVERFLOW_PADDING_BYTES } else { 0.0 };
+    2.0 * ((workload.get_entry_bytes() + ENTRY_OVERHEAD_BYTES) / fill + padding)
 }
 
 /// Returns the pool bytes by which one operation grows the index, without any range delete.
