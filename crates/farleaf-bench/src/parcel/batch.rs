@@ -29,6 +29,13 @@ pub(super) struct Batch {
     weights: [f64; BATCH_LENGTH],
 }
 
+/// Rounds up to whole vectors within a batch. With `next_multiple_of`, the compiler keeps a bounds
+/// check in the loop, and then runs the last 8 iterations in scalar code.
+#[inline(always)]
+fn round_to_lanes(length: usize) -> usize {
+    length.div_ceil(LANE_COUNT).min(BATCH_LENGTH / LANE_COUNT) * LANE_COUNT
+}
+
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2+bmi2"))]
 fn identify_heads(batch: &mut Batch, depot: &Depot, page: &Entries, positions: Range<usize>) {
     let length = positions.len().min(BATCH_LENGTH);
@@ -36,7 +43,7 @@ fn identify_heads(batch: &mut Batch, depot: &Depot, page: &Entries, positions: R
         let (key, value) = (page.get_key(index), page.get_value(index));
         batch.set_words(position, depot.load_head_words(key, value).unwrap_or_default());
     }
-    for position in 0..length.next_multiple_of(LANE_COUNT).min(BATCH_LENGTH) {
+    for position in 0..round_to_lanes(length) {
         batch.indexes[position] = depot.identify_head(depot.parse_head(batch.get_words(position)));
     }
 }
@@ -51,7 +58,7 @@ fn create_heads(batch: &mut Batch, depot: &Depot, first_index: u64) {
 /// Creates the head of the entry at each of `batch.indexes`, in the depot of the same position.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2+bmi2"))]
 fn create_scattered_heads(batch: &mut Batch, mix: &ParcelMix, length: usize) {
-    for position in 0..length.next_multiple_of(LANE_COUNT).min(BATCH_LENGTH) {
+    for position in 0..round_to_lanes(length) {
         let depot = Depot::new(mix, batch.depots[position] as u16, batch.weights[position]);
         let head = depot.create_head(batch.indexes[position] as u64);
         let tick = if depot.has_short_ticks() { head.tick } else { -1 };
