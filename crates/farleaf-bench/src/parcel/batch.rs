@@ -43,8 +43,10 @@ fn identify_heads(batch: &mut Batch, depot: &Depot, page: &Entries, positions: R
         let (key, value) = (page.get_key(index), page.get_value(index));
         batch.set_words(position, depot.load_head_words(key, value).unwrap_or_default());
     }
-    for position in 0..round_to_lanes(length) {
-        batch.indexes[position] = depot.identify_head(depot.parse_head(batch.get_words(position)));
+    // A vector loop evaluates both sides of a branch, and so would divide by a resolution of 1.
+    match depot.with_unit_resolution() {
+        Some(depot) => batch.identify_words(&depot, length),
+        None => batch.identify_words(depot, length),
     }
 }
 
@@ -82,6 +84,14 @@ impl Batch {
     #[inline(always)]
     fn set_words(&mut self, position: usize, words: HeadWords) {
         self.words.iter_mut().zip(words).for_each(|(column, word)| column[position] = word);
+    }
+
+    #[inline(always)]
+    fn identify_words(&mut self, depot: &Depot, length: usize) {
+        for position in 0..round_to_lanes(length) {
+            self.indexes[position] =
+                depot.identify_head(depot.parse_head(self.get_words(position)));
+        }
     }
 
     #[inline(always)]

@@ -96,6 +96,12 @@ impl Depot {
         }
     }
 
+    /// Returns a copy in which the compiler knows the resolution, if that is 1 µs.
+    #[inline(always)]
+    pub(super) fn with_unit_resolution(&self) -> Option<Self> {
+        (self.resolution_us == 1).then_some(Self { resolution_us: 1, ..*self })
+    }
+
     /// Returns whether a tick overlaps the intervals of at most two indexes, rounding included.
     #[inline]
     pub(super) fn has_short_ticks(&self) -> bool {
