@@ -36,11 +36,10 @@ fn round_to_lanes(length: usize) -> usize {
     length.div_ceil(LANE_COUNT).min(BATCH_LENGTH / LANE_COUNT) * LANE_COUNT
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2+bmi2"))]
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+movbe", "x86_64+avx2+bmi2+movbe"))]
 fn identify_heads(batch: &mut Batch, depot: &Depot, page: &Entries, positions: Range<usize>) {
     let length = positions.len().min(BATCH_LENGTH);
-    for (position, index) in (0..length).zip(positions) {
-        let (key, value) = (page.get_key(index), page.get_value(index));
+    for (position, (key, value)) in (0..length).zip(page.iter().skip(positions.start)) {
         batch.set_words(position, depot.load_head_words(key, value).unwrap_or_default());
     }
     // A vector loop evaluates both sides of a branch, and so would divide by a resolution of 1.
