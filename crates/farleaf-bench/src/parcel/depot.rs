@@ -151,7 +151,7 @@ impl Depot {
         if self.resolution_us == 1 { ticks } else { ticks / self.resolution_us as i64 as f64 }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn get_entry(&self, index: u64) -> Entry {
         let hashes = self.get_hashes(index);
         let tick = match self.spacing {
@@ -161,6 +161,15 @@ impl Depot {
             }
         };
         Entry { index, hashes, tick: tick as i64 }
+    }
+
+    /// Returns whether entry `index` is the only one with `tick`. Index 0 never is.
+    #[inline(always)]
+    fn is_only_entry(&self, index: u64, tick: i64) -> bool {
+        let [before, own, after] = [index.saturating_sub(1), index, index + 1];
+        (self.get_entry(before).tick != tick)
+            & (self.get_entry(own).tick == tick)
+            & (self.get_entry(after).tick != tick)
     }
 
     /// Returns the first index whose tick is at least `tick`.
@@ -238,9 +247,7 @@ impl Depot {
             Spacing::Even => {
                 (entry.hashes.get_fraction(0) - 0.5).abs() + self.entries_per_tick < 0.499
             }
-            Spacing::Poisson => [entry.index.saturating_sub(1), entry.index + 1]
-                .iter()
-                .all(|&index| self.get_entry(index).tick != entry.tick),
+            Spacing::Poisson => self.is_only_entry(entry.index, entry.tick),
         };
         let group = match is_alone {
             true => TickGroup::for_single_entry(entry.tick, entry.index),
@@ -274,7 +281,15 @@ impl Depot {
     #[inline]
     fn find_entry(&self, tick: i64, id: u64, group: &mut TickGroup) -> Option<Entry> {
         if group.tick != tick {
-            *group = self.get_group(tick);
+            // The next entry of a page is usually a neighbor, which saves the search for its tick.
+            let neighbor = match tick > group.tick {
+                true => group.first_index + group.entry_count,
+                false => group.first_index.saturating_sub(1),
+            };
+            *group = match self.spacing == Spacing::Poisson && self.is_only_entry(neighbor, tick) {
+                true => TickGroup::for_single_entry(tick, neighbor),
+                false => self.get_group(tick),
+            };
         }
         let position = if group.entry_count == 1 { 0 } else { id / group.id_span };
         let entry = self.get_entry(group.first_index + position);

@@ -13,6 +13,8 @@ const PATTERN_COUNT: u64 = 64;
 const OFFSET_UNIT: f64 = GROUP_LENGTH as f64 / (1u64 << 32) as f64;
 /// No position is farther than this from its index.
 pub(super) const MAX_DISPLACEMENT: u64 = 64;
+/// The indexes around a position among which the first one above it is.
+const WINDOW_LENGTH: usize = 2 * MAX_DISPLACEMENT as usize;
 
 type Pattern = [u32; GROUP_LENGTH as usize];
 
@@ -36,16 +38,24 @@ fn get_group(depot_hash: u64, index: u64) -> (u64, &'static Pattern) {
 }
 
 /// Returns the position of `index`. It never decreases with `index`.
+#[inline(always)]
 pub(super) fn get_position(depot_hash: u64, index: u64) -> f64 {
     let (first_index, pattern) = get_group(depot_hash, index);
-    first_index as f64 + f64::from(pattern[(index - first_index) as usize]) * OFFSET_UNIT
+    first_index as i64 as f64 + f64::from(pattern[(index - first_index) as usize]) * OFFSET_UNIT
 }
 
 /// Returns the number of indexes whose position is below `position`, or slightly fewer.
 pub(super) fn count_below(depot_hash: u64, position: f64) -> u64 {
     let (first_index, pattern) = get_group(depot_hash, position as u64);
     let offset = ((position - first_index as f64) / OFFSET_UNIT) as u32;
-    first_index + pattern.partition_point(|&other| other < offset) as u64
+    let nearest = (position as u64 - first_index) as usize;
+    let start =
+        nearest.saturating_sub(MAX_DISPLACEMENT as usize).min(pattern.len() - WINDOW_LENGTH);
+    // A count vectorizes, and has none of the dependent loads of a binary search.
+    let window = pattern[start..][..WINDOW_LENGTH].iter();
+    first_index
+        + start as u64
+        + u64::from(window.map(|&other| u32::from(other < offset)).sum::<u32>())
 }
 
 #[cfg(test)]
