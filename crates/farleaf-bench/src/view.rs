@@ -238,10 +238,16 @@ impl<'a> View<'a> {
         }
     }
 
+    /// Returns an event time from which no write is required.
+    #[inline]
+    pub(crate) fn get_required_bound(&self) -> f64 {
+        self.required_before.max(self.issued_before)
+    }
+
     /// Checks that an answer may miss `write`, which is due at `time`.
     #[inline]
     pub(crate) fn check_missing(&self, write: WriteId, time: f64) -> Result<(), Violation> {
-        if time >= self.required_before.max(self.issued_before) {
+        if time >= self.get_required_bound() {
             return Ok(());
         }
         let OwnWrites { share, log, .. } = self.own_writes;

@@ -337,7 +337,7 @@ impl Scenario for YcsbScenario {
         let check_absent =
             |index| self.check_lookup(EntryId { depot: self.placement.depot, index }, None, view);
         let slot_count = self.permutation.get_slot_count();
-        let end_record = self.count_records(view.required_before.max(view.issued_before)) + 2;
+        let end_record = self.count_records(view.get_required_bound()) + 2;
         let check_gap = |gap: Range<u64>| {
             let slots = gap.start..gap.end.min(slot_count);
             slots

@@ -67,6 +67,24 @@ fn create_scattered_heads(batch: &mut Batch, mix: &ParcelMix, length: usize) {
     }
 }
 
+/// Sets `times` to the insert times of the entries at `indexes`.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2+bmi2"))]
+pub(super) fn compute_insert_times(
+    history: &History,
+    depot: &Depot,
+    indexes: &[u64; LANE_COUNT],
+    times: &mut [f64],
+) {
+    for ((time, &index), tick) in times.iter_mut().zip(indexes).zip(depot.get_ticks(indexes)) {
+        *time = history.get_punctual_time(tick, depot.get_hashes(index));
+    }
+    if history.mix.late_ratio > 0.0 {
+        for (time, &index) in times.iter_mut().zip(indexes) {
+            *time += history.get_late_delay(depot.get_hashes(index));
+        }
+    }
+}
+
 impl Batch {
     pub(super) const EMPTY: Self = Self {
         words: [[0; BATCH_LENGTH]; 4],

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::batch::{LANE_COUNT, compute_insert_times};
 use super::depot::{Depot, Entry};
 use super::history::History;
 use crate::hash::HashStream;
@@ -150,13 +151,29 @@ impl<'a> Checker<'a> {
         }
         let required_end = suspects.required_end.clamp(start, end);
         let share = self.view.own_writes.share;
-        let mut own_index = share.find_own_index(self.get_id(required_end));
-        for index in start..required_end {
-            self.check_absent(self.depot.get_entry(index))?;
+        self.check_all_absent(start..required_end, 1)?;
+        self.check_all_absent(share.find_own_index(self.get_id(required_end))..end, share.count)
+    }
+
+    /// Checks that every `stride`-th of `indexes` may be absent. In a long gap most inserts are not
+    /// yet due, which is established a vector at a time.
+    #[inline]
+    fn check_all_absent(&self, mut indexes: Range<u64>, stride: u64) -> Result<(), Violation> {
+        let vector_span = LANE_COUNT as u64 * stride;
+        while indexes.start + vector_span <= indexes.end {
+            let lanes = std::array::from_fn(|lane| indexes.start + lane as u64 * stride);
+            let mut times = [0.0; LANE_COUNT];
+            compute_insert_times(self.history, self.depot, &lanes, &mut times);
+            for (index, time) in lanes.into_iter().zip(times) {
+                if time < self.view.get_required_bound() {
+                    self.check_absent(self.depot.get_entry(index))?;
+                }
+            }
+            indexes.start += vector_span;
         }
-        while own_index < end {
-            self.check_absent(self.depot.get_entry(own_index))?;
-            own_index += share.count;
+        while indexes.start < indexes.end {
+            self.check_absent(self.depot.get_entry(indexes.start))?;
+            indexes.start += stride;
         }
         Ok(())
     }

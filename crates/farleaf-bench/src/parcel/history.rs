@@ -119,6 +119,13 @@ impl History {
         self.mix.late_ratio > 0.0 && hashes.get_fraction(5) < self.mix.late_ratio
     }
 
+    /// Returns the time by which the insert of an entry follows its punctual time.
+    #[inline(always)]
+    pub(super) fn get_late_delay(&self, hashes: HashStream) -> f64 {
+        let [min, max] = self.mix.late_delay_s;
+        if self.is_late(hashes) { min + hashes.get_fraction(6) * (max - min) } else { 0.0 }
+    }
+
     /// Returns the time of the insert of an entry if it is not late. It has no branch.
     #[inline(always)]
     pub(super) fn get_punctual_time(&self, tick: f64, hashes: HashStream) -> f64 {
@@ -130,11 +137,8 @@ impl History {
     #[inline]
     pub(super) fn get_write_times(&self, entry: Entry) -> WriteTimes {
         let get_fraction = |position| entry.hashes.get_fraction(position);
-        let mut insert_at = self.get_punctual_time(entry.tick as f64, entry.hashes);
-        if self.is_late(entry.hashes) {
-            let [min, max] = self.mix.late_delay_s;
-            insert_at += min + get_fraction(6) * (max - min);
-        }
+        let insert_at = self.get_punctual_time(entry.tick as f64, entry.hashes)
+            + self.get_late_delay(entry.hashes);
         let mut times = WriteTimes {
             insert_at,
             update_fraction: 0.0,

@@ -276,4 +276,13 @@ fn page_may_miss_an_own_insert_only_if_it_was_not_acknowledged_before_the_read()
         check_empty_page(&own_writes, 2.0),
         Err(Violation { problem: Problem::Stale, entry })
     );
+
+    // Each of these is in another lane of the vectors that cover the gap.
+    writes.sort_by_key(|(entry, _)| entry.index);
+    for &(entry, position) in &writes[1000..1010] {
+        own_writes.acknowledge_write(entry, position, 1.5);
+        let expected = Err(Violation { problem: Problem::Stale, entry });
+        assert_eq!(check_empty_page(&own_writes, 1.5), expected);
+        own_writes.acknowledge_write(entry, position, 3.0);
+    }
 }

@@ -4,11 +4,9 @@
 //! before they can be due. Late entries and deletes have cursors of their own, so the wheel holds
 //! only the writes within the spread of each delay, and never the whole history.
 
-use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
-use super::batch::LANE_COUNT;
-use super::depot::Depot;
+use super::batch::{LANE_COUNT, compute_insert_times};
 use super::history::History;
 use crate::scenario::{EntryId, Operation, PackedWrite, Share, WriteId};
 use crate::wheel::Wheel;
@@ -59,19 +57,6 @@ pub(super) struct WriteSchedule {
     share: Share,
     start: f64,
     retention: Option<Retention>,
-}
-
-/// Sets `times` to the punctual insert times of the entries at `indexes`.
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2+bmi2"))]
-fn compute_punctual_times(
-    history: &History,
-    depot: &Depot,
-    indexes: &[u64; CURSOR_BATCH],
-    times: &mut [f64],
-) {
-    for ((time, &index), tick) in times.iter_mut().zip(indexes).zip(depot.get_ticks(indexes)) {
-        *time = history.get_punctual_time(tick, depot.get_hashes(index));
-    }
 }
 
 impl WriteSchedule {
@@ -159,7 +144,7 @@ impl WriteSchedule {
         } else {
             // No write of these entries precedes the start, so each begins with its insert.
             let (depot, mut times) = (history.get_depot(first.depot), [0.0; CURSOR_BATCH]);
-            compute_punctual_times(history, &depot, &indexes, &mut times);
+            compute_insert_times(history, &depot, &indexes, &mut times);
             for (index, time) in indexes.into_iter().zip(times) {
                 if !history.is_late(depot.get_hashes(index)) {
                     self.writes[0]
