@@ -48,6 +48,15 @@ fn reports_a_failed_structure_check() {
 }
 
 #[test]
+fn no_write_takes_effect_after_a_later_one_when_its_sender_is_cut_off_or_reset() {
+    let mut options = create_options(build_farleaf(), Duration::from_secs(15));
+    (options.late_writes, options.workload.rate, options.workload.connections) = (true, 8000, 8);
+    let (_, report) = run_audit(&options);
+    assert!(report.violations.is_empty(), "{report}");
+    assert!(report.counts.contains_key("operations with an unknown outcome"), "{report}");
+}
+
+#[test]
 fn keeps_every_promise_under_faults() {
     let (mut history, report) =
         run_audit(&create_options(build_farleaf(), Duration::from_secs(15)));

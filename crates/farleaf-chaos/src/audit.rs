@@ -6,9 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use farleaf::{
-    Bytes, Condition, Entries, Error, KeyRange, Request, Response, Write, blocking, keys,
-};
+use farleaf::{Bytes, Condition, Entries, KeyRange, Request, Response, Write, blocking, keys};
 use farleaf_history::History;
 use futures::executor::block_on;
 use futures::future::join_all;
@@ -108,8 +106,7 @@ impl<'a> Auditor<'a> {
         let execute_overwrite = async |operation: Operation| {
             let start = self.clock.get_time();
             let result = self.client.as_async().execute(operation.to_request()).await;
-            let is_unknown = result.as_ref().is_err_and(Error::may_have_applied);
-            let interval = create_interval(start, self.clock.get_time(), is_unknown);
+            let interval = create_interval(start, self.clock.get_time());
             Record { interval, operation, reply: Reply::from_result(result) }
         };
         loop {
@@ -221,8 +218,7 @@ impl<'a> Auditor<'a> {
             let results = block_on(join_all(requests.iter().cloned().map(|it| client.execute(it))));
             let end = self.clock.get_time();
             for (request, result) in std::mem::take(&mut requests).into_iter().zip(results) {
-                let is_unknown = result.as_ref().is_err_and(Error::may_have_applied);
-                let interval = create_interval(start, end, is_unknown);
+                let interval = create_interval(start, end);
                 history.record_request(interval, &request, &result, Bytes::from_slice);
                 match result {
                     Ok(response) => responses.push(response),

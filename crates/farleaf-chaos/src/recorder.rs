@@ -20,10 +20,9 @@ pub(crate) struct Record {
     pub(crate) reply: Reply,
 }
 
-/// Returns the interval of an operation. One with an unknown outcome may take effect at any later
-/// time.
-pub(crate) fn create_interval(start: Duration, end: Duration, is_unknown: bool) -> Interval {
-    let end = if is_unknown { u64::MAX } else { end.as_nanos() as u64 };
+/// Returns the interval of an operation. `end` is `Duration::MAX` if it never returned.
+pub(crate) fn create_interval(start: Duration, end: Duration) -> Interval {
+    let end = end.as_nanos().try_into().unwrap_or(u64::MAX);
     Interval { start: start.as_nanos() as u64, end }
 }
 
@@ -103,7 +102,7 @@ impl Recorder {
         let mut state = self.state.lock();
         for (start, operation) in pending.into_values() {
             let reply = Reply::Failed { may_have_applied: true, message: String::new() };
-            state.store_record(operation, start, start, reply);
+            state.store_record(operation, start, Duration::MAX, reply);
         }
         state.streams.remove(&stream);
         Ok(())
@@ -173,8 +172,7 @@ impl State {
     }
 
     fn store_record(&mut self, operation: Operation, start: Duration, end: Duration, reply: Reply) {
-        let is_unknown = matches!(reply, Reply::Failed { may_have_applied: true, .. });
-        let record = Record { interval: create_interval(start, end, is_unknown), operation, reply };
+        let record = Record { interval: create_interval(start, end), operation, reply };
         self.generations.entry(operation.key.generation).or_default().push(record);
     }
 
@@ -249,8 +247,10 @@ mod tests {
         recorder.read_stream(1, &output[..]).unwrap();
         assert!(recorder.take_complete_generation(Duration::MAX).is_none());
         let [operation] = recorder.list_unknown_writes()[..] else { panic!("expected one write") };
-        let interval = create_interval(time, time, false);
+        let interval = create_interval(time, time);
         recorder.record_overwrites(vec![Record { interval, operation, reply: Reply::Value(None) }]);
-        assert_eq!(recorder.take_complete_generation(Duration::MAX).unwrap().1.len(), 2);
+        let (_, records) = recorder.take_complete_generation(Duration::MAX).unwrap();
+        let ends: Vec<u64> = records.iter().map(|record| record.interval.end).collect();
+        assert_eq!(ends, [1_000_000; 2]);
     }
 }

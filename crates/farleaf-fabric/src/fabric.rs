@@ -9,9 +9,9 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 
-use crate::congestion::CongestionWindow;
 use crate::link::{Link, LinkShared};
 use crate::purpose::{Purpose, PurposeTraffic};
+use crate::queueing::PathDelay;
 use crate::time::{Clock, Sleep, Timestamp};
 
 /// A deliberate violation of one protocol rule, which the simulator must detect.
@@ -38,7 +38,7 @@ pub struct Fabric {
     process_id: Cell<Option<u64>>,
     new_links: RefCell<Vec<Rc<Link>>>,
     /// By address.
-    windows: RefCell<BTreeMap<String, Rc<CongestionWindow>>>,
+    paths: RefCell<BTreeMap<String, Rc<PathDelay>>>,
     /// By address: until when a connection waited for the first DNS lookup of its name.
     first_lookup_ends: RefCell<BTreeMap<String, Timestamp>>,
     events: RefCell<BTreeMap<&'static str, u64>>,
@@ -53,7 +53,7 @@ impl Fabric {
             random: RefCell::new(fastrand::Rng::with_seed(seed)),
             process_id: Cell::new(None),
             new_links: RefCell::default(),
-            windows: RefCell::default(),
+            paths: RefCell::default(),
             first_lookup_ends: RefCell::default(),
             events: RefCell::default(),
             enabled_bug: Cell::new(None),
@@ -105,8 +105,8 @@ impl Fabric {
 
     /// Starts a connection to a memory server. Verbs and calls can be posted at once.
     pub fn connect(&self, address: &str) -> Rc<Link> {
-        let window = self.windows.borrow_mut().entry(address.to_owned()).or_default().clone();
-        let link = Rc::new(Link::new(address, self.shared.clone(), window));
+        let path = self.paths.borrow_mut().entry(address.to_owned()).or_default().clone();
+        let link = Rc::new(Link::new(address, self.shared.clone(), path));
         self.new_links.borrow_mut().push(link.clone());
         link
     }
@@ -122,9 +122,28 @@ impl Fabric {
         self.first_lookup_ends.borrow_mut().insert(address.to_owned(), end);
     }
 
-    /// Returns the moving average of the frame round trip over all links.
+    /// Returns the mean time from posting a verb to its reply, which includes the wait for the pace.
+    #[inline]
     pub fn get_round_trip(&self) -> Duration {
+        self.get_frame_round_trip() + self.get_pace() / 2
+    }
+
+    /// Returns the moving average of the frame round trip over all links.
+    #[inline]
+    pub fn get_frame_round_trip(&self) -> Duration {
         Duration::from_nanos(self.shared.round_trip_ns.get())
+    }
+
+    /// Returns the mean time that links leave between their frames.
+    #[inline]
+    pub fn get_pace(&self) -> Duration {
+        self.shared.pacer.get_mean_pace()
+    }
+
+    /// Sets what the pace follows: the operations that this worker runs, and the workers of the pool.
+    #[inline]
+    pub fn set_load(&self, operation_count: usize, worker_count: usize) {
+        self.shared.pacer.set_load(operation_count, worker_count);
     }
 
     /// Returns the longest round trip of the last seconds. It halves once per second.
@@ -170,22 +189,17 @@ impl Fabric {
         self.shared.clock.advance(now);
     }
 
-    /// For the driver: returns the deadline of the earliest timer or of the round.
+    /// For the driver: returns the deadline of the earliest timer or paced frame. Call it after
+    /// [`Link::is_frame_due`] of every link.
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        let round_deadline = self.shared.round.get_deadline();
-        self.shared.clock.get_next_deadline().into_iter().chain(round_deadline).min()
+        let frame_deadline = self.shared.pacer.get_next_deadline();
+        self.shared.clock.get_next_deadline().into_iter().chain(frame_deadline).min()
     }
 
-    /// For the driver: decides whether the next round of frames may leave. Call it before each run
-    /// of the tasks.
-    pub fn update_round(&self) {
-        self.shared.round.update(self.get_time());
-    }
-
-    /// Waits until the next round of frames is about to leave. Work that combines what has arrived
-    /// loses nothing by starting this late.
-    pub async fn wait_for_next_round(&self) {
-        self.shared.round.wait_for_release().await;
+    /// For the driver: fixes which paced frames leave next, so that tasks can add to them. Call it
+    /// before each run of the tasks.
+    pub fn start_turn(&self) {
+        self.shared.pacer.start_turn(self.get_time());
     }
 
     /// For the driver: returns the links that were created since the last call.

@@ -4,15 +4,17 @@
 //! TCP event loop or the simulator, sets the time and moves the frames of each [`Link`].
 
 mod buffers;
-mod congestion;
+
 pub mod control;
 mod fabric;
 pub mod handshake;
 mod link;
+mod pace;
 mod peak;
 mod prefetch;
 mod purpose;
-mod round;
+mod queueing;
+mod semaphore;
 mod spin;
 mod tasks;
 mod ticket;
@@ -25,6 +27,7 @@ pub use handshake::Token;
 pub use link::{Link, LinkError};
 pub use prefetch::{prefetch, prefetch_for_write};
 pub use purpose::{Purpose, PurposeGuard, PurposeTraffic};
+pub use semaphore::{Permit, Semaphore};
 pub use spin::SpinPolicy;
 pub use tasks::{Notify, Spawner, TaskSet};
 pub use ticket::{ReplyData, Ticket};

@@ -6,12 +6,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use crate::buffers::BufferPool;
-use crate::congestion::CongestionWindow;
 use crate::control::{Answer, Call};
 use crate::fabric::Traffic;
+use crate::pace::Pacer;
 use crate::peak::DecayingPeak;
 use crate::purpose::{Purpose, PurposeCounters};
-use crate::round::Round;
+use crate::queueing::PathDelay;
 use crate::tasks::Notify;
 use crate::ticket::{Frame, Ticket};
 use crate::time::{Clock, Timestamp};
@@ -19,6 +19,8 @@ use crate::wire::{Address, ReplyHeader, RequestHeader, Verb};
 
 /// A frame takes no more verbs once its request or its reply has this size.
 const FRAME_TARGET_BYTES: usize = 256 << 10;
+/// A frame of this size does not wait for the pace, since its bytes cost more than the frame does.
+const UNPACED_FRAME_BYTES: usize = 64 << 10;
 /// A link has at most as many full frames in flight as average round trips fit into this time.
 const PIPELINE_DURATION_NS: u64 = 20_000_000;
 
@@ -43,21 +45,21 @@ pub(crate) struct LinkShared {
     pub(crate) purposes: PurposeCounters,
     pub(crate) round_trip_ns: Cell<u64>,
     pub(crate) peak_round_trip: DecayingPeak,
-    pub(crate) round: Round,
+    pub(crate) pacer: Pacer,
     request_buffers: BufferPool,
     pub(crate) reply_buffers: BufferPool,
 }
 
 impl LinkShared {
     pub(crate) fn new(clock: Rc<Clock>) -> Self {
-        let (traffic, round, request_buffers, reply_buffers) = Default::default();
+        let (traffic, pacer, request_buffers, reply_buffers) = Default::default();
         Self {
             clock,
             traffic,
             purposes: PurposeCounters::default(),
             round_trip_ns: Cell::new(200_000),
             peak_round_trip: DecayingPeak::default(),
-            round,
+            pacer,
             request_buffers,
             reply_buffers,
         }
@@ -73,16 +75,28 @@ struct PendingFrame {
     /// The longer of the request and its reply, once the frame is sent.
     byte_count: usize,
     sent_at: Timestamp,
-    round_number: u64,
+
     /// The average round trip at `sent_at`.
     expected_round_trip_ns: u64,
+}
+
+impl PendingFrame {
+    /// Returns the longer of the unsent request and its reply.
+    fn get_byte_count(&self) -> usize {
+        self.request.len().max(self.reply_length.unwrap_or(0))
+    }
 }
 
 /// An ordered connection to one memory server.
 pub struct Link {
     address: String,
     shared: Rc<LinkShared>,
-    window: Rc<CongestionWindow>,
+    path: Rc<PathDelay>,
+    /// The end of the pace that began with the last frame.
+    due_at: Cell<Timestamp>,
+    is_expedited: Cell<bool>,
+    replied_at: Cell<Option<Timestamp>>,
+    longest_round_trip: Cell<Option<Duration>>,
     unsent: RefCell<VecDeque<PendingFrame>>,
     in_flight: RefCell<VecDeque<PendingFrame>>,
     error: OnceCell<LinkError>,
@@ -93,11 +107,15 @@ pub struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(address: &str, shared: Rc<LinkShared>, window: Rc<CongestionWindow>) -> Self {
+    pub(crate) fn new(address: &str, shared: Rc<LinkShared>, path: Rc<PathDelay>) -> Self {
         Self {
             address: address.to_owned(),
             shared,
-            window,
+            path,
+            due_at: Cell::default(),
+            is_expedited: Cell::new(false),
+            replied_at: Cell::new(None),
+            longest_round_trip: Cell::new(None),
             unsent: RefCell::default(),
             in_flight: RefCell::default(),
             error: OnceCell::new(),
@@ -153,6 +171,7 @@ impl Link {
         let ticket = Ticket { frame: pending.frame.clone(), start: 0, length: u32::MAX };
         if self.error.get().is_none() {
             self.unsent.borrow_mut().push_back(pending);
+            self.expedite();
         }
         async move {
             postcard::from_bytes(&ticket.await?)
@@ -174,7 +193,7 @@ impl Link {
             reply_length,
             byte_count: 0,
             sent_at: Timestamp(0),
-            round_number: 0,
+
             expected_round_trip_ns: 0,
         }
     }
@@ -242,18 +261,22 @@ impl Link {
         self.lease_table_changed.wait_until(|| self.lease_table_version.get() != version).await;
     }
 
-    /// Returns whether the next frame has room in the congestion window.
+    /// Lets the next frame leave without a wait for the pace, because other steps depend on it.
     #[inline]
-    pub fn has_room(&self) -> bool {
-        let unsent = self.unsent.borrow();
-        let queued_bytes = unsent.iter().map(|it| it.request.len() + it.reply_length.unwrap_or(0));
-        queued_bytes.sum::<usize>() < self.window.get_byte_count()
+    pub fn expedite(&self) {
+        self.is_expedited.set(true);
     }
 
-    /// Returns the congestion window: the bytes that optional work may add to one frame.
+    /// Returns the moving average of the time that frames take beyond the shortest round trip.
     #[inline]
-    pub fn get_window_bytes(&self) -> usize {
-        self.window.get_byte_count()
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.path.get_queueing_delay()
+    }
+
+    /// Returns the longest time that a frame has been in flight since the last call, if any has.
+    pub fn take_longest_round_trip(&self) -> Option<Duration> {
+        let age = self.get_oldest_send_time().map(|sent_at| self.shared.clock.now.get() - sent_at);
+        self.longest_round_trip.take().max(age)
     }
 
     /// Returns the number of frames that the driver has not taken yet.
@@ -278,19 +301,24 @@ impl Link {
         self.error.get().is_some() || Rc::strong_count(self) == 1
     }
 
-    /// Returns whether a verb that is posted now leaves without waiting for a reply.
+    /// Returns whether a verb that is posted now leaves in this turn. If only the pace prevents
+    /// that, another turn starts at its end.
     #[inline]
-    pub fn is_free(&self) -> bool {
-        !self.shared.round.is_holding() && self.in_flight.borrow().is_empty()
+    pub fn is_ready(&self) -> bool {
+        let is_large = |pending: &PendingFrame| pending.get_byte_count() >= UNPACED_FRAME_BYTES;
+        self.in_flight.borrow().is_empty()
+            && (self.is_expedited.get()
+                || self.unsent.borrow().front().is_some_and(is_large)
+                || self.shared.pacer.check_due(self.due_at.get()))
     }
 
     /// For the driver: returns whether to send the next frame now.
     ///
-    /// A frame costs far more CPU than a verb, so verbs accumulate until the link is free, and the
+    /// A frame costs far more CPU than a verb, so verbs accumulate until the link is ready, and the
     /// batch size follows the load. A frame with another queued behind it cannot grow any more.
     pub fn is_frame_due(&self) -> bool {
         let unsent_count = self.get_unsent_count();
-        (unsent_count > 1 && self.can_pipeline()) || (unsent_count == 1 && self.is_free())
+        (unsent_count > 1 && self.can_pipeline()) || (unsent_count == 1 && self.is_ready())
     }
 
     /// Returns whether the bytes in flight allow another frame. The backlogs of all workers would
@@ -306,6 +334,7 @@ impl Link {
     /// the driver controls batching by when it calls this.
     pub fn take_request(&self) -> Option<Vec<u8>> {
         let mut pending = self.unsent.borrow_mut().pop_front()?;
+        pending.byte_count = pending.get_byte_count();
         let mut request = std::mem::take(&mut pending.request);
         let header = RequestHeader {
             body_length: request.len() - RequestHeader::BYTES,
@@ -320,12 +349,10 @@ impl Link {
         if header.is_control {
             self.shared.purposes.add_traffic(Purpose::Other, 0, header.body_length);
         }
-        pending.byte_count = request.len().max(pending.reply_length.unwrap_or(0));
+
         pending.sent_at = self.shared.clock.now.get();
         pending.expected_round_trip_ns = self.shared.round_trip_ns.get();
-        let round_trip = Duration::from_nanos(pending.expected_round_trip_ns);
-        pending.round_number =
-            self.shared.round.add_frame(pending.verb_count, pending.sent_at, round_trip);
+        self.is_expedited.update(|is_expedited| is_expedited && self.get_unsent_count() > 0);
         self.in_flight.borrow_mut().push_back(pending);
         Some(request)
     }
@@ -357,15 +384,22 @@ impl Link {
         let Some(pending) = self.in_flight.borrow_mut().pop_front() else {
             return self.fail(LinkError::Disconnected("reply without a request".to_owned()));
         };
-        self.shared.round.remove_frame(pending.round_number, pending.verb_count);
         self.shared.traffic.borrow_mut().received_bytes += reply.len() as u64;
         self.shared.purposes.add_traffic(Purpose::FrameHeader, 0, ReplyHeader::BYTES);
         if pending.reply_length.is_none() {
             self.shared.purposes.add_traffic(Purpose::Other, 0, reply.len() - ReplyHeader::BYTES);
         } else {
             let now = self.shared.clock.now.get();
-            self.shared.peak_round_trip.add_sample(now - pending.sent_at, now);
-            self.window.add_sample(now.0 - pending.sent_at.0, now);
+            let idle_time =
+                self.replied_at.replace(Some(now)).map(|replied_at| pending.sent_at - replied_at);
+            self.shared.peak_round_trip.add_round_trip(
+                now - pending.sent_at,
+                idle_time.unwrap_or_default(),
+                now,
+            );
+            self.longest_round_trip.update(|longest| longest.max(Some(now - pending.sent_at)));
+            self.path.add_sample(now.0 - pending.sent_at.0, now);
+            self.due_at.set(pending.sent_at + self.shared.pacer.choose_pace(&self.path));
             let average = self.shared.round_trip_ns.get();
             // The bound keeps one pause from inflating every timeout that follows the average,
             // however many frames it has delayed.
@@ -384,11 +418,7 @@ impl Link {
     /// For the driver: fails the link and every frame that has no reply.
     pub fn fail(&self, error: LinkError) {
         let error = self.error.get_or_init(|| error);
-        let in_flight = self.in_flight.take();
-        for pending in &in_flight {
-            self.shared.round.remove_frame(pending.round_number, pending.verb_count);
-        }
-        for pending in in_flight.into_iter().chain(self.unsent.take()) {
+        for pending in self.in_flight.take().into_iter().chain(self.unsent.take()) {
             pending.frame.complete(Err(error.clone()));
         }
         self.failure.notify_all();

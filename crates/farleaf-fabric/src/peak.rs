@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::time::Timestamp;
 
 const HALF_LIFE: Duration = Duration::from_secs(1);
+const MIN_STALL: Duration = Duration::from_millis(100);
 
 /// A maximum that halves once per [`HALF_LIFE`].
 #[derive(Default)]
@@ -22,8 +23,15 @@ impl DecayingPeak {
         Duration::from_nanos(self.value.get().as_nanos() as u64 >> halving_count.min(63))
     }
 
+    /// Adds a frame whose link had been idle for `idle_time`. If it met a stall, that may have begun
+    /// meanwhile, and a link that carries only heartbeats must not underestimate it.
     #[inline]
-    pub(crate) fn add_sample(&self, sample: Duration, now: Timestamp) {
+    pub(crate) fn add_round_trip(&self, round_trip: Duration, idle_time: Duration, now: Timestamp) {
+        let sample = if round_trip < MIN_STALL {
+            round_trip
+        } else {
+            round_trip + idle_time.min(3 * round_trip)
+        };
         if sample >= self.get_value(now) {
             self.value.set(sample);
             self.reached_at.set(now);

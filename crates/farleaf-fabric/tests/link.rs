@@ -1,6 +1,7 @@
 //! Batching, reply matching and failure of a `Link`, with the test as its driver.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call};
 use farleaf_fabric::wire::{MAX_BODY_BYTES, MAX_VERB_BYTES, ReplyHeader};
@@ -121,35 +122,51 @@ fn a_frame_waits_only_while_it_can_grow() {
     assert!(link.is_frame_due());
 }
 
-/// Returns a fabric with two links that have each sent `verb_count` writes. The first has its reply,
-/// and another frame to send.
-fn start_round(verb_count: usize) -> (Rc<Fabric>, [Rc<Link>; 2]) {
-    let fabric = Fabric::new(1);
-    let links = ["first:1", "second:1"].map(|address| fabric.connect(address));
-    for link in &links {
-        (0..verb_count).for_each(|_| _ = link.write_word(ADDRESS, 1));
+/// Returns a link with a frame to send, whose last two frames took 50 µs and `round_trip`.
+fn prepare_link(fabric: &Fabric, round_trip: Duration) -> Rc<Link> {
+    let link = fabric.connect("server:1");
+    for round_trip in [Duration::from_micros(50), round_trip] {
+        link.ping();
         link.take_request();
+        fabric.advance_time(fabric.get_time() + round_trip);
+        link.deliver_reply(encode_reply(&[], false));
     }
-    links[0].deliver_reply(encode_reply(&[], false));
-    links[0].ping();
-    fabric.update_round();
-    (fabric, links)
+    link.ping();
+    fabric.start_turn();
+    link
 }
 
 #[test]
-fn only_a_busy_round_waits_for_its_slowest_link() {
-    assert!(start_round(1).1[0].is_frame_due());
-    let ends: [fn(&Fabric, &Link); 3] = [
-        |_, slow| slow.deliver_reply(encode_reply(&[], false)),
-        |_, slow| slow.close(),
+fn a_link_is_paced_only_for_a_busy_worker_or_a_shared_queue() {
+    let measure_wait = |operation_count, worker_count, round_trip_us| {
+        let fabric = Fabric::new(1);
+        fabric.set_load(operation_count, worker_count);
+        let link = prepare_link(&fabric, Duration::from_micros(round_trip_us));
+        (!link.is_frame_due()).then(|| fabric.get_next_deadline().unwrap() - fabric.get_time())
+    };
+    assert_eq!(measure_wait(1, 200, 50), None);
+    assert_eq!(measure_wait(1, 200, 5000), None);
+    assert_eq!(measure_wait(300, 1, 5000), None);
+    assert_eq!(measure_wait(300, 200, 50), Some(Duration::from_micros(550)));
+    assert_eq!(measure_wait(9000, 200, 50), Some(Duration::from_micros(2950)));
+    assert_eq!(measure_wait(300, 200, 5000), Some(Duration::from_micros(3300)));
+}
+
+#[test]
+fn a_paced_frame_leaves_when_it_is_due_expedited_or_large() {
+    let releases: [fn(&Fabric, &Link); 3] = [
         |fabric, _| fabric.advance_time(fabric.get_next_deadline().unwrap()),
+        |_, link| link.expedite(),
+        |_, link| _ = link.read(ADDRESS, 64 << 10),
     ];
-    for end_round in ends {
-        let (fabric, [fast, slow]) = start_round(100);
-        assert!(!fast.is_frame_due());
-        end_round(&fabric, &slow);
-        fabric.update_round();
-        assert!(fast.is_frame_due());
+    for release in releases {
+        let fabric = Fabric::new(1);
+        fabric.set_load(1000, 1);
+        let link = prepare_link(&fabric, Duration::from_micros(50));
+        assert!(!link.is_frame_due());
+        release(&fabric, &link);
+        fabric.start_turn();
+        assert!(link.is_frame_due());
         assert_eq!(fabric.get_next_deadline(), None);
     }
 }

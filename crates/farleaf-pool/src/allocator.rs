@@ -44,7 +44,7 @@ pub enum Priority {
 }
 
 /// A claimed and locked node that nothing points to. Its user ends the claim with
-/// [`Allocator::settle`].
+/// [`Allocator::finalize_claim`].
 pub struct SpareNode {
     /// The node and its new generation.
     pub pointer: Pointer,
@@ -131,12 +131,12 @@ impl Allocator {
 
     /// Frees spare nodes that were not linked.
     pub fn return_unused(self: &Rc<Self>, nodes: impl IntoIterator<Item = SpareNode>) {
-        nodes.into_iter().for_each(|node| self.settle(node.pointer, NodeState::Free));
+        nodes.into_iter().for_each(|node| self.finalize_claim(node.pointer, NodeState::Free));
     }
 
     /// Ends a claim of this lease, in the background. `state` is `InUse` for a node that is linked
     /// and needs no repair, and `Free` for one that is not linked.
-    pub fn settle(self: &Rc<Self>, pointer: Pointer, state: NodeState) {
+    pub fn finalize_claim(self: &Rc<Self>, pointer: Pointer, state: NodeState) {
         let table = pointer.node.get_table();
         let mut claims = self.claims.borrow_mut();
         let table_claims = claims.get_mut(&table).expect("the node is claimed");

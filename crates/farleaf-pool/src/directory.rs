@@ -41,7 +41,7 @@ pub struct Directory {
     tables: Vec<MemberTable>,
     revoked: RefCell<BTreeSet<LeaseId>>,
     /// Notified after each listing.
-    pub(crate) updated: Notify,
+    pub updated: Notify,
 }
 
 impl Directory {
@@ -50,9 +50,29 @@ impl Directory {
         Self { lease, tables, revoked: RefCell::default(), updated: Notify::default() }
     }
 
-    /// Returns the member that holds the doorbells of `id`.
-    pub(crate) fn get_home(&self, id: LeaseId) -> usize {
-        (id.0 % self.tables.len() as u64) as usize
+    /// Returns the member that has the mailbox of this lease.
+    #[inline]
+    pub fn get_own_home(&self) -> usize {
+        self.lease.slots[0] as usize % self.tables.len()
+    }
+
+    /// Returns the member that has the mailbox of `id`, if the first member has listed `id`. Servers
+    /// assign the lowest free slot, so the homes are spread evenly.
+    pub fn get_home(&self, id: LeaseId) -> Option<usize> {
+        Some(self.get_slot(0, id)? as usize % self.tables.len())
+    }
+
+    /// Returns the home of `id` and its slot there, unless it has been released.
+    pub(crate) async fn locate_home(&self, id: LeaseId) -> Option<(usize, u32)> {
+        let home = self.find_slot(0, id).await? as usize % self.tables.len();
+        Some((home, self.find_slot(home, id).await?))
+    }
+
+    async fn find_slot(&self, member: usize, id: LeaseId) -> Option<u32> {
+        if self.get_slot(member, id).is_none() {
+            self.refresh_table(member).await;
+        }
+        self.get_slot(member, id)
     }
 
     pub(crate) fn get_table(&self, member: usize) -> Ref<'_, BTreeMap<LeaseId, LeaseInfo>> {
@@ -69,7 +89,13 @@ impl Directory {
 
     /// Returns the number of leases that hold a slot, this one included.
     pub fn get_lease_count(&self) -> usize {
-        self.get_table(self.get_home(self.lease.id)).len().max(1)
+        self.get_table(self.get_own_home()).len().max(1)
+    }
+
+    /// Returns the number of leases that have not ended, this one included.
+    pub fn get_live_count(&self) -> usize {
+        let table = &self.tables[self.get_own_home()];
+        (table.leases.borrow().len() - table.ended.borrow().len()).max(1)
     }
 
     fn has_ended(&self, id: LeaseId) -> bool {
@@ -81,15 +107,14 @@ impl Directory {
 
     /// Returns whether `id` is listed, and has ended on no member.
     pub fn is_live(&self, id: LeaseId) -> bool {
-        self.get_slot(self.get_home(id), id).is_some() && !self.has_ended(id)
+        self.get_slot(self.get_own_home(), id).is_some() && !self.has_ended(id)
     }
 
     /// As [`Directory::is_live`], for a lease that was open on every member before this call and
     /// may be newer than the last listing.
     pub(crate) async fn check_live(&self, id: LeaseId) -> bool {
-        let home = self.get_home(id);
-        if self.get_slot(home, id).is_none() && !self.has_ended(id) {
-            self.refresh_table(home).await;
+        if !self.has_ended(id) {
+            self.find_slot(self.get_own_home(), id).await;
         }
         self.is_live(id)
     }
@@ -118,7 +143,7 @@ impl Directory {
     /// Returns whether `id` opened in an earlier epoch. Every member has left that epoch, which has
     /// fenced the lease, since this lease is open on all of them.
     fn is_of_earlier_epoch(&self, id: LeaseId) -> bool {
-        let table = self.get_table(self.get_home(self.lease.id));
+        let table = self.get_table(self.get_own_home());
         table.get(&id).is_some_and(|info| info.epoch < self.lease.configuration.epoch)
     }
 
@@ -163,7 +188,7 @@ impl Directory {
     }
 
     pub(crate) async fn watch_tables(&self) {
-        let home = self.get_home(self.lease.id);
+        let home = self.get_own_home();
         // The other delays depend on the length of this table.
         self.refresh_table(home).await;
         join_all((0..self.tables.len()).map(|member| self.watch_table(member, member == home)))

@@ -20,6 +20,6 @@ pub use allocator::{Allocator, PoolFull, Priority, SpareNode};
 pub use directory::Directory;
 pub use lock::{Lock, LockAttempt, get_lock_holder};
 pub use lock_list::Intent;
-pub use mailbox::{Mailbox, Receiver};
+pub use mailbox::{Inbox, Outbox, PeerEnd};
 pub use recovery::Repairer;
 pub use session::{Patch, PendingRead, Session, wait_for_reply};

@@ -60,7 +60,7 @@ impl Session {
     ) {
         let mut known = BTreeMap::<LeaseId, EndedLease>::new();
         // Without a listing of the live leases, every worker would take the first turn.
-        let home = self.directory.get_home(self.lease.id);
+        let home = self.directory.get_own_home();
         self.directory.updated.wait_until(|| self.directory.get_listing_count(home) > 0).await;
         loop {
             let ended = self.directory.list_ended();
@@ -310,9 +310,23 @@ impl Session {
         }
     }
 
+    /// Waits for some seconds while ended leases hold most scratch slots. Only a live lease can release
+    /// them, so the workers that fill the last ones must not all exit.
+    pub async fn wait_for_free_slots(&self) {
+        let (directory, limit) = (&self.directory, self.lease.scratch_slot_count * 3 / 4);
+        if self.lease.slots[0] >= limit {
+            self.fabric.count_event("exit_delayed");
+            let has_room = || directory.get_lease_count() < limit as usize;
+            directory.refresh_table(directory.get_own_home()).await;
+            self.fabric
+                .run_with_timeout(RELEASE_DELAY * 3 / 2, directory.updated.wait_until(has_room))
+                .await;
+        }
+    }
+
     /// Waits until the session has no lock, claim or intent, and marks its lease as recovered.
-    /// `has_peers` keeps the slots for the workers that may still read its mailbox.
-    pub async fn end_lease(&self, has_peers: bool) {
+    /// The slots remain if other workers may still read its mailbox.
+    pub async fn end_lease(&self) {
         self.lock_lists.close().await;
         // Every unlock must have been executed before any member carries a flag.
         join_all(self.lease.links.iter().map(|link| wait_for_reply(link.ping()))).await;
@@ -320,7 +334,7 @@ impl Session {
         let slots: Vec<_> = self.lease.slots.iter().copied().enumerate().collect();
         self.write_flags(id, &slots, RecoveryStage::RolledBack);
         self.complete_stage(id, &slots, RecoveryStage::Settled).await;
-        if !has_peers && !self.check_unseen_peers().await {
+        if !self.mailbox_space.has_peers.get() && !self.check_unseen_peers().await {
             let calls = [Call::Revoke { lease: id }, Call::Release { lease: id }];
             let answers = self
                 .lease
@@ -332,12 +346,12 @@ impl Session {
     }
 
     /// Returns whether a worker may have found a lock of this lease and sent bytes that were never
-    /// read. Without the read marks in the slot, it could not tell that they were not applied.
+    /// read. Without the consumed offsets in the slot, it could not tell that they were not applied.
     async fn check_unseen_peers(&self) -> bool {
         if !self.lock_lists.was_used() {
             return false;
         }
-        self.directory.refresh_table(self.directory.get_home(self.lease.id)).await;
+        self.directory.refresh_table(self.directory.get_own_home()).await;
         self.directory.get_lease_count() > 1
     }
 }

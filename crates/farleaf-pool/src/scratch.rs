@@ -4,8 +4,8 @@
 //! | --- | --- | --- |
 //! | Flags | recoverers | How far the recovery of this lease has come |
 //! | Lock list | the owner | The nodes that it may have locked, and its unfinished work |
-//! | Doorbells | senders | One word per slot: how far that sender has written |
-//! | Read marks | the owner | Two words per slot: how far it has read from that sender |
+//! | Doorbells | peers | One word per channel and slot: how far that peer has written |
+//! | Consumed offsets | the owner | One word per channel and slot: how far it has read from that peer |
 //! | Rings | the owner | Its outgoing messages |
 
 use std::ops::Range;
@@ -15,7 +15,7 @@ use farleaf_fabric::{Address, Region};
 use crate::cluster::Lease;
 
 /// Rings are allocated in pages of this size.
-pub(crate) const PAGE_BYTES: u64 = 4096;
+pub(crate) const PAGE_BYTES: u64 = 512;
 /// A doorbell has 12 bits for the first page of a ring.
 const MAX_PAGES: u64 = 1 << 12;
 const LOCK_LIST_OFFSET: u64 = 64;
@@ -30,6 +30,17 @@ pub(crate) enum RecoveryStage {
     /// Splits and merges are finished, and no node is claimed. Until then, the flag on one member names
     /// the recoverer.
     Settled = 1,
+}
+
+/// The direction of a mailbox stream.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Channel {
+    Requests = 0,
+    Answers = 1,
+}
+
+impl Channel {
+    pub(crate) const ALL: [Self; 2] = [Self::Requests, Self::Answers];
 }
 
 #[derive(Clone, Copy)]
@@ -66,18 +77,22 @@ impl ScratchLayout {
         LOCK_LIST_OFFSET + self.get_lock_list_capacity() as u64 * 8
     }
 
-    pub(crate) fn locate_doorbell(self, slot: u32, sender_slot: u32) -> Address {
-        self.locate(slot, self.get_doorbells_offset() + u64::from(sender_slot) * 8)
+    pub(crate) fn locate_doorbell(self, slot: u32, channel: Channel, writer_slot: u32) -> Address {
+        let index = channel as u64 * self.slot_count + u64::from(writer_slot);
+        self.locate(slot, self.get_doorbells_offset() + index * 8)
     }
 
-    /// The first word is set after each read of the ring, and the second after each quarter of it.
-    pub(crate) fn locate_read_marks(self, slot: u32, sender_slot: u32) -> Address {
-        let marks_offset = self.get_doorbells_offset() + self.slot_count * 8;
-        self.locate(slot, marks_offset + u64::from(sender_slot) * 16)
+    pub(crate) fn locate_consumed_offset(
+        self,
+        slot: u32,
+        channel: Channel,
+        writer_slot: u32,
+    ) -> Address {
+        self.locate_doorbell(slot, channel, writer_slot).add_offset(self.slot_count * 16)
     }
 
     pub(crate) fn get_ring_pages(self) -> Range<usize> {
-        let start = (self.get_doorbells_offset() + self.slot_count * 24).div_ceil(PAGE_BYTES);
+        let start = (self.get_doorbells_offset() + self.slot_count * 32).div_ceil(PAGE_BYTES);
         start as usize..(self.slot_bytes / PAGE_BYTES).min(MAX_PAGES) as usize
     }
 }

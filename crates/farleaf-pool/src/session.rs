@@ -18,6 +18,7 @@ use crate::directory::Directory;
 use crate::layout::{NODE_BYTES, NodeId};
 use crate::lock::Lock;
 use crate::lock_list::LockLists;
+use crate::mailbox::MailboxSpace;
 use crate::scratch::ScratchLayout;
 use crate::table_update::TableUpdates;
 
@@ -37,6 +38,7 @@ pub struct Session {
     pub(crate) lease: Rc<Lease>,
     pub(crate) scratch: ScratchLayout,
     pub(crate) lock_lists: LockLists,
+    pub(crate) mailbox_space: MailboxSpace,
     pub(crate) table_updates: TableUpdates,
     supervisor: Rc<Supervisor>,
 }
@@ -112,6 +114,7 @@ impl Session {
             directory: Directory::new(lease.clone()),
             lock_lists: LockLists::new(lease.links.len(), scratch.get_lock_list_capacity()),
             table_updates: TableUpdates::default(),
+            mailbox_space: MailboxSpace::new(scratch, lease.links.len()),
             lease,
             scratch,
             supervisor,
@@ -135,6 +138,13 @@ impl Session {
     #[inline]
     pub fn get_primary_index(&self, node: NodeId) -> usize {
         self.get_shard(node).primary.member.into()
+    }
+
+    /// Returns the links to the backup and to the primary of `node`.
+    #[inline]
+    pub fn get_replica_links(&self, node: NodeId) -> [&Link; 2] {
+        let shard = self.get_shard(node);
+        [self.get_link(shard.backup), self.get_link(shard.primary)]
     }
 
     /// Returns the link to the member at `index`.
@@ -233,6 +243,12 @@ impl Session {
             || link.get_error().is_some()
     }
 
+    /// Returns the queueing delay of the link to each member.
+    #[inline]
+    pub fn list_queueing_delays(&self) -> impl Iterator<Item = Duration> {
+        self.lease.links.iter().map(|link| link.get_queueing_delay())
+    }
+
     /// Returns whether some member is overdue or disconnected.
     pub fn has_overdue_member(&self) -> bool {
         self.lease.links.iter().any(|link| self.is_link_stalled(link))
@@ -245,8 +261,7 @@ impl Session {
             let shard = self.lease.configuration.geometry.get_shard(node);
             self.supervisor.clone().wait_until_writable(shard).await;
         }
-        let shard = self.get_shard(node);
-        for link in [self.get_link(shard.backup), self.get_link(shard.primary)] {
+        for link in self.get_replica_links(node) {
             if self.is_link_stalled(link) {
                 wait_for_reply(link.ping()).await;
             }
@@ -285,6 +300,7 @@ impl Session {
             self.wait_until_writable(lock.get_node()).await;
             let patches = [Patch::new(0, image)];
             tickets.extend([self.replicate(lock, patches), self.publish(lock, patches)]);
+            self.get_replica_links(lock.get_node()).into_iter().for_each(Link::expedite);
         }
         if self.fabric.has_bug(SeededBug("link-before-write")) {
             return;

@@ -357,15 +357,12 @@ impl Cluster {
         if let Some(worker) = self.workers.get_mut(&pending.worker) {
             worker.pending_count -= 1;
         }
-        let mut end = self.take_stamp();
+        let end = self.take_stamp();
         tracing::debug!(end, "{}", describe_completion(&completion));
         match &completion.result {
             Ok(_) => self.counts.acknowledged += 1,
             Err(Error::PoolFull | Error::Incomplete(Cause::PoolFull)) => self.counts.pool_full += 1,
-            Err(error) if error.may_have_applied() => {
-                self.counts.unknown += 1;
-                end = u64::MAX;
-            }
+            Err(error) if error.may_have_applied() => self.counts.unknown += 1,
             Err(_) => self.counts.not_applied += 1,
         }
         let interval = Interval { start: pending.start, end };

@@ -44,7 +44,22 @@ impl Load {
 
     /// Creates a load that only stores small entries.
     pub fn from_inserts(key_order: KeyOrder, partition_count: u8, concurrency: usize) -> Self {
+        Self::from_stores(key_order, partition_count, concurrency, true)
+    }
+
+    /// As [`Load::from_inserts`] with ascending keys, of which none is written twice.
+    pub fn from_new_keys(partition_count: u8, concurrency: usize) -> Self {
+        Self::from_stores(KeyOrder::Ascending, partition_count, concurrency, false)
+    }
+
+    fn from_stores(
+        key_order: KeyOrder,
+        partition_count: u8,
+        concurrency: usize,
+        has_overwrites: bool,
+    ) -> Self {
         let shape = WorkloadShape {
+            has_overwrites,
             key_order,
             partition_count,
             prefix_bytes: 0,

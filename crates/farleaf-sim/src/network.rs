@@ -279,7 +279,11 @@ impl Network {
 
     fn send(&mut self, pipe: usize, direction: Direction, message: Option<Vec<u8>>) {
         let is_late = self.draw_permille(self.options.late_permille);
-        let delay = self.draw_delay(if is_late { 2000 } else { self.options.jitter_percent / 2 });
+        let mut delay =
+            self.draw_delay(if is_late { 2000 } else { self.options.jitter_percent / 2 });
+        if direction == Direction::Requests {
+            delay += self.hosts[self.pipes[pipe].host.0].request_delay;
+        }
         let sent_at =
             self.occupy_link(self.pipes[pipe].server, message.as_ref().map_or(0, Vec::len));
         let arrival = sent_at + self.options.round_trip / 2 + delay;

@@ -39,6 +39,8 @@ pub struct WorkloadShape {
     pub max_value_bytes: usize,
     /// Percentage of the values that have any size up to the limit.
     pub large_value_percent: u8,
+    /// Whether a fifth of the stores go to keys that were written before.
+    pub has_overwrites: bool,
     /// Relative frequencies of lookups, scans, stores, deletes, range deletes and loads.
     pub weights: [u32; 6],
 }
@@ -58,6 +60,7 @@ impl WorkloadShape {
             max_suffix_bytes: max_suffix_bytes.min(MAX_KEY_BYTES - KEY_HEAD_BYTES - prefix_bytes),
             max_value_bytes: choose(random, &[8, 8, 24, 100, 400, 1100]),
             large_value_percent: choose(random, &[0, 0, 0, 0, 0, 1, 5, 40]),
+            has_overwrites: true,
             weights: [
                 choose(random, &[10, 30, 60]),
                 choose(random, &[3, 10, 20]),
@@ -133,7 +136,7 @@ impl Workload {
     }
 
     fn generate_write(&mut self, partition: u8, is_delete: bool) -> Request {
-        let key = if is_delete || self.random.u8(..5) == 0 {
+        let key = if is_delete || (self.shape.has_overwrites && self.random.u8(..5) == 0) {
             self.choose_known_key(partition)
         } else {
             let sequence = self.take_new_sequence(partition);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_pool::cluster::Supervisor;
 
-use crate::tree::Tree;
+use crate::context::Context;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A few long requests, such as range deletes, are no backlog.
@@ -14,19 +14,19 @@ const MIN_BACKLOG_COUNT: usize = 256;
 const MAX_EXTRA_SAMPLES: u32 = 20;
 
 /// Reports a backlog while the mean latency of the requests makes them overdue.
-pub(crate) async fn report_backlog(tree: Rc<Tree>, supervisor: Rc<Supervisor>) {
-    let (fabric, pending) = (&tree.fabric, &tree.worker.pending);
+pub(crate) async fn report_backlog(context: Rc<Context>, supervisor: Rc<Supervisor>) {
+    let (fabric, pending) = (&context.fabric, &context.worker.pending);
     let mut remaining_samples = 0_u32;
     loop {
         let (started_at, earlier_count) = (fabric.get_time(), pending.get_arrival_count());
-        tree.session.sleep_coarsely(SAMPLE_INTERVAL).await;
+        context.session.sleep_coarsely(SAMPLE_INTERVAL).await;
         let arrival_count = pending.get_arrival_count().wrapping_sub(earlier_count);
         let request_count = pending.get_request_count();
         // Little's law gives the mean latency without a look at any request.
         let latency = (fabric.get_time() - started_at)
             .mul_f64(request_count as f64 / f64::from(arrival_count.max(1)));
         let has_backlog =
-            request_count >= MIN_BACKLOG_COUNT && latency > tree.session.get_overdue_time();
+            request_count >= MIN_BACKLOG_COUNT && latency > context.session.get_overdue_time();
         let was_reported = remaining_samples > 0;
         remaining_samples = match has_backlog {
             true => (remaining_samples + 1).min(MAX_EXTRA_SAMPLES),

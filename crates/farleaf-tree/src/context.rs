@@ -33,12 +33,27 @@ pub(crate) struct Context {
     pub(crate) session: Rc<Session>,
     /// The session is ending gracefully, so it starts no optional work and keeps no lock.
     pub(crate) is_closing: Cell<bool>,
+    /// This worker is much slower than the others, so it should not make them wait.
+    pub(crate) is_slow: Cell<bool>,
 }
 
 impl Context {
     pub(crate) fn new(worker: Rc<WorkerState>, session: Rc<Session>) -> Rc<Self> {
         let (fabric, spawner) = (session.fabric.clone(), session.spawner.clone());
-        Rc::new(Self { worker, fabric, spawner, session, is_closing: Cell::new(false) })
+        Rc::new(Self {
+            worker,
+            fabric,
+            spawner,
+            session,
+            is_closing: false.into(),
+            is_slow: false.into(),
+        })
+    }
+
+    /// Returns whether this worker may keep contended leaves, and serve the other workers on them.
+    #[inline]
+    pub(crate) fn may_hold_leaves(&self) -> bool {
+        !self.is_closing.get() && !self.is_slow.get()
     }
 
     #[inline]
@@ -46,3 +61,19 @@ impl Context {
         update(&mut self.worker.statistics.borrow_mut());
     }
 }
+
+/// Lets a layer use the fields of its `context` as its own.
+macro_rules! deref_to_context {
+    ($layer:ty) => {
+        impl std::ops::Deref for $layer {
+            type Target = $crate::context::Context;
+
+            #[inline]
+            fn deref(&self) -> &Self::Target {
+                &self.context
+            }
+        }
+    };
+}
+
+pub(crate) use deref_to_context;

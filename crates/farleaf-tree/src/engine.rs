@@ -19,16 +19,14 @@ use futures::future::{Either, LocalBoxFuture, select};
 use crate::backlog::report_backlog;
 use crate::cache::Cache;
 use crate::context::WorkerState;
+use crate::layers::Layers;
+use crate::maintenance::{reclaim_tails, sample_tails};
 use crate::options::EngineOptions;
 use crate::pending::{Lane, PendingTable};
 use crate::queues::RequestQueues;
 use crate::request::{Bytes, Cause, Completion, Error, KeyRange, Request};
-use crate::resumption::Resumption;
 use crate::statistics::Statistics;
-use crate::tree::Tree;
 
-/// At most this many requests of each lane run at once. The others wait in order of arrival.
-const MAX_RUNNING_COUNT: usize = 16_384;
 const TIMEOUT_CHECKS_PER_TIMEOUT: u32 = 32;
 /// A graceful end that takes longer than this becomes an abrupt one.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -55,12 +53,11 @@ pub enum EngineState {
 struct RunningSession {
     lease: Rc<Lease>,
     supervisor: Rc<Supervisor>,
-    tree: Rc<Tree>,
+    layers: Rc<Layers>,
     tasks: TaskSet,
     /// Completes when the session must end.
     end: LocalBoxFuture<'static, ()>,
     control: Rc<SessionControl>,
-    resumption: Rc<Resumption>,
 }
 
 #[derive(Default)]
@@ -73,23 +70,12 @@ struct SessionControl {
 impl RunningSession {
     /// Starts the requests of `waiting` for which there is room.
     fn admit_requests(&self, waiting: &mut RequestQueues) {
-        let (slice, pending) = (&self.tree.slice, &self.tree.worker.pending);
-        self.tree.resume_deferred_commits();
         let accepts_writes = self.supervisor.accepts_writes();
         let can_start = |lane| {
-            let is_accepted = match lane {
-                Lane::Read => slice.admits_reads(),
-                Lane::Write => accepts_writes,
-            };
-            is_accepted
-                && self.resumption.admits_request(lane)
-                && pending.get_running_count(lane) < MAX_RUNNING_COUNT
+            (lane == Lane::Read || accepts_writes) && self.layers.admission.admits_request(lane)
         };
-        while let Some((lane, group)) = waiting.pop_group(can_start) {
-            if lane == Lane::Read {
-                slice.count_reads(group.len());
-            }
-            self.tree.start_requests(&group);
+        while let Some(group) = waiting.pop_group(can_start) {
+            self.layers.start_requests(&group);
         }
     }
 }
@@ -98,6 +84,7 @@ impl Drop for RunningSession {
     fn drop(&mut self) {
         // This precedes the drop of the tasks, so the unlock of an unfinished commit is never sent.
         self.lease.links.iter().for_each(|link| link.close());
+        self.layers.fabric.set_load(0, 0);
     }
 }
 
@@ -183,16 +170,16 @@ impl Engine {
         sender: oneshot::Sender<Vec<Bytes>>,
     ) {
         // The parts of an invalid range would be valid, and could take effect before its refusal.
-        if let Phase::Running(RunningSession { tree, .. }) = &self.phase
+        if let Phase::Running(RunningSession { layers, .. }) = &self.phase
             && !self.is_full()
             && range.validate().is_ok()
             && let Some(span) = range.to_span()
         {
             let (listing, reference) = (
-                tree.reader.clone().send_fences(span, is_reverse, sender),
+                layers.reader.clone().send_fences(span, is_reverse, sender),
                 self.fence_tasks.clone(),
             );
-            tree.spawner.spawn(listing.map(|()| drop(reference)));
+            layers.spawner.spawn(listing.map(|()| drop(reference)));
         }
     }
 
@@ -218,7 +205,7 @@ impl Engine {
             Phase::Joining(join) => {
                 let lease = join.poll_unpin(context);
                 if self.joiner.get_last_error() == Some(JoinError::PoolLost) {
-                    while let Some((_, group)) = self.waiting.pop_group(|_| true) {
+                    while let Some(group) = self.waiting.pop_group(|_| true) {
                         group.iter().for_each(|&id| self.worker.pending.fail(id, Cause::PoolLost));
                     }
                 }
@@ -226,9 +213,8 @@ impl Engine {
                 self.phase = Phase::Running(self.start_session(lease));
             }
             Phase::Running(session) => {
-                let (tree, pending) = (&session.tree, &self.worker.pending);
-                tree.slice.start_next(context);
-                tree.reader.poll_reads(context);
+                let (layers, pending) = (&session.layers, &self.worker.pending);
+                layers.receive_replies(context);
                 // Replies are handled before new requests, which then see the freshest state.
                 session.tasks.poll_tasks(context);
                 pending.flush_results();
@@ -241,9 +227,8 @@ impl Engine {
                 }
                 let end = session.end.poll_unpin(context);
                 session.tasks.poll_tasks(context);
-                tree.slice.pause_if_exhausted(context);
-                tree.mailbox.flush();
                 pending.flush_results();
+                layers.flush_messages(context);
                 ready!(end);
                 self.phase = start_joining(&self.joiner, &self.worker);
                 self.waiting.replace_requests(self.worker.pending.reset_running());
@@ -263,30 +248,31 @@ impl Engine {
         let tasks = TaskSet::default();
         let supervisor = Supervisor::new(self.joiner.clone(), lease.clone());
         let session = Session::start(lease.clone(), supervisor.clone(), tasks.get_spawner());
-        let tree = Tree::start(self.worker.clone(), session, previous_lease);
+        let layers = Layers::start(self.worker.clone(), session, previous_lease);
         let control = Rc::<SessionControl>::default();
-        tasks.get_spawner().spawn(drain_writes(tree.clone(), supervisor.clone()));
+        tasks.get_spawner().spawn(drain_writes(layers.clone(), supervisor.clone()));
         if supervisor.expects_planned_change() {
-            tasks.get_spawner().spawn(report_backlog(tree.clone(), supervisor.clone()));
+            tasks.get_spawner().spawn(report_backlog(layers.context.clone(), supervisor.clone()));
         }
-        let resumption = Resumption::start(tree.clone(), supervisor.clone());
+        tasks.get_spawner().spawn(sample_tails(layers.locks.clone(), supervisor.clone()));
         // Within one epoch only this worker has a backlog, and others have taken its tails.
         let epoch = lease.configuration.epoch;
-        if self.previous_epoch.replace(epoch).is_some_and(|previous| previous != epoch) {
-            resumption.order_backlog(&supervisor, self.waiting.list_requests(Lane::Read));
+        if self.previous_epoch.replace(epoch).is_some_and(|previous| previous != epoch)
+            && supervisor.accepts_writes()
+        {
+            reclaim_tails(&layers.locks);
         }
         // A task of its own is polled only when it is woken.
         let (sender, receiver) = oneshot::channel();
-        let supervision = supervise_session(tree.clone(), supervisor.clone(), control.clone());
+        let supervision = supervise_session(layers.clone(), supervisor.clone(), control.clone());
         tasks.get_spawner().spawn(supervision.map(|()| _ = sender.send(())));
         RunningSession {
             lease,
             supervisor,
-            tree,
+            layers,
             tasks,
             end: receiver.map(|_| ()).boxed_local(),
             control,
-            resumption,
         }
     }
 
@@ -302,7 +288,7 @@ impl Engine {
         if self.timeout_check.take().is_some() && pending.fail_timed_out() {
             self.waiting.retain_requests(|id| pending.is_pending(id));
             if let Phase::Running(session) = &self.phase {
-                session.tree.drop_timed_out_writes();
+                session.layers.drop_timed_out_requests();
             }
         }
         if pending.get_request_count() > 0 {
@@ -355,31 +341,32 @@ fn start_joining(joiner: &Rc<Joiner>, worker: &Rc<WorkerState>) -> Phase {
 }
 
 /// Reports to the proposer of a planned change when the writes of this worker have finished.
-async fn drain_writes(tree: Rc<Tree>, supervisor: Rc<Supervisor>) {
+async fn drain_writes(layers: Rc<Layers>, supervisor: Rc<Supervisor>) {
     supervisor.wait_for_planned_change().await;
-    while tree.worker.pending.get_running_count(Lane::Write) > 0 {
-        tree.session.back_off(0).await;
+    while layers.worker.pending.get_running_weight(Lane::Write) > 0 {
+        layers.session.back_off(0).await;
     }
     supervisor.report_drained();
 }
 
 /// Returns when the lease has ended, or the session has closed gracefully.
 async fn supervise_session(
-    tree: Rc<Tree>,
+    layers: Rc<Layers>,
     supervisor: Rc<Supervisor>,
     control: Rc<SessionControl>,
 ) {
     let close = async {
         control.changed.wait_until(|| control.is_finished.get()).await;
-        if tree.fabric.run_with_timeout(CLOSE_TIMEOUT, tree.close()).await.is_none() {
-            tree.fabric.count_event("close_timed_out");
+        layers.session.wait_for_free_slots().await;
+        if layers.fabric.run_with_timeout(CLOSE_TIMEOUT, layers.close()).await.is_none() {
+            layers.fabric.count_event("close_timed_out");
         }
     };
     if let Either::Right((end, _)) = select(pin!(close), pin!(supervisor.run())).await
-        && !tree.is_closing.get()
+        && !layers.is_closing.get()
         && end != SessionEnd::Reconfiguration
     {
-        tree.fabric.count_event("session_failed");
-        tracing::warn!(lease = tree.session.get_lease_id().0, "the session has ended: {end}");
+        layers.fabric.count_event("session_failed");
+        tracing::warn!(lease = layers.session.get_lease_id().0, "the session has ended: {end}");
     }
 }

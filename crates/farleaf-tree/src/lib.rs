@@ -3,30 +3,37 @@
 //! An [`Engine`] is one worker of a compute server. It runs [`Request`]s on the nodes of a pool,
 //! and a driver, which is the TCP event loop or the simulator, moves its frames.
 
+mod admission;
 mod backlog;
 mod cache;
 mod check;
+mod compaction_queue;
 mod context;
+mod delegation;
 mod engine;
 mod entries;
 mod format;
 mod key;
+mod layers;
+mod locks;
 mod lost_ranges;
+mod maintenance;
+mod message;
+mod operation;
 mod options;
 mod pending;
 mod queues;
 mod range_map;
 mod read;
 mod request;
-mod resumption;
 mod routes;
 mod salvage;
 mod setup;
-mod slice;
 mod slot_table;
 mod statistics;
-mod tree;
+mod structure;
 mod write;
+mod write_order;
 
 pub use check::{CheckOptions, CheckReport, Problem, ProblemKind, check_pool};
 pub use engine::{Engine, EngineState};

@@ -12,6 +12,9 @@ use crate::request::{Cause, Completion, Error, Request, Response, Write};
 use crate::slot_table::SlotTable;
 
 const PREFETCH_DISTANCE: usize = 8;
+/// A scan page counts as one more operation per this many entries, up to about its size limit.
+const SCAN_ENTRIES_PER_WEIGHT: usize = 32;
+const MAX_SCAN_WEIGHT: usize = 256;
 
 /// Names a request for as long as it is pending.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,8 +52,8 @@ struct PendingRequest {
     serial: u32,
     /// When the request was submitted, or last made progress.
     started_at: Timestamp,
-    /// Set while the request runs in the current session.
-    running_lane: Option<Lane>,
+    /// Its lane and its weight, while it runs in the current session.
+    running: Option<(Lane, u16)>,
     may_have_applied: bool,
 }
 
@@ -76,8 +79,9 @@ struct State {
     results: Vec<(RequestId, Result<Response, Error>, Option<u32>)>,
     completions: VecDeque<Completion>,
     next_serial: u32,
+    running_count: usize,
     /// Indexed by [`Lane`].
-    running_counts: [usize; 2],
+    running_weights: [usize; 2],
     /// Those of the current session.
     lost_ranges: Option<Rc<LostRanges>>,
 }
@@ -129,8 +133,14 @@ impl PendingTable {
         self.state.borrow().next_serial
     }
 
-    pub(crate) fn get_running_count(&self, lane: Lane) -> usize {
-        self.state.borrow().running_counts[lane as usize]
+    pub(crate) fn get_running_count(&self) -> usize {
+        self.state.borrow().running_count
+    }
+
+    /// Returns the cost of the running requests of `lane`, in single-key operations.
+    #[inline]
+    pub(crate) fn get_running_weight(&self, lane: Lane) -> usize {
+        self.state.borrow().running_weights[lane as usize]
     }
 
     #[inline]
@@ -143,7 +153,7 @@ impl PendingTable {
             request,
             serial,
             started_at,
-            running_lane: None,
+            running: None,
             may_have_applied: false,
         };
         let index = state.requests.insert(pending);
@@ -171,8 +181,16 @@ impl PendingTable {
             return false;
         }
         let Some(pending) = state.find_mut(id) else { return false };
-        let lane = *pending.running_lane.insert(Lane::for_request(&pending.request));
-        state.running_counts[lane as usize] += 1;
+        let weight = match pending.request {
+            Request::Scan { limit, .. } => {
+                1 + (limit / SCAN_ENTRIES_PER_WEIGHT).min(MAX_SCAN_WEIGHT)
+            }
+            _ => 1,
+        };
+        let (lane, _) =
+            *pending.running.insert((Lane::for_request(&pending.request), weight as u16));
+        state.running_weights[lane as usize] += weight;
+        state.running_count += 1;
         true
     }
 
@@ -244,7 +262,7 @@ impl PendingTable {
     pub(crate) fn flush_results(&self) {
         let state = &mut *self.state.borrow_mut();
         let (now, round_trip_ns) =
-            (self.fabric.get_time(), self.fabric.get_round_trip().as_nanos() as u64 as f32);
+            (self.fabric.get_time(), self.fabric.get_frame_round_trip().as_nanos() as u64 as f32);
         let mut results = std::mem::take(&mut state.results);
         let mut remaining = results.drain(..);
         while let Some((id, mut result, round_trips)) = remaining.next() {
@@ -256,14 +274,15 @@ impl PendingTable {
             {
                 lost_ranges.limit_page(&pending.request, &mut result);
             }
-            let Some(&mut PendingRequest { tag, started_at, running_lane, .. }) =
-                state.find_mut(id)
+
+            let Some(&mut PendingRequest { tag, started_at, running, .. }) = state.find_mut(id)
             else {
                 continue;
             };
             *state.requests.free_slot(id.index) = None;
-            if let Some(lane) = running_lane {
-                state.running_counts[lane as usize] -= 1;
+            if let Some((lane, weight)) = running {
+                state.running_weights[lane as usize] -= usize::from(weight);
+                state.running_count -= 1;
             }
             let round_trips =
                 round_trips.unwrap_or(((now.0 - started_at.0) as f32 / round_trip_ns + 0.5) as u32);
@@ -318,8 +337,8 @@ impl PendingTable {
             uncertain.into_iter().for_each(|id| self.fail(id, Cause::LeaseLost));
         }
         let mut state = self.state.borrow_mut();
-        state.running_counts = [0; 2];
-        state.requests.values_mut().for_each(|pending| pending.running_lane = None);
+        (state.running_count, state.running_weights) = (0, [0; 2]);
+        state.requests.values_mut().for_each(|pending| pending.running = None);
         [Lane::Read, Lane::Write].map(|lane| {
             let mut ids = state.list_ids(|pending| Lane::for_request(&pending.request) == lane);
             ids.sort_unstable_by_key(|id| {

@@ -26,17 +26,12 @@ impl RequestQueues {
     pub(crate) fn pop_group(
         &mut self,
         can_start: impl Fn(Lane) -> bool,
-    ) -> Option<(Lane, SmallVec<[RequestId; PREFETCH_GROUP]>)> {
+    ) -> Option<SmallVec<[RequestId; PREFETCH_GROUP]>> {
         let is_ready = |&lane: &Lane| !self.queues[lane as usize].is_empty() && can_start(lane);
         let lane = [self.next_lane, self.next_lane.get_other()].into_iter().find(is_ready)?;
         self.next_lane = lane.get_other();
         let queue = &mut self.queues[lane as usize];
-        Some((lane, queue.drain(..queue.len().min(PREFETCH_GROUP)).collect()))
-    }
-
-    /// Returns the requests of `lane` in order of arrival.
-    pub(crate) fn list_requests(&self, lane: Lane) -> Vec<RequestId> {
-        self.queues[lane as usize].iter().copied().collect()
+        Some(queue.drain(..queue.len().min(PREFETCH_GROUP)).collect())
     }
 
     /// Replaces the queues with `ids`, which is indexed by [`Lane`].

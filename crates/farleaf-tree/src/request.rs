@@ -51,7 +51,7 @@ pub struct KeyRange {
 }
 
 /// A range as an inclusive low key and an exclusive high key, which is empty for infinity.
-#[derive(Clone)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Span {
     pub(crate) low: Bytes,
     pub(crate) high: Bytes,

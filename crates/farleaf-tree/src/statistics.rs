@@ -21,6 +21,9 @@ pub struct Statistics {
     pub delegated_sent: u64,
     /// Operations received from other workers.
     pub delegated_served: u64,
+    /// The sum of the frames that each of those has waited for here: for its request, its commit and
+    /// its answer. Its sender adds one frame for the request and one for the answer.
+    pub delegated_frames: u64,
     /// Sessions that ended by a failure or a change of the configuration.
     pub sessions_lost: u64,
 }

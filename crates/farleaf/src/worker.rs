@@ -206,7 +206,7 @@ impl Worker {
             traffic: fabric.get_traffic(),
             traffic_by_purpose: fabric.get_traffic_by_purpose(),
             event_counts: fabric.get_event_counts(),
-            round_trip: fabric.get_round_trip(),
+            round_trip: fabric.get_frame_round_trip(),
         }
     }
 

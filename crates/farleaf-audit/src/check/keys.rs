@@ -22,10 +22,11 @@ pub fn check_keys(history: &History, report: &mut Report) {
     report.add_count("keys", steps_by_key.len());
     for (&key, steps) in &mut steps_by_key {
         report.add_count("checked reads and writes of single keys", steps.len());
-        limit_timed_out_writes(history, steps);
         if get_partition(key) == PIPELINE_PARTITION {
             apply_request_order(history, steps);
         }
+        convert_cancelling_deletes(history, steps);
+        limit_returned_writes(steps);
         match check_steps(steps) {
             Ok(()) => {}
             Err(Failure::TooManyStates) => report.add_violation(
@@ -64,24 +65,38 @@ fn apply_request_order(history: &History, steps: &mut [Step]) {
         } else {
             step.start = get_position(step.operation_index);
             step.end = if step.is_optional { u64::MAX } else { step.start };
+            // The server starts a command only after the previous one on its key has returned.
+            if step.returned != u64::MAX {
+                step.returned = step.start;
+            }
         }
     }
 }
 
-/// Ends each write that timed out no later than the first acknowledged write that began after it,
-/// which it must not overwrite. Its lease may have ended instead, so it keeps the 2 s of recovery.
-fn limit_timed_out_writes(history: &History, steps: &mut [Step]) {
+/// Makes each `DEL` a write of `ABSENT` whatever it finds, if it may cancel a returned write. Any
+/// other `DEL` that finds no key stays a read, which is equivalent and faster to check.
+fn convert_cancelling_deletes(history: &History, steps: &mut [Step]) {
+    let first_return = steps.iter().map(|step| step.returned).min().unwrap_or(u64::MAX);
+    for step in steps.iter_mut().filter(|step| step.start > first_return) {
+        if let Request::Delete(_) = history.operations[step.operation_index].request {
+            step.new_value = Some(ABSENT);
+        }
+    }
+}
+
+/// Ends each returned write no later than the first acknowledged write that cancels it. That changes
+/// no verdict, and keeps the pending steps few.
+fn limit_returned_writes(steps: &mut [Step]) {
     for index in 0..steps.len() {
-        let operation = &history.operations[steps[index].operation_index];
-        if operation.outcome == Outcome::Unknown && steps[index].end == u64::MAX {
+        let Step { returned, end, .. } = steps[index];
+        if returned != u64::MAX {
             let later_writes = steps.iter().filter(|step| {
-                history.operations[step.operation_index].is_single_key_write()
-                    && !step.is_optional
+                step.start > returned
                     && step.new_value.is_some()
-                    && step.start > operation.end_ns
+                    && !step.is_optional
+                    && !step.skips_absent_key
             });
-            let first_end = later_writes.map(|step| step.end).min().unwrap_or(u64::MAX);
-            steps[index].end = first_end.max(operation.end_ns + LOCK_BOUND_NS);
+            steps[index].end = later_writes.map(|step| step.end).fold(end, u64::min);
         }
     }
 }
@@ -114,6 +129,12 @@ fn project_history(history: &History) -> BTreeMap<Key, Vec<Step>> {
             condition,
             new_value,
             is_optional: !operation.is_acknowledged(),
+            returned: if operation.outcome == Outcome::Unknown {
+                operation.end_ns
+            } else {
+                u64::MAX
+            },
+            skips_absent_key: matches!(operation.request, Request::DeleteRange(_)),
         };
         match (&operation.request, &operation.outcome) {
             (_, Outcome::NotApplied) => {}
@@ -159,12 +180,18 @@ fn get_effect(operation: &Operation) -> Option<(Condition, Option<ValueId>)> {
 }
 
 fn classify_contradiction(history: &History, key: Key, steps: &[Step], failed: &Step) -> Promise {
-    let without_deadlines: Vec<_> = steps
-        .iter()
-        .map(|&step| Step { end: if step.is_optional { u64::MAX } else { step.end }, ..step })
-        .collect();
-    if check_steps(&without_deadlines).is_ok() {
+    let is_valid_without_deadlines = |keeps_returns: bool| {
+        let relax_step = |&step: &Step| Step {
+            end: if step.is_optional { u64::MAX } else { step.end },
+            returned: if keeps_returns { step.returned } else { u64::MAX },
+            ..step
+        };
+        check_steps(&steps.iter().map(relax_step).collect::<Vec<_>>()).is_ok()
+    };
+    if is_valid_without_deadlines(true) {
         Promise::Fencing
+    } else if is_valid_without_deadlines(false) {
+        Promise::NoLateWrite
     } else if let Condition::Equals(value @ 1..) = failed.condition
         && steps.iter().all(|step| step.new_value != Some(value))
     {

@@ -25,6 +25,8 @@ pub enum Promise {
     Durability,
     /// A write that failed as not applied, or whose condition failed, is never visible.
     NoUnappliedValue,
+    /// A write that has returned never takes effect after a write to its key that began later.
+    NoLateWrite,
     /// Every key and value that is returned was written as a whole.
     NoTornValue,
     /// A scan is strictly ordered and stays within its range.

@@ -1,6 +1,8 @@
 //! Linearizability of one key, by just-in-time linearization (Lowe, 2017): a sweep through time
 //! that keeps every state in which the key can be. Two symmetries keep those states few: values that
 //! no condition names are one value, and steps with the same effect are applied in one order.
+//!
+//! A write that takes effect *cancels* each pending step that had returned before that write began.
 
 use std::collections::HashSet;
 
@@ -22,12 +24,31 @@ pub struct Step {
     pub new_value: Option<ValueId>,
     /// Whether the step may also never take effect.
     pub is_optional: bool,
+    /// When the server replied to an optional step. `u64::MAX` if it did not.
+    pub returned: u64,
+    /// Whether the step writes nothing if the key is absent, as a range delete does.
+    pub skips_absent_key: bool,
+}
+
+/// A pending write.
+struct PendingWrite<'a> {
+    slot: usize,
+    step: &'a Step,
+    /// One bit for each slot that the write cancels.
+    cancelled_slots: u128,
+    /// The slot of a write with the same effect, which ends and returns no later. Any linearization
+    /// can exchange the two to apply that one first.
+    previous_slot: Option<usize>,
 }
 
 impl Step {
     fn has_same_effect(&self, other: &Self) -> bool {
         (self.condition, self.new_value, self.is_optional)
             == (other.condition, other.new_value, other.is_optional)
+    }
+
+    fn writes_over(&self, value: ValueId) -> bool {
+        self.new_value.is_some() && !(self.skips_absent_key && value == ABSENT)
     }
 }
 
@@ -41,7 +62,7 @@ pub enum Failure {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct State {
     value: ValueId,
-    /// One bit for each slot whose step has taken effect.
+    /// One bit for each slot whose step has taken effect or is cancelled.
     applied_slots: u128,
 }
 
@@ -117,13 +138,19 @@ fn merge_unnamed_values(steps: &[Step]) -> Vec<Step> {
     steps.iter().map(merge_step).collect()
 }
 
-/// Returns the pending writes, each with its slot and the slot of the previous write with the same
-/// effect. That one ends no later, so any linearization can exchange the two to apply it first.
-fn list_writes<'a>(pending: &[(usize, &'a Step)]) -> Vec<(usize, &'a Step, Option<usize>)> {
-    let mut writes = Vec::<(usize, &Step, _)>::new();
+fn list_writes<'a>(pending: &[(usize, &'a Step)]) -> Vec<PendingWrite<'a>> {
+    let mut writes = Vec::<PendingWrite>::new();
     for &(slot, step) in pending.iter().filter(|(_, step)| step.new_value.is_some()) {
-        let previous = writes.iter().rfind(|(_, other, _)| other.has_same_effect(step));
-        writes.push((slot, step, previous.map(|&(slot, ..)| slot)));
+        let cancelled = pending.iter().filter(|(_, other)| other.returned < step.start);
+        let cancelled_slots = cancelled.map(|(slot, _)| 1 << slot).sum();
+        let previous = writes.iter().rfind(|other| {
+            other.step.has_same_effect(step)
+                && other.step.returned <= step.returned
+                && other.cancelled_slots == cancelled_slots
+                && (cancelled_slots == 0 || other.step.skips_absent_key == step.skips_absent_key)
+        });
+        let previous_slot = previous.map(|other| other.slot);
+        writes.push(PendingWrite { slot, step, cancelled_slots, previous_slot });
     }
     writes
 }
@@ -142,13 +169,18 @@ fn complete_step(
             results.push(state);
             continue;
         }
-        for &(other_slot, other, previous_slot) in &writes {
+        for &PendingWrite { slot: other_slot, step: other, cancelled_slots, previous_slot } in
+            &writes
+        {
             if let Some(value) = other.new_value
                 && !state.has_applied(other_slot)
                 && previous_slot.is_none_or(|previous| state.has_applied(previous))
                 && other.condition.accepts(state.value)
             {
-                let applied_slots = state.applied_slots | 1 << other_slot;
+                let mut applied_slots = state.applied_slots | 1 << other_slot;
+                if other.writes_over(state.value) {
+                    applied_slots |= cancelled_slots;
+                }
                 let next = State { value, applied_slots }.apply_reads(pending);
                 if visited.insert(next) {
                     states.push(next);
@@ -174,14 +206,19 @@ mod tests {
     use super::*;
 
     /// Returns whether some order of `steps` is a linearization from `value`, by trying all of them.
-    fn search_exhaustively(steps: &[Step], value: ValueId) -> bool {
+    /// `write_start` is the latest start of the writes that have taken effect.
+    fn search_exhaustively(steps: &[Step], value: ValueId, write_start: u64) -> bool {
         let first_end = steps.iter().map(|step| step.end).min();
         let try_first = |(index, step): (usize, &Step)| {
             let rest = [&steps[..index], &steps[index + 1..]].concat();
-            let can_apply = Some(step.start) <= first_end && step.condition.accepts(value);
+            let can_apply = Some(step.start) <= first_end
+                && step.condition.accepts(value)
+                && write_start <= step.returned;
+            let next_start =
+                if step.writes_over(value) { write_start.max(step.start) } else { write_start };
             let can_skip = step.is_optional && Some(step.end) == first_end;
-            (can_apply && search_exhaustively(&rest, step.new_value.unwrap_or(value)))
-                || (can_skip && search_exhaustively(&rest, value))
+            (can_apply && search_exhaustively(&rest, step.new_value.unwrap_or(value), next_start))
+                || (can_skip && search_exhaustively(&rest, value, write_start))
         };
         steps.is_empty() || steps.iter().enumerate().any(try_first)
     }
@@ -199,7 +236,7 @@ mod tests {
                 1 => Condition::Differs(other),
                 _ => Condition::Always,
             };
-            let is_optional = new_value.is_some() && random.u8(..4) == 0;
+            let is_optional = new_value.is_some() && random.u8(..3) == 0;
             if !is_optional || random.bool() {
                 value = new_value.unwrap_or(value);
             }
@@ -209,7 +246,18 @@ mod tests {
             } else {
                 time + random.u64(..=max_overlap)
             };
-            Step { operation_index, start, end, condition, new_value, is_optional }
+            let returned = if is_optional && random.bool() { time } else { u64::MAX };
+            let skips_absent_key = new_value == Some(ABSENT) && random.bool();
+            Step {
+                operation_index,
+                start,
+                end,
+                condition,
+                new_value,
+                is_optional,
+                returned,
+                skips_absent_key,
+            }
         };
         let mut steps: Vec<_> = (0..9).map(generate_step).collect();
         steps.truncate(random.usize(2..=9));
@@ -222,9 +270,13 @@ mod tests {
         let value = steps[random.usize(..steps.len())].new_value.unwrap_or(ABSENT);
         let step = &mut steps[random.usize(..steps.len())];
         match random.u8(..4) {
+            _ if step.is_optional && random.bool() => {
+                step.start = random.u64(..=step.start);
+                step.returned = step.start + random.u64(..3);
+            }
             0 => step.condition = Condition::Equals(value),
             1 => step.condition = Condition::Differs(value),
-            2 => step.new_value = step.new_value.xor(Some(value)),
+            2 if step.returned == u64::MAX => step.new_value = step.new_value.xor(Some(value)),
             _ => step.end = step.start,
         }
     }
@@ -237,7 +289,7 @@ mod tests {
             let mut steps = generate_valid_steps(&mut random);
             assert!(check_steps(&steps).is_ok(), "{steps:#?}");
             (0..random.u8(1..4)).for_each(|_| corrupt_step(&mut steps, &mut random));
-            let is_valid = search_exhaustively(&steps, ABSENT);
+            let is_valid = search_exhaustively(&steps, ABSENT, 0);
             assert_eq!(check_steps(&steps).is_ok(), is_valid, "{steps:#?}");
             invalid_count += u32::from(!is_valid);
         }
@@ -253,6 +305,8 @@ mod tests {
             condition: Condition::Always,
             new_value: Some(if index.is_multiple_of(2) { ABSENT } else { index as u64 }),
             is_optional: false,
+            returned: u64::MAX,
+            skips_absent_key: false,
         };
         assert!(check_steps(&(0..100).map(create_step).collect::<Vec<_>>()).is_ok());
     }

@@ -159,7 +159,59 @@ fn reports_a_timed_out_write_that_overwrites_a_later_write() {
         ]
     };
     assert_violated(&make_rows(4), &[]);
-    assert_violated(&make_rows(3), &[Fencing]);
+    assert_violated(&make_rows(3), &[NoLateWrite]);
+}
+
+#[test]
+fn reports_a_returned_write_that_takes_effect_after_a_later_write() {
+    let check_rows = |first_outcome, rows: &[Row], expected: &[_]| {
+        let (first, last) = ((10, 20, make_put(1, 3), first_outcome), (90, 91, Get(1), Value(3)));
+        assert_violated(&[&[first], rows, &[last]].concat(), expected);
+    };
+    let put = |start_ms, end_ms, outcome| (start_ms, end_ms, make_put(1, 4), outcome);
+    check_rows(Unknown, &[(30, 40, Get(1), Value(1))], &[]);
+    check_rows(Unknown, &[put(30, 40, Changed(true))], &[NoLateWrite]);
+    check_rows(NoReply, &[put(30, 40, Changed(true))], &[]);
+    check_rows(Unknown, &[put(20, 40, Changed(true))], &[]);
+    check_rows(Unknown, &[put(30, 95, Changed(true)), (96, 97, Get(1), Value(4))], &[]);
+    check_rows(Unknown, &[put(30, 95, Changed(true)), (40, 41, Get(1), Value(4))], &[NoLateWrite]);
+    check_rows(Unknown, &[put(30, 40, NotApplied)], &[]);
+    for outcome in [Unknown, NoReply] {
+        check_rows(Unknown, &[put(30, 40, outcome.clone())], &[]);
+        check_rows(Unknown, &[put(30, 40, outcome), (50, 51, Get(1), Value(4))], &[NoLateWrite]);
+    }
+    let failed_swap = (30, 40, make_set(1, 4, Condition::Equals(2)), Changed(false));
+    check_rows(Unknown, &[failed_swap, (50, 51, Get(1), Value(1))], &[]);
+
+    let delete = |start_ms, had_key| (start_ms, 40, Delete(1), Changed(had_key));
+    let delete_range = |count| (30, 40, DeleteRange(1..2), Outcome::DeletedCount(count));
+    check_rows(Unknown, &[delete(30, true)], &[NoLateWrite]);
+    check_rows(Unknown, &[delete_range(1)], &[NoLateWrite]);
+    check_rows(Unknown, &[delete(5, true), delete(30, false)], &[NoLateWrite]);
+    check_rows(Unknown, &[delete(5, true), delete_range(0)], &[]);
+}
+
+#[test]
+fn reports_a_returned_delete_that_removes_a_later_write() {
+    for delete in [Delete(1), DeleteRange(1..2)] {
+        let (delete, read) = ((10, 20, delete, Unknown), (50, 51, Get(1), Value(ABSENT)));
+        assert_violated(&[delete.clone(), (30, 40, Get(1), Value(1)), read.clone()], &[]);
+        assert_violated(&[delete, (30, 40, make_put(1, 4), Changed(true)), read], &[NoLateWrite]);
+    }
+}
+
+#[test]
+fn reports_a_returned_write_that_overwrites_the_next_one_of_its_pipeline() {
+    let key = make_key(PIPELINE_PARTITION, 0);
+    let make_rows = |value| {
+        [
+            (10, 20, make_put(key, 3), Unknown),
+            (10, 21, make_put(key, 4), Changed(true)),
+            (10, 22, Get(key), Value(value)),
+        ]
+    };
+    assert_violated(&make_rows(4), &[]);
+    assert_violated(&make_rows(3), &[NoLateWrite]);
 }
 
 #[test]

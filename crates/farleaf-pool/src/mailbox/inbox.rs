@@ -1,280 +1,308 @@
-//! The receiving side of a mailbox.
+//! The serving side of a mailbox: it reads requests and writes answers, all on the home member.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{LeaseId, Ticket};
+use farleaf_fabric::{LeaseId, Link, Notify, Purpose, Ticket, Timestamp};
 use futures::future::select;
 
-use super::doorbells::{FullPollSchedule, group_slots};
+use super::FrameTrigger;
 use super::read_ahead::ReadAhead;
-use super::ring::{Ring, StreamId};
-use super::{Mailbox, Receiver};
-use crate::session::wait_for_reply;
+use super::ring::StreamId;
+use super::stream::{Stream, StreamReader, StreamWriter};
+use crate::scratch::Channel;
+use crate::session::{Session, wait_for_reply};
 
 /// The poll interval is the time since the last activity divided by this.
 const IDLE_DIVISOR: u32 = 16;
-
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
 /// The shortest interval while no other lease is known.
 const SOLITARY_POLL_INTERVAL: Duration = Duration::from_millis(10);
-
+/// A worker that others may turn to polls as if it had been idle for this long, and reads at most
+/// `DOORBELLS_PER_ROUND_TRIP` doorbells.
+const CONTENTION_IDLE_TIME: Duration = Duration::from_millis(8);
+const DOORBELLS_PER_ROUND_TRIP: u32 = 16;
 /// The bytes that one poll may read ahead, over all rings, however rare their chunks are.
 const READ_AHEAD_ALLOWANCE: u64 = 1024;
 
-/// The stream from one peer.
-struct Inbox {
-    sender: LeaseId,
-    stream: StreamId,
-    doorbell: u64,
-    /// Known after the first doorbell.
-    ring: Option<Ring>,
-    /// The end of the chunks that the doorbell has announced.
-    written_position: u64,
-    /// The end of the chunks that have been delivered.
-    read_position: u64,
+/// The streams of one sender.
+struct Sender {
+    lease: LeaseId,
+    requests: Stream,
+    reader: StreamReader,
     read_ahead: ReadAhead,
-    /// A chunk was invalid, so the slot of the sender has been released.
-    is_broken: bool,
-    /// The one or two pieces of the read in flight.
-    pieces: [Option<Ticket>; 2],
-    unconsumed: Vec<u8>,
+}
+
+/// The stream of answers to one sender.
+struct AnswerStream {
+    lease: LeaseId,
+    stream: Stream,
+    writer: StreamWriter,
+}
+
+/// The requests to one session.
+pub struct Inbox {
+    session: Rc<Session>,
+    home: usize,
+    /// By the slot of the sender on the home member, as are `answers`.
+    senders: RefCell<Vec<Option<Sender>>>,
+    answers: RefCell<Vec<Option<AnswerStream>>>,
+    listing_count: Cell<u64>,
+    /// The slots whose answers are not all in their ring yet.
+    dirty_slots: RefCell<Vec<u32>>,
+    trigger: FrameTrigger,
+    offset_write: RefCell<Option<Ticket>>,
+    polled_at: Cell<Timestamp>,
+    drained_at: Cell<Timestamp>,
+    /// When a request last arrived, or was likely to.
+    active_at: Cell<Timestamp>,
+    contended_at: Cell<Timestamp>,
+    is_sleeping: Cell<bool>,
+    activated: Notify,
 }
 
 impl Inbox {
-    fn new(sender: LeaseId, receiver: LeaseId) -> Self {
+    /// Creates an inbox. It receives only during [`Inbox::poll_doorbells`].
+    pub fn new(session: Rc<Session>) -> Self {
         Self {
-            sender,
-            stream: StreamId::new(sender, receiver),
-            doorbell: 0,
-            ring: None,
-            written_position: 0,
-            read_position: 0,
-            read_ahead: ReadAhead::default(),
-            is_broken: false,
-            pieces: [None, None],
-            unconsumed: Vec::new(),
+            home: session.directory.get_own_home(),
+            session,
+            senders: RefCell::default(),
+            answers: RefCell::default(),
+            listing_count: Cell::default(),
+            dirty_slots: RefCell::default(),
+            trigger: FrameTrigger::default(),
+            offset_write: RefCell::default(),
+            polled_at: Cell::default(),
+            drained_at: Cell::default(),
+            active_at: Cell::default(),
+            contended_at: Cell::default(),
+            is_sleeping: Cell::default(),
+            activated: Notify::default(),
         }
     }
 
-    /// Handles the current value of the doorbell. Returns whether it announces new chunks.
-    fn update_doorbell(&mut self, doorbell: u64, page_count: usize) -> bool {
-        let previous_position = self.written_position;
-        if std::mem::replace(&mut self.doorbell, doorbell) != doorbell
-            && let Some((ring, position)) =
-                self.stream.decode_doorbell(doorbell, self.read_position)
-            && ring.first_page + ring.page_count <= page_count
-        {
-            (self.ring, self.written_position) = (Some(ring), position.max(previous_position));
+    fn get_link(&self) -> &Link {
+        self.session.get_member_link(self.home)
+    }
+
+    /// Returns the write of the consumed offset that covers everything received so far, unless it is
+    /// stored. It must precede whatever shows the effect of a request.
+    #[inline]
+    pub fn get_offset_write(&self) -> Option<Ticket> {
+        let mut offset_write = self.offset_write.borrow_mut();
+        offset_write.take_if(|ticket| ticket.get_data().is_some());
+        offset_write.clone()
+    }
+
+    /// Returns a time by which the requests that had arrived have been received.
+    #[inline]
+    pub fn get_drain_time(&self) -> Timestamp {
+        self.drained_at.get()
+    }
+
+    /// Makes polling frequent for a while.
+    #[inline]
+    pub fn expect_requests(&self) {
+        self.active_at.set(self.session.fabric.get_time());
+        self.wake_poller();
+    }
+
+    /// Keeps polling at a moderate rate, because this worker has a lock or is known to a holder.
+    #[inline]
+    pub fn expect_contention(&self) {
+        let now = self.session.fabric.get_time();
+        if now - self.contended_at.replace(now) > CONTENTION_IDLE_TIME {
+            self.wake_poller();
         }
-        self.read_ahead.record_poll(self.written_position - previous_position);
-        self.written_position > previous_position
     }
 
-    /// Appends the whole chunks of the finished read to `unconsumed`. The doorbell was read first,
-    /// so only the bytes that it announces are certain to have been written.
-    fn decode_read(&mut self, buffer: &mut Vec<u8>) {
-        let announced_length = (self.written_position - self.read_position) as usize;
-        let pieces = std::mem::take(&mut self.pieces);
-        let bytes = match pieces.each_ref().map(|piece| piece.as_ref().and_then(Ticket::get_data)) {
-            [Some(first), Some(second)] => {
-                buffer.clear();
-                buffer.extend(first.iter().chain(second));
-                &buffer[..]
-            }
-            [first, _] => first.unwrap_or_default(),
-        };
-        let chunks = &bytes[..bytes.len().min(announced_length)];
-        let decoded_length =
-            self.stream.decode_chunks(self.read_position, chunks, &mut self.unconsumed);
-        self.read_position += decoded_length as u64;
-        self.is_broken |= chunks.len() == announced_length && decoded_length < announced_length;
+    #[inline]
+    fn wake_poller(&self) {
+        if self.is_sleeping.replace(false) {
+            self.activated.notify_all();
+        }
     }
 
-    fn has_unread_chunks(&self) -> bool {
-        self.read_position < self.written_position && !self.is_broken
-    }
-}
-
-impl Mailbox {
-    /// Polls the doorbells. Each poll also reads the chunks that the previous one has announced, and
-    /// those that active senders have probably added since.
-    pub(super) async fn poll_doorbells(self: Rc<Self>, receiver: Rc<dyn Receiver>) {
-        let session = &self.session;
-        let home = session.directory.get_home(session.lease.id);
-        let (link, own_slot) = (&session.lease.links[home], session.lease.slots[home]);
-        let page_count = session.scratch.get_ring_pages().end;
-        let (mut inboxes, mut buffer) = (Vec::<Option<Inbox>>::new(), Vec::new());
-        // Between polls, `slots` has the senders with unread chunks.
-        let (mut slots, mut reads) = (Vec::new(), Vec::new());
-        let (mut schedule, mut listing_count) = (FullPollSchedule::default(), 0);
+    /// Waits until the next poll is due, which is at least `cycle` after the last one.
+    pub async fn wait_for_next_poll(&self, cycle: Duration) {
+        self.drained_at.set(self.polled_at.get());
+        let (fabric, lease_count) =
+            (&self.session.fabric, self.session.directory.get_lease_count());
         loop {
-            if session.directory.get_listing_count(home) != listing_count {
-                listing_count = session.directory.get_listing_count(home);
-                self.update_inboxes(home, &mut inboxes);
+            let (now, round_trip) = (fabric.get_time(), fabric.get_frame_round_trip());
+            let active_interval = (now - self.active_at.get()) / IDLE_DIVISOR;
+            let contended_interval = ((now - self.contended_at.get()).max(CONTENTION_IDLE_TIME)
+                / IDLE_DIVISOR)
+                .max(round_trip * (lease_count as u32 / DOORBELLS_PER_ROUND_TRIP));
+            let interval = match lease_count {
+                1 => active_interval.min(contended_interval.max(SOLITARY_POLL_INTERVAL)),
+                _ => active_interval.min(contended_interval),
+            };
+            if interval <= cycle.max(round_trip) {
+                fabric.sleep(self.polled_at.get() + cycle - now).await;
+                return self.get_link().expedite();
             }
-            self.select_slots(&*receiver, &mut schedule, inboxes.len(), &mut slots);
-            reads.extend(group_slots(&slots).map(|range| {
-                let address = session.scratch.locate_doorbell(own_slot, range.start);
-                (link.read(address, range.len() * WORD_BYTES), range)
-            }));
-            let allowance = READ_AHEAD_ALLOWANCE / session.directory.get_lease_count() as u64;
-            for (_, range) in &reads {
-                for (slot, inbox) in iterate_inboxes(&mut inboxes, range) {
-                    self.read_ring(home, slot, inbox, allowance);
-                }
-            }
-            // The reads may have filled the frame of the doorbells.
-            wait_for_reply(link.ping()).await;
-            let mut is_active = false;
-            slots.clear();
-            for (ticket, range) in reads.drain(..) {
-                let doorbells = wait_for_reply(ticket).await;
-                for (slot, inbox) in iterate_inboxes(&mut inboxes, &range) {
-                    let doorbell = doorbells.get_word((slot - range.start) as usize);
-                    is_active |= inbox.update_doorbell(doorbell, page_count);
-                    if inbox.pieces[0].is_some() {
-                        self.deliver_chunks(home, slot, inbox, &mut buffer, &receiver);
-                    }
-                    if inbox.has_unread_chunks() && !self.is_closed.get() {
-                        slots.push(slot);
-                    }
-                }
-            }
-            self.poll_count.set(self.poll_count.get() + 1);
-            self.polled.notify_all();
-            if is_active || !slots.is_empty() {
-                self.has_peers.set(true);
-                self.expect_messages();
-            } else {
-                self.wait_for_next_poll().await;
-            }
-            if !self.pause.get().is_zero() && slots.is_empty() {
-                self.is_paused.set(true);
-                session.fabric.sleep(self.pause.get()).await;
-                self.is_paused.set(false);
-            }
-        }
-    }
-
-    /// Adds to `slots` those of the `slot_count` senders whose doorbells the next poll reads, and
-    /// sorts them.
-    fn select_slots(
-        &self,
-        receiver: &dyn Receiver,
-        schedule: &mut FullPollSchedule,
-        slot_count: usize,
-        slots: &mut Vec<u32>,
-    ) {
-        let (session, directory) = (&self.session, &self.session.directory);
-        if self.poll_count.get() < self.awaited_poll_count.get()
-            || receiver.is_expecting_requests()
-            || schedule.is_due(&session.fabric, slot_count)
-        {
-            schedule.record_poll(&session.fabric);
-            slots.clear();
-            return slots.extend(0..slot_count as u32);
-        }
-        let home = directory.get_home(session.lease.id);
-        receiver.visit_awaited_peers(&mut |peer| slots.extend(directory.get_slot(home, peer)));
-        slots.retain(|&slot| (slot as usize) < slot_count);
-        slots.sort_unstable();
-    }
-
-    async fn wait_for_next_poll(&self) {
-        let fabric = &self.session.fabric;
-        let mut interval = (fabric.get_time() - self.active_at.get()) / IDLE_DIVISOR;
-        if self.session.directory.get_lease_count() == 1 {
-            interval = interval.max(SOLITARY_POLL_INTERVAL);
-        }
-        // A shorter sleep would save no frame, and might miss a round.
-        if interval >= fabric.get_round_trip() / 2 {
-            self.is_sleeping.set(true);
             let sleep = match interval < MAX_POLL_INTERVAL {
-                true => fabric.sleep(interval),
+                true => fabric.sleep(self.polled_at.get() + interval - now),
                 false => self.session.sleep_coarsely(MAX_POLL_INTERVAL),
             };
+            self.is_sleeping.set(true);
             select(self.activated.wait(), sleep).await;
-            self.is_sleeping.set(false);
+            if self.is_sleeping.replace(false) {
+                return;
+            }
         }
     }
 
-    /// Rebuilds the index from slot to sender.
-    fn update_inboxes(&self, home: usize, inboxes: &mut Vec<Option<Inbox>>) {
-        let mut previous: BTreeMap<LeaseId, Inbox> =
-            inboxes.drain(..).flatten().map(|inbox| (inbox.sender, inbox)).collect();
-        for info in self.session.directory.get_table(home).values() {
-            let slot = info.slot as usize;
-            inboxes.resize_with(inboxes.len().max(slot + 1), || None);
-            let create_inbox = || Inbox::new(info.id, self.session.lease.id);
-            inboxes[slot] = Some(previous.remove(&info.id).unwrap_or_else(create_inbox));
-        }
-    }
-
-    fn read_ring(&self, home: usize, slot: u32, inbox: &mut Inbox, allowance: u64) {
-        let Some(ring) = inbox.ring.filter(|_| !inbox.is_broken && !self.is_closed.get()) else {
-            return;
-        };
-        let (session, start) = (&self.session, inbox.read_position);
-        let end = (inbox.written_position + inbox.read_ahead.get_length(allowance))
-            .min(start + ring.get_capacity());
-        let link = &session.lease.links[home];
-        let mut pieces = ring
-            .split_range(start..end)
-            .map(|(offset, length)| link.read(session.scratch.locate(slot, offset), length));
-        inbox.pieces = [pieces.next(), pieces.next()];
-    }
-
-    fn deliver_chunks(
+    /// Reads all doorbells, with the chunks that earlier ones have announced and those that active
+    /// senders have probably added since. `consume` gets the slot of a sender, its lease and its
+    /// unconsumed bytes, and returns how many it has taken. Returns the announced bytes that remain.
+    pub async fn poll_doorbells(
         &self,
-        home: usize,
-        slot: u32,
-        inbox: &mut Inbox,
-        buffer: &mut Vec<u8>,
-        receiver: &Rc<dyn Receiver>,
-    ) {
-        let (session, start) = (&self.session, inbox.read_position);
-        inbox.decode_read(buffer);
-        let Some(ring) = inbox.ring.filter(|_| inbox.read_position > start) else { return };
-        let marks = session.scratch.locate_read_marks(session.lease.slots[home], slot);
-        let mark = inbox.stream.encode_mark(inbox.read_position).to_le_bytes();
-        // The sender needs the second mark only to reuse the ring.
-        let quarter = ring.get_capacity() / 4;
-        let mark_count = 1 + usize::from(start / quarter != inbox.read_position / quarter);
-        let ticket = session.lease.links[home].write(marks, [mark; 2][..mark_count].as_flattened());
-        self.latest_mark.replace(Some(ticket));
-        let consumed_count = receiver.clone().receive_bytes(inbox.sender, &inbox.unconsumed);
-        inbox.unconsumed.drain(..consumed_count);
+        mut consume: impl FnMut(u32, LeaseId, &[u8]) -> usize,
+    ) -> u64 {
+        let (session, now) = (&self.session, self.session.fabric.get_time());
+        let next_poll_at = now + (now - self.polled_at.replace(now));
+        self.update_senders();
+        let own_slot = session.lease.slots[self.home];
+        let address = session.scratch.locate_doorbell(own_slot, Channel::Requests, 0);
+        let doorbells = self.get_link().read(address, self.senders.borrow().len() * WORD_BYTES);
+        let allowance = READ_AHEAD_ALLOWANCE / session.directory.get_lease_count() as u64;
+        self.read_rings(|read_ahead| read_ahead.get_length(now, next_poll_at, allowance)).await;
+        let doorbells = wait_for_reply(doorbells).await;
+        for (slot, sender) in self.senders.borrow_mut().iter_mut().enumerate() {
+            if let Some(Sender { requests, reader, read_ahead, .. }) = sender
+                && let byte_count @ 1.. =
+                    reader.update_doorbell(session, requests.id, doorbells.get_word(slot))
+            {
+                read_ahead.record_arrival(byte_count, now);
+                session.mailbox_space.has_peers.set(true);
+                self.expect_requests();
+            }
+        }
+        self.deliver_chunks(&mut consume)
     }
 
-    /// Waits until everything that was announced before this call has been delivered.
-    pub(super) async fn drain_inboxes(&self) {
-        let directory = &self.session.directory;
-        directory.refresh_table(directory.get_home(self.session.lease.id)).await;
-        // One poll may be in flight, the second sees the doorbells, and the third delivers.
-        self.wait_for_polls(3).await;
+    /// Reads the chunks that the last poll has announced, and passes them to `consume`.
+    pub async fn read_announced(&self, mut consume: impl FnMut(u32, LeaseId, &[u8]) -> usize) {
+        self.get_link().expedite();
+        self.read_rings(|_| 0).await;
+        self.deliver_chunks(&mut consume);
     }
 
-    /// Waits for `count` polls. Those that start after this call read all doorbells.
-    pub(super) async fn wait_for_polls(&self, count: u64) {
-        let target_count = self.poll_count.get() + count;
-        self.awaited_poll_count.set(target_count.max(self.awaited_poll_count.get()));
-        while self.poll_count.get() < target_count {
-            self.expect_messages();
-            self.polled.wait().await;
+    async fn read_rings(&self, get_extra_length: impl Fn(&ReadAhead) -> u64) {
+        for sender in self.senders.borrow_mut().iter_mut().flatten() {
+            let extra_length = get_extra_length(&sender.read_ahead);
+            sender.reader.post_read(&self.session, sender.requests, extra_length);
+        }
+        wait_for_reply(self.get_link().ping()).await;
+    }
+
+    fn deliver_chunks(&self, consume: &mut impl FnMut(u32, LeaseId, &[u8]) -> usize) -> u64 {
+        let mut unread_count = 0;
+        for Sender { lease, requests, reader, .. } in self.senders.borrow_mut().iter_mut().flatten()
+        {
+            if reader.is_reading()
+                && let Some(offset_write) = reader.finish_read(&self.session, *requests)
+            {
+                self.offset_write.replace(Some(offset_write));
+                let consumed_count = consume(requests.writer_slot, *lease, &reader.unconsumed);
+                reader.unconsumed.drain(..consumed_count);
+            }
+            unread_count += reader.get_unread_count();
+        }
+        unread_count
+    }
+
+    /// Follows the latest listing of the home member. A slot keeps its index while its lease is listed.
+    fn update_senders(&self) {
+        let (session, own_id) = (&self.session, self.session.lease.id);
+        let listing_count = session.directory.get_listing_count(self.home);
+        if self.listing_count.replace(listing_count) == listing_count {
+            return;
+        }
+        let table = session.directory.get_table(self.home);
+        let slot_count = table.values().map(|info| info.slot as usize + 1).max().unwrap_or(0);
+        let (mut senders, mut answers) = (self.senders.borrow_mut(), self.answers.borrow_mut());
+        for (sender, answers) in senders.iter_mut().zip(answers.iter_mut()) {
+            if sender.take_if(|sender| !table.contains_key(&sender.lease)).is_some()
+                && let Some(mut released) = answers.take()
+            {
+                released.writer.free_ring(session, self.home);
+            }
+        }
+        senders.resize_with(slot_count, || None);
+        answers.resize_with(slot_count, || None);
+        let own_slot = session.lease.slots[self.home];
+        let create_stream = |id, channel, writer_slot, reader_slot| Stream {
+            id,
+            channel,
+            member: self.home,
+            writer_slot,
+            reader_slot,
+        };
+        for info in table.values() {
+            let [requests, stream] = Channel::ALL.map(|it| StreamId::new(info.id, own_id, it));
+            senders[info.slot as usize].get_or_insert_with(|| Sender {
+                lease: info.id,
+                requests: create_stream(requests, Channel::Requests, info.slot, own_slot),
+                reader: StreamReader::default(),
+                read_ahead: ReadAhead::default(),
+            });
+            answers[info.slot as usize].get_or_insert_with(|| AnswerStream {
+                lease: info.id,
+                stream: create_stream(stream, Channel::Answers, own_slot, info.slot),
+                writer: StreamWriter::default(),
+            });
         }
     }
-}
 
-/// Iterates over the inboxes of the senders in `slots`, each with its slot.
-fn iterate_inboxes<'a>(
-    inboxes: &'a mut [Option<Inbox>],
-    slots: &Range<u32>,
-) -> impl Iterator<Item = (u32, &'a mut Inbox)> {
-    let inboxes = &mut inboxes[slots.start as usize..slots.end as usize];
-    (slots.start..).zip(inboxes).filter_map(|(slot, inbox)| Some((slot, inbox.as_mut()?)))
+    /// Appends the bytes that `encode` produces to the answers for `sender`, which has `slot`. They
+    /// follow every verb that has been posted to the home member.
+    #[inline]
+    pub fn send_answer(&self, slot: u32, sender: LeaseId, encode: impl FnOnce(&mut Vec<u8>)) {
+        if let Some(Some(AnswerStream { lease, writer, .. })) =
+            self.answers.borrow_mut().get_mut(slot as usize)
+            && *lease == sender
+        {
+            if writer.unsent.is_empty() {
+                self.dirty_slots.borrow_mut().push(slot);
+                self.get_link().expedite();
+            }
+            encode(&mut writer.unsent);
+        }
+    }
+
+    /// Discards the unsent answers for `sender`, which has `slot` and has ended.
+    pub fn discard_answers(&self, slot: u32, sender: LeaseId) {
+        if let Some(Some(answers)) = self.answers.borrow_mut().get_mut(slot as usize)
+            && answers.lease == sender
+        {
+            answers.writer.unsent.clear();
+        }
+    }
+
+    /// Returns whether every answer has been posted to its ring.
+    pub fn is_flushed(&self) -> bool {
+        self.dirty_slots.borrow().is_empty()
+    }
+
+    /// Writes queued answers to their rings. Call it last before the driver sends frames.
+    pub fn flush(&self) {
+        if self.is_flushed() || !self.trigger.check_due(self.get_link()) {
+            return;
+        }
+        let (_purpose, mut answers) = (Purpose::Mailbox.enter(), self.answers.borrow_mut());
+        let peer_count = self.session.directory.get_lease_count();
+        self.dirty_slots.borrow_mut().retain(|&slot| match answers.get_mut(slot as usize) {
+            Some(Some(AnswerStream { stream, writer, .. })) if !writer.unsent.is_empty() => {
+                writer.write_chunks(&self.session, *stream, peer_count);
+                !writer.unsent.is_empty()
+            }
+            _ => false,
+        });
+    }
 }

@@ -1,213 +1,304 @@
-//! The sending side of a mailbox.
+//! The requesting side of a mailbox: it writes requests and reads their answers, in frames that
+//! leave anyway.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::task::Context;
+use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Link, Purpose, SeededBug, Ticket};
+use farleaf_fabric::wire::WORD_BYTES;
+use farleaf_fabric::{LeaseId, Notify, Purpose, SeededBug, Sleep, Ticket, Timestamp};
+use futures::FutureExt;
+use rustc_hash::FxHashMap;
 
-use super::ring::{CHUNK_HEADER_BYTES, MAX_CHUNK_BYTES, Ring, StreamId};
-use super::{Mailbox, Receiver};
-use crate::session::wait_for_reply;
+use super::FrameTrigger;
+use super::ring::{CHUNK_HEADER_BYTES, StreamId};
+use super::stream::{Stream, StreamReader, StreamWriter, get_word};
+use crate::scratch::Channel;
+use crate::session::{Session, wait_for_reply};
 
-/// The stream to one peer.
-pub(super) struct Outbox {
-    peer: LeaseId,
-    home: usize,
-    stream: StreamId,
+/// A member is polled after the time since its last activity divided by this.
+const IDLE_DIVISOR: u32 = 16;
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Room for a second chunk, and for the messages besides answers.
+const ANSWER_SLACK_BYTES: u64 = 3 * CHUNK_HEADER_BYTES as u64;
+
+/// The end of a peer, which has been fenced.
+pub struct PeerEnd {
+    /// Its lease.
+    pub peer: LeaseId,
+    /// What it had answered, and [`Outbox::receive_answers`] has not passed on.
+    pub answers: Vec<u8>,
+    /// It has not consumed the requests from this stream offset on.
+    pub consumed_offset: u64,
+}
+
+/// The streams to and from one peer.
+struct Peer {
+    lease: LeaseId,
     /// The peer has ended, or is newer than the last listing.
     is_suspect: Cell<bool>,
     is_ending: Cell<bool>,
-    state: RefCell<OutboxState>,
+    state: RefCell<PeerState>,
 }
 
 #[derive(Default)]
-struct OutboxState {
-    /// The ring, and the peer's slot on its home.
-    target: Option<(Ring, u32)>,
-    unsent: Vec<u8>,
-    /// Stream offset of the first byte of `unsent`.
-    unsent_offset: u64,
-    /// The reply count of the link when `unsent` became non-empty.
-    reply_count_when_queued: u64,
-    written_position: u64,
-    /// The peer has finished reading the ring up to here.
-    free_position: u64,
-    /// The ring position and the stream offset at which each chunk past `free_position` starts.
-    chunks: VecDeque<(u64, u64)>,
-    mark_read: Option<Ticket>,
+struct PeerState {
+    /// The requests and the answers, once the slots of the peer are known.
+    streams: Option<[Stream; 2]>,
+    writer: StreamWriter,
+    reader: StreamReader,
+    doorbell_read: Option<Ticket>,
+    /// The bytes that the outstanding answers probably take.
+    expected_length: u64,
+    /// The peer is in [`Member::active_peers`].
+    is_active: bool,
 }
 
-impl Mailbox {
-    /// Appends the bytes that `encode` produces to the stream to `peer`, and returns their stream
-    /// offset. The caller bounds what it has outstanding.
+/// The peers whose home is one member.
+#[derive(Default)]
+struct Member {
+    /// Those with unsent requests or outstanding answers.
+    active_peers: RefCell<Vec<Rc<Peer>>>,
+    has_requests: Cell<bool>,
+    trigger: FrameTrigger,
+    /// The last verb of the poll in flight.
+    poll: RefCell<Option<Ticket>>,
+    active_at: Cell<Timestamp>,
+    /// Delays the next poll while no answers come.
+    backoff: RefCell<Option<Sleep>>,
+}
+
+/// The requests of one session.
+pub struct Outbox {
+    session: Rc<Session>,
+    peers: RefCell<FxHashMap<LeaseId, Rc<Peer>>>,
+    members: Vec<Member>,
+    ended: RefCell<VecDeque<PeerEnd>>,
+    peer_ended: Notify,
+}
+
+impl Outbox {
+    /// Starts an outbox.
+    pub fn start(session: Rc<Session>) -> Rc<Self> {
+        let outbox = Rc::new(Self {
+            members: (0..session.get_member_count()).map(|_| Member::default()).collect(),
+            session,
+            peers: RefCell::default(),
+            ended: RefCell::default(),
+            peer_ended: Notify::default(),
+        });
+        outbox.session.spawner.spawn(outbox.clone().watch_peers());
+        outbox
+    }
+
+    /// Appends the bytes that `encode` produces to the requests for `lease`, and returns their stream
+    /// offset. Their answer takes about `answer_length` bytes. The caller bounds what it has outstanding.
     #[inline]
-    pub fn send(self: &Rc<Self>, peer: LeaseId, encode: impl FnOnce(&mut Vec<u8>)) -> u64 {
-        let mut outboxes = self.outboxes.borrow_mut();
-        let outbox = outboxes.entry(peer).or_insert_with(|| self.create_outbox(peer));
-        let mut state = outbox.state.borrow_mut();
-        if state.unsent.is_empty() {
-            state.reply_count_when_queued = self.get_home_link(outbox).get_reply_count();
-            self.dirty_outboxes.borrow_mut().push(outbox.clone());
-            self.expect_messages();
+    pub fn send_request(
+        self: &Rc<Self>,
+        lease: LeaseId,
+        answer_length: u64,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) -> u64 {
+        let mut peers = self.peers.borrow_mut();
+        let peer = peers.entry(lease).or_insert_with(|| self.create_peer(lease));
+        let state = &mut *peer.state.borrow_mut();
+        if state.writer.unsent.is_empty() {
+            self.activate_peer(peer, state);
         }
-        let offset = state.unsent_offset + state.unsent.len() as u64;
-        encode(&mut state.unsent);
+        state.expected_length += answer_length;
+        let offset = state.writer.get_end_offset();
+        encode(&mut state.writer.unsent);
         offset
     }
 
-    /// Makes the mailbox report the end of `peer`, even if nothing is ever sent to it.
-    pub fn watch_peer(self: &Rc<Self>, peer: LeaseId) {
-        self.outboxes.borrow_mut().entry(peer).or_insert_with(|| self.create_outbox(peer));
+    /// Returns whether `lease` is not known to have ended.
+    pub fn is_peer_usable(&self, lease: LeaseId) -> bool {
+        self.peers.borrow().get(&lease).is_none_or(|peer| !peer.is_ending.get())
     }
 
-    /// Returns whether `peer` is not known to have ended.
-    pub fn is_peer_usable(&self, peer: LeaseId) -> bool {
-        self.outboxes.borrow().get(&peer).is_none_or(|outbox| !outbox.is_ending.get())
+    fn create_peer(self: &Rc<Self>, lease: LeaseId) -> Rc<Peer> {
+        self.session.mailbox_space.has_peers.set(true);
+        let (is_suspect, is_ending, state) = Default::default();
+        let peer = Rc::new(Peer { lease, is_suspect, is_ending, state });
+        self.session.spawner.spawn(self.clone().locate_peer(peer.clone()));
+        peer
     }
 
-    fn create_outbox(self: &Rc<Self>, peer: LeaseId) -> Rc<Outbox> {
-        self.has_peers.set(true);
-        let home = self.session.directory.get_home(peer);
-        // The listing supplies the slot of the peer, or makes `watch_peers` notice its end.
-        if !self.session.directory.is_live(peer) {
-            let session = self.session.clone();
-            self.session.spawner.spawn(async move { session.directory.refresh_table(home).await });
+    async fn locate_peer(self: Rc<Self>, peer: Rc<Peer>) {
+        let (session, own_id) = (&self.session, self.session.lease.id);
+        if let Some((member, slot)) = session.directory.locate_home(peer.lease).await {
+            let own_slot = session.lease.slots[member];
+            let create_stream = |channel, writer_slot, reader_slot| {
+                let id = StreamId::new(own_id, peer.lease, channel);
+                Stream { id, channel, member, writer_slot, reader_slot }
+            };
+            let state = &mut *peer.state.borrow_mut();
+            state.streams = Some([
+                create_stream(Channel::Requests, own_slot, slot),
+                create_stream(Channel::Answers, slot, own_slot),
+            ]);
+            self.activate_peer(&peer, state);
         }
-        let stream = StreamId::new(self.session.lease.id, peer);
-        Rc::new(Outbox {
-            peer,
-            home,
-            stream,
-            is_suspect: Cell::new(false),
-            is_ending: Cell::new(false),
-            state: RefCell::default(),
-        })
+        self.check_peer(&peer);
     }
 
-    fn get_home_link(&self, outbox: &Outbox) -> &Link {
-        &self.session.lease.links[outbox.home]
-    }
-
-    /// Writes queued bytes to their rings. Call it last before the driver sends frames.
-    pub fn flush(&self) {
-        if self.is_paused.get() {
-            return;
-        }
-        self.dirty_outboxes.borrow_mut().retain(|outbox| {
-            if outbox.is_ending.get() {
-                return false;
-            }
-            let (link, state) = (self.get_home_link(outbox), &mut *outbox.state.borrow_mut());
-            // While a frame is in flight the next one waits, so more bytes can join this chunk.
-            if link.is_free()
-                || (link.get_in_flight_count() > 0
-                    && link.get_reply_count() != state.reply_count_when_queued)
-            {
-                self.write_chunks(outbox, state);
-            }
-            !state.unsent.is_empty()
-        });
-    }
-
-    /// Waits until every queued byte is posted to its ring, or will never be.
-    pub async fn wait_until_flushed(&self) {
-        while !self.dirty_outboxes.borrow().is_empty() {
-            self.session.back_off(0).await;
+    fn activate_peer(&self, peer: &Rc<Peer>, state: &mut PeerState) {
+        let Some([requests, _]) = state.streams else { return };
+        let member = &self.members[requests.member];
+        member.has_requests.set(true);
+        member.active_at.set(self.session.fabric.get_time());
+        if !std::mem::replace(&mut state.is_active, true) {
+            member.active_peers.borrow_mut().push(peer.clone());
         }
     }
 
-    fn write_chunks(&self, outbox: &Outbox, state: &mut OutboxState) {
+    /// Adds the requests and the polls to the frames that are about to leave. Call it last before the
+    /// driver sends them. The waker of `context` is woken when there is more to do.
+    pub fn flush(&self, context: &mut Context<'_>) {
         let _purpose = Purpose::Mailbox.enter();
-        let (session, link) = (&self.session, self.get_home_link(outbox));
-        if state.target.is_none() {
-            let peer_count = session.directory.get_lease_count() / session.get_member_count();
-            state.target = session.directory.get_slot(outbox.home, outbox.peer).and_then(|slot| {
-                Some((self.ring_spaces.borrow_mut()[outbox.home].allocate(peer_count + 1)?, slot))
-            });
-        }
-        let Some((ring, peer_slot)) = state.target else { return };
-        if let Some(marks) = state.mark_read.as_ref().and_then(Ticket::get_data) {
-            let word = u64::from_le_bytes(marks.as_chunks().0[1]);
-            let position = outbox.stream.decode_mark(word, state.written_position);
-            state.free_position = state.free_position.max(position);
-            state.chunks.drain(..state.chunks.partition_point(|chunk| chunk.0 < position));
-            state.mark_read = None;
-        }
-
-        let own_slot = session.lease.slots[outbox.home];
-        let (mut chunk, mut sent_count) = (self.chunk_buffer.borrow_mut(), 0);
-        let get_room = |state: &OutboxState| {
-            (ring.get_capacity() + state.free_position - state.written_position) as usize
-        };
-        while sent_count < state.unsent.len() && get_room(state) > CHUNK_HEADER_BYTES {
-            let rest = &state.unsent[sent_count..];
-            let length = rest.len().min(get_room(state) - CHUNK_HEADER_BYTES).min(MAX_CHUNK_BYTES);
-            let start = state.written_position;
-            outbox.stream.encode_chunk(start, &rest[..length], &mut chunk);
-            state.written_position += chunk.len() as u64;
-            let mut bytes = &chunk[..];
-            for (offset, piece_length) in ring.split_range(start..state.written_position) {
-                let piece = bytes.split_off(..piece_length).expect("the pieces cover the chunk");
-                link.write(session.scratch.locate(own_slot, offset), piece);
+        for (index, member) in self.members.iter().enumerate() {
+            let (mut peers, mut poll) =
+                (member.active_peers.borrow_mut(), member.poll.borrow_mut());
+            if peers.is_empty() {
+                continue;
             }
-            state.chunks.push_back((start, state.unsent_offset + sent_count as u64));
-            sent_count += length;
-        }
-        if sent_count > 0 {
-            state.unsent.drain(..sent_count);
-            state.unsent_offset += sent_count as u64;
-            let doorbell = outbox.stream.encode_doorbell(ring, state.written_position);
-            link.write_word(session.scratch.locate_doorbell(peer_slot, own_slot), doorbell);
-        }
-        if get_room(state) < ring.get_capacity() as usize / 2 && state.mark_read.is_none() {
-            let address = session.scratch.locate_read_marks(peer_slot, own_slot);
-            state.mark_read = Some(link.read(address, 16));
+            let mut backoff = member.backoff.borrow_mut();
+            backoff.take_if(|sleep| sleep.poll_unpin(context).is_ready());
+            let link = self.session.get_member_link(index);
+            let may_poll = poll.is_none() && (backoff.is_none() || member.has_requests.get());
+            if !(may_poll || member.has_requests.get()) || !member.trigger.check_due(link) {
+                continue;
+            }
+            member.has_requests.set(false);
+            peers.retain(|peer| {
+                let state = &mut *peer.state.borrow_mut();
+                state.is_active = !peer.is_ending.get() && self.exchange(member, state, may_poll);
+                state.is_active
+            });
+            if may_poll && !peers.is_empty() {
+                poll.insert(link.ping()).poll_completion(context);
+            }
         }
     }
 
-    pub(super) async fn watch_peers(self: Rc<Self>, receiver: Rc<dyn Receiver>) {
-        loop {
-            self.session.directory.updated.wait().await;
-            for outbox in self.outboxes.borrow().values() {
-                if !self.session.directory.is_live(outbox.peer) && !outbox.is_suspect.replace(true)
-                {
-                    let task = self.clone().end_stream(outbox.clone(), receiver.clone());
-                    self.session.spawner.spawn(task);
+    /// Posts the verbs of one peer, and returns whether it needs more later.
+    fn exchange(&self, member: &Member, state: &mut PeerState, may_poll: bool) -> bool {
+        let (session, [requests, answers]) = (&self.session, state.streams.expect("it is active"));
+        // The requests of this frame cannot have an answer yet.
+        if may_poll && state.expected_length > 0 && state.writer.written_position > 0 {
+            if state.reader.has_ring() {
+                state.reader.post_read(
+                    session,
+                    answers,
+                    state.expected_length + ANSWER_SLACK_BYTES,
+                );
+            } else {
+                let address = answers.locate_doorbell(session);
+                state.doorbell_read = Some(answers.get_link(session).read(address, WORD_BYTES));
+            }
+        }
+        if !state.writer.unsent.is_empty() {
+            let peer_count = session.directory.get_lease_count() / self.members.len();
+            state.writer.write_chunks(session, requests, peer_count + 1);
+            member.has_requests.update(|has_any| has_any || !state.writer.unsent.is_empty());
+        }
+        state.expected_length > 0 || !state.writer.unsent.is_empty()
+    }
+
+    /// Calls `consume` with the unconsumed bytes of each peer that has sent more. It returns how many
+    /// it has taken, and how many the outstanding answers of that peer probably take. It must not send.
+    pub fn receive_answers(&self, mut consume: impl FnMut(LeaseId, &[u8]) -> (usize, u64)) {
+        let (session, _purpose) = (&self.session, Purpose::Mailbox.enter());
+        let now = session.fabric.get_time();
+        for member in &self.members {
+            if member.poll.borrow_mut().take_if(|poll| poll.get_data().is_some()).is_none() {
+                continue;
+            }
+            for peer in member.active_peers.borrow().iter().filter(|peer| !peer.is_ending.get()) {
+                let state = &mut *peer.state.borrow_mut();
+                if self.finish_poll(state) {
+                    let consumed_count;
+                    (consumed_count, state.expected_length) =
+                        consume(peer.lease, &state.reader.unconsumed);
+                    state.reader.unconsumed.drain(..consumed_count);
+                    member.active_at.set(now);
                 }
             }
+            let interval = ((now - member.active_at.get()) / IDLE_DIVISOR).min(MAX_POLL_INTERVAL);
+            let is_idle = interval > session.fabric.get_round_trip();
+            member.backoff.replace(is_idle.then(|| session.fabric.sleep(interval)));
         }
     }
 
-    async fn end_stream(self: Rc<Self>, outbox: Rc<Outbox>, receiver: Rc<dyn Receiver>) {
+    /// Handles the reply to the poll of one peer, and returns whether it has brought bytes.
+    fn finish_poll(&self, state: &mut PeerState) -> bool {
+        let Some([_, answers]) = state.streams else { return false };
+        if let Some(word) = state.doorbell_read.take().as_ref().and_then(get_word) {
+            state.reader.update_doorbell(&self.session, answers.id, word);
+        }
+        let initial_length = state.reader.unconsumed.len();
+        state.reader.finish_read(&self.session, answers);
+        state.reader.unconsumed.len() > initial_length
+    }
+
+    /// Returns the next peer that has ended.
+    pub async fn wait_for_peer_end(&self) -> PeerEnd {
+        self.peer_ended.wait_until(|| !self.ended.borrow().is_empty()).await;
+        let mut end = self.ended.borrow_mut().pop_front().expect("the queue is not empty");
+        // Until now, requests could still be added to the stream. They are all unconsumed.
+        self.peers.borrow_mut().remove(&end.peer);
+        if self.session.fabric.has_bug(SeededBug("retry-read-operations")) {
+            end.consumed_offset = 0;
+        }
+        end
+    }
+
+    async fn watch_peers(self: Rc<Self>) {
+        loop {
+            self.session.directory.updated.wait().await;
+            self.peers.borrow().values().for_each(|peer| self.check_peer(peer));
+        }
+    }
+
+    fn check_peer(self: &Rc<Self>, peer: &Rc<Peer>) {
+        if !self.session.directory.is_live(peer.lease) && !peer.is_suspect.replace(true) {
+            self.session.spawner.spawn(self.clone().end_streams(peer.clone()));
+        }
+    }
+
+    async fn end_streams(self: Rc<Self>, peer: Rc<Peer>) {
         let session = &self.session;
-        if session.directory.check_live(outbox.peer).await {
-            return outbox.is_suspect.set(false);
+        if session.directory.check_live(peer.lease).await {
+            return peer.is_suspect.set(false);
         }
-        outbox.is_ending.set(true);
-        session.directory.revoke_everywhere(outbox.peer).await;
-        let target = outbox.state.borrow().target;
-        let mut read_position = 0;
-        if let Some((ring, peer_slot)) = target {
-            let own_slot = session.lease.slots[outbox.home];
-            let address = session.scratch.locate_read_marks(peer_slot, own_slot);
-            let marks = wait_for_reply(self.get_home_link(&outbox).read(address, 8)).await;
-            // The mark is the peer's only if the peer still had its slot after the read.
-            session.directory.refresh_table(outbox.home).await;
-            read_position = outbox.state.borrow().written_position;
-            if session.directory.get_slot(outbox.home, outbox.peer).is_some() {
-                read_position = outbox.stream.decode_mark(marks.get_word(0), read_position);
+        peer.is_ending.set(true);
+        session.directory.revoke_everywhere(peer.lease).await;
+        let mut state = peer.state.take();
+        let mut position = state.writer.written_position;
+        if let Some([requests, answers]) = state.streams.filter(|_| position > 0) {
+            let link = requests.get_link(session);
+            let offset_read = link.read(requests.locate_consumed_offset(session), WORD_BYTES);
+            let doorbell = wait_for_reply(link.read(answers.locate_doorbell(session), WORD_BYTES));
+            let doorbell = doorbell.await.get_word(0);
+            state.reader.update_doorbell(session, answers.id, doorbell);
+            state.reader.post_read(session, answers, u32::MAX.into());
+            // The offset is the peer's only if the peer still had its slot after the read.
+            session.directory.refresh_table(requests.member).await;
+            state.reader.finish_read(session, answers);
+            if session.directory.get_slot(requests.member, peer.lease).is_some() {
+                let word = wait_for_reply(offset_read).await.get_word(0);
+                position = requests.id.decode_offset(word, position);
             }
-            self.ring_spaces.borrow_mut()[outbox.home].free(ring);
+            state.writer.free_ring(session, requests.member);
         }
-        self.drain_inboxes().await;
-        self.outboxes.borrow_mut().remove(&outbox.peer);
-        let state = outbox.state.take();
-        let unmarked_chunk = state.chunks.iter().find(|chunk| chunk.0 >= read_position);
-        let mut unmarked_offset = unmarked_chunk.map_or(state.unsent_offset, |chunk| chunk.1);
-        if session.fabric.has_bug(SeededBug("retry-read-operations")) {
-            unmarked_offset = 0;
-        }
-        receiver.handle_peer_end(outbox.peer, unmarked_offset);
+        self.ended.borrow_mut().push_back(PeerEnd {
+            peer: peer.lease,
+            answers: state.reader.unconsumed,
+            consumed_offset: state.writer.find_offset(position),
+        });
+        self.peer_ended.notify_all();
     }
 }

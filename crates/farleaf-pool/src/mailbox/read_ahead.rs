@@ -1,53 +1,61 @@
-//! How far to read a ring beyond what its doorbell has announced.
+//! How far to read a ring of requests beyond what its doorbell has announced.
 //!
-//! Reading a ring only after its doorbell takes two round trips. So the ring of an active sender is
-//! read in the same frame as the doorbell, as far as recent chunks suggest. A guess that is too short
-//! costs the second round trip, and one that is too long costs bytes (journal/mailboxes.md).
+//! Reading a ring only after its doorbell takes two frames. So the ring of a sender whose next chunk
+//! is due is read in the frame of the doorbell, as far as its recent chunks suggest. An estimate that
+//! is too short costs the second frame, and one that is too long costs bytes (journal/mailboxes.md).
 
-/// The length shrinks by this share per poll, and so settles where about one poll in 100 exceeds it.
-const DECAY: f32 = 1.0 / 256.0;
-const GROWTH: f32 = 1.5;
-/// Weight of one poll in the mean.
-const MEAN_WEIGHT: f32 = 1.0 / 64.0;
-/// Beyond its allowance, a ring is read ahead by at most this many times its mean traffic.
-const MAX_WASTE_FACTOR: f32 = 4.0;
-/// A length this many times the mean traffic is left from a burst.
-const BURST_FACTOR: f32 = 12.0;
-/// A ring is not read ahead after this many polls without a chunk.
-const MAX_IDLE_POLLS: u32 = 64;
-/// Lengths are rounded up to this.
-const GRANULE_BYTES: u64 = 32;
-const MAX_BYTES: f32 = 64.0 * 1024.0;
+use std::time::Duration;
 
-/// The recent traffic of one ring, in bytes per poll.
+use farleaf_fabric::Timestamp;
+
+/// Weight of one arrival in the means.
+const MEAN_WEIGHT: f32 = 1.0 / 8.0;
+/// The length is the mean and this many mean deviations.
+const DEVIATION_FACTOR: f32 = 2.0;
+/// Beyond its allowance, a ring is read ahead only if the length is at most this many times the mean.
+const MAX_WASTE_FACTOR: f32 = 1.75;
+/// A ring is not read ahead after this many mean intervals without a chunk.
+const MAX_IDLE_INTERVALS: f32 = 4.0;
+
+/// The recent arrivals in one ring.
 #[derive(Default)]
 pub(super) struct ReadAhead {
-    mean: f32,
-    peak: f32,
-    idle_poll_count: u32,
+    mean_length: f32,
+    mean_deviation: f32,
+    mean_interval_ns: f32,
+    arrived_at: Timestamp,
 }
 
 impl ReadAhead {
-    /// Records that one poll has found `byte_count` new bytes.
-    pub(super) fn record_poll(&mut self, byte_count: u64) {
-        let sample = byte_count as f32;
-        self.mean += (sample - self.mean) * MEAN_WEIGHT;
-        self.idle_poll_count =
-            if byte_count > 0 { 0 } else { self.idle_poll_count.saturating_add(1) };
-        self.peak = match self.peak {
-            // One burst must not inflate hundreds of polls.
-            peak if sample > peak => (peak * GROWTH).max(sample.min(4.0 * GRANULE_BYTES as f32)),
-            peak if peak > BURST_FACTOR * self.mean.max(GRANULE_BYTES as f32) => peak / GROWTH,
-            peak => peak * (1.0 - DECAY),
-        }
-        .min(MAX_BYTES);
+    /// Records that the poll that was posted at `now` has found `byte_count` new bytes.
+    pub(super) fn record_arrival(&mut self, byte_count: u64, now: Timestamp) {
+        let interval =
+            (now - std::mem::replace(&mut self.arrived_at, now)).min(Duration::from_secs(1));
+        let error = byte_count as f32 - self.mean_length;
+        self.mean_length += error * MEAN_WEIGHT;
+        self.mean_deviation += (error.abs() - self.mean_deviation) * MEAN_WEIGHT;
+        let interval_ns = interval.as_nanos() as u64 as f32;
+        // A pause must not suspend the estimate for many chunks.
+        let interval_ns = interval_ns.min(self.mean_interval_ns * MAX_IDLE_INTERVALS + 1e6);
+        self.mean_interval_ns += (interval_ns - self.mean_interval_ns) * MEAN_WEIGHT;
     }
 
-    /// Returns how many bytes to read ahead. Up to `allowance` need no traffic to justify them.
-    pub(super) fn get_length(&self, allowance: u64) -> u64 {
-        let length = (self.peak as u64).next_multiple_of(GRANULE_BYTES);
-        let is_worthwhile = length <= (MAX_WASTE_FACTOR * self.mean) as u64 + allowance;
-        if is_worthwhile && self.idle_poll_count < MAX_IDLE_POLLS { length } else { 0 }
+    /// Returns how many bytes a poll at `now` reads ahead. Up to `allowance` need no justification.
+    #[inline]
+    pub(super) fn get_length(
+        &self,
+        now: Timestamp,
+        next_poll_at: Timestamp,
+        allowance: u64,
+    ) -> u64 {
+        let get_age_ns = |time: Timestamp| time.0.saturating_sub(self.arrived_at.0) as f32;
+        if get_age_ns(now) > self.mean_interval_ns * MAX_IDLE_INTERVALS {
+            return 0;
+        }
+        let length = self.mean_length + DEVIATION_FACTOR * self.mean_deviation;
+        let is_worthwhile = get_age_ns(next_poll_at) > self.mean_interval_ns
+            && length <= MAX_WASTE_FACTOR * self.mean_length;
+        if is_worthwhile || length as u64 <= allowance { length as u64 } else { 0 }
     }
 }
 
@@ -55,24 +63,31 @@ impl ReadAhead {
 mod tests {
     use super::*;
 
-    /// Returns the share of polls that a read ahead does not cover, and the mean length.
-    fn simulate_polls(mut draw_bytes: impl FnMut() -> u64) -> (f64, u64) {
-        let (mut read_ahead, mut miss_count, mut total_length) = (ReadAhead::default(), 0, 0);
-        for _ in 0..10_000 {
-            let (length, byte_count) = (read_ahead.get_length(0), draw_bytes());
-            miss_count += u32::from(byte_count > length);
-            total_length += length;
-            read_ahead.record_poll(byte_count);
+    /// Returns the share of arrivals that were not covered, and the bytes read ahead per byte sent.
+    fn simulate_polls(mut draw_bytes: impl FnMut(u64) -> u64) -> (f64, f64) {
+        let mut read_ahead = ReadAhead::default();
+        let [mut miss_count, mut arrival_count, mut read_bytes, mut sent_bytes] = [0; 4];
+        for poll in 0..10_000 {
+            let [now, next_poll_at] = [poll, poll + 1].map(|poll| Timestamp(poll * 1_000_000));
+            let (length, byte_count) =
+                (read_ahead.get_length(now, next_poll_at, 0), draw_bytes(poll));
+            miss_count += u64::from(byte_count > length);
+            (read_bytes, sent_bytes) = (read_bytes + length, sent_bytes + byte_count);
+            if byte_count > 0 {
+                read_ahead.record_arrival(byte_count, now);
+                arrival_count += 1;
+            }
         }
-        (f64::from(miss_count) / 10_000.0, total_length / 10_000)
+        (miss_count as f64 / arrival_count as f64, read_bytes as f64 / sent_bytes as f64)
     }
 
     #[test]
-    fn a_steady_sender_is_covered_and_a_rare_one_is_not_read_ahead() {
+    fn a_periodic_sender_is_covered_in_its_phase_and_an_erratic_one_is_not_read_ahead() {
         let mut random = fastrand::Rng::with_seed(1);
-        let (miss_share, length) = simulate_polls(|| random.u64(..5) * 40);
-        assert!(miss_share < 0.02 && length < 240, "{miss_share} missed at {length} bytes");
-        let (_, length) = simulate_polls(|| if random.u32(..100) == 0 { 48 } else { 0 });
-        assert_eq!(length, 0);
+        let (miss_share, cost) =
+            simulate_polls(|poll| u64::from(poll % 5 == 0) * random.u64(800..1200));
+        assert!(miss_share < 0.1 && cost < 2.6, "{miss_share} missed at a cost of {cost}");
+        let (_, cost) = simulate_polls(|_| 8 << random.u32(..10));
+        assert!(cost < 0.1, "the cost is {cost}");
     }
 }

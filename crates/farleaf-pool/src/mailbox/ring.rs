@@ -1,7 +1,7 @@
 //! The format of a ring and of the words that describe it.
 //!
-//! A ring carries a byte stream in chunks. A chunk is one header word (16 bits of length, 48 of
-//! checksum) and its bytes, padded to a word. Positions count ring bytes and never wrap.
+//! A ring carries a byte stream in chunks. A chunk is one header word (16 bits of length, 8 of
+//! tag, 40 of checksum) and its bytes, padded to a word. Positions count ring bytes and never wrap.
 //!
 //! Scratch slots are reused, so every word and chunk is bound to its pair of leases.
 
@@ -10,14 +10,14 @@ use std::ops::Range;
 use farleaf_fabric::LeaseId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::scratch::PAGE_BYTES;
+use crate::scratch::{Channel, PAGE_BYTES};
 
 pub(super) const CHUNK_HEADER_BYTES: usize = 8;
 pub(super) const MAX_CHUNK_BYTES: usize = 0xfff8;
 const TAG_SHIFT: u32 = 40;
 /// A doorbell has 24 bits for a position in words.
 const DOORBELL_POSITION_MASK: u64 = (1 << 24) - 1;
-const MARK_POSITION_MASK: u64 = (1 << TAG_SHIFT) - 1;
+const OFFSET_POSITION_MASK: u64 = (1 << TAG_SHIFT) - 1;
 
 /// Where a ring is in its sender's scratch slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,13 +44,14 @@ impl Ring {
     }
 }
 
-/// The identity of the stream from one lease to another.
+/// The identity of the requests of one lease to another, or of their answers.
 #[derive(Clone, Copy)]
 pub(super) struct StreamId(u64);
 
 impl StreamId {
-    pub(super) fn new(sender: LeaseId, receiver: LeaseId) -> Self {
-        Self(xxh3_64_with_seed(&sender.0.to_le_bytes(), receiver.0) | 1 << 63)
+    pub(super) fn new(sender: LeaseId, receiver: LeaseId, channel: Channel) -> Self {
+        let name = [sender.0, channel as u64].map(u64::to_le_bytes);
+        Self(xxh3_64_with_seed(name.as_flattened(), receiver.0) | 1 << 63)
     }
 
     fn add_tag(self, payload: u64) -> u64 {
@@ -76,19 +77,34 @@ impl StreamId {
             .then_some((ring, read_position + unread))
     }
 
-    pub(super) fn encode_mark(self, position: u64) -> u64 {
-        self.add_tag((position / 8) & MARK_POSITION_MASK)
+    pub(super) fn encode_offset(self, position: u64) -> u64 {
+        self.add_tag((position / 8) & OFFSET_POSITION_MASK)
     }
 
-    /// Returns the position of a read mark, which is at most `written_position`.
-    pub(super) fn decode_mark(self, word: u64, written_position: u64) -> u64 {
-        let lag = ((written_position / 8).wrapping_sub(word) & MARK_POSITION_MASK) * 8;
+    /// Returns the position of a consumed offset, which is at most `written_position`.
+    pub(super) fn decode_offset(self, word: u64, written_position: u64) -> u64 {
+        let lag = ((written_position / 8).wrapping_sub(word) & OFFSET_POSITION_MASK) * 8;
         if self.matches_tag(word) { written_position.saturating_sub(lag) } else { 0 }
     }
 
     fn compute_chunk_header(self, position: u64, bytes: &[u8]) -> u64 {
-        let checksum = xxhash_rust::xxh3::xxh3_64(bytes) ^ self.0.wrapping_add(position << 16);
-        checksum >> 16 << 16 | bytes.len() as u64
+        let checksum = xxhash_rust::xxh3::xxh3_64(bytes) >> 24 << 24;
+        self.compute_seed(position) ^ checksum ^ bytes.len() as u64
+    }
+
+    /// Returns the tag of a chunk at `position`, and the bits that bind its checksum to that position.
+    fn compute_seed(self, position: u64) -> u64 {
+        let seed = (self.0 ^ position).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (seed.rotate_left(24) | 1 << 16) >> 16 << 16
+    }
+
+    /// Returns the ring bytes of the chunk at `position` if `bytes` probably start with its header
+    /// and end before it does, and otherwise 0.
+    pub(super) fn peek_chunk_length(self, position: u64, bytes: &[u8]) -> u64 {
+        let Some(header) = bytes.first_chunk().map(|it| u64::from_le_bytes(*it)) else { return 0 };
+        let length = CHUNK_HEADER_BYTES + (header as u16 as usize).next_multiple_of(8);
+        let has_tag = (header ^ self.compute_seed(position)) >> 16 & 0xff == 0;
+        if has_tag && length > bytes.len() { length as u64 } else { 0 }
     }
 
     /// Replaces `chunk` with the chunk that holds `bytes` at `position`.
@@ -121,7 +137,7 @@ pub(super) struct RingSpace {
 }
 
 impl RingSpace {
-    const MAX_RING_PAGES: usize = 64;
+    const MAX_RING_PAGES: usize = 512;
 
     pub(super) fn new(pages: Range<usize>) -> Self {
         Self { is_free: (0..pages.end).map(|page| pages.contains(&page)).collect() }
@@ -134,7 +150,7 @@ impl RingSpace {
         let max_shift = share.clamp(1, Self::MAX_RING_PAGES).ilog2();
         let ring = (0..=max_shift).rev().find_map(|shift| {
             let is_available = |pages: &[bool]| pages.iter().all(|&is_free| is_free);
-            let first_page = self.is_free.windows(1 << shift).position(is_available)?;
+            let first_page = self.is_free.chunks_exact(1 << shift).position(is_available)? << shift;
             Some(Ring { first_page, page_count: 1 << shift })
         })?;
         self.is_free[ring.first_page..][..ring.page_count].fill(false);
@@ -152,15 +168,15 @@ mod tests {
 
     #[test]
     fn words_and_chunks_decode_only_in_their_own_stream() {
-        let own = StreamId::new(LeaseId(5), LeaseId(6));
-        let other = StreamId::new(LeaseId(6), LeaseId(5));
+        let own = StreamId::new(LeaseId(5), LeaseId(6), Channel::Requests);
+        let other = StreamId::new(LeaseId(5), LeaseId(6), Channel::Answers);
         let ring = Ring { first_page: 77, page_count: 4 };
         let position = (1 << 43) + 24;
         let doorbell = own.encode_doorbell(ring, position);
         assert_eq!(own.decode_doorbell(doorbell, position - 800), Some((ring, position)));
         assert_eq!(other.decode_doorbell(doorbell, position - 800), None);
-        assert_eq!(own.decode_mark(own.encode_mark(position - 800), position), position - 800);
-        assert_eq!(other.decode_mark(own.encode_mark(position), position), 0);
+        assert_eq!(own.decode_offset(own.encode_offset(position - 800), position), position - 800);
+        assert_eq!(other.decode_offset(own.encode_offset(position), position), 0);
 
         let (mut chunk, mut stream) = (Vec::new(), Vec::new());
         own.encode_chunk(position, b"parcel", &mut chunk);
@@ -169,5 +185,7 @@ mod tests {
         assert_eq!(own.decode_chunks(position, &chunk[..8], &mut stream), 0);
         assert_eq!(own.decode_chunks(position, &chunk, &mut stream), 16);
         assert_eq!(stream, b"parcel");
+        assert_eq!(own.peek_chunk_length(position, &chunk[..8]), 16);
+        assert_eq!(own.peek_chunk_length(position, &[0xfe; 8]), 0);
     }
 }

@@ -1,5 +1,7 @@
 //! The faults that a test can inject between any two steps.
 
+use std::time::Duration;
+
 use super::{Direction::*, HostId, Network, Pipe, ServerId};
 
 /// One direction of the traffic between hosts and servers.
@@ -87,6 +89,11 @@ impl Network {
     pub fn set_server_paused(&mut self, server: ServerId, is_paused: bool) {
         self.servers[server.0].is_paused = is_paused;
         self.schedule_all_channels();
+    }
+
+    /// Adds `delay` to each frame that `host` sends from now on.
+    pub fn set_host_delay(&mut self, host: HostId, delay: Duration) {
+        self.hosts[host.0].request_delay = delay;
     }
 
     /// Holds back the frames that match `cut`, those in transit included.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Wake, Waker};
+use std::time::Duration;
 
 use farleaf_fabric::{Fabric, Link, LinkError, Timestamp};
 use futures::future::LocalBoxFuture;
@@ -33,6 +34,8 @@ pub(super) struct Host {
     pub(super) program: Option<LocalBoxFuture<'static, ()>>,
     pub(super) clock: Clock,
     pub(super) is_paused: bool,
+    /// Added to the transit time of each frame that this host sends.
+    pub(super) request_delay: Duration,
     /// The pipes whose end on this host is open.
     pub(super) pipes: Vec<usize>,
     pub(super) executed_verb_count: u64,
@@ -59,6 +62,7 @@ impl Network {
             fabric,
             clock: Clock::new(self.now),
             is_paused: false,
+            request_delay: Duration::ZERO,
             pipes: Vec::new(),
             executed_verb_count: 0,
             rejected_frame_count: 0,
@@ -114,7 +118,7 @@ impl Network {
         host.polls = (self.now, if host.polls.0 == self.now { host.polls.1 + 1 } else { 1 });
         assert!(host.polls.1 < MAX_POLLS_PER_INSTANT, "{id:?} is in a busy loop");
         host.fabric.advance_time(host.clock.get_local_time(self.now));
-        host.fabric.update_round();
+        host.fabric.start_turn();
         host.wake_flag.0.store(false, Relaxed);
         let waker = Waker::from(host.wake_flag.clone());
         if program.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {

@@ -19,6 +19,7 @@ fn adding_and_draining_under_load_fails_no_request() {
         let shape = WorkloadShape {
             key_order: [KeyOrder::Ascending, KeyOrder::Random(2000)][seed as usize % 2],
             large_value_percent: 0,
+            has_overwrites: true,
             weights: [60, 10, 30, 5, 0, 0],
             ..WorkloadShape::generate(&mut random)
         };

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use farleaf_fabric::{Purpose, SeededBug};
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{
-    BenchmarkOptions, Cluster, HostId, KeyOrder, Load, NetworkProfile, run_benchmark,
-};
+use farleaf_sim::{BenchmarkOptions, Cluster, HostId, Load, NetworkProfile, run_benchmark};
 use farleaf_tree::{Request, Response};
 use fastrand::Rng;
 
@@ -111,14 +109,15 @@ fn a_contended_insert_takes_few_round_trips_and_bytes() {
         let traffic = workers.iter().map(|&it| cluster.network.get_fabric(it).get_traffic());
         traffic.map(|it| it.sent_bytes + it.received_bytes).sum()
     };
-    let mut load = Load::from_inserts(KeyOrder::Ascending, 4, 32);
-    load.run_requests(&mut cluster, 10_000);
+    let mut load = Load::from_new_keys(4, 32);
+    // The tails move to their final holders meanwhile.
+    load.run_requests(&mut cluster, 30_000);
     load.completions.clear();
     let initial_bytes = count_bytes(&cluster);
     load.run_requests(&mut cluster, 10_000);
     let mut round_trips: Vec<_> = load.completions.iter().map(|it| it.round_trips).collect();
     round_trips.sort_unstable();
-    // About 3% of the inserts meet a handoff, which costs up to 14 round trips more.
+
     let [median, p95, p99] = [5000, 9500, 9900].map(|rank| round_trips[rank]);
     let wire_bytes = (count_bytes(&cluster) - initial_bytes) / 10_000;
     assert!(median <= 7 && p95 <= 10 && p99 <= 24, "median {median}, p95 {p95}, p99 {p99}");
@@ -130,7 +129,12 @@ fn a_contended_insert_takes_few_round_trips_and_bytes() {
 fn create_small_benchmark(workload: &str) -> BenchmarkOptions {
     let mut options = BenchmarkOptions::new(workload, NetworkProfile::Fast);
     (options.fleet.worker_count, options.fleet.entry_count) = (6, 500_000);
-    BenchmarkOptions { server_count: 4, rate: 500_000.0, ..options }
+    BenchmarkOptions {
+        server_count: 4,
+        rate: 500_000.0,
+        warmup: Duration::from_millis(400),
+        ..options
+    }
 }
 
 #[test]
@@ -144,7 +148,8 @@ fn the_traffic_of_the_parcel_mix_has_a_purpose() {
     assert!(get_bytes(Purpose::Scan) > 0.08 * 50.0 * 24.0, "{report}");
     assert!(get_bytes(Purpose::Commit) > 0.3 * 2.0 * 24.0, "{report}");
     assert!(get_bytes(Purpose::Mailbox) > 0.2 * 24.0, "{report}");
-    assert!(get_bytes(Purpose::Other) < 2.0 && get_bytes(Purpose::Copy) == 0.0, "{report}");
+    // The sweep reads up to 2.6 MB/s, whatever the rate.
+    assert!(get_bytes(Purpose::Other) < 8.0 && get_bytes(Purpose::Copy) == 0.0, "{report}");
 }
 
 #[test]

@@ -198,8 +198,8 @@ fn a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf() {
 }
 
 #[test]
-fn a_write_that_joins_the_runner_of_a_read_keeps_no_leaf_locked() {
-    let mut event = RequiredEvent::new("runner_restarted");
+fn a_write_that_joins_the_commit_task_of_a_read_keeps_no_leaf_locked() {
+    let mut event = RequiredEvent::new("commit_task_restarted");
     for server_index in 0..4 {
         let (mut cluster, _) = create_long_chain(4);
         // For some of these orders, the last leaf loses its backup.

@@ -1,6 +1,7 @@
 //! Scripted runs of workers on the simulated network. Each also checks its history and the pool.
 
 mod allocation;
+mod concurrent_loads;
 mod congestion;
 mod costs;
 mod crash_points;
@@ -8,6 +9,8 @@ mod degraded;
 mod delegation;
 mod failover;
 mod fencing;
+mod large_value_tail;
+mod late_writes;
 mod limits;
 mod loads;
 mod moving_tail;
@@ -21,6 +24,7 @@ mod resumption;
 mod retention;
 mod salvage;
 mod scale;
+mod short_lived_workers;
 mod space;
 mod stale_state;
 mod stalls;

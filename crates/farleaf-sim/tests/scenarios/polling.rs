@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_memory::MemoryOptions;
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, ClusterOptions, HostId, KeyOrder, Load};
+use farleaf_sim::{Cluster, ClusterOptions, HostId, Load};
 
 use crate::costs::count_wire_bytes;
 
@@ -19,7 +19,7 @@ fn create_large_cluster() -> (Cluster, Vec<HostId>, Load) {
     options.network.memory = MemoryOptions { capacity_bytes: 32 << 20, ..Default::default() };
     let mut cluster = Cluster::new(1, options);
     let workers = cluster.connect_workers(WORKER_COUNT);
-    let mut load = Load::from_inserts(KeyOrder::Ascending, 1, 8);
+    let mut load = Load::from_new_keys(1, 8);
     load.run_requests(&mut cluster, 20_000);
     load.completions.clear();
     (cluster, workers, load)

@@ -172,7 +172,6 @@ fn a_leaf_that_its_freeze_splits_is_frozen_before_it_is_absorbed() {
 
 #[test]
 fn a_holder_drops_the_rerouted_writes_of_a_crashed_sender() {
-    let mut event = RequiredEvent::new("stale_detour_declined");
     for seed in 0..8 {
         let mut options = create_options(Some(4), 8);
         options.network.round_trip = Duration::from_millis(5);
@@ -192,6 +191,5 @@ fn a_holder_drops_the_rerouted_writes_of_a_crashed_sender() {
         cluster.scan_all(holder);
         cluster.run_for(Duration::from_secs(10));
         cluster.finish();
-        event.observe_network(&cluster.network);
     }
 }

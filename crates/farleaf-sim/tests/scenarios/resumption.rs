@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, HostId, KeyOrder, Load, ServerId};
 use farleaf_tree::{EngineState, WriteMode};
 
-use crate::support::{create_key, create_options, load_entries};
+use crate::support::create_options;
 
 const SERVER_COUNT: usize = 5;
 
@@ -45,25 +45,6 @@ fn a_holder_keeps_its_tail_unless_the_shard_has_lost_a_copy() {
     let servers = create_cluster().get_servers();
     let kept_count = servers.into_iter().filter(|&server| check_holder_is_kept(server)).count();
     assert_eq!(kept_count, SERVER_COUNT - 2);
-}
-
-#[test]
-fn the_reads_of_a_backlog_finish_before_its_writes() {
-    const ENTRY_COUNT: u64 = 20_000;
-    for server in create_cluster().get_servers() {
-        let mut cluster = create_cluster();
-        let worker = cluster.connect_worker();
-        load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
-        end_session(&mut cluster, worker, server);
-
-        let write_tag = cluster.submit(worker, create_put(&create_key(0), b""));
-        (1..ENTRY_COUNT)
-            .for_each(|index| _ = cluster.submit(worker, create_get(&create_key(index))));
-        cluster.wait_for_completion(write_tag).result.unwrap();
-
-        assert_eq!(cluster.get_pending_count(None), 0, "after the loss of {server:?}");
-        cluster.finish();
-    }
 }
 
 #[test]

@@ -286,7 +286,9 @@ fn count_locks_after_recovery(seeded_bug: Option<SeededBug>) -> u64 {
     for index in (0..ENTRY_COUNT).step_by(50) {
         cluster.submit(worker, create_put(&create_key(index), b"new"));
     }
-    cluster.wait_until(|cluster| cluster.network.list_lock_words().len() >= 20);
+    cluster.wait_until(|cluster| {
+        cluster.network.list_lock_words().iter().filter(|word| word.server.0 >= 2).count() >= 20
+    });
     cluster.kill_host(worker, Crash::Immediate);
     (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
     run_recovery(&mut cluster, FORCE);

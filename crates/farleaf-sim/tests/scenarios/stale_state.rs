@@ -72,6 +72,8 @@ fn a_write_does_not_run_again_after_the_slot_of_its_dead_holder_is_reused() {
     start_holding_leaf(&mut cluster, holder);
     let tag = cluster.submit(sender, create_put(b"parcel", b"first"));
     cluster.wait_until(|cluster| cluster.get_statistics(holder).delegated_served > 0);
+    let commit_count = cluster.get_statistics(holder).commits;
+    cluster.wait_until(|cluster| cluster.get_statistics(holder).commits > commit_count);
     cluster.network.set_host_paused(sender, true);
     cluster.run_for(Duration::from_millis(20));
     assert_eq!(get_value(&mut cluster, other, b"parcel").as_deref(), Some(&b"first"[..]));

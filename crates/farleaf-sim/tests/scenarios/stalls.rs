@@ -31,7 +31,7 @@ fn a_holder_with_a_cut_link_gets_no_more_writes() {
     for server_index in 0..3 {
         let mut cluster = Cluster::new(1, create_options(None, 8));
         let mut workers = cluster.connect_workers(4);
-        Load::from_inserts(KeyOrder::Ascending, 1, 8).run_requests(&mut cluster, 2000);
+        Load::from_inserts(KeyOrder::Ascending, 1, 8).run_requests(&mut cluster, 10_000);
         let holder = cluster.find_busiest_holder();
         workers.retain(|&worker| worker != holder);
         let server = cluster.get_servers()[server_index];
@@ -64,7 +64,7 @@ fn a_holder_with_a_backlog_still_gets_writes() {
     let elapsed = cluster.network.get_time() - start;
     assert!(cluster.get_pending_count(None) > 200, "the backlog was committed within {elapsed:?}");
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
-    assert_eq!(cluster.network.get_event_count("delegation_resumed"), 0);
+    assert_eq!(cluster.network.get_event_count("holder_stalled"), 0);
     cluster.finish();
 }
 

@@ -27,8 +27,8 @@ mod tails;
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::ops::Deref;
-use std::rc::{Rc, Weak};
+
+use std::rc::Rc;
 use std::task;
 
 use farleaf_fabric::SeededBug;
@@ -37,10 +37,10 @@ use self::lookup::{BlockLookup, StagedLookup};
 use self::operation::ReadOperation;
 use self::plan::ScanEstimate;
 use self::tails::Tails;
-use crate::context::Context;
+use crate::context::{Context, deref_to_context};
 use crate::format::block::Block;
 use crate::routes::Routes;
-use crate::tree::Tree;
+use crate::write::Writer;
 
 /// The reads that wait for one memory server, in the order of their frames.
 #[derive(Default)]
@@ -54,7 +54,7 @@ pub(crate) struct Reader {
     context: Rc<Context>,
     routes: Rc<Routes>,
     /// Serves the reads that have missed too often.
-    writer: Weak<Tree>,
+    writer: Rc<Writer>,
     /// The reads that [`Reader::route_reads`] starts.
     staged_lookups: RefCell<Vec<StagedLookup>>,
     #[expect(clippy::vec_box, reason = "an operation moves from queue to queue")]
@@ -64,17 +64,10 @@ pub(crate) struct Reader {
     scan_estimate: ScanEstimate,
 }
 
-impl Deref for Reader {
-    type Target = Context;
-
-    #[inline]
-    fn deref(&self) -> &Context {
-        &self.context
-    }
-}
+deref_to_context!(Reader);
 
 impl Reader {
-    pub(crate) fn new(context: Rc<Context>, routes: Rc<Routes>, writer: Weak<Tree>) -> Rc<Self> {
+    pub(crate) fn new(context: Rc<Context>, routes: Rc<Routes>, writer: Rc<Writer>) -> Rc<Self> {
         Rc::new(Self {
             staged_lookups: RefCell::default(),
             staged_operations: RefCell::default(),

@@ -10,7 +10,7 @@ pub(crate) mod window;
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::ops::Deref;
+
 use std::rc::Rc;
 
 use farleaf_fabric::Notify;
@@ -18,7 +18,7 @@ use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use rustc_hash::FxHashSet;
 
 use self::descent::InnerReads;
-use crate::context::Context;
+use crate::context::{Context, deref_to_context};
 use crate::format::image::decode_node;
 use crate::format::node::Node;
 use crate::format::overflow::{self, decode_reference, get_chunk_capacity, get_node_length};
@@ -33,14 +33,7 @@ pub(crate) struct Routes {
     repair_requested: Notify,
 }
 
-impl Deref for Routes {
-    type Target = Context;
-
-    #[inline]
-    fn deref(&self) -> &Context {
-        &self.context
-    }
-}
+deref_to_context!(Routes);
 
 impl Routes {
     pub(crate) fn new(context: Rc<Context>) -> Rc<Self> {

@@ -1,46 +1,13 @@
-//! Everything that changes the tree.
+//! The path of a single-key write, from top to bottom.
 //!
-//! A lock can vanish at any moment, with its holder or its primary. So every commit leaves a valid
-//! tree, the images alone name each unfinished state, and whoever meets one can finish it.
-//!
-//! Locks are taken one at a time, except that a new node stays locked while its parent is locked,
-//! and that an allocation table may be locked last.
-//!
-//! | Module | Job |
-//! | --- | --- |
-//! | `operation`, `dispatch` | A single-key write, and its route to a leaf or to the holder of that |
-//! | `delegation`, `peer`, `message`, `hints`, `handoff` | The exchange with the holders of hot leaves |
-//! | `deferral` | The wait of small commits for a congested link |
-//! | `acquire`, `held`, `reclaim` | Taking a lock, and passing it among the tasks and the sessions of a worker |
-//! | `leaf`, `apply`, `budget`, `run`, `overflow` | Applying the queue of a leaf to its local copy |
-//! | `commit`, `post` | Writing a node to its replicas, and splitting it |
-//! | `load` | Loads |
-//! | `range_queue`, `range_walk`, `range_delete` | Range deletes: by request, by parent and by leaf |
-//! | `compaction`, `merge` | Which nodes to merge, and how |
-//! | `repair` | The unfinished work of failed workers |
+//! 1. The [`Writer`] routes it to a leaf that this worker holds, to the holder of the leaf, or to a
+//!    leaf that it must lock. A holder routes the requests in its mailbox in the same way.
+//! 2. The `Combiner` queues it for that leaf, and runs one task per commit.
+//! 3. The `BatchCommitter` applies the queue to the local copy of the leaf, commits that and answers.
 
-mod acquire;
 mod apply;
-mod budget;
-mod commit;
-pub(crate) mod compaction;
-pub(crate) mod deferral;
-pub(crate) mod delegation;
-mod dispatch;
-mod handoff;
-pub(crate) mod held;
-mod hints;
-mod leaf;
-mod load;
-mod merge;
-mod message;
-mod operation;
-mod overflow;
-mod peer;
-pub(crate) mod post;
-mod range_delete;
-pub(crate) mod range_queue;
-mod range_walk;
-mod reclaim;
-mod repair;
-mod run;
+mod batch;
+mod combiner;
+mod router;
+
+pub(crate) use self::router::Writer;

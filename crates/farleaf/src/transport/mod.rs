@@ -146,7 +146,7 @@ impl Driver {
     fn run_and_send(&mut self, poll_tasks: &mut impl FnMut(&mut Context<'_>) -> bool) -> bool {
         let mut context = Context::from_waker(&self.task_waker);
         let mut has_output = false;
-        self.fabric.update_round();
+        self.fabric.start_turn();
         for _ in 0..MAX_TASK_PASSES {
             self.poller.signal.clear_task_ready();
             has_output = poll_tasks(&mut context);

@@ -1,0 +1,74 @@
+//! The queueing delay on the path to one server: its round trip beyond the shortest one.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use crate::time::Timestamp;
+
+/// The shortest round trip is that of one to two such periods, so it follows a changed route.
+const BASE_PERIOD: Duration = Duration::from_secs(300);
+
+/// The delay of the path to one server. It outlasts a connection, since the next one may be opened
+/// while the path is congested, and would take that delay for the distance.
+pub(crate) struct PathDelay {
+    period_start: Cell<Timestamp>,
+    /// The shortest round trips of the previous and of the current period.
+    shortest_ns: Cell<[u64; 2]>,
+    /// The moving average of the time beyond those.
+    queueing_ns: Cell<u64>,
+}
+
+impl Default for PathDelay {
+    fn default() -> Self {
+        Self {
+            period_start: Cell::default(),
+            shortest_ns: Cell::new([u64::MAX; 2]),
+            queueing_ns: Cell::new(0),
+        }
+    }
+}
+
+impl PathDelay {
+    pub(crate) fn add_sample(&self, round_trip_ns: u64, now: Timestamp) {
+        let [mut previous, mut current] = self.shortest_ns.get();
+        if now - self.period_start.get() > BASE_PERIOD {
+            self.period_start.set(now);
+            (previous, current) = (current, u64::MAX);
+        }
+        current = current.min(round_trip_ns);
+        self.shortest_ns.set([previous, current]);
+        let sample_ns = round_trip_ns - current.min(previous);
+        self.queueing_ns.update(|average_ns| (average_ns * 3 + sample_ns) / 4);
+    }
+
+    /// Returns the shortest round trip. There must have been a sample.
+    pub(crate) fn get_distance(&self) -> Duration {
+        let [previous, current] = self.shortest_ns.get();
+        Duration::from_nanos(previous.min(current))
+    }
+
+    #[inline]
+    pub(crate) fn get_queueing_delay(&self) -> Duration {
+        Duration::from_nanos(self.queueing_ns.get())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_delay_follows_queueing_and_not_distance() {
+        let (path, mut now) = (PathDelay::default(), Timestamp(0));
+        let mut run_for = |duration: Duration, round_trip_ms: u64| {
+            for _ in 0..duration.as_millis() as u64 / round_trip_ms {
+                now = now + Duration::from_millis(round_trip_ms);
+                path.add_sample(round_trip_ms * 1_000_000, now);
+            }
+            path.get_queueing_delay().as_millis()
+        };
+        assert_eq!(run_for(Duration::from_secs(10), 100), 0);
+        assert_eq!(run_for(BASE_PERIOD, 132), 31);
+        assert_eq!(run_for(BASE_PERIOD * 2, 132), 0);
+    }
+}

@@ -1,0 +1,212 @@
+//! The two ends of one stream.
+//!
+//! The writer sets a *doorbell* in the slot of the reader, which names the ring and how far it is
+//! written. The reader stores its consumed offset beside that, which frees the ring. Answers are
+//! expected, so their reader polls the ring itself, and their doorbell is set only once.
+
+use std::collections::VecDeque;
+
+use farleaf_fabric::wire::WORD_BYTES;
+use farleaf_fabric::{Address, Link, Ticket};
+
+use super::ring::{CHUNK_HEADER_BYTES, MAX_CHUNK_BYTES, Ring, StreamId};
+use crate::scratch::Channel;
+use crate::session::Session;
+
+/// The location of a stream.
+#[derive(Clone, Copy)]
+pub(super) struct Stream {
+    pub(super) id: StreamId,
+    pub(super) channel: Channel,
+    pub(super) member: usize,
+    pub(super) writer_slot: u32,
+    pub(super) reader_slot: u32,
+}
+
+impl Stream {
+    pub(super) fn get_link(self, session: &Session) -> &Link {
+        session.get_member_link(self.member)
+    }
+
+    pub(super) fn locate_doorbell(self, session: &Session) -> Address {
+        session.scratch.locate_doorbell(self.reader_slot, self.channel, self.writer_slot)
+    }
+
+    pub(super) fn locate_consumed_offset(self, session: &Session) -> Address {
+        session.scratch.locate_consumed_offset(self.reader_slot, self.channel, self.writer_slot)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct StreamWriter {
+    pub(super) unsent: Vec<u8>,
+    /// Stream offset of the first byte of `unsent`.
+    unsent_offset: u64,
+    ring: Option<Ring>,
+    pub(super) written_position: u64,
+    /// The reader has finished with the ring up to here.
+    free_position: u64,
+    /// The ring position and the stream offset at which each chunk past `free_position` starts.
+    chunks: VecDeque<(u64, u64)>,
+    offset_read: Option<Ticket>,
+}
+
+impl StreamWriter {
+    /// Returns the stream offset of the next byte that is added to `unsent`.
+    #[inline]
+    pub(super) fn get_end_offset(&self) -> u64 {
+        self.unsent_offset + self.unsent.len() as u64
+    }
+
+    /// Returns the stream offset of the first chunk from ring position `position` on.
+    pub(super) fn find_offset(&self, position: u64) -> u64 {
+        let chunk = self.chunks.iter().find(|chunk| chunk.0 >= position);
+        chunk.map_or(self.unsent_offset, |chunk| chunk.1)
+    }
+
+    /// Posts as much of `unsent` as fits. The first call takes a ring of a size that leaves room
+    /// for `peer_count` others.
+    pub(super) fn write_chunks(&mut self, session: &Session, stream: Stream, peer_count: usize) {
+        let (link, space) = (stream.get_link(session), &session.mailbox_space);
+        self.ring =
+            self.ring.or_else(|| space.rings.borrow_mut()[stream.member].allocate(peer_count));
+        let Some(ring) = self.ring else { return };
+        if let Some(word) = self.offset_read.as_ref().and_then(get_word) {
+            let position = stream.id.decode_offset(word, self.written_position);
+            self.free_position = self.free_position.max(position);
+            self.chunks.drain(..self.chunks.partition_point(|chunk| chunk.0 < position));
+            self.offset_read = None;
+        }
+        let end_position = self.free_position + ring.get_capacity();
+        let (mut chunk, mut sent_count) = (space.chunk_buffer.borrow_mut(), 0);
+        while sent_count < self.unsent.len()
+            && let room = (end_position - self.written_position) as usize
+            && room > CHUNK_HEADER_BYTES
+        {
+            let (rest, start) = (&self.unsent[sent_count..], self.written_position);
+            let length = rest.len().min(room - CHUNK_HEADER_BYTES).min(MAX_CHUNK_BYTES);
+            stream.id.encode_chunk(start, &rest[..length], &mut chunk);
+            self.written_position += chunk.len() as u64;
+            let mut bytes = &chunk[..];
+            for (offset, piece_length) in ring.split_range(start..self.written_position) {
+                let piece = bytes.split_off(..piece_length).expect("the pieces cover the chunk");
+                link.write(session.scratch.locate(stream.writer_slot, offset), piece);
+            }
+            self.chunks.push_back((start, self.unsent_offset + sent_count as u64));
+            sent_count += length;
+        }
+        if sent_count > 0 && (stream.channel == Channel::Requests || self.unsent_offset == 0) {
+            let doorbell = stream.id.encode_doorbell(ring, self.written_position);
+            link.write_word(stream.locate_doorbell(session), doorbell);
+        }
+        self.unsent.drain(..sent_count);
+        self.unsent_offset += sent_count as u64;
+        if end_position - self.written_position < ring.get_capacity() / 2
+            && self.offset_read.is_none()
+        {
+            self.offset_read = Some(link.read(stream.locate_consumed_offset(session), WORD_BYTES));
+        }
+    }
+
+    /// Returns the ring to the slot on `member`. The reader must have been fenced or released.
+    pub(super) fn free_ring(&mut self, session: &Session, member: usize) {
+        if let Some(ring) = self.ring.take() {
+            session.mailbox_space.rings.borrow_mut()[member].free(ring);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct StreamReader {
+    doorbell: u64,
+    /// Known after the first doorbell.
+    ring: Option<Ring>,
+    /// The end of the chunks that the doorbell or a chunk header has announced.
+    announced_position: u64,
+    /// The end of the chunks that have been decoded.
+    read_position: u64,
+    /// The one or two pieces of the read in flight.
+    pieces: [Option<Ticket>; 2],
+    /// The decoded bytes that the consumer has not taken, because they end inside a message.
+    pub(super) unconsumed: Vec<u8>,
+}
+
+impl StreamReader {
+    pub(super) fn has_ring(&self) -> bool {
+        self.ring.is_some()
+    }
+
+    pub(super) fn is_reading(&self) -> bool {
+        self.pieces[0].is_some()
+    }
+
+    pub(super) fn get_unread_count(&self) -> u64 {
+        self.announced_position.saturating_sub(self.read_position)
+    }
+
+    /// Handles the current value of the doorbell, and returns the ring bytes that it adds.
+    #[inline]
+    pub(super) fn update_doorbell(&mut self, session: &Session, id: StreamId, word: u64) -> u64 {
+        let previous_position = self.announced_position;
+        if std::mem::replace(&mut self.doorbell, word) != word
+            && let Some((ring, position)) = id.decode_doorbell(word, self.read_position)
+            && ring.first_page + ring.page_count <= session.scratch.get_ring_pages().end
+        {
+            (self.ring, self.announced_position) = (Some(ring), position.max(previous_position));
+        }
+        self.announced_position - previous_position
+    }
+
+    /// Posts a read of the announced chunks, and of `extra_length` bytes behind them.
+    pub(super) fn post_read(&mut self, session: &Session, stream: Stream, extra_length: u64) {
+        let Some(ring) = self.ring else { return };
+        let length = self.get_unread_count() + extra_length.next_multiple_of(WORD_BYTES as u64);
+        let positions = self.read_position..self.read_position + length.min(ring.get_capacity());
+        let mut pieces = ring.split_range(positions).map(|(offset, length)| {
+            let address = session.scratch.locate(stream.writer_slot, offset);
+            stream.get_link(session).read(address, length)
+        });
+        self.pieces = [pieces.next(), pieces.next()];
+    }
+
+    /// Appends the valid chunks of the finished read to `unconsumed`. If there were any, it posts the
+    /// consumed offset where that is needed, and returns that write.
+    pub(super) fn finish_read(&mut self, session: &Session, stream: Stream) -> Option<Ticket> {
+        let (pieces, start) = (std::mem::take(&mut self.pieces), self.read_position);
+        let mut buffer = session.mailbox_space.chunk_buffer.borrow_mut();
+        let chunks = match pieces.each_ref().map(|it| it.as_ref().and_then(Ticket::get_data)) {
+            [Some(first), Some(second)] => {
+                buffer.clear();
+                buffer.extend(first.iter().chain(second));
+                &buffer[..]
+            }
+            [first, _] => first?,
+        };
+        let decoded_length = stream.id.decode_chunks(start, chunks, &mut self.unconsumed);
+        self.read_position += decoded_length as u64;
+        if (self.read_position..=start + chunks.len() as u64).contains(&self.announced_position) {
+            // An announced chunk that is invalid was torn, or the slot of its writer was released.
+            self.announced_position = self.read_position;
+        }
+        if stream.channel == Channel::Answers {
+            // Old bytes can resemble a header, so the reads grow toward its length in steps.
+            let length = stream.id.peek_chunk_length(self.read_position, &chunks[decoded_length..]);
+            let max_length = (8 * chunks.len() as u64).min(self.ring?.get_capacity());
+            self.announced_position =
+                self.announced_position.max(self.read_position + length.min(max_length));
+        }
+        let step = match stream.channel {
+            Channel::Requests => 1,
+            Channel::Answers => self.ring?.get_capacity() / 4,
+        };
+        (start / step != self.read_position / step).then(|| {
+            let word = stream.id.encode_offset(self.read_position);
+            stream.get_link(session).write_word(stream.locate_consumed_offset(session), word)
+        })
+    }
+}
+
+/// Returns the first word of the result of `ticket`, if its frame has succeeded.
+pub(super) fn get_word(ticket: &Ticket) -> Option<u64> {
+    Some(u64::from_le_bytes(*ticket.get_data()?.first_chunk()?))
+}

@@ -1,0 +1,203 @@
+//! A write that has returned never takes effect after a write to its key that began later.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use farleaf_fabric::SeededBug;
+use farleaf_sim::requests::create_put;
+use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, HostId};
+use farleaf_tree::{Bytes, Entries, Request};
+
+use crate::support::{create_options, get_value};
+
+const STEP: Duration = Duration::from_millis(2);
+
+/// Three workers that write to one leaf. Each write of `sender` that fails is followed at once by a
+/// write to the same key from `rewriter`.
+struct Race {
+    cluster: Cluster,
+    holder: HostId,
+    sender: HostId,
+    rewriter: HostId,
+    step_count: u64,
+    /// The keys of the pending writes of `sender` and of `rewriter`, by tag.
+    first_writes: BTreeMap<u64, Bytes>,
+    rewrites: BTreeMap<u64, Bytes>,
+    /// The keys whose second write was acknowledged.
+    rewritten_keys: Vec<Bytes>,
+    create_rewrite: fn(&[u8]) -> Request,
+}
+
+impl Race {
+    /// Returns once `holder` commits the writes of the other two workers.
+    fn start(seed: u64, configure: impl FnOnce(&mut ClusterOptions)) -> Self {
+        let mut options = create_options(None, 32);
+        options.server_count = 4;
+        options.network.jitter_percent = 20;
+        configure(&mut options);
+        let mut cluster = Cluster::new(seed, options);
+        let [holder, sender, rewriter] = cluster.connect_workers(3)[..] else { unreachable!() };
+        let (first_writes, rewrites, rewritten_keys) = Default::default();
+        let mut race = Self {
+            cluster,
+            holder,
+            sender,
+            rewriter,
+            step_count: 0,
+            first_writes,
+            rewrites,
+            rewritten_keys,
+            create_rewrite: |key| create_put(key, b"new"),
+        };
+        race.run_for(race.cluster.network.options.round_trip * 100);
+        race.holder = race.cluster.find_busiest_holder();
+        let mut others = [holder, sender, rewriter].into_iter().filter(|&it| it != race.holder);
+        (race.sender, race.rewriter) = (others.next().unwrap(), others.next().unwrap());
+        race
+    }
+
+    /// Submits a write of `sender` to a new key, which is greater than all earlier ones.
+    fn submit_first_write(&mut self, value: &[u8]) {
+        self.step_count += 1;
+        let key = Bytes::from_slice(&self.step_count.to_be_bytes());
+        self.first_writes.insert(self.cluster.submit(self.sender, create_put(&key, value)), key);
+    }
+
+    /// Runs for `duration`, while all workers keep the last leaf contended.
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.cluster.network.get_time() + duration;
+        while self.cluster.network.get_time() < end {
+            for (index, worker) in (0..).zip([self.holder, self.sender, self.rewriter]) {
+                if self.cluster.get_pending_count(Some(worker)) < 4 {
+                    self.cluster
+                        .submit(worker, create_put(&[0xff, index], &self.step_count.to_le_bytes()));
+                }
+            }
+            if self.cluster.get_pending_count(Some(self.sender)) < 8 {
+                self.submit_first_write(b"old");
+            }
+            self.cluster.run_for(STEP);
+            for completion in self.cluster.take_completions() {
+                let (tag, is_ok) = (completion.tag, completion.result.is_ok());
+                if let Some(key) = self.first_writes.remove(&tag).filter(|_| !is_ok) {
+                    self.rewrites.insert(
+                        self.cluster.submit(self.rewriter, (self.create_rewrite)(&key)),
+                        key,
+                    );
+                }
+                self.rewritten_keys.extend(self.rewrites.remove(&tag).filter(|_| is_ok));
+            }
+        }
+    }
+
+    /// Runs for `duration`, checks that each acknowledged second write is in effect, and returns
+    /// their number.
+    #[track_caller]
+    fn finish(mut self, duration: Duration) -> usize {
+        assert_eq!(self.count_overwritten(duration), 0, "failed writes overwrote later ones");
+        self.cluster.finish();
+        self.rewritten_keys.len()
+    }
+
+    /// Runs for `duration`, and returns how many acknowledged second writes are not in effect.
+    fn count_overwritten(&mut self, duration: Duration) -> usize {
+        self.run_for(duration);
+        self.cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        let is_overwritten =
+            |key: &&Bytes| get_value(&mut self.cluster, self.rewriter, key).unwrap()[..] != *b"new";
+        self.rewritten_keys.iter().filter(is_overwritten).count()
+    }
+}
+
+/// Holds the requests of the sender for `duration`.
+fn count_overwritten_after_cut(mut race: Race, duration: Duration) -> usize {
+    let cut = Cut { host: Some(race.sender), server: None, direction: Some(Direction::Requests) };
+    race.cluster.network.add_cut(cut);
+    race.run_for(duration);
+    race.cluster.network.heal_cut(cut);
+    race.count_overwritten(Duration::from_millis(200))
+}
+
+/// The writes time out, and the session of their sender goes on.
+#[test]
+fn an_echo_does_not_confirm_a_write_that_has_timed_out() {
+    for seeded_bug in [None, Some(SeededBug("echo-without-withdrawal"))] {
+        let race = Race::start(1, |options| {
+            options.network.seeded_bug = seeded_bug;
+            options.engine.timeout = Duration::from_millis(100);
+        });
+        let overwritten_count = count_overwritten_after_cut(race, Duration::from_millis(300));
+        assert_eq!(overwritten_count > 0, seeded_bug.is_some());
+    }
+}
+
+#[test]
+fn a_delayed_write_does_not_overwrite_a_later_load_of_its_holder() {
+    for seeded_bug in [None, Some(SeededBug("bulk-change-keeps-history"))] {
+        let is_violated = (0..12).any(|seed| {
+            let mut race = Race::start(seed, |options| options.network.seeded_bug = seeded_bug);
+            race.rewriter = race.holder;
+            race.create_rewrite = |key| {
+                let mut entries = Entries::default();
+                entries.push(key, b"new");
+                Request::Load(entries)
+            };
+            count_overwritten_after_cut(race, Duration::from_millis(800)) > 0
+        });
+        assert_eq!(is_violated, seeded_bug.is_some());
+    }
+}
+
+#[test]
+fn a_write_that_times_out_in_an_overload_does_not_overwrite_a_later_write() {
+    let mut rewritten_count = 0;
+    for seed in 0..3 {
+        let mut race = Race::start(seed, |options| {
+            options.network.round_trip = Duration::from_millis(5);
+            options.engine.timeout = Duration::from_millis(500);
+        });
+        // The mailbox carries only a part of these bytes within the timeout.
+        (0..4000).for_each(|_| race.submit_first_write(&[7; 1000]));
+        for _ in 0..8 {
+            race.submit_first_write(b"old");
+        }
+        // Rewrites of the whole burst would overload `rewriter` too.
+        race.first_writes.retain(|_, key| key[7] % 64 == 0);
+        rewritten_count += race.finish(Duration::from_secs(8));
+    }
+    assert!(rewritten_count > 0);
+}
+
+#[test]
+fn a_write_whose_request_is_held_for_800_ms_does_not_overwrite_a_later_write() {
+    let mut rewritten_count = 0;
+    for seed in 0..12 {
+        let mut race = Race::start(seed, |_| {});
+        let cut =
+            Cut { host: Some(race.sender), server: None, direction: Some(Direction::Requests) };
+        race.cluster.network.add_cut(cut);
+        race.run_for(Duration::from_millis(800));
+        race.cluster.network.heal_cut(cut);
+        rewritten_count += race.finish(Duration::from_secs(2));
+    }
+    assert!(rewritten_count > 0);
+}
+
+#[test]
+fn a_write_whose_connection_is_reset_while_the_holder_is_delayed_does_not_overwrite_a_later_write()
+{
+    let mut rewritten_count = 0;
+    for seed in 0..24 {
+        let mut race = Race::start(seed, |_| {});
+        let direction = Some([Direction::Requests, Direction::Replies][seed as usize % 2]);
+        let cut = Cut { host: Some(race.holder), server: None, direction };
+        race.cluster.network.add_cut(cut);
+        race.run_for(Duration::from_millis(10));
+        let server = race.cluster.get_servers()[seed as usize / 2 % 4];
+        race.cluster.network.reset_connections(race.sender, server);
+        race.run_for(Duration::from_millis(290));
+        race.cluster.network.heal_cut(cut);
+        rewritten_count += race.finish(Duration::from_secs(2));
+    }
+    assert!(rewritten_count > 0);
+}

@@ -1,0 +1,152 @@
+//! Every limit on the work of a session.
+//!
+//! Work that exceeds a limit waits before it has cost anything, so an operation costs no more when
+//! it is late. The limits on bytes in flight are inversely proportional to the queueing delay of the
+//! slowest link. The more workers fill a link, the less each of them adds (journal/admission.md).
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::Semaphore;
+use farleaf_pool::layout::NODE_BYTES;
+
+use crate::context::Context;
+use crate::pending::Lane;
+
+/// The weight of the running reads times the queueing delay, in microseconds: 4,096 at 12 ms.
+const READ_WINDOW_MICROSECONDS: usize = 48 << 20;
+/// More reads would not fit the processor's cache, and fewer would not fill a frame.
+const READ_WINDOW_RANGE: [usize; 2] = [64, 4096];
+/// A lock attempt reads as much as this many lookups.
+const READS_PER_LOCK_ATTEMPT: usize = 8;
+/// Writes to hot leaves cost few bytes, and less each the more of them run.
+const MAX_RUNNING_WRITES: usize = 16_384;
+/// A contended leaf stays locked for this long after its last operation, or for the round trips and
+/// paces that a late operation of another worker can take.
+const MIN_LOCK_CACHE_TIME: Duration = Duration::from_millis(40);
+const LOCK_CACHE_ROUND_TRIPS: u32 = 32;
+const LOCK_CACHE_PACES: u32 = 4;
+
+/// The shares of the lock lists. The allocator takes another half of the lock budget, and as much
+/// again remains for inner nodes, tables and recovery, which therefore never wait for a leaf.
+pub(crate) struct Tuning {
+    /// The locks of tasks that work on a leaf.
+    pub(crate) task_lock_count: usize,
+    /// The leaves that have been split off and have no downlink yet.
+    pub(crate) new_node_count: usize,
+    /// With this many locked leaves, no further one stays locked while it is unused.
+    pub(crate) cached_lock_count: usize,
+    /// The nodes' worth of entries in one commit, which bounds the inserts of a leaf per round trip.
+    commit_node_count: usize,
+    /// As `commit_node_count`. Loads start by contending for one leaf, so long commits delay them.
+    load_node_count: usize,
+    /// The downlinks in one commit of a parent.
+    pub(crate) commit_downlink_count: usize,
+}
+
+/// What is left of the entries that one commit may add.
+pub(crate) struct CommitBudget {
+    entry_count: usize,
+    byte_count: usize,
+}
+
+impl CommitBudget {
+    #[inline]
+    pub(crate) fn admit_entry(&mut self, key: &[u8], value: &[u8]) -> bool {
+        let is_admitted = self.entry_count > 0 && self.byte_count > 0;
+        self.entry_count = self.entry_count.saturating_sub(1);
+        // A large value takes a node of its own.
+        let value_bytes = match value.len() > crate::format::overflow::MAX_INLINE_BYTES {
+            true => value.len().next_multiple_of(NODE_BYTES),
+            false => value.len(),
+        };
+        self.byte_count = self.byte_count.saturating_sub(key.len() + value_bytes + 2);
+        is_admitted
+    }
+}
+
+pub(crate) struct Admission {
+    context: Rc<Context>,
+    pub(crate) tuning: Tuning,
+    /// A task takes one before it locks a leaf.
+    pub(crate) lock_permits: Rc<Semaphore>,
+    /// A commit takes one for each leaf or overflow node that it adds.
+    pub(crate) node_permits: Rc<Semaphore>,
+    read_window: Cell<usize>,
+}
+
+impl Admission {
+    pub(crate) fn new(context: Rc<Context>) -> Rc<Self> {
+        let budget = context.session.get_lock_budget();
+        let tuning = Tuning {
+            task_lock_count: budget / 4,
+            new_node_count: budget / 4,
+            cached_lock_count: budget / 2,
+            commit_node_count: 48.max(budget / 16),
+            load_node_count: 48,
+            commit_downlink_count: 160.max(budget / 8),
+        };
+        Rc::new(Self {
+            context,
+            lock_permits: Semaphore::new(tuning.task_lock_count),
+            node_permits: Semaphore::new(tuning.new_node_count),
+            tuning,
+            read_window: Cell::new(READ_WINDOW_RANGE[1]),
+        })
+    }
+
+    /// Adapts the limits and the pace. `remote_count` operations of other workers await an answer.
+    pub(crate) fn update_limits(&self, remote_count: usize) {
+        let Context { session, fabric, worker, .. } = &*self.context;
+        let delay = session.list_queueing_delays().max().unwrap_or_default();
+        let window = (READ_WINDOW_MICROSECONDS / (delay.as_micros() as usize).max(1))
+            .clamp(READ_WINDOW_RANGE[0], READ_WINDOW_RANGE[1]);
+        if self.read_window.replace(window) != window {
+            let lock_count = window / READS_PER_LOCK_ATTEMPT;
+            self.lock_permits.set_limit(lock_count.min(self.tuning.task_lock_count));
+        }
+        let operation_count = worker.pending.get_running_count() + remote_count;
+        fabric.set_load(operation_count, session.directory.get_live_count());
+    }
+
+    /// Returns whether a further request of `lane` may start.
+    #[inline]
+    pub(crate) fn admits_request(&self, lane: Lane) -> bool {
+        let limit = match lane {
+            Lane::Read => self.read_window.get(),
+            Lane::Write => MAX_RUNNING_WRITES,
+        };
+        self.context.worker.pending.get_running_weight(lane) < limit
+    }
+
+    /// Returns the time between two polls of the mailbox, each of which starts the commits of the
+    /// contended leaves. It is zero if both are as frequent as the round trip allows.
+    #[inline]
+    pub(crate) fn get_commit_cycle(&self) -> Duration {
+        let (fabric, cycle) = (&self.context.fabric, self.context.fabric.get_pace() / 2);
+        if cycle > fabric.get_frame_round_trip() { cycle } else { Duration::ZERO }
+    }
+
+    /// Returns how long a contended leaf stays locked after its last operation.
+    #[inline]
+    pub(crate) fn get_lock_cache_time(&self) -> Duration {
+        let fabric = &self.context.fabric;
+        let delay = fabric.get_frame_round_trip() * LOCK_CACHE_ROUND_TRIPS;
+        MIN_LOCK_CACHE_TIME.max(delay + fabric.get_pace() * LOCK_CACHE_PACES)
+    }
+
+    pub(crate) fn get_commit_budget(&self) -> CommitBudget {
+        self.create_budget(self.tuning.commit_node_count)
+    }
+
+    pub(crate) fn get_load_budget(&self) -> CommitBudget {
+        self.create_budget(self.tuning.load_node_count)
+    }
+
+    fn create_budget(&self, node_count: usize) -> CommitBudget {
+        let max_entries = self.context.worker.options.max_node_entries;
+        let entry_count = max_entries.map_or(usize::MAX, |max| max.saturating_mul(node_count / 2));
+        CommitBudget { entry_count, byte_count: node_count * NODE_BYTES }
+    }
+}

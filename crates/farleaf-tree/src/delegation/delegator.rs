@@ -1,0 +1,262 @@
+//! The sending side of delegation. Operations that need another route are returned to the caller.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use farleaf_fabric::{LeaseId, SeededBug, Timestamp};
+use farleaf_pool::{Outbox, PeerEnd};
+use rustc_hash::FxHashMap;
+
+use super::hints::{Destination, Hints};
+use super::peer::{Peer, Sent};
+use crate::context::{Context, deref_to_context};
+use crate::key::Probe;
+use crate::message::{AnswerMessage, RequestMessage, WorkerStatus, encode_action, encode_write};
+use crate::operation::{Operation, OperationResult, Origin, Redirect};
+use crate::pending::RequestId;
+use crate::request::{Bytes, Cause, Span};
+use crate::write_order::WriteOrder;
+
+pub(crate) struct Delegator {
+    context: Rc<Context>,
+    outbox: Rc<Outbox>,
+    order: Rc<WriteOrder>,
+    pub(super) hints: RefCell<Hints>,
+    peers: RefCell<FxHashMap<LeaseId, Peer>>,
+    pub(super) status: Cell<WorkerStatus>,
+}
+
+deref_to_context!(Delegator);
+
+impl Delegator {
+    pub(crate) fn new(context: Rc<Context>, outbox: Rc<Outbox>, order: Rc<WriteOrder>) -> Rc<Self> {
+        let (hints, peers, status) = Default::default();
+        Rc::new(Self { context, outbox, order, hints, peers, status })
+    }
+
+    pub(crate) fn can_delegate_to(&self, holder: LeaseId) -> bool {
+        holder != self.session.get_lease_id() && self.outbox.is_peer_usable(holder)
+    }
+
+    /// Returns the worker that probably holds the leaf of `probe`.
+    #[inline]
+    pub(crate) fn find_holder(&self, probe: Probe<'_>) -> Option<Destination> {
+        self.hints.borrow_mut().find_holder(probe, self.fabric.get_time())
+    }
+
+    /// Returns the redirect for an operation at `probe`, if its range has just been handed off.
+    pub(crate) fn find_successor(&self, probe: Probe<'_>) -> Option<Redirect> {
+        let successor = self.hints.borrow_mut().find_successor(probe, self.fabric.get_time())?;
+        Some(Redirect::Successor(Box::new(successor)))
+    }
+
+    /// Remembers that `holder` has the leaf of `span`, and probably the keys down to `probe`.
+    pub(crate) fn add_hint(&self, holder: LeaseId, span: &Span, probe: Probe<'_>) {
+        let low = Bytes::from_slice(if probe.is_before(&span.low) { probe.key } else { &span.low });
+        let span = Span { low, high: span.high.clone() };
+        self.hints.borrow_mut().add_hint(&span, holder, self.fabric.get_time(), Timestamp(0));
+    }
+
+    /// Sends a new write straight from its request. Returns `false` if the holder is stalled.
+    #[inline]
+    pub(crate) fn send_request(
+        &self,
+        Destination { holder, is_redirected }: Destination,
+        id: RequestId,
+    ) -> bool {
+        let (pending, mut peers) = (&self.worker.pending, self.peers.borrow_mut());
+        let peer = peers.entry(holder).or_default();
+        if peer.is_stalled(&self.session) {
+            return false;
+        }
+        if pending.set_may_have_applied(id, true)
+            && let Some(write) = pending.get_write(id)
+        {
+            let offset =
+                self.send_message(holder, peer, |it| encode_write(it, &write, is_redirected));
+            peer.add_sent(Sent::Request(id), offset, self.fabric.get_time());
+        }
+        true
+    }
+
+    /// Sends an operation of this worker, or withholds a write while the holder is stalled.
+    pub(crate) fn send_operation(
+        &self,
+        Destination { holder, is_redirected }: Destination,
+        operation: Operation,
+    ) {
+        debug_assert!(!operation.is_remote(), "a holder never forwards");
+        let mut peers = self.peers.borrow_mut();
+        let peer = peers.entry(holder).or_default();
+        if peer.is_stalled(&self.session) && operation.is_write() {
+            peer.withheld.push(operation);
+        } else if operation.set_may_apply(self, true) {
+            let offset = self.send_message(holder, peer, |it| {
+                encode_action(it, &operation.action, is_redirected)
+            });
+            peer.add_sent(Sent::Operation(Box::new(operation)), offset, self.fabric.get_time());
+        }
+    }
+
+    /// Sends an operation, and returns a stream offset that is not after its first byte.
+    #[inline]
+    fn send_message(
+        &self,
+        holder: LeaseId,
+        peer: &mut Peer,
+
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) -> u64 {
+        self.update_statistics(|statistics| statistics.delegated_sent += 1);
+        self.outbox.send_request(holder, peer.estimate_answer_length(), |stream| {
+            peer.encode_updates(stream, self.status.get());
+            encode(stream);
+        })
+    }
+
+    /// Completes the operations whose answers have arrived, and adds those that need a new route to
+    /// `retries`.
+    pub(crate) fn receive_answers(&self, retries: &mut Vec<Operation>) {
+        let (mut peers, mut echo_requesters) = (self.peers.borrow_mut(), Vec::new());
+        self.outbox.receive_answers(|holder, bytes| {
+            let peer = peers.entry(holder).or_default();
+            let initial_count = peer.get_unanswered_count();
+            let (consumed_count, needs_echo) = self.handle_answers(holder, peer, bytes, retries);
+            echo_requesters.extend(needs_echo.then_some(holder));
+            // An answer may have named a successor.
+            retries.append(&mut peer.withheld);
+            peer.record_answers(consumed_count, initial_count - peer.get_unanswered_count());
+            (consumed_count, peer.get_unanswered_count() * peer.estimate_answer_length())
+        });
+        for holder in echo_requesters {
+            let peer = peers.entry(holder).or_default();
+            self.outbox.send_request(holder, 0, |it| peer.encode_updates(it, self.status.get()));
+        }
+    }
+
+    /// Returns the length of the whole messages in `bytes`, and whether one has asked for an echo.
+    fn handle_answers(
+        &self,
+        holder: LeaseId,
+        peer: &mut Peer,
+        bytes: &[u8],
+        retries: &mut Vec<Operation>,
+    ) -> (usize, bool) {
+        let (mut rest, mut consumed_count, mut is_echo_requested) = (bytes, 0, false);
+        let now = self.fabric.get_time();
+        while let Some(message) = AnswerMessage::decode(&mut rest) {
+            consumed_count = bytes.len() - rest.len();
+            match message {
+                AnswerMessage::Tick { step, needs_echo } => {
+                    peer.unechoed_count += step;
+                    is_echo_requested |= needs_echo;
+                }
+                AnswerMessage::Result { sequence_step, result } => {
+                    match (
+                        peer.take_answered(sequence_step, now).expect("an answer has its request"),
+                        result,
+                    ) {
+                        (sent, OperationResult::Declined(redirect)) => {
+                            retries.extend(self.handle_decline(holder, sent, redirect))
+                        }
+                        (Sent::Request(id), result) => {
+                            Origin::Request(id).complete_locally(self, result)
+                        }
+                        (Sent::Operation(operation), result) => {
+                            operation.origin.complete_locally(self, result)
+                        }
+                    }
+                }
+            }
+        }
+        (consumed_count, is_echo_requested)
+    }
+
+    /// Returns the operation of `sent`, unless its request has timed out.
+    #[cold]
+    fn handle_decline(&self, holder: LeaseId, sent: Sent, redirect: Redirect) -> Option<Operation> {
+        let mut operation = self.restore_operation(sent)?;
+        let (probe, mut hints) = (operation.action.get_probe(), self.hints.borrow_mut());
+        match redirect {
+            Redirect::Retry => {}
+            Redirect::Lock => hints.cut_hint(probe, holder, None),
+            Redirect::LockBelow(key) => hints.cut_hint(probe, holder, Some(key)),
+            Redirect::Successor(successor) => {
+                let ((successor, span), now) = (*successor, self.fabric.get_time());
+                hints.cut_hint(
+                    probe,
+                    holder,
+                    Some(span.high.clone()).filter(|high| !high.is_empty()),
+                );
+                if self.can_delegate_to(successor) {
+                    hints.add_hint(&span, successor, now, now + self.session.get_overdue_time());
+                }
+            }
+        }
+        operation.retry_count = operation.retry_count.saturating_add(1);
+        Some(operation)
+    }
+
+    fn restore_operation(&self, sent: Sent) -> Option<Operation> {
+        match sent {
+            Sent::Request(id) => Operation::for_request(self, id, self.order.get_stamp()),
+            Sent::Operation(operation) => Some(*operation),
+        }
+    }
+
+    /// Waits until a holder has been fenced. Fails the writes that it may have applied, and returns
+    /// the other operations.
+    pub(crate) async fn wait_for_failed_holder(&self) -> Vec<Operation> {
+        let PeerEnd { peer: holder, answers, consumed_offset } =
+            self.outbox.wait_for_peer_end().await;
+        let (mut peer, mut retries) =
+            (self.peers.borrow_mut().remove(&holder).unwrap_or_default(), Vec::new());
+        self.handle_answers(holder, &mut peer, &answers, &mut retries);
+        self.hints.borrow_mut().remove_holder(holder);
+        for (sent, stream_offset) in peer.take_unanswered() {
+            let Some(operation) = self.restore_operation(sent) else { continue };
+            match operation.origin {
+                Origin::Request(id) if stream_offset < consumed_offset => {
+                    self.fabric.count_event("holder_failed_after_reading");
+                    self.worker.pending.fail(id, Cause::HolderFailed);
+                }
+                _ => {
+                    self.fabric.count_event("holder_failed_before_reading");
+                    let is_suspect = !self.fabric.has_bug(SeededBug("trust-unmarked"));
+                    let retry_count = operation.retry_count.saturating_add(1);
+                    retries.push(Operation { is_suspect, retry_count, ..operation });
+                }
+            }
+        }
+        retries.append(&mut peer.withheld);
+        retries
+    }
+
+    /// Returns the withheld writes, and forgets their holders. One that is slow or has a broken route may
+    /// have unlocked its leaves long before its answers arrive.
+    pub(crate) fn take_withheld(&self) -> Vec<Operation> {
+        let mut operations = Vec::new();
+        for (&holder, peer) in
+            self.peers.borrow_mut().iter_mut().filter(|(_, peer)| !peer.withheld.is_empty())
+        {
+            self.fabric.count_event("holder_stalled");
+            self.hints.borrow_mut().remove_holder(holder);
+            operations.append(&mut peer.withheld);
+        }
+        operations
+    }
+
+    /// Withdraws the requests that have timed out. It must run before any further echo is sent.
+    pub(crate) fn withdraw_timed_out(&self) {
+        let pending = &self.worker.pending;
+        for (&holder, peer) in self.peers.borrow_mut().iter_mut() {
+            if let Some(end) = peer.withdraw_requests(|id| pending.is_pending(id))
+                && !self.fabric.has_bug(SeededBug("echo-without-withdrawal"))
+            {
+                self.fabric.count_event("request_withdrawn");
+                let message = RequestMessage::Withdrawal(end);
+                self.outbox.send_request(holder, 0, |stream| message.encode(stream));
+            }
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Which worker should hold each hot range. Otherwise the first one to write would keep them all.
+//!
+//! A holder names a *successor* among its senders for a range that would cost less there. It unlocks
+//! the leaves and redirects their operations, and the successor locks them when the first one arrives.
+//! A range costs less at a worker with a lower load, and at one whose home is the primary of its tail,
+//! where the answers follow the commit. A slow worker keeps none, and its senders
+//! take the locks (journal/hot-leaves.md).
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::{LeaseId, Link};
+
+use super::{Delegator, Responder};
+use crate::admission::Admission;
+use crate::context::{Context, deref_to_context};
+use crate::key::compare_keys;
+use crate::locks::{HotRange, LockTable};
+use crate::message::WorkerStatus;
+use crate::request::Span;
+
+const INTERVAL: Duration = Duration::from_millis(150);
+/// An unused hint expires after this many times the time for which a holder caches a lock.
+const HINT_LIFETIME_FACTOR: u32 = 8;
+/// A range with fewer delegated operations in an interval does not move.
+const MIN_OPERATION_COUNT: u32 = 24;
+/// A move must save this many operations per second, and a share of the loads that noise can explain.
+const MIN_GAIN: f32 = 5_000.0;
+const NOISE_SHARE: f32 = 0.125;
+/// A worker is slow if its delay exceeds this many times the median one, and `MIN_SLOW_DELAY`.
+const SLOW_FACTOR: u32 = 8;
+const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
+/// That median is over the workers that have sent within this time.
+const DELAY_WINDOW: Duration = Duration::from_secs(3);
+
+/// A possible holder.
+#[derive(Clone, Copy)]
+struct Candidate {
+    lease: LeaseId,
+    home: Option<usize>,
+    /// Delegated operations per second.
+    load: f32,
+}
+
+/// Returns the index of the candidate that should take a range with `load` whose tail is on `primary`.
+/// `holder` includes that load.
+fn choose_successor(
+    holder: Candidate,
+    candidates: &[Candidate],
+    load: f32,
+    primary: usize,
+) -> Option<usize> {
+    let mean_load = candidates.iter().map(|it| it.load).sum::<f32>() / candidates.len() as f32;
+    let remote_cost = load + mean_load / 2.0 + load.min(2.0 * MIN_GAIN);
+    let get_cost =
+        |it: &Candidate| it.load + if it.home == Some(primary) { 0.0 } else { remote_cost };
+    let (index, cost) = candidates
+        .iter()
+        .map(get_cost)
+        .enumerate()
+        .min_by(|left, right| left.1.total_cmp(&right.1))?;
+    (cost + MIN_GAIN + holder.load * NOISE_SHARE < get_cost(&holder) - load).then_some(index)
+}
+
+/// Returns the lower median, or zero.
+fn find_median(mut delays: Vec<Duration>) -> Duration {
+    delays.sort_unstable();
+    delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+}
+
+pub(crate) struct Balancer {
+    pub(crate) context: Rc<Context>,
+    pub(crate) admission: Rc<Admission>,
+    pub(crate) locks: Rc<LockTable>,
+    pub(crate) delegator: Rc<Delegator>,
+    pub(crate) responder: Rc<Responder>,
+}
+
+deref_to_context!(Balancer);
+
+impl Balancer {
+    pub(crate) async fn balance_periodically(self) {
+        let mut previous_sample = Duration::ZERO;
+        loop {
+            let (start, cache_time) =
+                (self.fabric.get_time(), self.admission.get_lock_cache_time());
+            self.session.sleep_coarsely(INTERVAL.max(self.fabric.get_pace() * 8)).await;
+            let (now, sample) = (self.fabric.get_time(), self.sample_delay());
+            // A single pause does not count.
+            let delay = sample.min(std::mem::replace(&mut previous_sample, sample));
+            self.delegator.hints.borrow_mut().remove_unused(now, cache_time * HINT_LIFETIME_FACTOR);
+            let slow_delay = self.compute_slow_delay(delay);
+            if delay > slow_delay && !self.is_slow.replace(true) {
+                self.fabric.count_event("worker_slow");
+                self.locks.release_unused_nodes();
+            }
+            self.is_slow.set(delay > slow_delay);
+            let mut senders = self.responder.list_senders(now - start);
+            senders.retain(|&(lease, status)| {
+                status.delay <= slow_delay && self.delegator.can_delegate_to(lease)
+            });
+            let served_rate = self.hand_off_ranges(&senders, now - start) as u32;
+            self.delegator.status.set(WorkerStatus { served_rate, delay });
+        }
+    }
+
+    fn sample_delay(&self) -> Duration {
+        let links = (0..self.session.get_member_count()).map(|it| self.session.get_member_link(it));
+        find_median(links.filter_map(Link::take_longest_round_trip).collect())
+    }
+
+    /// Returns the delay above which a worker is slow.
+    fn compute_slow_delay(&self, own_delay: Duration) -> Duration {
+        let senders = self.responder.list_senders(DELAY_WINDOW);
+        let delays = senders.iter().map(|(_, status)| status.delay).chain([own_delay]);
+        MIN_SLOW_DELAY.max(find_median(delays.collect()) * SLOW_FACTOR)
+    }
+
+    /// Returns the load that remains.
+    fn hand_off_ranges(&self, senders: &[(LeaseId, WorkerStatus)], elapsed: Duration) -> f32 {
+        let (directory, ranges) = (&self.session.directory, self.take_range_loads(elapsed));
+        let (lease, home) = (self.session.get_lease_id(), Some(directory.get_own_home()));
+        let mut holder = Candidate { lease, home, load: ranges.iter().map(|range| range.1).sum() };
+        let create_candidate = |&(lease, status): &(LeaseId, WorkerStatus)| Candidate {
+            lease,
+            home: directory.get_home(lease),
+            load: status.served_rate as f32,
+        };
+        let mut candidates: Vec<_> = senders.iter().map(create_candidate).collect();
+        // Holders that decide at the same time should not all prefer the same candidate.
+        let rotation = self.fabric.choose_index(candidates.len().max(1));
+        candidates.rotate_left(rotation);
+        let initial_load = holder.load;
+        for (range, load, _) in ranges.into_iter().filter(|range| range.2) {
+            let primary = self.session.get_primary_index(range.tail.node);
+            if let Some(index) = choose_successor(holder, &candidates, load, primary) {
+                self.fabric.count_event("leaf_handed_off");
+                range.successor.set(Some(candidates[index].lease));
+                candidates[index].load += load;
+                holder.load -= load;
+            }
+        }
+        if holder.load < initial_load {
+            self.add_successor_hints();
+            self.locks.release_unused_nodes();
+        }
+        holder.load
+    }
+
+    /// Returns each range whose tail is held, with its delegated operations per second, busiest first.
+    /// A range may move if it is established and most of its operations are delegated.
+    fn take_range_loads(&self, elapsed: Duration) -> Vec<(Rc<HotRange>, f32, bool)> {
+        let tails = self.locks.list_held_leaves().into_iter().filter(|state| state.is_tail());
+        let measure_load = |range: Rc<HotRange>| {
+            let [local_count, remote_count] = range.operation_counts.take();
+            let is_active = remote_count >= MIN_OPERATION_COUNT;
+            let is_movable = range.is_established.replace(is_active) && is_active;
+            let load = remote_count as f32 / elapsed.as_secs_f32();
+            (range, load, is_movable && 2 * remote_count > local_count)
+        };
+        let ranges = tails.filter_map(|state| state.hot_range.borrow().clone());
+        let mut loads: Vec<_> =
+            ranges.filter(|it| it.successor.get().is_none()).map(measure_load).collect();
+        loads.sort_unstable_by(|left, right| {
+            right.1.total_cmp(&left.1).then(left.0.tail.cmp(&right.0.tail))
+        });
+        loads
+    }
+
+    /// Adds one hint for the held leaves of each range that has a successor.
+    fn add_successor_hints(&self) {
+        let mut leaves = Vec::new();
+        for state in self.locks.list_held_leaves() {
+            let tail = state.hot_range.borrow().as_ref().map(|range| range.tail);
+            leaves.extend(tail.zip(state.get_successor()).zip(state.get_span()));
+        }
+        leaves.sort_unstable_by(|left, right| {
+            left.0.cmp(&right.0).then_with(|| compare_keys(&left.1.low, &right.1.low))
+        });
+        // The senders that have not heard of the successor yet must be told too.
+        let now = self.fabric.get_time();
+        let redirected_until = now + self.admission.get_lock_cache_time() * 2;
+        for range in leaves.chunk_by(|left, right| left.0 == right.0) {
+            let (((_, successor), first), (_, last)) = (&range[0], &range[range.len() - 1]);
+            let span = Span { low: first.low.clone(), high: last.high.clone() };
+            self.delegator.hints.borrow_mut().add_hint(&span, *successor, now, redirected_until);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_moves_to_the_home_of_its_tail_unless_that_is_overloaded() {
+        let create = |home, load| Candidate { lease: LeaseId(1), home: Some(home), load };
+        let holder = create(0, 150e3);
+        assert_eq!(
+            choose_successor(holder, &[create(1, 140e3), create(2, 150e3)], 20e3, 2),
+            Some(1)
+        );
+        assert_eq!(choose_successor(holder, &[create(1, 140e3), create(2, 400e3)], 20e3, 2), None);
+        assert_eq!(choose_successor(holder, &[create(1, 90e3), create(0, 120e3)], 20e3, 0), None);
+        assert_eq!(
+            choose_successor(holder, &[create(1, 10e3), create(0, 120e3)], 20e3, 0),
+            Some(0)
+        );
+        assert_eq!(choose_successor(holder, &[create(1, 0.0)], 150e3, 0), None);
+    }
+}

@@ -1,0 +1,85 @@
+//! Which worker probably holds which leaves. A hint saves a sender the attempt on the lock.
+
+use std::time::Duration;
+
+use farleaf_fabric::{LeaseId, Timestamp};
+
+use crate::key::Probe;
+
+use crate::range_map::RangeMap;
+use crate::request::{Bytes, Span};
+
+/// The worker that probably holds the leaves of `span`.
+struct Hint {
+    span: Span,
+    holder: LeaseId,
+    used_at: Timestamp,
+    /// The holder is a successor that may not have taken the locks yet, until this time.
+    redirected_until: Timestamp,
+}
+
+/// The worker to send an operation to.
+#[derive(Clone, Copy)]
+pub(crate) struct Destination {
+    pub(crate) holder: LeaseId,
+    /// It has just been named as a successor.
+    pub(crate) is_redirected: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Hints(RangeMap<Hint>);
+
+impl Hints {
+    pub(super) fn add_hint(
+        &mut self,
+        span: &Span,
+        holder: LeaseId,
+        now: Timestamp,
+        redirected_until: Timestamp,
+    ) {
+        self.0.insert(
+            &span.high,
+            Hint { span: span.clone(), holder, used_at: now, redirected_until },
+        );
+    }
+
+    #[inline]
+    fn find_hint(&mut self, probe: Probe<'_>) -> Option<&mut Hint> {
+        self.0.find_mut(probe).filter(|hint| !probe.is_before(&hint.span.low))
+    }
+
+    /// Returns the worker to delegate `probe` to, and keeps its hint from expiring.
+    #[inline]
+    pub(super) fn find_holder(&mut self, probe: Probe<'_>, now: Timestamp) -> Option<Destination> {
+        let hint = self.find_hint(probe)?;
+        hint.used_at = now;
+        Some(Destination { holder: hint.holder, is_redirected: now < hint.redirected_until })
+    }
+
+    /// Returns the worker that has just taken over the range of `probe`, and that range.
+    pub(super) fn find_successor(
+        &mut self,
+        probe: Probe<'_>,
+        now: Timestamp,
+    ) -> Option<(LeaseId, Span)> {
+        let hint = self.find_hint(probe).filter(|hint| now < hint.redirected_until)?;
+        Some((hint.holder, hint.span.clone()))
+    }
+
+    /// Records that `holder` does not hold the leaf of `probe`, nor any other up to `next_key`.
+    pub(super) fn cut_hint(&mut self, probe: Probe<'_>, holder: LeaseId, next_key: Option<Bytes>) {
+        let Some(hint) = self.find_hint(probe).filter(|hint| hint.holder == holder) else { return };
+        match next_key.filter(|key| !Probe::at(key).is_after(&hint.span.high)) {
+            Some(key) => hint.span.low = key,
+            None => _ = self.0.seek(probe).map(|cursor| self.0.remove(cursor)),
+        }
+    }
+
+    pub(super) fn remove_holder(&mut self, holder: LeaseId) {
+        self.0.retain(|hint| hint.holder != holder);
+    }
+
+    pub(super) fn remove_unused(&mut self, now: Timestamp, lifetime: Duration) {
+        self.0.retain(|hint| now - hint.used_at < lifetime);
+    }
+}

@@ -1,0 +1,21 @@
+//! Delegation: a worker that finds a leaf locked sends its operations to the holder, which commits
+//! them with everyone else's. No worker is assigned a range, and any worker can still take any lock.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `delegator`, `peer`, `hints` | The operations that this worker sends, and where to |
+//! | `responder`, `parking` | The operations that it receives, and their wait for an echo |
+//! | `handoff` | Which worker should hold a hot range |
+
+mod delegator;
+mod handoff;
+mod hints;
+mod parking;
+mod peer;
+mod responder;
+
+pub(crate) use self::delegator::Delegator;
+pub(crate) use self::handoff::Balancer;
+pub(crate) use self::hints::Destination;
+pub(crate) use self::parking::ParkedWrites;
+pub(crate) use self::responder::{RemoteRequest, Responder};

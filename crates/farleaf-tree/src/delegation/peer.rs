@@ -1,0 +1,132 @@
+//! The operations that await the answers of one holder.
+
+use std::collections::VecDeque;
+
+use farleaf_fabric::Timestamp;
+use farleaf_pool::Session;
+
+use crate::message::{RequestMessage, WorkerStatus};
+use crate::operation::{Operation, Origin};
+use crate::pending::RequestId;
+
+/// An operation that awaits its answer.
+pub(super) enum Sent {
+    /// The first attempt of a write, which the table of pending requests holds anyway.
+    Request(RequestId),
+    Operation(Box<Operation>),
+}
+
+struct SentOperation {
+    sent: Sent,
+    stream_offset: u64,
+    sent_at: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct Peer {
+    /// Operations sent from `first_sequence` on. Answered ones are `None`, and the first is not.
+    sent: VecDeque<Option<SentOperation>>,
+    /// Writes that wait while the peer is stalled. If it fails, their outcome is still known.
+    pub(super) withheld: Vec<Operation>,
+    first_sequence: u64,
+    last_answered: u64,
+    /// The operations before this sequence number have been withdrawn.
+    withdrawn_end: u64,
+    /// The first of `sent` is not late before this time, given the latency of its predecessor.
+    expected_at: Timestamp,
+    unanswered_count: u64,
+    /// A moving average of the bytes per answer.
+    answer_length: f32,
+    /// The ticks that have arrived since the last echo.
+    pub(super) unechoed_count: u64,
+    /// The status of this worker that was sent last.
+    status: Option<WorkerStatus>,
+}
+
+impl Peer {
+    /// Appends the messages that bring the peer's knowledge of this worker up to date.
+    #[inline]
+    pub(super) fn encode_updates(&mut self, stream: &mut Vec<u8>, status: WorkerStatus) {
+        if self.unechoed_count > 0 {
+            RequestMessage::Echo(std::mem::take(&mut self.unechoed_count)).encode(stream);
+        }
+        if self.status.replace(status) != Some(status) {
+            RequestMessage::Status(status).encode(stream);
+        }
+    }
+
+    /// Adds an operation whose request starts at `stream_offset` of the stream to the peer.
+    #[inline]
+    pub(super) fn add_sent(&mut self, sent: Sent, stream_offset: u64, sent_at: Timestamp) {
+        self.unanswered_count += 1;
+        self.sent.push_back(Some(SentOperation { sent, stream_offset, sent_at }));
+    }
+
+    /// Removes the operation that is `sequence_step` after the previously answered one.
+    #[inline]
+    pub(super) fn take_answered(&mut self, sequence_step: i64, now: Timestamp) -> Option<Sent> {
+        self.last_answered = self.last_answered.wrapping_add_signed(sequence_step);
+        let index = self.last_answered.wrapping_sub(self.first_sequence) as usize;
+        let SentOperation { sent, sent_at, .. } = self.sent.get_mut(index)?.take()?;
+        self.unanswered_count -= 1;
+        if index == 0 {
+            self.expected_at = Timestamp(2 * now.0 - sent_at.0);
+            while self.sent.pop_front_if(|sent| sent.is_none()).is_some() {
+                self.first_sequence += 1;
+            }
+        }
+        Some(sent)
+    }
+
+    pub(super) fn get_unanswered_count(&self) -> u64 {
+        self.unanswered_count
+    }
+
+    /// Records that `byte_count` bytes have brought `answer_count` answers.
+    pub(super) fn record_answers(&mut self, byte_count: usize, answer_count: u64) {
+        if answer_count > 0 {
+            self.answer_length +=
+                (byte_count as f32 / answer_count as f32 - self.answer_length) / 4.0;
+        }
+    }
+
+    /// Returns the bytes that one answer probably does not exceed on average.
+    #[inline]
+    pub(super) fn estimate_answer_length(&self) -> u64 {
+        (self.answer_length * 1.25) as u64 + 1
+    }
+
+    /// Returns the end of the operations to withdraw, if `is_pending` newly fails for one of them.
+    pub(super) fn withdraw_requests(
+        &mut self,
+        is_pending: impl Fn(RequestId) -> bool,
+    ) -> Option<u64> {
+        let has_returned =
+            |operation: &Option<SentOperation>| match operation.as_ref().map(|it| &it.sent) {
+                Some(&Sent::Request(id)) => !is_pending(id),
+                Some(Sent::Operation(it)) => {
+                    matches!(it.origin, Origin::Request(id) if !is_pending(id))
+                }
+                None => false,
+            };
+        let end = self.first_sequence + self.sent.iter().rposition(has_returned)? as u64 + 1;
+        (end > self.withdrawn_end).then(|| {
+            self.withdrawn_end = end;
+            end
+        })
+    }
+
+    /// Removes the operations that have no answer, and returns them with their stream offsets.
+    pub(super) fn take_unanswered(&mut self) -> impl Iterator<Item = (Sent, u64)> {
+        self.sent.drain(..).flatten().map(|operation| (operation.sent, operation.stream_offset))
+    }
+
+    /// Returns whether the answer to the oldest operation is overdue. A holder that is only slow
+    /// does not count: its senders would resume one after another, each with a burst of keys that
+    /// are spread over the same leaves, and so with one commit per key.
+    #[inline]
+    pub(super) fn is_stalled(&self, session: &Session) -> bool {
+        session.is_overdue(self.expected_at)
+            && matches!(self.sent.front(), Some(Some(oldest)) if session.is_overdue(oldest.sent_at))
+    }
+}

@@ -1,0 +1,205 @@
+//! The serving side of delegation: requests become operations, and results become answers.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::{LeaseId, Timestamp};
+use farleaf_pool::Inbox;
+use farleaf_pool::layout::Pointer;
+
+use crate::context::{Context, deref_to_context};
+use crate::message::{AnswerMessage, RequestMessage, WorkerStatus};
+use crate::operation::{Operation, OperationResult, Origin, Redirect, RemoteOrigin, Sender};
+use crate::write_order::WriteOrder;
+
+/// What another worker has asked for.
+pub(crate) enum RemoteRequest {
+    Operation(Operation),
+    Release(Pointer),
+}
+
+struct Client {
+    sender: Rc<Sender>,
+    request_count: u64,
+    status: WorkerStatus,
+    active_at: Timestamp,
+}
+
+pub(crate) struct Responder {
+    context: Rc<Context>,
+    inbox: Rc<Inbox>,
+    order: Rc<WriteOrder>,
+    /// By slot.
+    clients: RefCell<Vec<Option<Client>>>,
+    unanswered_count: Cell<usize>,
+}
+
+deref_to_context!(Responder);
+
+impl Responder {
+    pub(crate) fn start(context: Rc<Context>, inbox: Rc<Inbox>, order: Rc<WriteOrder>) -> Rc<Self> {
+        let (clients, unanswered_count) = Default::default();
+        let responder = Rc::new(Self { context, inbox, order, clients, unanswered_count });
+        responder.spawner.spawn(responder.clone().watch_senders());
+        responder
+    }
+
+    /// Returns the number of received operations that have no answer yet.
+    pub(crate) fn get_unanswered_count(&self) -> usize {
+        self.unanswered_count.get()
+    }
+
+    /// Passes the whole requests in `bytes` to `handle`, and returns their length. They are from
+    /// `lease`, which has `slot`.
+    #[inline]
+    pub(crate) fn decode_requests(
+        &self,
+        (slot, lease, bytes): (u32, LeaseId, &[u8]),
+        mut handle: impl FnMut(RemoteRequest),
+    ) -> usize {
+        let (mut clients, received_at) = (self.clients.borrow_mut(), self.fabric.get_time());
+        let slot_count = clients.len().max(slot as usize + 1);
+        clients.resize_with(slot_count, || None);
+        let entry = &mut clients[slot as usize];
+        entry.take_if(|it| it.sender.lease != lease).inspect(|it| it.sender.has_ended.set(true));
+        let client = entry.get_or_insert_with(|| self.create_client(slot, lease));
+        let (mut rest, mut consumed_count, initial_count) = (bytes, 0, client.request_count);
+        while let Some(message) = RequestMessage::decode(&mut rest) {
+            consumed_count = bytes.len() - rest.len();
+            match message {
+                RequestMessage::Operation { action, is_redirected } => {
+                    let (sender, sequence) = (client.sender.clone(), client.request_count);
+                    client.request_count += 1;
+                    self.unanswered_count.update(|count| count + 1);
+                    let remote = RemoteOrigin { sender, sequence, received_at, is_redirected };
+                    let stamp = self.order.get_stamp();
+                    handle(RemoteRequest::Operation(Operation::new(
+                        action,
+                        Origin::Remote(remote),
+                        stamp,
+                    )));
+                }
+                RequestMessage::Release(pointer) => handle(RemoteRequest::Release(pointer)),
+                RequestMessage::Echo(step) => client.sender.echo.update(|echo| echo + step),
+                RequestMessage::Withdrawal(end) => client.sender.first_sequence.set(end),
+                RequestMessage::Status(status) => client.status = status,
+            }
+        }
+        if client.request_count > initial_count {
+            client.active_at = received_at;
+            self.update_statistics(|it| {
+                it.delegated_served += client.request_count - initial_count
+            });
+        }
+        consumed_count
+    }
+
+    fn create_client(&self, slot: u32, lease: LeaseId) -> Client {
+        let has_ended = Cell::new(!self.session.directory.is_live(lease));
+        let (echo, first_sequence, last_answered, last_tick, requested_tick) = Default::default();
+        let sender = Sender {
+            lease,
+            slot,
+            has_ended,
+            echo,
+            first_sequence,
+            last_answered,
+            last_tick,
+            requested_tick,
+        };
+        let (request_count, status, active_at) = Default::default();
+        Client { sender: Rc::new(sender), request_count, status, active_at }
+    }
+
+    async fn watch_senders(self: Rc<Self>) {
+        loop {
+            self.session.directory.updated.wait().await;
+            for Client { sender, .. } in self.clients.borrow().iter().flatten() {
+                if !sender.has_ended.get() && !self.session.directory.is_live(sender.lease) {
+                    sender.has_ended.set(true);
+                    self.inbox.discard_answers(sender.slot, sender.lease);
+                }
+            }
+        }
+    }
+
+    /// Returns the live workers that have delegated an operation within `window`.
+    pub(super) fn list_senders(&self, window: Duration) -> Vec<(LeaseId, WorkerStatus)> {
+        let clients = self.clients.borrow();
+        let recent = clients.iter().flatten().filter(|it| {
+            it.active_at + window > self.fabric.get_time() && !it.sender.has_ended.get()
+        });
+        recent.map(|client| (client.sender.lease, client.status)).collect()
+    }
+
+    /// Passes `result` to whoever waits for it.
+    #[inline]
+    pub(crate) fn deliver_result(&self, origin: Origin, result: OperationResult) {
+        let Origin::Remote(RemoteOrigin { sender, sequence, .. }) = origin else {
+            return origin.complete_locally(self, result);
+        };
+        self.unanswered_count.update(|count| count - 1);
+        let sequence_step = sequence.wrapping_sub(sender.last_answered.replace(sequence)) as i64;
+        self.send_answer(&sender, |stream| {
+            if stream.is_empty() {
+                self.encode_tick(&sender, stream, false);
+            }
+            AnswerMessage::Result { sequence_step, result }.encode(stream);
+        });
+    }
+
+    /// Returns a remote operation to its sender.
+    pub(crate) fn decline_operation(&self, operation: Operation, redirect: Redirect) {
+        self.deliver_result(operation.origin, OperationResult::Declined(redirect));
+    }
+
+    /// Has `sender` echo a tick that is later than `stamp`, unless it has been asked to.
+    pub(super) fn request_echo(&self, sender: &Sender, stamp: u64) {
+        if sender.requested_tick.get() <= stamp {
+            self.send_answer(sender, |stream| self.encode_tick(sender, stream, true));
+            sender.requested_tick.set(sender.last_tick.get());
+        }
+    }
+
+    #[inline]
+    fn send_answer(&self, sender: &Sender, encode: impl FnOnce(&mut Vec<u8>)) {
+        if !sender.has_ended.get() {
+            self.inbox.send_answer(sender.slot, sender.lease, encode);
+        }
+    }
+
+    fn encode_tick(&self, sender: &Sender, stream: &mut Vec<u8>, needs_echo: bool) {
+        let tick = self.order.advance_tick();
+        AnswerMessage::Tick { step: tick - sender.last_tick.replace(tick), needs_echo }
+            .encode(stream);
+    }
+
+    /// Returns whether `operation` is remote and must no longer be applied: its sender has ended or
+    /// withdrawn it, or it has been here for half of the timeout. A sender that gets it back in time
+    /// can report that it was not applied.
+    #[inline]
+    pub(crate) fn is_stale(&self, operation: &Operation) -> bool {
+        self.is_older_or_abandoned(operation, self.worker.options.timeout / 2)
+    }
+
+    /// Returns whether a commit that has waited since it applied `operation` must be cancelled. That is
+    /// later than [`Responder::is_stale`], so the commit of the remaining operations has time to finish.
+    pub(crate) fn is_expired(&self, operation: &Operation) -> bool {
+        match operation.origin {
+            Origin::Request(id) => !self.worker.pending.is_pending(id),
+            _ => self.is_older_or_abandoned(operation, self.worker.options.timeout / 4 * 3),
+        }
+    }
+
+    #[inline]
+    fn is_older_or_abandoned(&self, operation: &Operation, max_age: Duration) -> bool {
+        operation.get_remote().is_some_and(
+            |RemoteOrigin { sender, sequence, received_at, .. }| {
+                sender.has_ended.get()
+                    || *sequence < sender.first_sequence.get()
+                    || self.fabric.get_time() > *received_at + max_age
+            },
+        )
+    }
+}

@@ -1,0 +1,191 @@
+//! The layers of one session, and the entry point of each request. A layer calls only those above it
+//! in this table. What it needs from another one, it puts in a queue that the other one drains.
+//!
+//! | Layer | Owns |
+//! | --- | --- |
+//! | `Context` | The session, the pending requests and the cache |
+//! | `Routes` | Descents and reads of whole nodes |
+//! | `Admission` | Every limit |
+//! | `LockTable` | Every lock |
+//! | `Structure` | Commits, splits and merges |
+//! | `Delegator`, `Responder` | The two sides of the mailbox protocol |
+//! | `Writer` | The route of a write, and the queue of each leaf |
+//! | `Reader` | Lookups and scans |
+//! | `maintenance` | Loads, range deletes, compaction and repair |
+
+use std::rc::Rc;
+use std::task;
+use std::time::Duration;
+
+use farleaf_fabric::{LeaseId, Purpose};
+use farleaf_pool::{Allocator, Inbox, Outbox, Session};
+
+use crate::admission::Admission;
+use crate::context::{Context, WorkerState, deref_to_context};
+use crate::delegation::{Balancer, Delegator, Responder};
+use crate::locks::{LockTable, LockWaiter};
+use crate::maintenance::{Compactor, RangeDeleter, TreeRepairer, load_entries};
+use crate::pending::RequestId;
+use crate::read::Reader;
+use crate::request::Request;
+use crate::routes::Routes;
+use crate::structure::Structure;
+use crate::write::Writer;
+
+/// A closing session waits this long for the merges that its deletes have called for.
+const COMPACTION_TIMEOUT: Duration = Duration::from_millis(100);
+
+pub(crate) struct Layers {
+    pub(crate) context: Rc<Context>,
+    pub(crate) admission: Rc<Admission>,
+    pub(crate) locks: Rc<LockTable>,
+    pub(crate) reader: Rc<Reader>,
+    allocator: Rc<Allocator>,
+    inbox: Rc<Inbox>,
+    outbox: Rc<Outbox>,
+    structure: Rc<Structure>,
+    responder: Rc<Responder>,
+    writer: Rc<Writer>,
+    range_deleter: Rc<RangeDeleter>,
+}
+
+deref_to_context!(Layers);
+
+impl Layers {
+    /// Starts the background tasks of a session. `previous_lease` is this worker's last lease.
+    pub(crate) fn start(
+        worker: Rc<WorkerState>,
+        session: Rc<Session>,
+        previous_lease: Option<LeaseId>,
+    ) -> Rc<Self> {
+        let context = Context::new(worker, session.clone());
+        let allocator = Allocator::start(session.clone());
+        let (inbox, outbox) = (Rc::new(Inbox::new(session.clone())), Outbox::start(session));
+        let routes = Routes::new(context.clone());
+        let admission = Admission::new(context.clone());
+        let locks = LockTable::start(context.clone(), admission.clone(), inbox.clone());
+        let waiter = LockWaiter::new(context.clone(), allocator.clone(), outbox.clone());
+        let structure = Structure::new(
+            context.clone(),
+            routes.clone(),
+            admission.clone(),
+            locks.clone(),
+            waiter,
+            allocator.clone(),
+        );
+        let delegator = Delegator::new(context.clone(), outbox.clone(), locks.order.clone());
+        let responder = Responder::start(context.clone(), inbox.clone(), locks.order.clone());
+        let balancer = Balancer {
+            context: context.clone(),
+            admission: admission.clone(),
+            locks: locks.clone(),
+            delegator: delegator.clone(),
+            responder: responder.clone(),
+        };
+        context.spawner.spawn(balancer.balance_periodically());
+        let writer = Writer::start(
+            context.clone(),
+            structure.clone(),
+            inbox.clone(),
+            delegator,
+            responder.clone(),
+        );
+        let reader = Reader::new(context.clone(), routes, writer.clone());
+        let compactor = Compactor::start(context.clone(), structure.clone());
+        TreeRepairer::start(
+            context.clone(),
+            structure.clone(),
+            compactor.clone(),
+            reader.clone(),
+            previous_lease,
+        );
+        let range_deleter =
+            RangeDeleter::new(context.clone(), structure.clone(), compactor, writer.clone());
+        if context.worker.options.preload_cache && !context.worker.is_preloaded.get() {
+            context.spawner.spawn(Purpose::Hint.instrument(reader.clone().preload_cache()));
+        }
+        Rc::new(Self {
+            context,
+            admission,
+            locks,
+            reader,
+            allocator,
+            inbox,
+            outbox,
+            structure,
+            responder,
+            writer,
+            range_deleter,
+        })
+    }
+
+    /// Handles the replies that no task waits for. It precedes the run of the tasks.
+    pub(crate) fn receive_replies(&self, context: &mut task::Context<'_>) {
+        self.reader.poll_reads(context);
+        self.writer.receive_answers();
+    }
+
+    /// Adds the messages of the mailbox to the frames that are about to leave. It follows everything else.
+    pub(crate) fn flush_messages(&self, context: &mut task::Context<'_>) {
+        self.admission.update_limits(self.responder.get_unanswered_count());
+        self.inbox.flush();
+        self.outbox.flush(context);
+    }
+
+    /// Starts a group of requests, whose cache misses overlap.
+    pub(crate) fn start_requests(&self, ids: &[RequestId]) {
+        let pending = &self.worker.pending;
+        pending.prefetch_requests(ids);
+        ids.iter().filter(|&&id| pending.mark_running(id)).for_each(|&id| self.start_request(id));
+        self.reader.route_reads();
+    }
+
+    #[inline]
+    fn start_request(&self, id: RequestId) {
+        let Some(request) = self.worker.pending.get_request(id) else { return };
+        match &*request {
+            Request::Get(key) => self.reader.start_lookup(id, key),
+            Request::Write(_) => {
+                drop(request);
+                self.writer.start_write(id);
+            }
+            Request::Scan { range, reverse, limit } => {
+                let (span, is_reverse, limit) = (range.to_span(), *reverse, *limit);
+                drop(request);
+                self.reader.start_scan(id, span, is_reverse, limit);
+            }
+            Request::DeleteRange(range) => {
+                let span = range.to_span();
+                drop(request);
+                self.range_deleter.start_range_delete(id, span);
+            }
+            Request::Load(_) => {
+                self.spawner
+                    .spawn(Purpose::Commit.instrument(load_entries(self.structure.clone(), id)));
+            }
+        }
+    }
+
+    /// Forgets the requests that have timed out.
+    pub(crate) fn drop_timed_out_requests(&self) {
+        self.writer.drop_timed_out_writes();
+        self.range_deleter.drop_timed_out_range_deletes();
+    }
+
+    /// Gives up every lock and claim, and answers every request that was read. No request may be running.
+    pub(crate) async fn close(&self) {
+        self.fabric
+            .run_with_timeout(COMPACTION_TIMEOUT, self.locks.compactions.wait_until_idle())
+            .await;
+        self.is_closing.set(true);
+        while !self.locks.release_unused_nodes() || self.responder.get_unanswered_count() > 0 {
+            self.session.back_off(0).await;
+        }
+        self.allocator.close().await;
+        self.writer.stop_serving().await;
+        while !self.inbox.is_flushed() {
+            self.session.back_off(0).await;
+        }
+        self.session.end_lease().await;
+    }
+}

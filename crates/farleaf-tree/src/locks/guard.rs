@@ -1,0 +1,95 @@
+//! The values that keep a node locked. The lock table decides what follows when one is dropped.
+
+use std::ops::{Deref, DerefMut};
+use std::rc::{Rc, Weak};
+
+use farleaf_fabric::Permit;
+
+use super::LockTable;
+use super::state::{LockedNode, NodeLockState};
+use crate::format::image::Image;
+use crate::format::node::Node;
+
+/// The exclusive right of one task to use a node.
+pub(super) struct LocalLatch {
+    pub(super) table: Rc<LockTable>,
+    pub(super) state: Rc<NodeLockState>,
+    pub(super) locked: Option<Box<LockedNode>>,
+    pub(super) permit: Option<Permit>,
+}
+
+impl Drop for LocalLatch {
+    fn drop(&mut self) {
+        self.state.parked.replace(self.locked.take());
+        self.state.serving_ticket.update(|ticket| ticket.wrapping_add(1));
+        self.state.latch_released.notify_all();
+        self.table.release_if_unused(&self.state);
+    }
+}
+
+/// A [`LocalLatch`] that has the lock.
+pub(crate) struct Guard(pub(super) LocalLatch);
+
+impl Guard {
+    #[inline]
+    pub(crate) fn get_state(&self) -> &Rc<NodeLockState> {
+        &self.0.state
+    }
+
+    /// Discards the changes since the last commit, and returns the node that had them.
+    pub(crate) fn restore_node(&mut self) -> Node {
+        let restored = Image::decode_locked(self.0.state.pointer, &self.image.bytes);
+        std::mem::replace(&mut self.node, restored.expect("the image was decoded before").0)
+    }
+
+    /// Makes operations find the node under its current range, or no longer if it is frozen.
+    pub(crate) fn update_index(&self) {
+        self.0.state.is_frozen.set(self.node.is_frozen);
+        self.0.table.index_leaf(&self.0.state, &self.node);
+    }
+
+    /// Keeps the node locked until the result is dropped.
+    pub(crate) fn pin_node(&self) -> Pin {
+        self.0.state.pin_count.update(|count| count + 1);
+        Pin { table: Rc::downgrade(&self.0.table), state: self.0.state.clone() }
+    }
+
+    /// Releases the latch and gives up the remote lock, unless the node is pinned.
+    pub(crate) fn unlock(mut self) {
+        if !self.0.state.is_pinned() {
+            self.0.locked = None;
+            self.0.table.unindex_leaf(&self.0.state);
+        }
+    }
+}
+
+impl Deref for Guard {
+    type Target = LockedNode;
+
+    #[inline]
+    fn deref(&self) -> &LockedNode {
+        self.0.locked.as_ref().expect("a guard has the lock")
+    }
+}
+
+impl DerefMut for Guard {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut LockedNode {
+        self.0.locked.as_mut().expect("a guard has the lock")
+    }
+}
+
+/// Keeps a node locked.
+pub(crate) struct Pin {
+    table: Weak<LockTable>,
+    pub(crate) state: Rc<NodeLockState>,
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.state.pin_count.update(|count| count - 1);
+        if let Some(table) = self.table.upgrade() {
+            table.release_if_unused(&self.state);
+        }
+    }
+}

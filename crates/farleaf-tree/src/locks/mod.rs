@@ -1,0 +1,330 @@
+//! Every lock that this worker has on a node of the tree.
+//!
+//! The tasks of a worker queue for the latch of a node, so the remote lock passes from one to the
+//! next without a round trip. A contended leaf stays locked, and in local memory, until it is idle.
+//!
+//! A task has the latch of one node at a time, except that a new node stays locked while its parent
+//! is locked, and that an allocation table may be locked last. Locks of leaves need a permit, so they
+//! cannot fill the lock lists, and no task waits for a permit while it has the latch of an inner node.
+
+mod guard;
+mod hot_range;
+mod state;
+mod wait;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::{LeaseId, Notify, Permit, ReplyData};
+use farleaf_pool::layout::{NODE_BYTES, Pointer};
+use farleaf_pool::{Inbox, LockAttempt};
+use rustc_hash::FxHashMap;
+
+use self::guard::LocalLatch;
+pub(crate) use self::guard::{Guard, Pin};
+pub(crate) use self::hot_range::HotRange;
+pub(crate) use self::state::{LockedNode, NodeLockState};
+pub(crate) use self::wait::LockWaiter;
+use crate::admission::Admission;
+use crate::compaction_queue::CompactionQueue;
+use crate::context::{Context, deref_to_context};
+use crate::format::image::Image;
+use crate::format::node::Node;
+use crate::key::Probe;
+use crate::options::WriteMode;
+use crate::range_map::RangeMap;
+use crate::request::{Bytes, Span};
+use crate::write_order::WriteOrder;
+
+/// After giving up a lock on request, a worker leaves it to the others for this long.
+const YIELD_ROUND_TRIPS: u32 = 6;
+
+/// The share of the lock lists that a lock takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LockClass {
+    /// The node may be a leaf, and its lock needs a permit.
+    Limited,
+    /// The node should be an inner node. Leaves wait for those, so they use the reserve.
+    Reserved,
+}
+
+pub(crate) enum LockOutcome {
+    Locked(Guard),
+    /// Another lease, or this one under another generation, has the lock.
+    Busy {
+        holder: LeaseId,
+        image: ReplyData,
+    },
+    /// The node has been reused.
+    Gone,
+}
+
+pub(crate) struct LockTable {
+    context: Rc<Context>,
+    admission: Rc<Admission>,
+    inbox: Rc<Inbox>,
+    pub(crate) order: Rc<WriteOrder>,
+    pub(crate) compactions: CompactionQueue,
+    states: RefCell<FxHashMap<Pointer, Rc<NodeLockState>>>,
+    /// The locked leaves, by high fence.
+    leaves: RefCell<RangeMap<Rc<NodeLockState>>>,
+    leaf_count: Cell<usize>,
+    has_cached: Cell<bool>,
+    cached_added: Notify,
+}
+
+deref_to_context!(LockTable);
+
+impl LockTable {
+    pub(crate) fn start(
+        context: Rc<Context>,
+        admission: Rc<Admission>,
+        inbox: Rc<Inbox>,
+    ) -> Rc<Self> {
+        let table = Rc::new(Self {
+            context,
+            admission,
+            inbox,
+            order: Rc::default(),
+            compactions: CompactionQueue::default(),
+            states: RefCell::default(),
+            leaves: RefCell::default(),
+            leaf_count: Cell::default(),
+            has_cached: Cell::default(),
+            cached_added: Notify::default(),
+        });
+        table.spawner.spawn(table.clone().release_idle_nodes());
+        table
+    }
+
+    /// Returns the state of `pointer`. The caller must lock or reserve it before it waits.
+    pub(crate) fn get_state(&self, pointer: Pointer) -> Rc<NodeLockState> {
+        let mut states = self.states.borrow_mut();
+        states.entry(pointer).or_insert_with(|| Rc::new(NodeLockState::new(pointer))).clone()
+    }
+
+    /// Returns the states of the locked leaves.
+    pub(crate) fn list_held_leaves(&self) -> Vec<Rc<NodeLockState>> {
+        self.states.borrow().values().filter(|state| state.is_held_leaf()).cloned().collect()
+    }
+
+    pub(crate) fn get_held_leaf_count(&self) -> usize {
+        self.leaf_count.get()
+    }
+
+    /// Returns the state of the locked leaf that covers `probe`.
+    #[inline]
+    pub(crate) fn find_held_leaf(&self, probe: Probe<'_>) -> Option<Rc<NodeLockState>> {
+        let leaves = self.leaves.borrow();
+        let state = leaves.find(probe)?;
+        (!probe.is_before(&state.span.borrow().as_ref()?.low)).then(|| state.clone())
+    }
+
+    /// Returns the low fence of the first locked leaf that is right of `probe`.
+    pub(crate) fn find_next_held_key(&self, probe: Probe<'_>) -> Option<Bytes> {
+        Some(self.leaves.borrow().find(probe)?.get_span()?.low)
+    }
+
+    /// Takes over the lock from the previous task, or tries once to lock the node.
+    pub(crate) async fn try_lock(
+        self: &Rc<Self>,
+        pointer: Pointer,
+        class: LockClass,
+    ) -> LockOutcome {
+        let (mut permit, mut state) = (None, self.states.borrow().get(&pointer).cloned());
+        let latch = loop {
+            // The permit precedes the latch, which a task that needs no permit may be waiting for.
+            if class == LockClass::Limited && !state.take().is_some_and(|it| it.is_held_leaf()) {
+                permit = Some(self.admission.lock_permits.acquire(1).await);
+            }
+            let latch = self.wait_for_latch(self.get_state(pointer), permit.take()).await;
+            if latch.locked.is_some() {
+                return LockOutcome::Locked(Guard(latch));
+            } else if class == LockClass::Reserved || latch.permit.is_some() {
+                break latch;
+            }
+        };
+        Box::pin(self.lock_remotely(latch)).await
+    }
+
+    async fn lock_remotely(&self, latch: LocalLatch) -> LockOutcome {
+        let pointer = latch.state.pointer;
+        self.fabric.sleep(latch.state.yield_until.get() - self.fabric.get_time()).await;
+        let LockAttempt { lock, image } = self.session.try_lock(pointer.node, NODE_BYTES).await;
+        match lock.map(|lock| (lock, Image::decode_locked(pointer, &image))) {
+            Ok((lock, Some((node, image)))) => {
+                self.inbox.expect_contention();
+                latch.state.history.set(self.order.start_history());
+                LockOutcome::Locked(attach_lock(latch, LockedNode { lock, node, image }))
+            }
+            Ok((_, None)) => LockOutcome::Gone,
+            Err(holder) => LockOutcome::Busy { holder, image },
+        }
+    }
+
+    /// Returns the guard of a node that this worker has allocated, and so has locked already.
+    pub(crate) async fn add_new_node(
+        self: &Rc<Self>,
+        pointer: Pointer,
+        locked: LockedNode,
+    ) -> Guard {
+        attach_lock(self.wait_for_latch(self.get_state(pointer), None).await, locked)
+    }
+
+    async fn wait_for_latch(
+        self: &Rc<Self>,
+        state: Rc<NodeLockState>,
+        permit: Option<Permit>,
+    ) -> LocalLatch {
+        let ticket = state.next_ticket.replace(state.next_ticket.get().wrapping_add(1));
+        state.latch_released.wait_until(|| state.serving_ticket.get() == ticket).await;
+        LocalLatch { table: self.clone(), locked: state.parked.take(), state, permit }
+    }
+
+    fn index_leaf(&self, state: &Rc<NodeLockState>, node: &Node) {
+        if node.level > 0 || node.is_frozen {
+            return self.unindex_leaf(state);
+        }
+        if state
+            .span
+            .replace(Some(Span { low: node.low.clone(), high: node.high.clone() }))
+            .is_none()
+        {
+            self.leaf_count.update(|count| count + 1);
+            self.leaves.borrow_mut().insert(&node.high, state.clone());
+        }
+    }
+
+    fn unindex_leaf(&self, state: &Rc<NodeLockState>) {
+        let Some(span) = state.span.take() else { return };
+        self.leaf_count.update(|count| count - 1);
+        let mut leaves = self.leaves.borrow_mut();
+        if let Some(cursor) = leaves.seek(Probe::below(&span.high))
+            && Rc::ptr_eq(leaves.get(cursor), state)
+        {
+            leaves.remove(cursor);
+        }
+    }
+
+    /// Sets whether operations are queued for the node of `state`.
+    pub(crate) fn set_reserved(&self, state: &Rc<NodeLockState>, is_reserved: bool) {
+        state.is_reserved.set(is_reserved);
+        if !is_reserved {
+            self.release_if_unused(state);
+        }
+    }
+
+    /// Keeps a contended leaf locked after its queue has drained, as if it had an operation after `delay`.
+    #[inline]
+    pub(crate) fn cache_lock(&self, state: &NodeLockState, delay: Duration) {
+        if self.worker.options.write_mode == WriteMode::Delegate {
+            let deadline = self.fabric.get_time() + delay + self.admission.get_lock_cache_time();
+            state.cached_until.update(|until| until.max(deadline));
+        }
+    }
+
+    /// Reverses [`LockTable::cache_lock`].
+    pub(crate) fn uncache_lock(&self, state: &Rc<NodeLockState>) {
+        state.cached_until.take();
+        self.release_if_unused(state);
+    }
+
+    /// Gives up the lock of `pointer` after the current task.
+    pub(crate) fn request_release(&self, pointer: Pointer) {
+        let state = self.states.borrow().get(&pointer).cloned();
+        if let Some(state) = state {
+            state.is_release_requested.set(true);
+            self.release_if_unused(&state);
+        }
+    }
+
+    /// Returns whether the lock lists have room for the lock of `state` while no task uses it.
+    fn may_cache(&self, state: &NodeLockState) -> bool {
+        // A backlog over many of its leaves must not cost a hot range its tail.
+        let is_splitting = state.is_tail()
+            && state.hot_range.borrow().as_ref().is_some_and(|range| Rc::strong_count(range) > 1);
+        is_splitting || self.leaf_count.get() < self.admission.tuning.cached_lock_count
+    }
+
+    /// Unlocks a node that no task uses, and forgets it if nothing waits for it either.
+    pub(crate) fn release_if_unused(&self, state: &Rc<NodeLockState>) {
+        let now = self.fabric.get_time();
+        let is_in_use = state.next_ticket.get() != state.serving_ticket.get();
+        if state.is_pinned() {
+            return;
+        }
+        if (state.is_release_requested.get() || self.is_slow.get())
+            && (!is_in_use || state.parked.borrow().is_some())
+        {
+            state.is_release_requested.set(false);
+            if self.unlock_parked(state).is_some() {
+                self.fabric.count_event("lock_released_on_request");
+                state.yield_until.set(now + self.fabric.get_round_trip() * YIELD_ROUND_TRIPS);
+            }
+        }
+        if is_in_use {
+            return;
+        }
+        if state.is_reserved.get() {
+            // Without a backup, the commit task may wait for the rest of the session.
+            if !self.session.has_backup(state.pointer.node) || !self.may_cache(state) {
+                self.unlock_parked(state);
+            }
+            return;
+        }
+        // After a pause of this worker, the operations that renew the lock are still in its mailbox.
+        let is_kept = state.is_held_leaf()
+            && state.is_cached(self.inbox.get_drain_time())
+            && self.may_hold_leaves()
+            && state.get_successor().is_none()
+            && self.may_cache(state);
+        if !is_kept
+            && let Some(locked) = self.unlock_parked(state)
+            && state.needs_compaction.take()
+        {
+            self.compactions.add_node(locked.node.level, Bytes::from_slice(&locked.node.high));
+        }
+        if is_kept || (state.is_yielding(now) && !self.is_closing.get()) {
+            if !self.has_cached.replace(true) {
+                self.cached_added.notify_all();
+            }
+            return;
+        }
+        let mut states = self.states.borrow_mut();
+        if states.get(&state.pointer).is_some_and(|current| Rc::ptr_eq(current, state)) {
+            states.remove(&state.pointer);
+        }
+    }
+
+    /// Returns the parked node of `state`, whose drop unlocks it.
+    fn unlock_parked(&self, state: &Rc<NodeLockState>) -> Option<Box<LockedNode>> {
+        let locked = state.parked.take()?;
+        self.unindex_leaf(state);
+        Some(locked)
+    }
+
+    /// Unlocks what can be unlocked, and returns whether that was everything.
+    pub(crate) fn release_unused_nodes(&self) -> bool {
+        self.has_cached.set(false);
+        let states: Vec<_> = self.states.borrow().values().cloned().collect();
+        states.iter().for_each(|state| self.release_if_unused(state));
+        self.states.borrow().is_empty()
+    }
+
+    async fn release_idle_nodes(self: Rc<Self>) {
+        loop {
+            self.cached_added.wait_until(|| self.has_cached.get()).await;
+            self.fabric.sleep(self.admission.get_lock_cache_time() / 2).await;
+            self.release_unused_nodes();
+        }
+    }
+}
+
+fn attach_lock(mut latch: LocalLatch, locked: LockedNode) -> Guard {
+    debug_assert!(latch.locked.is_none() && !latch.state.is_held_leaf());
+    latch.locked = Some(Box::new(locked));
+    let guard = Guard(latch);
+    guard.update_index();
+    guard
+}

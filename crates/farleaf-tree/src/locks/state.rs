@@ -1,0 +1,109 @@
+//! The local state of one node that this worker has locked or is locking.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use farleaf_fabric::{LeaseId, Notify, Timestamp};
+use farleaf_pool::Lock;
+use farleaf_pool::layout::Pointer;
+
+use super::hot_range::HotRange;
+use crate::format::image::Image;
+use crate::format::node::Node;
+use crate::request::Span;
+use crate::write_order::LeafHistory;
+
+/// A locked node. Outside a commit, `node` is the content of both replicas.
+pub(crate) struct LockedNode {
+    pub(crate) lock: Lock,
+    pub(crate) node: Node,
+    pub(crate) image: Image,
+}
+
+pub(crate) struct NodeLockState {
+    pub(crate) pointer: Pointer,
+    /// The range of a locked, live leaf.
+    pub(super) span: RefCell<Option<Span>>,
+    /// The locked node, while no task has its latch.
+    pub(super) parked: RefCell<Option<Box<LockedNode>>>,
+    pub(super) next_ticket: Cell<u32>,
+    pub(super) serving_ticket: Cell<u32>,
+    pub(super) latch_released: Notify,
+    /// The node is not unlocked while it waits for its downlink.
+    pub(super) pin_count: Cell<u32>,
+    /// Operations are queued for the node, so it stays locked if there is room.
+    pub(super) is_reserved: Cell<bool>,
+    pub(super) cached_until: Cell<Timestamp>,
+    pub(super) is_release_requested: Cell<bool>,
+    /// After giving up the lock on request, this worker leaves it to the others until then.
+    pub(super) yield_until: Cell<Timestamp>,
+    pub(crate) is_frozen: Cell<bool>,
+    pub(crate) needs_compaction: Cell<bool>,
+    pub(crate) hot_range: RefCell<Option<Rc<HotRange>>>,
+    pub(crate) history: Cell<LeafHistory>,
+}
+
+impl NodeLockState {
+    pub(super) fn new(pointer: Pointer) -> Self {
+        Self {
+            pointer,
+            span: RefCell::default(),
+            parked: RefCell::default(),
+            next_ticket: Cell::default(),
+            serving_ticket: Cell::default(),
+            latch_released: Notify::default(),
+            pin_count: Cell::default(),
+            is_reserved: Cell::default(),
+            cached_until: Cell::default(),
+            is_release_requested: Cell::default(),
+            yield_until: Cell::default(),
+            is_frozen: Cell::default(),
+            needs_compaction: Cell::default(),
+            hot_range: RefCell::default(),
+            history: Cell::default(),
+        }
+    }
+
+    /// Makes a node that has been split off `source` continue its state.
+    pub(crate) fn inherit_state(&self, source: &Self) {
+        self.cached_until.set(source.cached_until.get());
+        self.hot_range.replace(source.hot_range.borrow().clone());
+        self.history.set(source.history.get());
+    }
+
+    pub(crate) fn is_pinned(&self) -> bool {
+        self.pin_count.get() > 0
+    }
+
+    /// Returns whether this is a live leaf whose lock this worker has.
+    #[inline]
+    pub(crate) fn is_held_leaf(&self) -> bool {
+        self.span.borrow().is_some()
+    }
+
+    pub(crate) fn get_span(&self) -> Option<Span> {
+        self.span.borrow().clone()
+    }
+
+    /// Returns whether the node is contended, and so stays locked while it is unused.
+    #[inline]
+    pub(crate) fn is_cached(&self, now: Timestamp) -> bool {
+        now < self.cached_until.get()
+    }
+
+    #[inline]
+    pub(crate) fn is_yielding(&self, now: Timestamp) -> bool {
+        now < self.yield_until.get()
+    }
+
+    /// Returns whether this is the leaf that the others of its hot range were split off.
+    pub(crate) fn is_tail(&self) -> bool {
+        self.hot_range.borrow().as_ref().is_some_and(|range| range.tail == self.pointer)
+    }
+
+    /// Returns the worker that the leaf has been handed off to.
+    #[inline]
+    pub(crate) fn get_successor(&self) -> Option<LeaseId> {
+        self.hot_range.borrow().as_ref()?.successor.get()
+    }
+}

@@ -1,0 +1,138 @@
+//! The choice of nodes to merge.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use farleaf_pool::wait_for_reply;
+use futures::future::join_all;
+
+use crate::compaction_queue::UNDERFULL;
+use crate::context::{Context, deref_to_context};
+use crate::format::node::Node;
+use crate::key::Probe;
+use crate::request::Bytes;
+use crate::structure::{MAX_MARKED_RUN, Separator, Structure};
+
+const MAX_MERGED_FILL: f32 = 0.85;
+const MAX_COMPACTORS: usize = 16;
+
+pub(crate) struct Compactor {
+    context: Rc<Context>,
+    structure: Rc<Structure>,
+}
+
+deref_to_context!(Compactor);
+
+impl Compactor {
+    pub(crate) fn start(context: Rc<Context>, structure: Rc<Structure>) -> Rc<Self> {
+        let compactor = Rc::new(Self { context, structure });
+        compactor.spawner.spawn(compactor.clone().drain_queue());
+        compactor
+    }
+
+    async fn drain_queue(self: Rc<Self>) {
+        loop {
+            let (level, high) =
+                self.structure.locks.compactions.wait_for_node(MAX_COMPACTORS).await;
+            let compactor = self.clone();
+            self.spawner.spawn(async move {
+                compactor.compact_node(level, high).await;
+                compactor.structure.locks.compactions.finish_node();
+            });
+        }
+    }
+
+    /// Compares a node with its siblings, and with it every queued child of its parent.
+    async fn compact_node(self: &Rc<Self>, level: u8, high: Bytes) {
+        let probe = Probe::below(&high);
+        if !self.is_closing.get()
+            && let Some(parent) = self.structure.read_covering_node(level + 1, probe).await
+        {
+            let mut highs = self.structure.locks.compactions.take_children(&parent);
+            highs.extend(parent.covers(probe).then(|| high.clone()));
+            let list_neighbors = |high: &Bytes| {
+                let index = parent.find_child(Probe::below(high));
+                index.saturating_sub(1)..parent.entries.len().min(index + 2)
+            };
+            let indexes: BTreeSet<_> = highs.iter().flat_map(list_neighbors).collect();
+            self.compact_children(&parent, indexes, |_| false).await;
+        }
+    }
+
+    /// Merges underfull neighbors among the children of `parent` at `indexes`, which ascend, and
+    /// posts the unposted nodes that it finds between them. Returns whether it merged any. Children
+    /// that the caller has just emptied are not read.
+    pub(super) async fn compact_children(
+        self: &Rc<Self>,
+        parent: &Node,
+        indexes: impl IntoIterator<Item = usize>,
+        is_emptied: impl Fn(usize) -> bool,
+    ) -> bool {
+        let inspect = async |index: usize| match is_emptied(index) {
+            _ if !self.session.has_backup(parent.get_child(index).pointer.node) => (index, None),
+            true => (index, Some(0.0)),
+            false => (index, self.measure_child(parent, index).await),
+        };
+        let fills = join_all(indexes.into_iter().map(inspect)).await;
+        let mut merged = Vec::<Separator>::new();
+        let mut group_ends = Vec::new();
+        // The index and the total fill of the group of children that would become one node.
+        let mut group = None::<(usize, f32)>;
+        for (index, fill) in fills {
+            let previous = group.filter(|&(last_index, _)| last_index + 1 == index);
+            group = fill.map(|fill| match previous {
+                Some((last_index, total))
+                    if total == 0.0
+                        || (total.min(fill) < UNDERFULL && total + fill <= MAX_MERGED_FILL) =>
+                {
+                    merged.push((
+                        parent.get_child(last_index).pointer,
+                        Bytes::from_slice(parent.get_child_high(last_index)),
+                    ));
+                    if total + fill < UNDERFULL {
+                        group_ends.push(index);
+                    }
+                    (index, total + fill)
+                }
+                _ => (index, fill),
+            });
+        }
+        let level = parent.level - 1;
+        let mut has_merged = false;
+        for nodes in merged.chunks(MAX_MARKED_RUN) {
+            has_merged |= self.structure.merge_nodes(level, nodes).await;
+        }
+        // A merged node that is still underfull may fit with a sibling that was not read.
+        group_ends.retain(|index| {
+            has_merged && !merged.iter().any(|node| node.0 == parent.get_child(*index).pointer)
+        });
+        group_ends.into_iter().for_each(|index| {
+            self.structure
+                .locks
+                .compactions
+                .add_node(level, Bytes::from_slice(parent.get_child_high(index)))
+        });
+        has_merged
+    }
+
+    /// Returns the fill of a child, or `None` if it is in use or is not next to the previous child.
+    async fn measure_child(self: &Rc<Self>, parent: &Node, index: usize) -> Option<f32> {
+        let child = Some(parent.get_child(index)).filter(|child| !child.is_marked)?;
+        let lock_word = self.session.read_lock_word(child.pointer.node);
+        let node =
+            self.structure.routes.read_node(child.pointer).await.filter(|node| !node.is_frozen)?;
+        // A locked leaf may be one that was just shed and is waiting for its late inserts.
+        (wait_for_reply(lock_word).await.get_word(0) == 0).then_some(())?;
+        if &node.low[..] > parent.entries.get_key(index) {
+            self.fabric.count_event("unposted_node_found");
+            let abandoned_count = self.structure.get_abandoned_downlink_count();
+            Box::pin(self.structure.repair_tree_node(node.left?.pointer)).await.ok()?;
+            // After an abandoned post, the next pass would find the same node and fail again.
+            if self.structure.get_abandoned_downlink_count() == abandoned_count {
+                self.structure.locks.compactions.add_node(node.level, node.low);
+            }
+            return None;
+        }
+        Some(node.estimate_fill(self.worker.options.max_node_entries))
+    }
+}

@@ -1,0 +1,216 @@
+//! Loads, which add many entries to a leaf in one commit.
+//!
+//! A load into an empty range extends one leaf, which splits off many nodes per commit. A load over
+//! existing keys changes many leaves a little, and commits those concurrently.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use farleaf_pool::{PoolFull, Priority};
+use futures::future::join_all;
+
+use crate::entries::{Entries, StoredValue};
+use crate::format::node::Node;
+use crate::format::overflow::MAX_INLINE_BYTES;
+use crate::format::split::SplitHint;
+use crate::key::{Probe, compare_keys};
+use crate::locks::Guard;
+use crate::pending::RequestId;
+use crate::request::{Bytes, Cause, Request, Response};
+use crate::structure::{OverflowChanges, Structure};
+
+/// The leaves that one load commits concurrently.
+const MAX_PARALLEL_LEAVES: usize = 64;
+
+/// Why a load ends early.
+enum Interruption {
+    /// The request has timed out.
+    Expired,
+    PoolFull,
+}
+
+struct Load {
+    structure: Rc<Structure>,
+    id: RequestId,
+    has_committed: Cell<bool>,
+}
+
+/// The entries of a leaf with those of a load.
+struct Merge {
+    entries: Entries,
+    hint: SplitHint,
+    changes: OverflowChanges,
+}
+
+/// Runs the load request `id`.
+pub(crate) async fn load_entries(structure: Rc<Structure>, id: RequestId) {
+    let load = Load { structure, id, has_committed: Cell::new(false) };
+    let pending = &load.structure.worker.pending;
+    match load.store_all().await {
+        Ok(()) => pending.complete(id, Ok(Response::Loaded), None),
+        Err(Interruption::Expired) => {}
+        Err(Interruption::PoolFull) => {
+            _ = pending.set_may_have_applied(id, load.has_committed.get());
+            pending.fail(id, Cause::PoolFull);
+        }
+    }
+}
+
+impl Load {
+    /// Calls `read` with the entries of the request.
+    fn with_input<T>(&self, read: impl FnOnce(&Entries) -> T) -> Result<T, Interruption> {
+        match self.structure.worker.pending.get_request(self.id).as_deref() {
+            Some(Request::Load(entries)) => Ok(read(entries)),
+            _ => Err(Interruption::Expired),
+        }
+    }
+
+    fn copy_key(&self, index: usize) -> Result<Bytes, Interruption> {
+        self.with_input(|input| Bytes::from_slice(input.get_key(index)))
+    }
+
+    /// Returns the end of the first of `indexes` that one commit may add.
+    fn find_budget_end(&self, input: &Entries, indexes: Range<usize>) -> usize {
+        let mut budget = self.structure.admission.get_load_budget();
+        let entries = input.iterate_stored(indexes.clone());
+        indexes.start
+            + entries.take_while(|(key, value)| budget.admit_entry(key, value.bytes)).count()
+    }
+
+    async fn store_all(&self) -> Result<(), Interruption> {
+        let (mut start, count, mut spans_leaves) = (0, self.with_input(Entries::len)?, false);
+        while start < count {
+            if spans_leaves {
+                let ranges = self.partition_input(start..count).await?;
+                (start, spans_leaves) = (ranges[ranges.len() - 1].end, ranges.len() > 1);
+                // Every commit runs to its end, even if another has failed.
+                let results =
+                    join_all(ranges.into_iter().map(|range| self.store_range(range))).await;
+                results.into_iter().collect::<Result<(), _>>()?;
+            } else {
+                (start, spans_leaves) = self.store_in_leaf(start..count).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Divides the first of `indexes` among the leaves that their parent names. The ranges add no
+    /// more than one commit may, and there is at least one.
+    async fn partition_input(
+        &self,
+        indexes: Range<usize>,
+    ) -> Result<Vec<Range<usize>>, Interruption> {
+        let key = self.copy_key(indexes.start)?;
+        let parent = self.structure.read_covering_node(1, Probe::at(&key)).await;
+
+        self.with_input(|input| {
+            let (mut start, end) = (indexes.start, self.find_budget_end(input, indexes));
+            let mut ranges = Vec::new();
+            while let Some(parent) =
+                parent.as_ref().filter(|_| start < end && ranges.len() < MAX_PARALLEL_LEAVES)
+                && let probe = Probe::at(input.get_key(start))
+                && parent.covers(probe)
+            {
+                let high = parent.get_child_high(parent.find_child(probe));
+                let leaf_end = input.count_below_fence(high).min(end);
+                ranges.push(std::mem::replace(&mut start, leaf_end)..leaf_end);
+            }
+            if ranges.is_empty() {
+                ranges.push(start..end);
+            }
+            ranges
+        })
+    }
+
+    async fn store_range(&self, mut indexes: Range<usize>) -> Result<(), Interruption> {
+        while !indexes.is_empty() {
+            indexes.start = self.store_in_leaf(indexes.clone()).await?.0;
+        }
+        Ok(())
+    }
+
+    /// Stores the first of `indexes` with one commit. Returns their end, and whether that is the
+    /// end of the leaf.
+    async fn store_in_leaf(&self, indexes: Range<usize>) -> Result<(usize, bool), Interruption> {
+        let (structure, key) = (&self.structure, self.copy_key(indexes.start)?);
+
+        let mut guard =
+            structure.acquire_node(0, Probe::at(&key)).await.map_err(|_| Interruption::PoolFull)?;
+        let node = guard.get_state().pointer.node;
+        if !structure.session.is_writable(node) {
+            structure
+                .unlock_until_writable(guard, || structure.worker.pending.is_pending(self.id))
+                .await;
+            return Ok((indexes.start, false));
+        }
+        structure.session.wait_until_writable(node).await;
+        let (merge, end, leaf_end) = self.with_input(|input| {
+            let leaf_end = input.count_below_fence(&guard.node.high);
+            let end = self.find_budget_end(input, indexes.start..leaf_end.min(indexes.end));
+            (Merge::new(&guard.node, input, indexes.start..end), end, leaf_end)
+        })?;
+        _ = structure.worker.pending.set_may_have_applied(self.id, true);
+        self.commit_merge(&mut guard, merge).await?;
+        self.has_committed.set(true);
+        structure.worker.pending.record_progress(self.id);
+        Ok((end, end == leaf_end))
+    }
+
+    async fn commit_merge(&self, guard: &mut Guard, merge: Merge) -> Result<(), Interruption> {
+        let (Merge { mut entries, hint, mut changes }, store) = (merge, &self.structure.overflow);
+        let values = entries.iterate_stored(0..entries.len()).enumerate();
+        let writes = values.filter(|(_, (_, value))| value.bytes.len() > MAX_INLINE_BYTES).map(
+            async |(index, (key, value))| {
+                store.write_value(key, value.bytes).await.map(|it| (index, it))
+            },
+        );
+        let references = join_all(writes).await;
+        if references.iter().any(Result::is_err) {
+            references.iter().flatten().for_each(|(_, reference)| store.discard_value(reference));
+            return Err(Interruption::PoolFull);
+        }
+        for (index, bytes) in references.iter().flatten() {
+            entries.replace_value(*index, StoredValue { bytes, is_reference: true });
+            changes.link_value(bytes);
+        }
+        guard.node.entries = entries;
+        let commit = self.structure.commit_node(guard, &hint, Priority::Growth, changes);
+        commit.await.map_err(|PoolFull| Interruption::PoolFull)
+    }
+}
+
+impl Merge {
+    /// Merges the entries of `input` at `indexes`, which `leaf` covers, with those of `leaf`.
+    fn new(leaf: &Node, input: &Entries, indexes: Range<usize>) -> Self {
+        let (old, mut changes) = (&leaf.entries, OverflowChanges::default());
+        let byte_count = input.get_byte_count().div_ceil(input.len()) * indexes.len();
+        let mut entries =
+            Entries::with_capacity(old.len() + indexes.len(), old.get_byte_count() + byte_count);
+        // The entries at `kept_start..old_index` and at `new_start..new_index` are still to copy.
+        // One of the two ranges is empty.
+        let (mut kept_start, mut old_index) = (0, 0);
+        let (mut new_start, mut new_index) = (indexes.start, indexes.start);
+        while old_index < old.len() && new_index < indexes.end {
+            let ordering = compare_keys(old.get_key(old_index), input.get_key(new_index));
+            if ordering.is_lt() {
+                entries.extend_from(input, new_start..new_index);
+                (new_start, old_index) = (new_index, old_index + 1);
+                continue;
+            }
+            entries.extend_from(old, kept_start..old_index);
+            if ordering.is_eq() {
+                changes.unlink_value(Some(old.get_stored(old_index)));
+                old_index += 1;
+            }
+            (kept_start, new_index) = (old_index, new_index + 1);
+        }
+        entries.extend_from(old, kept_start..old_index);
+        entries.extend_from(input, new_start..indexes.end);
+        entries.extend_from(old, old_index..old.len());
+        let [first, last] = [indexes.start, indexes.end - 1]
+            .map(|index| entries.search_key(input.get_key(index)).expect("the key was copied"));
+        let hint = SplitHint { inserted: Some(first..=last), density: None, is_load: true };
+        Self { entries, hint, changes }
+    }
+}

@@ -1,0 +1,220 @@
+//! The range deletes of one worker. Those that overlap are combined, and never run side by side.
+//!
+//! Otherwise each would lock every leaf of the common range, and a backlog would cost the square of
+//! its length (journal/range-deletes.md).
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::{Purpose, Timestamp};
+use farleaf_pool::PoolFull;
+
+use super::Compactor;
+use crate::context::{Context, deref_to_context};
+use crate::key::Probe;
+use crate::pending::RequestId;
+use crate::request::{Bytes, Cause, Response, Span};
+use crate::structure::Structure;
+use crate::write::Writer;
+
+/// The passes that run at once, over disjoint ranges.
+const MAX_PASSES: usize = 32;
+/// A new pass is formed from this many of the oldest waiting requests.
+const MAX_CANDIDATES: usize = 1024;
+/// A pass restarts the timeouts of its requests this often per timeout.
+const PROGRESS_REPORTS_PER_TIMEOUT: u32 = 16;
+/// A range delete waits this long for its last merges, so that its space is free when it returns.
+const COMPACTION_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub(super) struct RangeDelete {
+    pub(super) id: RequestId,
+    span: Span,
+    /// The keys that were deleted on behalf of this request.
+    pub(super) key_count: Cell<u64>,
+}
+
+/// One walk over the union of overlapping requests.
+pub(super) struct Pass {
+    pub(super) span: Span,
+    requests: Vec<RangeDelete>,
+    /// The ascending low keys of the parts of `span`, each with the index of the request that deletes
+    /// it. A part has none if all of its requests have timed out.
+    parts: RefCell<Vec<(Bytes, Option<usize>)>>,
+    reported_at: Cell<Timestamp>,
+}
+
+impl Pass {
+    /// `requests` must ascend by their low keys.
+    fn new(requests: Vec<RangeDelete>) -> Self {
+        let mut span = requests[0].span.clone();
+        for request in &requests {
+            if request.span.ends_after(&span) {
+                span.high = request.span.high.clone();
+            }
+        }
+        let pass = Self { span, requests, parts: RefCell::default(), reported_at: Cell::default() };
+        pass.assign_parts(|_| true);
+        pass
+    }
+
+    /// Gives each key to the first of the requests that cover it and for which `is_pending` holds.
+    pub(super) fn assign_parts(&self, is_pending: impl Fn(RequestId) -> bool) {
+        let mut parts = vec![(self.span.low.clone(), None)];
+        for (index, RangeDelete { id, span, .. }) in self.requests.iter().enumerate() {
+            let (free_low, None) = parts.last().expect("parts is not empty") else { break };
+            if is_pending(*id) && !Probe::at(free_low).is_after(&span.high) {
+                parts.push((free_low.max(&span.low).clone(), Some(index)));
+                parts.extend((!span.high.is_empty()).then(|| (span.high.clone(), None)));
+            }
+        }
+        self.parts.replace(parts);
+    }
+
+    /// Returns the low key of the part that holds `key`, and the request that deletes it.
+    pub(super) fn find_part(&self, key: &[u8]) -> (Bytes, Option<&RangeDelete>) {
+        let parts = self.parts.borrow();
+        let (low, index) = &parts[parts.partition_point(|part| &part.0[..] <= key) - 1];
+        (Bytes::from_slice(low), index.map(|index| &self.requests[index]))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RangeQueue {
+    waiting: RefCell<VecDeque<RangeDelete>>,
+    running: RefCell<Vec<Rc<Pass>>>,
+}
+
+impl RangeQueue {
+    pub(super) fn get_pass_count(&self) -> usize {
+        self.running.borrow().len()
+    }
+
+    fn is_blocked(&self, span: &Span) -> bool {
+        let running = self.running.borrow();
+        running.len() >= MAX_PASSES || running.iter().any(|pass| pass.span.overlaps(span))
+    }
+
+    /// No request overtakes the `oldest` waiting one in its range, so that one cannot starve.
+    fn can_start(&self, span: &Span, oldest: Option<&RangeDelete>) -> bool {
+        !self.is_blocked(span)
+            && !oldest.is_some_and(|it| it.span.overlaps(span) && self.is_blocked(&it.span))
+    }
+
+    /// Removes the oldest request that can start, and those that a chain of overlaps joins to it.
+    fn take_group(&self) -> Option<Vec<RangeDelete>> {
+        let mut waiting = self.waiting.borrow_mut();
+        let mut indexes: Vec<_> = (0..waiting.len().min(MAX_CANDIDATES))
+            .filter(|&index| self.can_start(&waiting[index].span, waiting.front()))
+            .collect();
+        let oldest = *indexes.first()?;
+        indexes.sort_by_key(|&index| &waiting[index].span.low);
+        let mut highest = &waiting[indexes[0]].span;
+        let group = indexes
+            .chunk_by(|_, &index| {
+                let span = &waiting[index].span;
+                let is_joined = span.overlaps(highest);
+                if span.ends_after(highest) {
+                    highest = span;
+                }
+                is_joined
+            })
+            .find(|group| group.contains(&oldest))?;
+        let requests = group.iter().map(|&index| waiting[index].clone()).collect();
+        let mut taken = group.to_vec();
+        taken.sort_unstable();
+        taken.into_iter().rev().for_each(|index| _ = waiting.remove(index));
+        Some(requests)
+    }
+}
+
+pub(crate) struct RangeDeleter {
+    context: Rc<Context>,
+    pub(super) structure: Rc<Structure>,
+    pub(super) compactor: Rc<Compactor>,
+    pub(super) writer: Rc<Writer>,
+    pub(super) queue: RangeQueue,
+}
+
+deref_to_context!(RangeDeleter);
+
+impl RangeDeleter {
+    pub(crate) fn new(
+        context: Rc<Context>,
+        structure: Rc<Structure>,
+        compactor: Rc<Compactor>,
+        writer: Rc<Writer>,
+    ) -> Rc<Self> {
+        Rc::new(Self { context, structure, compactor, writer, queue: RangeQueue::default() })
+    }
+
+    pub(crate) fn start_range_delete(self: &Rc<Self>, id: RequestId, span: Option<Span>) {
+        let Some(span) = span else {
+            return self.worker.pending.complete(id, Ok(Response::Deleted(0)), None);
+        };
+        let request = RangeDelete { id, span, key_count: Cell::new(0) };
+        let queue = &self.queue;
+        if queue.can_start(&request.span, queue.waiting.borrow().front()) {
+            self.start_pass(vec![request]);
+        } else {
+            queue.waiting.borrow_mut().push_back(request);
+        }
+    }
+
+    /// Drops the waiting range deletes that have timed out.
+    pub(crate) fn drop_timed_out_range_deletes(&self) {
+        self.queue.waiting.borrow_mut().retain(|it| self.worker.pending.is_pending(it.id));
+    }
+
+    fn start_pass(self: &Rc<Self>, requests: Vec<RangeDelete>) {
+        if requests.len() > 1 {
+            self.fabric.count_event("range_deletes_combined");
+        }
+        let pass = Rc::new(Pass::new(requests));
+        self.queue.running.borrow_mut().push(pass.clone());
+        self.spawner.spawn(Purpose::Commit.instrument(self.clone().run_pass(pass)));
+    }
+
+    async fn run_pass(self: Rc<Self>, pass: Rc<Pass>) {
+        let (queue, pending) = (&self.queue, &self.worker.pending);
+        let result = self.delete_pass(&pass).await;
+        queue.running.borrow_mut().retain(|other| !Rc::ptr_eq(other, &pass));
+        while let Some(requests) = queue.take_group() {
+            self.start_pass(requests);
+        }
+        pass.requests.iter().for_each(|request| pending.record_progress(request.id));
+        let timeout = COMPACTION_TIMEOUT.min(self.worker.options.timeout / 2);
+        self.fabric
+            .run_with_timeout(timeout, self.structure.locks.compactions.wait_until_idle())
+            .await;
+        for RangeDelete { id, key_count, .. } in &pass.requests {
+            match result {
+                Ok(()) => pending.complete(*id, Ok(Response::Deleted(key_count.get())), None),
+                Err(PoolFull) => pending.fail(*id, Cause::PoolFull),
+            }
+        }
+    }
+
+    /// Returns whether some request of `pass` has not timed out.
+    pub(super) fn is_pass_needed(&self, pass: &Pass) -> bool {
+        pass.requests.iter().rev().any(|request| self.worker.pending.is_pending(request.id))
+    }
+
+    /// Restarts the timeouts of the requests of `pass`, and of those that wait for it.
+    pub(super) fn record_pass_progress(&self, pass: &Pass) {
+        let now = self.fabric.get_time();
+        if now - pass.reported_at.get()
+            >= self.worker.options.timeout / PROGRESS_REPORTS_PER_TIMEOUT
+        {
+            pass.reported_at.set(now);
+            let waiting = self.queue.waiting.borrow();
+            let blocked = waiting.iter().filter(|request| request.span.overlaps(&pass.span));
+            pass.requests
+                .iter()
+                .chain(blocked)
+                .for_each(|it| self.worker.pending.record_progress(it.id));
+        }
+    }
+}

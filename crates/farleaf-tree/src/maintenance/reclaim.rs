@@ -1,0 +1,54 @@
+//! A worker takes the tails that it held into its next session.
+//!
+//! A new epoch ends every lock. The first worker to write would then lock nearly all tails with its
+//! backlog, and serve the writes of the whole pool until it has handed them off (journal/failover.md).
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_pool::cluster::Supervisor;
+use farleaf_pool::layout::Pointer;
+
+use crate::locks::{HotRange, LockClass, LockOutcome, LockTable};
+use crate::options::WriteMode;
+
+/// Each reclaimed tail costs a read of the whole leaf.
+const MAX_RECLAIMED_COUNT: usize = 256;
+/// The other workers rejoin within about this time.
+const REJOIN_TIME: Duration = Duration::from_millis(100);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Records the tails of this worker while its writes can complete. By the end of the session they have
+/// been idle, and unlocked.
+pub(crate) async fn sample_tails(locks: Rc<LockTable>, supervisor: Rc<Supervisor>) {
+    loop {
+        locks.session.sleep_coarsely(SAMPLE_INTERVAL).await;
+        if supervisor.accepts_writes() && !locks.session.has_overdue_member() {
+            let leaves = locks.list_held_leaves();
+            let tails =
+                leaves.iter().filter(|state| state.is_tail() && state.get_successor().is_none());
+            let pointers = tails.map(|state| state.pointer).take(MAX_RECLAIMED_COUNT);
+            locks.worker.held_tails.replace(pointers.collect());
+        }
+    }
+}
+
+/// Tries once to lock each of the recorded tails.
+pub(crate) fn reclaim_tails(locks: &Rc<LockTable>) {
+    for &tail in locks.worker.held_tails.borrow().iter() {
+        // A sender whose shard has been copied would be declined until this worker has noticed that.
+        if locks.worker.options.write_mode == WriteMode::Delegate
+            && locks.session.is_writable(tail.node)
+        {
+            locks.spawner.spawn(reclaim_tail(locks.clone(), tail));
+        }
+    }
+}
+
+async fn reclaim_tail(locks: Rc<LockTable>, tail: Pointer) {
+    if let LockOutcome::Locked(guard) = locks.try_lock(tail, LockClass::Limited).await {
+        locks.fabric.count_event("tail_reclaimed");
+        locks.cache_lock(guard.get_state(), REJOIN_TIME);
+        guard.get_state().hot_range.borrow_mut().get_or_insert_with(|| HotRange::new(tail));
+    }
+}

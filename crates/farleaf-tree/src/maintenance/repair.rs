@@ -1,0 +1,202 @@
+//! Finishing the work of failed workers: on behalf of lease recovery, and in a slow sweep.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::LeaseId;
+use farleaf_pool::Repairer;
+use farleaf_pool::layout::{NODE_BYTES, Pointer};
+use futures::future::{LocalBoxFuture, join_all};
+
+use super::Compactor;
+use crate::context::{Context, deref_to_context};
+use crate::format::node::ROOT;
+use crate::format::overflow;
+use crate::key::Probe;
+use crate::read::Reader;
+use crate::request::Bytes;
+use crate::structure::{Structure, list_marked_children};
+
+/// All workers together take about one step per interval.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// Each step without work lengthens the shortest interval of one worker by this, up to the maximum.
+const SWEEP_BACKOFF_STEP: Duration = Duration::from_millis(50);
+const MAX_SWEEP_BACKOFF: Duration = Duration::from_millis(800);
+/// Bound on the children that one step of the sweep reads.
+const SWEEP_CHILD_COUNT: usize = 64;
+/// The allocation tables that one step of the sweep reads.
+const SWEEP_TABLE_COUNT: usize = 4;
+
+/// The sweep goes from right to left through each level, and from the leaves upward.
+struct SweepPosition {
+    /// The level of the next parent.
+    level: u8,
+    /// The high fence of the next child.
+    high: Bytes,
+}
+
+enum SweepStep {
+    /// It has merged nodes.
+    Repaired,
+    /// It has found no work among this many children.
+    Inspected(usize),
+}
+
+pub(crate) struct TreeRepairer {
+    context: Rc<Context>,
+    structure: Rc<Structure>,
+    compactor: Rc<Compactor>,
+    reader: Rc<Reader>,
+}
+
+deref_to_context!(TreeRepairer);
+
+impl Repairer for TreeRepairer {
+    fn repair_node(self: Rc<Self>, pointer: Pointer) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async move {
+            let image = self.session.read(pointer.node, 0, NODE_BYTES).wait().await;
+            let Some((key, _)) = overflow::decode_node(pointer, &image) else {
+                // While a merge is blocked, it is not known whether the node is linked.
+                loop {
+                    if let Ok(is_linked) = self.structure.repair_tree_node(pointer).await {
+                        return is_linked;
+                    }
+                }
+            };
+            self.fabric.count_event("overflow_node_recovered");
+            let reference = self.reader.read_reference(key).await;
+            reference.is_some_and(|reference| {
+                overflow::decode_reference(&reference).1.any(|other| other == pointer)
+            })
+        })
+    }
+}
+
+impl TreeRepairer {
+    /// Starts the recovery of ended leases and the sweep. `previous_lease` is this worker's last lease.
+    pub(crate) fn start(
+        context: Rc<Context>,
+        structure: Rc<Structure>,
+        compactor: Rc<Compactor>,
+        reader: Rc<Reader>,
+        previous_lease: Option<LeaseId>,
+    ) {
+        let repairer = Rc::new(Self { context, structure, compactor, reader });
+        let Context { spawner, session, .. } = &*repairer.context;
+        spawner.spawn(session.clone().recover_leases(repairer.clone(), previous_lease));
+        spawner.spawn(repairer.clone().sweep_periodically());
+        spawner.spawn(repairer.clone().repair_unreadable_nodes());
+    }
+
+    /// Rewrites the inner nodes that a crash may have left with retired blocks.
+    async fn repair_unreadable_nodes(self: Rc<Self>) {
+        loop {
+            let pointer = self.structure.routes.wait_for_unreadable_node().await;
+            self.spawner.spawn(self.clone().repair_image(pointer));
+        }
+    }
+
+    async fn repair_image(self: Rc<Self>, pointer: Pointer) {
+        if let Some(mut guard) = self.structure.lock_node(pointer).await {
+            self.fabric.count_event("image_repaired");
+            _ = self.structure.commit_shrunk(&mut guard).await;
+        }
+        self.structure.routes.finish_repair(pointer);
+    }
+
+    /// Walks every level for ever, since nothing else revisits a range whose keys were deleted. It
+    /// finishes marked merges, posts unposted nodes and merges underfull ones. It also walks the
+    /// allocation tables, for claims that no recovery knows of.
+    async fn sweep_periodically(self: Rc<Self>) {
+        let mut position = None;
+        let mut group_index = self.fabric.choose_index(1 << 24);
+        let mut backoff = Duration::ZERO;
+        loop {
+            backoff = MAX_SWEEP_BACKOFF.min(backoff + SWEEP_BACKOFF_STEP);
+            let lease_count = self.session.directory.get_lease_count();
+            let mean = backoff.max(SWEEP_INTERVAL * lease_count as u32);
+            let jitter =
+                Duration::from_nanos(self.fabric.choose_index(mean.as_nanos() as usize) as u64);
+            self.fabric.sleep(mean / 2 + jitter).await;
+            if self.is_closing.get() {
+                return;
+            }
+            // Workers that start together would otherwise all take their first step at once.
+            if self.fabric.choose_index(self.session.directory.get_live_count()) >= lease_count {
+                continue;
+            }
+            let settle = |index| self.session.settle_orphaned_claims(index, self.clone());
+            join_all((group_index..group_index + SWEEP_TABLE_COUNT).map(settle)).await;
+            group_index += SWEEP_TABLE_COUNT;
+            let position = match &mut position {
+                Some(position) => position,
+                None => position.insert(self.choose_sweep_position().await),
+            };
+            match self.sweep_children(position).await {
+                SweepStep::Repaired => backoff = Duration::ZERO,
+                // Steps of this size are a third of the processor time of an idle worker.
+                SweepStep::Inspected(count) if count >= SWEEP_CHILD_COUNT / 2 => backoff *= 4,
+                SweepStep::Inspected(_) => {}
+            }
+        }
+    }
+
+    /// Returns the position of a random child, so that sessions that are shorter than a whole sweep
+    /// still cover the tree together. The last child of a node stands for that node, one level up.
+    async fn choose_sweep_position(&self) -> SweepPosition {
+        let (mut position, mut pointer) = (SweepPosition { level: 1, high: Bytes::new() }, ROOT);
+        while let Some(node) =
+            self.structure.routes.read_node(pointer).await.filter(|node| node.level > 0)
+        {
+            let index = self.fabric.choose_index(node.entries.len());
+            if index + 1 < node.entries.len() {
+                let high = Bytes::from_slice(node.get_child_high(index));
+                position = SweepPosition { level: node.level, high };
+            }
+            pointer = node.get_child(index).pointer;
+        }
+        position
+    }
+
+    /// Inspects the children from `position` on, and advances it. A step passes over several small
+    /// parents by their left links, so that a tree of long keys is not swept much more slowly than
+    /// one of short keys.
+    async fn sweep_children(self: &Rc<Self>, position: &mut SweepPosition) -> SweepStep {
+        let SweepPosition { level, high } = position;
+        let Some(mut parent) = self.structure.read_covering_node(*level, Probe::below(high)).await
+        else {
+            *level = 1;
+            return SweepStep::Inspected(0);
+        };
+        let mut inspected_count = 0;
+        loop {
+            let marked = list_marked_children(&parent);
+            // A merge that fails must not keep the sweep from the other nodes.
+            if !marked.is_empty() && self.structure.finish_merges(*level - 1, &marked).await.is_ok()
+            {
+                self.fabric.count_event("merge_swept");
+                return SweepStep::Repaired;
+            }
+            let end = parent.find_child(Probe::below(high)) + 1;
+            let start = end.saturating_sub(SWEEP_CHILD_COUNT - inspected_count);
+            *high = Bytes::from_slice(parent.entries.get_key(start));
+            *level += u8::from(high.is_empty());
+            if self
+                .compactor
+                .compact_children(&parent, start.saturating_sub(1)..end, |_| false)
+                .await
+            {
+                return SweepStep::Repaired;
+            }
+            inspected_count += end - start;
+            let has_room = inspected_count + parent.entries.len() <= SWEEP_CHILD_COUNT;
+            let Some(left) = parent.left.filter(|_| has_room && !high.is_empty()) else {
+                return SweepStep::Inspected(inspected_count);
+            };
+            parent = self
+                .structure
+                .read_covering_node_at(left.pointer, *level, Probe::below(high))
+                .await;
+        }
+    }
+}

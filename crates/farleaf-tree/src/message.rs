@@ -1,0 +1,268 @@
+//! The messages of delegation, as bytes in the streams of a mailbox.
+//!
+//! A message is a tag byte and its fields. Requests are numbered by their order in the stream. Ticks
+//! and the numbers in answers are differences from the previous one, so the usual answer takes one byte.
+
+use std::time::Duration;
+
+use farleaf_fabric::LeaseId;
+use farleaf_pool::layout::Pointer;
+
+use crate::format::varint::{push_string, push_varint, take_string, take_varint};
+use crate::key::copy_bytes;
+use crate::operation::{Action, OperationResult, Redirect};
+use crate::request::{Condition, Span, Write};
+
+const KIND_MASK: u8 = 7;
+const WRITE: u8 = 0;
+const READ: u8 = 1;
+const RELEASE: u8 = 2;
+const ECHO: u8 = 3;
+const WITHDRAWAL: u8 = 4;
+const STATUS: u8 = 5;
+
+/// The kinds of an answer. The four before these are the flags of a write.
+const BLOCK: u8 = 4;
+const POOL_FULL: u8 = 5;
+const DECLINED: u8 = 6;
+const TICK: u8 = 7;
+const NAMES_HOLDER: u8 = 8;
+/// The top bits of the tag of an answer hold its step, or this if a varint does.
+const LONG_STEP: u8 = 7;
+
+/// What a holder needs to know about a sender to choose it as a successor.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct WorkerStatus {
+    /// The delegated operations per second on its hot ranges.
+    pub(crate) served_rate: u32,
+    /// The round trip that most of its links have recently reached, and that is therefore its own.
+    pub(crate) delay: Duration,
+}
+
+/// A message to a holder.
+pub(crate) enum RequestMessage {
+    Operation {
+        action: Action,
+        is_redirected: bool,
+    },
+    /// Asks the receiver to unlock a node.
+    Release(Pointer),
+    /// The sender has seen this many more ticks.
+    Echo(u64),
+    /// The requests before this sequence number may no longer be pending.
+    Withdrawal(u64),
+    Status(WorkerStatus),
+}
+
+/// A message from a holder.
+pub(crate) enum AnswerMessage {
+    Result { sequence_step: i64, result: OperationResult },
+    Tick { step: u64, needs_echo: bool },
+}
+
+#[inline]
+pub(crate) fn encode_write(stream: &mut Vec<u8>, write: &Write, is_redirected: bool) {
+    let Write { key, value, condition, return_previous } = write;
+    let condition_code = match condition {
+        Condition::Always => 0,
+        Condition::Absent => 1,
+        Condition::Present => 2,
+        Condition::Equals(_) => 3,
+    };
+    let flags = u8::from(value.is_some()) << 5
+        | u8::from(*return_previous) << 6
+        | u8::from(is_redirected) << 7;
+    stream.push(WRITE | condition_code << 3 | flags);
+    push_string(stream, key);
+    if let Some(value) = value {
+        push_string(stream, value);
+    }
+    if let Condition::Equals(expected) = condition {
+        push_string(stream, expected);
+    }
+}
+
+pub(crate) fn encode_action(stream: &mut Vec<u8>, action: &Action, is_redirected: bool) {
+    match action {
+        Action::Write(write) => encode_write(stream, write, is_redirected),
+        Action::Read { key, is_below } => {
+            stream.push(READ | u8::from(*is_below) << 3);
+            push_string(stream, key);
+        }
+    }
+}
+
+fn push_numbers(stream: &mut Vec<u8>, tag: u8, numbers: &[u64]) {
+    stream.push(tag);
+    numbers.iter().for_each(|&number| push_varint(stream, number as usize));
+}
+
+fn take_number(stream: &mut &[u8]) -> Option<u64> {
+    take_varint(stream).map(|number| number as u64)
+}
+
+fn take_word(stream: &mut &[u8]) -> Option<u64> {
+    Some(u64::from_le_bytes(*stream.split_off(..8)?.first_chunk()?))
+}
+
+impl RequestMessage {
+    pub(crate) fn encode(&self, stream: &mut Vec<u8>) {
+        match *self {
+            Self::Operation { ref action, is_redirected } => {
+                encode_action(stream, action, is_redirected)
+            }
+            Self::Release(pointer) => {
+                stream.push(RELEASE);
+                stream.extend(pointer.to_word().to_le_bytes());
+            }
+            Self::Echo(step) => push_numbers(stream, ECHO, &[step]),
+            Self::Withdrawal(sequence) => push_numbers(stream, WITHDRAWAL, &[sequence]),
+            Self::Status(WorkerStatus { served_rate, delay }) => {
+                push_numbers(stream, STATUS, &[served_rate.into(), delay.as_micros() as u64]);
+            }
+        }
+    }
+
+    /// Removes the first message from `stream`. Returns `None` if it is incomplete, in which case the
+    /// position of `stream` is unspecified.
+    #[inline]
+    pub(crate) fn decode(stream: &mut &[u8]) -> Option<Self> {
+        let tag = *stream.split_off_first()?;
+        let has_bit = |bit: u8| tag >> bit & 1 == 1;
+        Some(match tag & KIND_MASK {
+            WRITE => {
+                let key = copy_bytes(take_string(stream)?);
+                let value = if has_bit(5) { Some(copy_bytes(take_string(stream)?)) } else { None };
+                let condition = match tag >> 3 & 3 {
+                    0 => Condition::Always,
+                    1 => Condition::Absent,
+                    2 => Condition::Present,
+                    _ => Condition::Equals(take_string(stream)?.into()),
+                };
+                let write = Write { key, value, condition, return_previous: has_bit(6) };
+                Self::Operation { action: Action::Write(write), is_redirected: has_bit(7) }
+            }
+            READ => {
+                let key = copy_bytes(take_string(stream)?);
+                // A reader that asks has failed to catch up, so the receiver takes the lock for it.
+                Self::Operation {
+                    action: Action::Read { key, is_below: has_bit(3) },
+                    is_redirected: true,
+                }
+            }
+            RELEASE => Self::Release(Pointer::from_word(take_word(stream)?)),
+            ECHO => Self::Echo(take_number(stream)?),
+            WITHDRAWAL => Self::Withdrawal(take_number(stream)?),
+            _ => Self::Status(WorkerStatus {
+                served_rate: take_number(stream)? as u32,
+                delay: Duration::from_micros(take_number(stream)?),
+            }),
+        })
+    }
+}
+
+impl AnswerMessage {
+    #[inline]
+    pub(crate) fn encode(&self, stream: &mut Vec<u8>) {
+        let (step, result) = match *self {
+            Self::Result { sequence_step, ref result } => (sequence_step, result),
+            Self::Tick { step, needs_echo } => {
+                return push_numbers(stream, TICK | u8::from(needs_echo) << 3, &[step]);
+            }
+        };
+        let mut successor_bytes = Vec::new();
+        let (kind, payload) = match result {
+            OperationResult::Written { applied, existed, previous } => {
+                (u8::from(*applied) | u8::from(*existed) << 1, previous.as_deref())
+            }
+            OperationResult::Block(block) => (BLOCK, Some(&block[..])),
+            OperationResult::PoolFull => (POOL_FULL, None),
+            OperationResult::Declined(Redirect::Lock) => (DECLINED, None),
+            OperationResult::Declined(Redirect::LockBelow(key)) => (DECLINED, Some(&key[..])),
+            OperationResult::Declined(Redirect::Retry) => (DECLINED | NAMES_HOLDER, None),
+            OperationResult::Declined(Redirect::Successor(successor)) => {
+                let (lease, Span { low, high }) = &**successor;
+                successor_bytes.extend(lease.0.to_le_bytes());
+                [low, high].into_iter().for_each(|fence| push_string(&mut successor_bytes, fence));
+                (DECLINED | NAMES_HOLDER, Some(&successor_bytes[..]))
+            }
+        };
+        let short_step = (step.wrapping_sub(1) as u64).min(LONG_STEP.into()) as u8;
+        stream.push(kind | u8::from(payload.is_some()) << 4 | short_step << 5);
+        if short_step == LONG_STEP {
+            push_varint(stream, (step << 1 ^ step >> 63) as usize);
+        }
+        if let Some(payload) = payload {
+            push_string(stream, payload);
+        }
+    }
+
+    /// As [`RequestMessage::decode`].
+    #[inline]
+    pub(crate) fn decode(stream: &mut &[u8]) -> Option<Self> {
+        let tag = *stream.split_off_first()?;
+        let has_bit = |bit: u8| tag >> bit & 1 == 1;
+        if tag & KIND_MASK == TICK {
+            return Some(Self::Tick { step: take_number(stream)?, needs_echo: has_bit(3) });
+        }
+        let sequence_step = match tag >> 5 {
+            LONG_STEP => take_number(stream).map(|it| (it >> 1) as i64 ^ -((it & 1) as i64))?,
+            short_step => i64::from(short_step) + 1,
+        };
+        let payload = if has_bit(4) { Some(take_string(stream)?) } else { None };
+        let result = match tag & KIND_MASK {
+            BLOCK => OperationResult::Block(payload.unwrap_or_default().to_vec()),
+            POOL_FULL => OperationResult::PoolFull,
+            DECLINED => OperationResult::Declined(match payload {
+                Some(mut bytes) if tag & NAMES_HOLDER != 0 => {
+                    let lease = LeaseId(take_word(&mut bytes)?);
+                    let [low, high] = [(); 2].map(|()| take_string(&mut bytes).map(copy_bytes));
+                    Redirect::Successor(Box::new((lease, Span { low: low?, high: high? })))
+                }
+                None if tag & NAMES_HOLDER != 0 => Redirect::Retry,
+                Some(key) => Redirect::LockBelow(copy_bytes(key)),
+                None => Redirect::Lock,
+            }),
+            _ => {
+                let previous = payload.map(copy_bytes);
+                OperationResult::Written { applied: has_bit(0), existed: has_bit(1), previous }
+            }
+        };
+        Some(Self::Result { sequence_step, result })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_decodes_whole_or_not_at_all() {
+        let previous = Some(copy_bytes(&[7; 300]));
+        let span = Span { low: copy_bytes(b"low"), high: copy_bytes(b"") };
+        let results = [
+            OperationResult::Written { applied: true, existed: false, previous: None },
+            OperationResult::Written { applied: false, existed: true, previous },
+            OperationResult::Declined(Redirect::Successor(Box::new((
+                LeaseId(u64::MAX >> 1),
+                span,
+            )))),
+            OperationResult::Declined(Redirect::Retry),
+            OperationResult::Declined(Redirect::LockBelow(copy_bytes(b"eight by"))),
+            OperationResult::Block(vec![1, 2]),
+        ];
+        for (result, step) in
+            results.iter().flat_map(|it| [-70_000, 0, 1, 7, 8].map(|step| (it, step)))
+        {
+            let mut stream = Vec::new();
+            AnswerMessage::Result { sequence_step: step, result: result.clone() }
+                .encode(&mut stream);
+            assert!(
+                (0..stream.len()).all(|end| AnswerMessage::decode(&mut &stream[..end]).is_none())
+            );
+            assert!(matches!(AnswerMessage::decode(&mut &stream[..]),
+                Some(AnswerMessage::Result { sequence_step,  result: decoded })
+                    if (sequence_step, &decoded) == (step, result)));
+        }
+    }
+}

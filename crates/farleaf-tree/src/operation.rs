@@ -1,0 +1,180 @@
+//! A single-key operation on its way to the leaf that covers it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use farleaf_fabric::{LeaseId, Timestamp};
+use futures::channel::oneshot;
+
+use crate::context::Context;
+use crate::key::{Probe, copy_bytes};
+use crate::pending::RequestId;
+use crate::request::{Bytes, Error, Response, Span, Write};
+
+pub(crate) enum Action {
+    Write(Write),
+    /// Returns the block that covers a probe.
+    Read {
+        key: Bytes,
+        is_below: bool,
+    },
+}
+
+/// What the operations of another worker need to know about it.
+pub(crate) struct Sender {
+    pub(crate) lease: LeaseId,
+    /// Its slot on the home member of this worker.
+    pub(crate) slot: u32,
+    pub(crate) has_ended: Cell<bool>,
+    /// Its requests were pending after this tick, except for the withdrawn ones.
+    pub(crate) echo: Cell<u64>,
+    /// It has withdrawn the requests before this sequence number.
+    pub(crate) first_sequence: Cell<u64>,
+    /// The sequence number of the latest answer, and the tick that was sent last.
+    pub(crate) last_answered: Cell<u64>,
+    pub(crate) last_tick: Cell<u64>,
+    /// The tick whose echo was last requested.
+    pub(crate) requested_tick: Cell<u64>,
+}
+
+/// The request of another worker.
+pub(crate) struct RemoteOrigin {
+    pub(crate) sender: Rc<Sender>,
+    pub(crate) sequence: u64,
+    pub(crate) received_at: Timestamp,
+    /// Another holder has named this worker as its successor, so this one locks the leaf if it must.
+    pub(crate) is_redirected: bool,
+}
+
+/// Who waits for the result.
+pub(crate) enum Origin {
+    Request(RequestId),
+    Reader(oneshot::Sender<Vec<u8>>),
+    Remote(RemoteOrigin),
+}
+
+pub(crate) struct Operation {
+    pub(crate) action: Action,
+    pub(crate) origin: Origin,
+    /// The stamp of [`WriteOrder`](crate::write_order::WriteOrder) at its arrival.
+    pub(crate) stamp: u64,
+    /// How often the operation has been routed to the wrong leaf or declined.
+    pub(crate) retry_count: u8,
+    /// The operation is not delegated: its worker takes the lock itself.
+    pub(crate) is_direct: bool,
+    /// A failed holder may have written it to a backup. Whoever takes the lock next discards that,
+    /// but the loss of the primary would publish it. So it can no longer fail as "not applied".
+    pub(crate) is_suspect: bool,
+    /// It has waited for its turn among the writes to its key.
+    pub(crate) was_parked: bool,
+}
+
+/// The result of an operation at the holder of its leaf.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum OperationResult {
+    Written {
+        applied: bool,
+        existed: bool,
+        previous: Option<Bytes>,
+    },
+    Block(Vec<u8>),
+    PoolFull,
+    /// Not applied.
+    Declined(Redirect),
+}
+
+/// Where the sender of a declined operation turns next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Redirect {
+    /// To the lock.
+    Lock,
+    /// To the same holder.
+    Retry,
+    /// To the worker that has taken over this range, or is about to.
+    Successor(Box<(LeaseId, Span)>),
+    /// To the lock. The holder has no leaf from that of the operation up to this key.
+    LockBelow(Bytes),
+}
+
+impl Action {
+    #[inline]
+    pub(crate) fn get_probe(&self) -> Probe<'_> {
+        match self {
+            Self::Write(write) => Probe::at(&write.key),
+            Self::Read { key, is_below } => Probe { key, is_below: *is_below },
+        }
+    }
+}
+
+impl Operation {
+    #[inline]
+    pub(crate) fn new(action: Action, origin: Origin, stamp: u64) -> Self {
+        let (retry_count, is_direct, is_suspect, was_parked) = Default::default();
+        Self { action, origin, stamp, retry_count, is_direct, is_suspect, was_parked }
+    }
+
+    /// Returns the operation of a write, unless it has timed out.
+    #[inline]
+    pub(crate) fn for_request(context: &Context, id: RequestId, stamp: u64) -> Option<Self> {
+        let write = context.worker.pending.get_write(id)?;
+        // The `clone` of a `SmallVec` copies byte by byte.
+        let (key, value) = (copy_bytes(&write.key), write.value.as_deref().map(copy_bytes));
+        let write = Write { key, value, condition: write.condition.clone(), ..*write };
+        Some(Self::new(Action::Write(write), Origin::Request(id), stamp))
+    }
+
+    #[inline]
+    pub(crate) fn get_write(&self) -> Option<&Write> {
+        if let Action::Write(write) = &self.action { Some(write) } else { None }
+    }
+
+    #[inline]
+    pub(crate) fn is_write(&self) -> bool {
+        self.get_write().is_some()
+    }
+
+    #[inline]
+    pub(crate) fn get_remote(&self) -> Option<&RemoteOrigin> {
+        if let Origin::Remote(remote) = &self.origin { Some(remote) } else { None }
+    }
+
+    #[inline]
+    pub(crate) fn is_remote(&self) -> bool {
+        self.get_remote().is_some()
+    }
+
+    /// Records whether the operation may take effect. Returns `false` if its caller has been told
+    /// that it will not, or has stopped waiting for a read.
+    #[inline]
+    #[must_use]
+    pub(crate) fn set_may_apply(&self, context: &Context, may_apply: bool) -> bool {
+        match self.origin {
+            Origin::Request(id) => {
+                context.worker.pending.set_may_have_applied(id, may_apply || self.is_suspect)
+            }
+            Origin::Reader(ref reader) if reader.is_canceled() => {
+                context.fabric.count_event("abandoned_read_dropped");
+                false
+            }
+            Origin::Reader(_) | Origin::Remote(_) => true,
+        }
+    }
+}
+
+impl Origin {
+    /// Passes a final `result` to the caller of an operation of this worker.
+    #[inline]
+    pub(crate) fn complete_locally(self, context: &Context, result: OperationResult) {
+        let pending = &context.worker.pending;
+        match (self, result) {
+            (Self::Request(id), OperationResult::Written { applied, existed, previous }) => {
+                pending.complete(id, Ok(Response::Written { applied, existed, previous }), None);
+            }
+            (Self::Request(id), OperationResult::PoolFull) => {
+                pending.complete(id, Err(Error::PoolFull), None);
+            }
+            (Self::Reader(reader), OperationResult::Block(block)) => _ = reader.send(block),
+            (_, result) => debug_assert!(false, "{result:?} does not complete this operation"),
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! The commit of a changed node, with its split or the growth of the root.
+//!
+//! A commit can be cancelled until it has its new nodes. Their shards are writable, since their
+//! claims were committed there. So the commit of a writable leaf then waits only for replies.
+//!
+//! 1. New nodes go to both of their replicas. Nothing points to them yet.
+//! 2. The node goes to its backup. No reader sees it there unless the primary is lost.
+//! 3. The node goes to its primary, and is visible. The next commit of the node may start as soon as
+//!    this is posted, since it follows on both connections.
+//! 4. The new nodes get their downlinks. Until then, left links lead to them.
+
+use std::rc::Rc;
+
+use farleaf_fabric::{Link, Permit, SeededBug, Ticket};
+use farleaf_pool::table::NodeState;
+use farleaf_pool::{PoolFull, Priority, wait_for_reply};
+
+use super::Structure;
+use super::merge::Adoption;
+use super::overflow::OverflowChanges;
+use super::split::{NewNode, Split};
+use crate::compaction_queue::has_shrunk;
+use crate::format::image::{Difference, Image, Layout};
+use crate::format::node::ROOT;
+use crate::format::split::SplitHint;
+use crate::locks::{Guard, LockedNode};
+
+/// The buffer of a node is compacted when replaced entries have grown it to this size.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+const PREFETCHED_ENTRY_COUNT: usize = 160;
+
+/// What a commit knows about the change of its node.
+pub(crate) struct Change<'a> {
+    pub(crate) hint: &'a SplitHint,
+    pub(crate) priority: Priority,
+    pub(crate) overflow: OverflowChanges,
+    /// The lowest and the highest key that has changed, if nothing else has.
+    pub(crate) keys: Option<[&'a [u8]; 2]>,
+    /// A write that must have been executed before the change is visible.
+    pub(crate) prerequisite: Option<Ticket>,
+    /// Evaluated after the last wait that precedes the writes.
+    pub(crate) should_cancel: &'a dyn Fn() -> bool,
+}
+
+/// A commit whose last write has been posted. [`Structure::finish_commit`] must follow.
+#[must_use]
+#[derive(Default)]
+pub(crate) struct PostedCommit {
+    /// `None` if that write has been executed.
+    pub(crate) publication: Option<Ticket>,
+    /// The frames that it has waited for, and the one of `publication`.
+    pub(crate) frame_count: u32,
+    /// The guards keep other tasks out until the commit is published.
+    new_nodes: Vec<(Guard, Option<Permit>)>,
+    is_root: bool,
+    adoptions: Vec<Adoption>,
+}
+
+impl Structure {
+    /// Makes `guard.node` durable and visible. If it is unchanged, this proves that the lock was
+    /// held. On failure nothing is written, and `guard.node` is restored.
+    pub(crate) async fn commit_node(
+        self: &Rc<Self>,
+        guard: &mut Guard,
+        hint: &SplitHint,
+        priority: Priority,
+        overflow: OverflowChanges,
+    ) -> Result<(), PoolFull> {
+        // The keys of this change have no stamps.
+        if !self.fabric.has_bug(SeededBug("bulk-change-keeps-history")) {
+            guard.get_state().history.set(self.locks.order.start_history());
+        }
+        let (keys, prerequisite, should_cancel) = (None, None, &|| false);
+        let change = Change { hint, priority, overflow, keys, prerequisite, should_cancel };
+        let commit = Box::pin(self.post_commit(guard, change)).await?;
+        self.finish_commit(commit.expect("nothing cancels it")).await;
+        Ok(())
+    }
+
+    /// Commits a change that adds no entry to the tree, and so may use the reserve of the pool.
+    pub(crate) async fn commit_shrunk(self: &Rc<Self>, guard: &mut Guard) -> Result<(), PoolFull> {
+        self.commit_node(guard, &SplitHint::default(), Priority::Structure, Default::default())
+            .await
+    }
+
+    /// Runs steps 1 and 2, and posts step 3. After a failure or a cancellation, which returns `None`,
+    /// nothing is written and `guard.node` is restored.
+    pub(crate) async fn post_commit(
+        self: &Rc<Self>,
+        guard: &mut Guard,
+        mut change: Change<'_>,
+    ) -> Result<Option<PostedCommit>, PoolFull> {
+        let mut commit = PostedCommit::default();
+        let spliced =
+            change.keys.filter(|_| change.overflow.is_empty() && !(change.should_cancel)());
+        let difference = match spliced.and_then(|keys| self.splice_leaf(guard, keys)) {
+            Some(difference) => Some(difference),
+            None => match Box::pin(self.encode_node(guard, &mut change, &mut commit)).await {
+                Ok(Some(difference)) => difference,
+                result => {
+                    guard.restore_node();
+                    return result.map(|_| None);
+                }
+            },
+        };
+
+        self.post_difference(guard, difference, change.prerequisite, &mut commit).await;
+        // The next commit may claim the same overflow nodes again.
+        if !change.overflow.is_empty() {
+            wait_for_write(commit.publication.take()).await;
+            self.overflow.finalize_claims(change.overflow, true);
+        }
+        Ok(Some(commit))
+    }
+
+    /// As [`Structure::post_commit`], for a leaf that has not changed.
+    pub(crate) async fn confirm_leaf(
+        &self,
+        guard: &mut Guard,
+        prerequisite: Option<Ticket>,
+    ) -> PostedCommit {
+        let mut commit = PostedCommit::default();
+        self.post_difference(guard, None, prerequisite, &mut commit).await;
+        commit
+    }
+
+    /// Waits until `commit` is published, and starts step 4.
+    pub(crate) async fn finish_commit(self: &Rc<Self>, commit: PostedCommit) {
+        let PostedCommit { publication, new_nodes, is_root, adoptions, .. } = commit;
+        wait_for_write(publication).await;
+        adoptions.into_iter().for_each(|adoption| self.start_adopted_merges(adoption));
+
+        if !is_root {
+            return self.start_downlinks(new_nodes, true);
+        }
+        for (guard, _) in new_nodes {
+            self.allocator.finalize_claim(guard.get_state().pointer, NodeState::InUse);
+        }
+    }
+
+    /// Arranges for a node that had `initial_count` entries to be compacted once it is unlocked.
+    pub(crate) fn note_shrinkage(&self, guard: &Guard, initial_count: usize) {
+        if guard.get_state().pointer != ROOT
+            && has_shrunk(&guard.node, initial_count, self.worker.options.max_node_entries)
+        {
+            guard.get_state().needs_compaction.set(true);
+        }
+    }
+
+    /// Returns what to write for a leaf that has changed only between two keys, if its layout holds.
+    fn splice_leaf(&self, guard: &mut Guard, keys: [&[u8]; 2]) -> Option<Difference> {
+        let pointer = guard.get_state().pointer;
+        let LockedNode { node, image, .. } = &mut **guard;
+        let fits = self.worker.options.max_node_entries.is_none_or(|max| node.entries.len() <= max);
+        (fits && !image.has_retired_block).then(|| image.splice(pointer, node, keys))?
+    }
+
+    /// Replaces `guard.image` and runs step 1. Returns what to write, or `None` after a cancellation.
+    async fn encode_node(
+        self: &Rc<Self>,
+        guard: &mut Guard,
+        change: &mut Change<'_>,
+        commit: &mut PostedCommit,
+    ) -> Result<Option<Option<Difference>>, PoolFull> {
+        let pointer = guard.get_state().pointer;
+        if !change.overflow.is_empty() {
+            self.overflow.claim_unlinked(&mut change.overflow).await?;
+        }
+        let plan = self.plan_node(guard, change).await;
+        if !matches!(plan, Ok(Some(_))) {
+            self.overflow.finalize_claims(std::mem::take(&mut change.overflow), false);
+        }
+        let Some((layout, new_nodes)) = plan? else { return Ok(None) };
+        let Some(layout) = layout else { return Ok(Some(None)) };
+        if !new_nodes.is_empty() {
+            (commit.is_root, commit.frame_count) = (pointer == ROOT, 1);
+            commit.new_nodes = self.write_new_nodes(guard, new_nodes).await;
+        }
+        for (new, _) in commit.new_nodes.iter().filter(|(new, _)| new.node.level > 0) {
+            commit.adoptions.extend(self.adopt_merges(new).await);
+        }
+        let image = Image::encode(pointer, &guard.node, layout);
+        let difference = guard.image.compute_difference(pointer, &image);
+        guard.image = image;
+        Ok(Some(difference))
+    }
+
+    /// Splits `guard.node` if it must. Returns its layout, unless nothing may be written, and its new nodes.
+    async fn plan_node(
+        &self,
+        guard: &mut Guard,
+        change: &Change<'_>,
+    ) -> Result<Option<(Option<Layout>, Vec<NewNode>)>, PoolFull> {
+        // A wait for the shard would keep the lock for the rest of the session.
+        if !self.session.has_backup(guard.get_state().pointer.node) {
+            if guard.restore_node() == guard.node {
+                return Ok(Some((None, Vec::new())));
+            }
+            self.fabric.count_event("commit_refused_without_backup");
+            return Err(PoolFull);
+        }
+        guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
+        farleaf_fabric::prefetch(&guard.image.bytes[..]);
+        let has_grown = change.priority == Priority::Growth || change.hint.inserted.is_some();
+        let mut layout = Layout::plan(&guard.node, self.worker.options.max_node_entries);
+        if layout.is_none() && !has_grown {
+            // A node that has not grown is split only if no block size holds it.
+            layout = Layout::plan_any_size(&guard.node);
+        }
+        let mut split = None;
+        if layout.is_none() {
+            if has_grown && self.downlinks.is_blocked(&guard.node) {
+                self.fabric.count_event("split_refused");
+                return Err(PoolFull);
+            }
+            split = Some(self.splitter.prepare_split(guard, change.hint, change.priority).await?);
+        }
+        if (change.should_cancel)() {
+            self.fabric.count_event("commit_cancelled");
+            split.into_iter().for_each(|split| self.splitter.discard_nodes(split.new_nodes));
+            return Ok(None);
+        }
+        let Some(Split { node, layout, new_nodes }) = split else {
+            return Ok(Some((layout, Vec::new())));
+        };
+        guard.node = node;
+        guard.update_index();
+        Ok(Some((Some(layout), new_nodes)))
+    }
+
+    async fn write_new_nodes(
+        &self,
+        source: &Guard,
+        new_nodes: Vec<NewNode>,
+    ) -> Vec<(Guard, Option<Permit>)> {
+        self.update_statistics(|statistics| statistics.splits += new_nodes.len() as u64);
+        let mut guards = Vec::with_capacity(new_nodes.len());
+        for NewNode { spare, node, image, permit } in new_nodes {
+            let locked = LockedNode { lock: spare.lock, node, image };
+            let guard = self.locks.add_new_node(spare.pointer, locked).await;
+            guard.get_state().inherit_state(source.get_state());
+            guards.push((guard, permit));
+        }
+        let images: Vec<_> =
+            guards.iter().map(|(new, _)| (&new.lock, &new.image.bytes[..])).collect();
+        self.session.write_unreachable(&images).await;
+        guards
+    }
+
+    /// Writes the part of `guard.image` that has changed to the backup, and posts it to the primary.
+    /// Other workers wait for a contended leaf, and readers for a downlink, so those skip the pace.
+    async fn post_difference(
+        &self,
+        guard: &mut Guard,
+        difference: Option<Difference>,
+        prerequisite: Option<Ticket>,
+        commit: &mut PostedCommit,
+    ) {
+        let (session, pointer) = (&self.session, guard.get_state().pointer);
+        let is_urgent = guard.node.level > 0 || guard.get_state().is_cached(self.fabric.get_time());
+        let [backup, primary] = session.get_replica_links(pointer.node);
+        let expedite = |link: &Link| _ = is_urgent.then(|| link.expedite());
+        let Some(mut difference) = difference else {
+            [backup, primary].into_iter().for_each(expedite);
+            session.confirm_lock(&guard.lock).await;
+            commit.frame_count += 1;
+            // Writes that cancel out change no block, but their answers show each other's effects.
+            return wait_for_write(prerequisite).await;
+        };
+        if self.fabric.has_bug(SeededBug("keep-moved-blocks")) {
+            difference.forget_retirements();
+        }
+        session.wait_until_writable(pointer.node).await;
+        expedite(backup);
+        wait_for_reply(session.replicate(&guard.lock, difference.list_patches(&guard.image))).await;
+        wait_for_write(prerequisite).await;
+        expedite(primary);
+        let publication = session.publish(&guard.lock, difference.list_patches(&guard.image));
+        commit.frame_count += 2;
+        if guard.node.level == 0 {
+            commit.publication = Some(publication);
+        } else {
+            wait_for_reply(publication).await;
+
+            self.worker.cache.borrow_mut().insert_written(pointer, &guard.image, &difference);
+        }
+        if guard.node.entries.get_byte_count() > MAX_BUFFER_BYTES {
+            guard.node.entries.compact();
+        }
+        self.update_statistics(|statistics| statistics.commits += 1);
+    }
+}
+
+async fn wait_for_write(write: Option<Ticket>) {
+    if let Some(ticket) = write {
+        wait_for_reply(ticket).await;
+    }
+}

@@ -1,0 +1,72 @@
+//! Changes of the shape of the tree.
+//!
+//! A lock can vanish at any moment, with its holder or its primary. So every commit leaves a valid
+//! tree, the images alone name each unfinished state, and whoever meets one can finish it.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `acquire` | Locking a node by level and key |
+//! | `commit` | Writing a node to its replicas |
+//! | `split`, `overflow` | The new nodes of a commit |
+//! | `downlink` | Naming new nodes in their parent |
+//! | `merge` | Merging nodes into their right siblings |
+
+mod acquire;
+mod commit;
+mod downlink;
+mod merge;
+mod overflow;
+mod split;
+
+use std::rc::Rc;
+
+use farleaf_pool::Allocator;
+
+pub(crate) use self::acquire::BlockedMerge;
+pub(crate) use self::commit::{Change, PostedCommit};
+use self::downlink::DownlinkQueue;
+pub(crate) use self::merge::{MAX_MARKED_RUN, Separator, list_marked_children};
+pub(crate) use self::overflow::{OverflowChanges, OverflowStore};
+use self::split::Splitter;
+use crate::admission::Admission;
+use crate::context::{Context, deref_to_context};
+use crate::locks::{LockTable, LockWaiter};
+use crate::routes::Routes;
+
+pub(crate) struct Structure {
+    context: Rc<Context>,
+    pub(crate) routes: Rc<Routes>,
+    pub(crate) admission: Rc<Admission>,
+    pub(crate) locks: Rc<LockTable>,
+    pub(crate) waiter: LockWaiter,
+    pub(crate) overflow: OverflowStore,
+    allocator: Rc<Allocator>,
+    splitter: Splitter,
+    downlinks: DownlinkQueue,
+}
+
+deref_to_context!(Structure);
+
+impl Structure {
+    pub(crate) fn new(
+        context: Rc<Context>,
+        routes: Rc<Routes>,
+        admission: Rc<Admission>,
+        locks: Rc<LockTable>,
+        waiter: LockWaiter,
+        allocator: Rc<Allocator>,
+    ) -> Rc<Self> {
+        let node_permits = &admission.node_permits;
+        Rc::new(Self {
+            overflow: OverflowStore::new(context.clone(), allocator.clone(), node_permits.clone()),
+            splitter: Splitter::new(context.clone(), allocator.clone(), node_permits.clone()),
+            downlinks: DownlinkQueue::default(),
+            context,
+            routes,
+            admission,
+            locks,
+            waiter,
+            allocator,
+        })
+    }
+}

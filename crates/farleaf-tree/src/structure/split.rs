@@ -1,0 +1,131 @@
+//! Dividing a node that has overflowed, and allocating the nodes of its parts. Nothing is written.
+
+use std::rc::Rc;
+
+use farleaf_fabric::{Permit, Semaphore};
+use farleaf_pool::{Allocator, PoolFull, Priority, SpareNode};
+
+use crate::context::{Context, deref_to_context};
+use crate::entries::{Entries, StoredValue};
+use crate::format::image::{Image, Layout};
+use crate::format::node::{Child, Node, ROOT};
+use crate::format::split::{SplitHint, split_node};
+use crate::locks::Guard;
+
+/// A node that a commit will link.
+pub(super) struct NewNode {
+    pub(super) spare: SpareNode,
+    pub(super) node: Node,
+    pub(super) image: Image,
+    /// The permit of a leaf, which lasts until it has its downlink.
+    pub(super) permit: Option<Permit>,
+}
+
+/// A node after its split, and the nodes that are split off it.
+pub(super) struct Split {
+    pub(super) node: Node,
+    pub(super) layout: Layout,
+    pub(super) new_nodes: Vec<NewNode>,
+}
+
+pub(super) struct Splitter {
+    context: Rc<Context>,
+    allocator: Rc<Allocator>,
+    node_permits: Rc<Semaphore>,
+}
+
+deref_to_context!(Splitter);
+
+impl Splitter {
+    pub(super) fn new(
+        context: Rc<Context>,
+        allocator: Rc<Allocator>,
+        node_permits: Rc<Semaphore>,
+    ) -> Self {
+        Self { context, allocator, node_permits }
+    }
+
+    pub(super) async fn prepare_split(
+        &self,
+        guard: &Guard,
+        hint: &SplitHint,
+        priority: Priority,
+    ) -> Result<Split, PoolFull> {
+        let mut new_nodes = Vec::new();
+        let result = match guard.get_state().pointer {
+            ROOT => self.grow_root(&guard.node, hint, &mut new_nodes).await,
+            _ => self.split_off_lower(&guard.node, hint, priority, &mut new_nodes).await,
+        };
+        let Ok((node, layout)) = result else {
+            self.discard_nodes(new_nodes);
+            return Err(PoolFull);
+        };
+        Ok(Split { node, layout, new_nodes })
+    }
+
+    /// Frees the new nodes of a split that is not committed.
+    pub(super) fn discard_nodes(&self, new_nodes: Vec<NewNode>) {
+        self.allocator.return_unused(new_nodes.into_iter().map(|new| new.spare));
+    }
+
+    async fn split_off_lower(
+        &self,
+        node: &Node,
+        hint: &SplitHint,
+        priority: Priority,
+        new_nodes: &mut Vec<NewNode>,
+    ) -> Result<(Node, Layout), PoolFull> {
+        let mut parts = split_node(node, hint, self.worker.options.max_node_entries);
+        let (mut upper, layout) = parts.pop().expect("a split has a part");
+        upper.left = self.place_parts(parts, node.left, priority, new_nodes).await?;
+        // The link of a node takes the same space whether or not it is set.
+        Ok((upper, layout))
+    }
+
+    /// Moves all entries of the root down, by as many levels as it takes.
+    async fn grow_root(
+        &self,
+        root: &Node,
+        hint: &SplitHint,
+        new_nodes: &mut Vec<NewNode>,
+    ) -> Result<(Node, Layout), PoolFull> {
+        let max_entries = self.worker.options.max_node_entries;
+        let (mut root, mut hint) = (root.clone(), hint.clone());
+        loop {
+            self.fabric.count_event("root_grown");
+            let (first_index, parts) = (new_nodes.len(), split_node(&root, &hint, max_entries));
+            self.place_parts(parts, None, Priority::Structure, new_nodes).await?;
+            let mut entries = Entries::default();
+            for NewNode { spare, node, image, .. } in &new_nodes[first_index..] {
+                let child = image.create_child(spare.pointer);
+                entries.push_stored(&[], &node.low, StoredValue::from_inline(&child.encode()));
+            }
+            (root.level, root.entries, hint) = (root.level + 1, entries, SplitHint::default());
+            if let Some(layout) = Layout::plan(&root, max_entries) {
+                return Ok((root, layout));
+            }
+        }
+    }
+
+    /// Allocates a node for each part and links them. Returns the link to the last one.
+    async fn place_parts(
+        &self,
+        parts: Vec<(Node, Layout)>,
+        mut left: Option<Child>,
+        priority: Priority,
+        new_nodes: &mut Vec<NewNode>,
+    ) -> Result<Option<Child>, PoolFull> {
+        let mut permit = None;
+        if parts.first().is_some_and(|(node, _)| node.level == 0) {
+            permit = Some(self.node_permits.acquire(parts.len()).await);
+        }
+        let spares = self.allocator.allocate(parts.len(), priority).await?;
+        for ((mut node, layout), spare) in parts.into_iter().zip(spares) {
+            node.left = left.replace(layout.create_child(spare.pointer));
+            let image = Image::encode(spare.pointer, &node, layout);
+            let permit = permit.as_mut().map(|permit| permit.split_off(1));
+            new_nodes.push(NewNode { spare, node, image, permit });
+        }
+        Ok(left)
+    }
+}

@@ -1,0 +1,322 @@
+//! One batch of operations on a locked leaf: it is applied, committed and answered together.
+
+use std::rc::Rc;
+
+use farleaf_fabric::{SeededBug, Ticket, Timestamp};
+use farleaf_pool::{Inbox, PoolFull, Priority};
+use futures::future::join_all;
+use smallvec::SmallVec;
+
+use super::apply::{LeafChanges, evaluate_write, needs_value};
+use crate::context::{Context, deref_to_context};
+use crate::delegation::{ParkedWrites, Responder};
+use crate::entries::StoredValue;
+use crate::format::block::encode_excerpt;
+use crate::format::overflow::MAX_INLINE_BYTES;
+use crate::key::{compare_keys, count_common_bytes, get_coordinate};
+use crate::locks::{Guard, HotRange};
+use crate::operation::{Action, Operation, OperationResult};
+use crate::request::Write;
+use crate::structure::{Change, PostedCommit, Structure};
+use crate::write_order::get_bucket;
+
+/// What became of one operation of a batch.
+enum Outcome {
+    Result(OperationResult),
+    /// It waits among the writes of this bucket.
+    Parked(usize),
+}
+
+/// The operations of a commit that has been posted, with their results.
+#[must_use]
+pub(super) struct PostedBatch {
+    commit: PostedCommit,
+    operations: Vec<Operation>,
+    results: Vec<OperationResult>,
+}
+
+/// The reason why a batch was not committed. It keeps its operations, and the leaf is unchanged.
+pub(super) enum BatchError {
+    PoolFull(Vec<Operation>),
+    /// An operation has expired while the commit waited.
+    Cancelled(Vec<Operation>),
+}
+
+/// The reference to the new value of a write, if that is large.
+type Reference = Option<Result<Vec<u8>, PoolFull>>;
+
+pub(super) struct BatchCommitter {
+    pub(super) context: Rc<Context>,
+    pub(super) structure: Rc<Structure>,
+    pub(super) inbox: Rc<Inbox>,
+    pub(super) responder: Rc<Responder>,
+    pub(super) parked: ParkedWrites,
+}
+
+deref_to_context!(BatchCommitter);
+
+impl BatchCommitter {
+    /// Applies `operations`, which `guard` covers and which left their queue at `taken_at`, and posts
+    /// their commit. The guard may then be dropped. [`BatchCommitter::finish_batch`] must follow.
+    pub(super) async fn post_batch(
+        &self,
+        guard: &mut Guard,
+        mut operations: Vec<Operation>,
+        taken_at: Timestamp,
+    ) -> Result<PostedBatch, BatchError> {
+        operations.retain(|operation| operation.set_may_apply(self, operation.is_write()));
+        let (initial_count, mut changes) = (guard.node.entries.len(), LeafChanges::default());
+        let results = self.apply_operations(guard, &mut operations, &mut changes).await;
+        let now = self.fabric.get_time();
+        HotRange::record_inserts(
+            guard,
+            initial_count,
+            changes.insert_count,
+            &mut changes.hint,
+            now,
+        );
+        let remote_count = operations.iter().filter(|operation| operation.is_remote()).count();
+        // The answers follow the commit on its connection if the mailbox is on its primary.
+        let is_at_home = self.session.get_primary_index(guard.get_state().pointer.node)
+            == self.session.directory.get_own_home();
+        let keys = find_changed_keys(&operations, &results);
+        let is_ordered = is_at_home && keys.is_some();
+        let prerequisite =
+            (remote_count > 0 && !is_ordered).then(|| self.get_offset_write()).flatten();
+        // No operation was stale at `taken_at`, so only a wait needs this check.
+        let should_cancel = &|| {
+            self.fabric.get_time() > taken_at
+                && operations.iter().any(|it| self.responder.is_expired(it))
+        };
+        let commit = if keys.is_some() || guard.image.has_retired_block {
+            let priority = if changes.has_grown { Priority::Growth } else { Priority::Structure };
+            let (hint, overflow) = (&changes.hint, changes.overflow);
+            let change = Change { hint, priority, overflow, keys, prerequisite, should_cancel };
+            self.structure.post_commit(guard, change).await
+        } else if operations.is_empty() {
+            Ok(Some(PostedCommit::default()))
+        } else {
+            Ok(Some(self.structure.confirm_leaf(guard, prerequisite).await))
+        };
+        let Ok(Some(commit)) = commit else {
+            operations.retain(|operation| operation.set_may_apply(self, false));
+            return Err(match commit {
+                Ok(_) => BatchError::Cancelled(operations),
+                Err(PoolFull) => BatchError::PoolFull(operations),
+            });
+        };
+        if changes.has_shrunk {
+            self.structure.note_shrinkage(guard, initial_count);
+        }
+        let is_answered_now = commit.publication.is_some()
+            && (is_at_home || self.fabric.has_bug(SeededBug("answer-before-publication")));
+        let frame_count = commit.frame_count + u32::from(!is_answered_now);
+        self.update_statistics(|it| {
+            it.delegated_frames += u64::from(frame_count) * remote_count as u64
+        });
+        let mut batch = PostedBatch { commit, operations, results };
+        if is_answered_now {
+            self.answer_remote_operations(&mut batch);
+        }
+        Ok(batch)
+    }
+
+    /// Waits until the commit is published, and delivers the remaining results.
+    pub(super) async fn finish_batch(
+        &self,
+        PostedBatch { commit, operations, results }: PostedBatch,
+    ) {
+        self.structure.finish_commit(commit).await;
+        for (operation, result) in operations.into_iter().zip(results) {
+            self.responder.deliver_result(operation.origin, result);
+        }
+    }
+
+    fn answer_remote_operations(&self, batch: &mut PostedBatch) {
+        let operations = std::mem::take(&mut batch.operations);
+        for (operation, result) in operations.into_iter().zip(std::mem::take(&mut batch.results)) {
+            if operation.is_remote() {
+                self.responder.deliver_result(operation.origin, result);
+            } else {
+                batch.operations.push(operation);
+                batch.results.push(result);
+            }
+        }
+    }
+
+    /// Returns the write of the consumed offset. Until it is stored no effect of a delegated write may
+    /// be visible, since its sender runs it again if this worker fails.
+    fn get_offset_write(&self) -> Option<Ticket> {
+        let ticket = self.inbox.get_offset_write()?;
+        self.session.get_member_link(self.session.directory.get_own_home()).expedite();
+        Some(ticket).filter(|_| !self.fabric.has_bug(SeededBug("publish-before-mark")))
+    }
+
+    /// Applies `operations` to the local copy and returns their results. It parks those that must wait.
+    async fn apply_operations(
+        &self,
+        guard: &mut Guard,
+        operations: &mut Vec<Operation>,
+        changes: &mut LeafChanges,
+    ) -> Vec<OperationResult> {
+        let mut references = Vec::new();
+        if operations.iter().any(|operation| get_large_value(operation).is_some()) {
+            references = Box::pin(self.write_large_values(operations)).await;
+        }
+        let (stamp, mut parked) = (self.structure.locks.order.get_stamp(), Vec::new());
+        // The loop replaces each of these results.
+        let mut results = vec![OperationResult::PoolFull; operations.len()];
+        for (_, index) in order_by_key(operations) {
+            let operation = &operations[index];
+            let Action::Write(write) = &operation.action else {
+                // The leaf covers the probe before its commit. A split may move it out of the next
+                // image, and a reader that followed it there could be moved on for ever.
+                results[index] = OperationResult::Block(encode_excerpt(
+                    &guard.node,
+                    operation.action.get_probe(),
+                ));
+                continue;
+            };
+            let position = guard.node.entries.search_key(&write.key);
+            let mut large_value = None;
+            if let Ok(found) = position
+                && let stored = guard.node.entries.get_stored(found)
+                && stored.is_reference
+                && needs_value(write)
+            {
+                large_value = Some(Box::pin(self.read_large_value(&write.key, stored.bytes)).await);
+            }
+            let reference = references.get_mut(index).and_then(Option::take);
+            let values = (large_value.as_deref(), reference);
+            match self.apply_write(guard, (operation, write), position, values, changes) {
+                Outcome::Result(result) => results[index] = result,
+                Outcome::Parked(bucket) => parked.push((index, bucket)),
+            }
+        }
+        if !parked.is_empty() {
+            self.park_operations(operations, &mut results, parked, stamp);
+        }
+        results
+    }
+
+    /// `values` has the current value if it is large and needed, and the reference to a large new one.
+    #[inline]
+    fn apply_write(
+        &self,
+        guard: &mut Guard,
+        (operation, write): (&Operation, &Write),
+        position: Result<usize, usize>,
+        (large_value, reference): (Option<&[u8]>, Reference),
+        changes: &mut LeafChanges,
+    ) -> Outcome {
+        let (order, bucket) = (&self.structure.locks.order, get_bucket(&write.key));
+        let history = &guard.get_state().history;
+        let is_current = operation.get_remote().is_none_or(|remote| {
+            order.is_current(history.get(), bucket, position.is_ok(), remote.sender.echo.get())
+                || self.fabric.has_bug(SeededBug("apply-without-echo"))
+        });
+        let must_wait = !is_current || (!operation.was_parked && self.parked.is_blocked(bucket));
+        let current =
+            large_value.or(position.ok().map(|index| guard.node.entries.get_value(index)));
+        let (is_applied, result) = evaluate_write(write, current);
+        if must_wait || !is_applied {
+            reference
+                .into_iter()
+                .flatten()
+                .for_each(|it| self.structure.overflow.discard_value(&it));
+            return if must_wait { Outcome::Parked(bucket) } else { Outcome::Result(result) };
+        }
+        let value = match &reference {
+            None => write.value.as_deref().map(StoredValue::from_inline),
+            Some(Ok(bytes)) => Some(StoredValue { bytes, is_reference: true }),
+            Some(Err(PoolFull)) => return Outcome::Result(OperationResult::PoolFull),
+        };
+        order.record_write(history, bucket, value.is_none(), operation.stamp);
+        changes.store_value(&mut guard.node, position, &write.key, value);
+        Outcome::Result(result)
+    }
+
+    /// Moves the operations at the indexes in `parked` out of the batch, each to its bucket.
+    #[cold]
+    fn park_operations(
+        &self,
+        operations: &mut Vec<Operation>,
+        results: &mut Vec<OperationResult>,
+        mut parked: Vec<(usize, usize)>,
+        stamp: u64,
+    ) {
+        parked.sort_unstable();
+        let mut parked = parked.into_iter().peekable();
+        let batch = std::mem::take(operations).into_iter().zip(std::mem::take(results));
+        for (index, (operation, result)) in batch.enumerate() {
+            match parked.next_if(|next| next.0 == index) {
+                None => {
+                    operations.push(operation);
+                    results.push(result);
+                }
+                Some((_, bucket)) if operation.set_may_apply(self, false) => {
+                    self.parked.park_write(bucket, operation, stamp);
+                }
+                Some(_) => {}
+            }
+        }
+    }
+
+    /// Writes all large values at once, before it is known whose conditions hold.
+    async fn write_large_values(&self, operations: &[Operation]) -> Vec<Reference> {
+        let write_value = async |operation| {
+            let (key, value) = get_large_value(operation)?;
+            Some(self.structure.overflow.write_value(key, value).await)
+        };
+        join_all(operations.iter().map(write_value)).await
+    }
+
+    /// Reads the value of a reference in a locked leaf. That fails only if the lock has been lost,
+    /// in which case the session is about to end.
+    async fn read_large_value(&self, key: &[u8], reference: &[u8]) -> Vec<u8> {
+        match self.structure.routes.read_overflow(key, reference).await {
+            Some(value) => value,
+            None => std::future::pending().await,
+        }
+    }
+}
+
+/// Returns the key and the value of a write whose value belongs in overflow nodes.
+#[inline]
+fn get_large_value(operation: &Operation) -> Option<(&[u8], &[u8])> {
+    let write = operation.get_write()?;
+    Some((&write.key, write.value.as_deref().filter(|value| value.len() > MAX_INLINE_BYTES)?))
+}
+
+/// Returns the indexes of `operations` in about the order of their keys, each after its sort key. The
+/// keys of different senders interleave, and in order of arrival each insert would shift those after it.
+/// The writes to one key keep their order, except that those that were parked come first.
+fn order_by_key(operations: &[Operation]) -> SmallVec<[(u64, usize); 8]> {
+    let keys = || operations.iter().map(|operation| operation.action.get_probe().key);
+    let first_key = keys().next().unwrap_or_default();
+    let skip_count = keys().map(|key| count_common_bytes(first_key, key)).min().unwrap_or(0);
+    let get_sort_key = |(key, operation): (&[u8], &Operation)| {
+        get_coordinate(key, skip_count) & !1 | u64::from(!operation.was_parked)
+    };
+    let mut order: SmallVec<_> = keys().zip(operations).map(get_sort_key).zip(0..).collect();
+    order.sort_by_key(|&(sort_key, _)| sort_key);
+    order
+}
+
+/// Returns the lowest and the highest key of the writes that were applied.
+fn find_changed_keys<'a>(
+    operations: &'a [Operation],
+    results: &[OperationResult],
+) -> Option<[&'a [u8]; 2]> {
+    let applied = operations
+        .iter()
+        .zip(results)
+        .filter(|(_, result)| matches!(result, OperationResult::Written { applied: true, .. }));
+    let keys = applied.map(|(operation, _)| [operation.action.get_probe().key; 2]);
+    keys.reduce(|[first, last], [key, _]| {
+        [
+            if compare_keys(key, first).is_lt() { key } else { first },
+            if compare_keys(key, last).is_gt() { key } else { last },
+        ]
+    })
+}

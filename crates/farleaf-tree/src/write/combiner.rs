@@ -1,0 +1,457 @@
+//! Combining: everything that is queued for a leaf becomes one commit.
+//!
+//! The commits of contended leaves start together, after each poll of the mailbox, so that they share
+//! their frames. Any other commit starts at once. Operations that belong elsewhere go to a queue, from
+//! which the router takes them.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::{LeaseId, Notify, Purpose};
+use farleaf_pool::layout::Pointer;
+use rustc_hash::FxHashMap;
+
+use super::batch::{BatchCommitter, BatchError, PostedBatch};
+use crate::context::{Context, deref_to_context};
+use crate::delegation::{Delegator, Destination};
+use crate::format::node::Child;
+use crate::format::view::View;
+use crate::locks::{Guard, HotRange, LockClass, LockOutcome, NodeLockState};
+use crate::operation::{Operation, OperationResult, Origin, Redirect};
+use crate::options::WriteMode;
+use crate::request::{Bytes, Span};
+
+use crate::structure::Structure;
+
+/// In `handover` mode, the lock is released after this many commits, so that other workers get it.
+const MAX_HANDOVERS: u32 = 8;
+const MAX_HANDOVER_BACKOFF: u32 = 4;
+/// The baselines ask for a lock only after this many attempts, which no baseline holder outlasts.
+const BASELINE_ATTEMPT_COUNT: u32 = 60;
+const HELP_RETRY_COUNT: u8 = 8;
+const PREFETCHED_ENTRY_COUNT: usize = 20;
+
+/// The low fence and the left sibling of the leaf that operations were wrongly sent to.
+pub(super) type LeftLink = (Bytes, Child);
+
+/// The operations that wait for one leaf. It has exactly one commit task, or is due for one.
+#[derive(Default)]
+struct LeafQueue {
+    operations: Vec<Operation>,
+    commit_count: u32,
+}
+
+pub(super) struct Combiner {
+    context: Rc<Context>,
+    structure: Rc<Structure>,
+    delegator: Rc<Delegator>,
+    pub(super) committer: BatchCommitter,
+    queues: RefCell<FxHashMap<Pointer, LeafQueue>>,
+    /// The leaves whose commits start with the next cycle.
+    due_leaves: RefCell<Vec<Rc<NodeLockState>>>,
+    cycle_count: Cell<u64>,
+    misrouted: RefCell<VecDeque<(Vec<Operation>, Option<LeftLink>)>>,
+    misrouted_added: Notify,
+}
+
+deref_to_context!(Combiner);
+
+impl Combiner {
+    pub(super) fn new(committer: BatchCommitter, delegator: Rc<Delegator>) -> Rc<Self> {
+        Rc::new(Self {
+            context: committer.context.clone(),
+            structure: committer.structure.clone(),
+            delegator,
+            committer,
+            queues: RefCell::default(),
+            due_leaves: RefCell::default(),
+            cycle_count: Cell::default(),
+            misrouted: RefCell::default(),
+            misrouted_added: Notify::default(),
+        })
+    }
+
+    /// Adds `operation` to the next commit of the leaf of `state`.
+    #[inline]
+    pub(super) fn enqueue_operation(
+        self: &Rc<Self>,
+        state: &Rc<NodeLockState>,
+        operation: Operation,
+    ) {
+        if let Some(range) = &*state.hot_range.borrow() {
+            let mut counts = range.operation_counts.get();
+            counts[usize::from(operation.is_remote())] += 1;
+            range.operation_counts.set(counts);
+        }
+        let mut queues = self.queues.borrow_mut();
+        let queue = queues.entry(state.pointer).or_insert_with(|| {
+            self.structure.locks.set_reserved(state, true);
+            self.schedule_commit(state.clone(), false);
+            LeafQueue::default()
+        });
+        queue.operations.push(operation);
+    }
+
+    fn schedule_commit(self: &Rc<Self>, state: Rc<NodeLockState>, is_overdue: bool) {
+        if !is_overdue
+            && state.is_cached(self.fabric.get_time())
+            && !self.structure.admission.get_commit_cycle().is_zero()
+        {
+            self.committer.inbox.expect_requests();
+            return self.due_leaves.borrow_mut().push(state);
+        }
+        self.spawner.spawn(Purpose::Commit.instrument(self.clone().run_commit_task(state)));
+    }
+
+    /// Starts the commits of the contended leaves.
+    pub(super) fn start_cycle(self: &Rc<Self>) {
+        self.cycle_count.update(|count| count + 1);
+        self.due_leaves.borrow_mut().drain(..).for_each(|state| self.schedule_commit(state, true));
+    }
+
+    /// Returns operations that need a new route.
+    pub(super) async fn wait_for_misrouted(&self) -> (Vec<Operation>, Option<LeftLink>) {
+        self.misrouted_added.wait_until(|| !self.misrouted.borrow().is_empty()).await;
+        self.misrouted.borrow_mut().pop_front().expect("the queue is not empty")
+    }
+
+    fn add_misrouted(&self, operations: Vec<Operation>, link: Option<LeftLink>) {
+        if !operations.is_empty() {
+            self.misrouted.borrow_mut().push_back((operations, link));
+            self.misrouted_added.notify_all();
+        }
+    }
+
+    /// Drops the queued operations that nobody waits for, and declines the stale ones. Otherwise the
+    /// queue of a leaf that cannot be written would keep all that was ever sent to it.
+    pub(super) fn prune_queues(&self) {
+        for LeafQueue { operations, .. } in self.queues.borrow_mut().values_mut() {
+            operations.retain(|operation| match operation.origin {
+                Origin::Request(id) if !self.worker.pending.is_pending(id) => {
+                    self.fabric.count_event("timed_out_write_dropped");
+                    false
+                }
+                _ => operation.is_write() || operation.set_may_apply(self, false),
+            });
+            self.decline_stale_operations(operations);
+        }
+    }
+
+    #[inline]
+    fn decline_stale_operations(&self, operations: &mut Vec<Operation>) {
+        let responder = &self.committer.responder;
+        for operation in operations.extract_if(.., |operation| responder.is_stale(operation)) {
+            self.fabric.count_event("stale_operation_declined");
+            responder.decline_operation(operation, Redirect::Retry);
+        }
+    }
+
+    fn with_queue<T>(&self, state: &NodeLockState, access: impl FnOnce(&mut LeafQueue) -> T) -> T {
+        access(self.queues.borrow_mut().get_mut(&state.pointer).expect("the task has a queue"))
+    }
+
+    fn take_queue(&self, state: &NodeLockState) -> Vec<Operation> {
+        self.with_queue(state, |queue| std::mem::take(&mut queue.operations))
+    }
+
+    fn requeue_operations(&self, state: &NodeLockState, operations: Vec<Operation>) {
+        self.with_queue(state, |queue| drop(queue.operations.splice(..0, operations)));
+    }
+
+    fn has_queued_write(&self, state: &NodeLockState) -> bool {
+        self.with_queue(state, |queue| queue.operations.iter().any(Operation::is_write))
+    }
+
+    /// Locks the leaf of `state` and commits its queue once.
+    async fn run_commit_task(self: Rc<Self>, state: Rc<NodeLockState>) {
+        let (guard, cycle) = (self.lock_leaf(&state).await, self.cycle_count.get());
+        let (mut batch, mut is_complete) = (None, true);
+        if let Some(mut guard) = guard {
+            (batch, is_complete) = self.commit_queue(&mut guard).await;
+            let commit_count = self.with_queue(&state, |queue| queue.commit_count);
+            match self.worker.options.write_mode {
+                WriteMode::Spin => guard.unlock(),
+                WriteMode::Handover if commit_count.is_multiple_of(MAX_HANDOVERS) => guard.unlock(),
+                _ => drop(guard),
+            }
+        }
+        if self.with_queue(&state, |queue| queue.operations.is_empty()) {
+            self.queues.borrow_mut().remove(&state.pointer);
+            self.structure.locks.set_reserved(&state, false);
+        } else {
+            self.schedule_commit(state, !is_complete || self.cycle_count.get() != cycle);
+        }
+        if let Some(batch) = batch {
+            self.committer.finish_batch(batch).await;
+        }
+    }
+
+    /// Returns the guard of the leaf, unless its queue has been emptied in another way.
+    async fn lock_leaf(&self, state: &Rc<NodeLockState>) -> Option<Guard> {
+        let (structure, node) = (&self.structure, state.pointer.node);
+        for attempt in 0.. {
+            if !self.session.is_fully_writable() {
+                Box::pin(self.wait_for_shards(state)).await;
+            }
+            if !self.may_hold_leaves() {
+                let remote: Vec<_> = self.with_queue(state, |it| {
+                    it.operations.extract_if(.., |it| it.is_remote()).collect()
+                });
+                remote
+                    .into_iter()
+                    .for_each(|it| self.committer.responder.decline_operation(it, Redirect::Lock));
+            } else if let Some(successor) = state.get_successor() {
+                let queue = self.take_queue(state).into_iter();
+                let direct =
+                    queue.filter_map(|it| self.redirect_operation(successor, it)).collect();
+                self.requeue_operations(state, direct);
+            }
+            if self.with_queue(state, |queue| queue.operations.is_empty()) {
+                break;
+            }
+            let attempt_result = structure.locks.try_lock(state.pointer, LockClass::Limited);
+            match Purpose::Lock.instrument(attempt_result).await {
+                LockOutcome::Locked(guard) if guard.node.is_frozen => {
+                    Box::pin(self.handle_frozen_leaf(guard)).await
+                }
+                // A write has joined the reads that started this task.
+                LockOutcome::Locked(guard)
+                    if !self.session.has_backup(node) && self.has_queued_write(state) =>
+                {
+                    self.fabric.count_event("commit_task_restarted");
+                    guard.unlock();
+                    continue;
+                }
+                LockOutcome::Locked(guard) => {
+                    if attempt > 0 {
+                        structure.locks.cache_lock(state, Duration::ZERO);
+                    }
+                    return Some(guard);
+                }
+                LockOutcome::Busy { holder, image } => {
+                    let fences = read_fences(state.pointer, &image);
+                    drop(image);
+                    let wait = self.handle_busy_leaf(state, holder, fences, attempt);
+                    if Box::pin(Purpose::Lock.instrument(wait)).await {
+                        continue;
+                    }
+                }
+                LockOutcome::Gone => {}
+            }
+            self.add_misrouted(self.take_queue(state), None);
+        }
+        None
+    }
+
+    /// Waits until the leaf is writable. A task that waited with its permit would block other shards.
+    /// Readers pass each leaf without a downlink by a round trip, so it also waits for the parent.
+    async fn wait_for_shards(&self, state: &NodeLockState) {
+        if self.has_queued_write(state) {
+            self.session.wait_until_writable(state.pointer.node).await;
+        }
+        let parent = self.with_queue(state, |LeafQueue { operations, .. }| {
+            let probe = operations.iter().find(|it| it.is_write())?.action.get_probe();
+            self.structure.find_stalled_parent(probe, operations.len())
+        });
+        if let Some(parent) = parent {
+            self.fabric.count_event("leaf_awaits_parent");
+            self.session.wait_until_writable(parent).await;
+        }
+    }
+
+    /// Waits a little for the merger. The leaf may also have been absorbed long ago. Helping takes the
+    /// lock of its sibling, for which hundreds of workers could contend, so only a long wait leads to that.
+    async fn handle_frozen_leaf(&self, guard: Guard) {
+        let retry_count = self.with_queue(guard.get_state(), |queue| {
+            queue.operations.iter().map(|it| it.retry_count).max()
+        });
+        match retry_count {
+            Some(HELP_RETRY_COUNT..) => _ = self.structure.help_merge(guard).await,
+            Some(count @ 1..) => {
+                guard.unlock();
+                self.session.back_off(count.into()).await;
+            }
+            _ => guard.unlock(),
+        }
+    }
+
+    /// Sends an operation on a leaf that has been handed off to `successor`. Returns it if it needs
+    /// the lock here.
+    fn redirect_operation(&self, successor: LeaseId, operation: Operation) -> Option<Operation> {
+        if operation.is_remote() {
+            let redirect = self.delegator.find_successor(operation.action.get_probe());
+            self.committer
+                .responder
+                .decline_operation(operation, redirect.unwrap_or(Redirect::Lock));
+        } else if !operation.is_direct && self.delegator.can_delegate_to(successor) {
+            self.delegator
+                .send_operation(Destination { holder: successor, is_redirected: true }, operation);
+        } else {
+            return Some(operation);
+        }
+        None
+    }
+
+    /// Takes out of the queue of a busy leaf the operations that need not wait for its lock, and waits
+    /// for the next attempt. Returns `false` if the node has been freed.
+    async fn handle_busy_leaf(
+        &self,
+        state: &NodeLockState,
+        holder: LeaseId,
+        (span, link): (Option<Span>, Option<LeftLink>),
+        attempt: u32,
+    ) -> bool {
+        let (waiter, mode) = (&self.structure.waiter, self.worker.options.write_mode);
+        let can_delegate = || mode == WriteMode::Delegate && self.delegator.can_delegate_to(holder);
+        // A read has tried for long, and any receiver takes the lock for it.
+        let needs_check = self.with_queue(state, |LeafQueue { operations, .. }| {
+            operations.iter().all(Operation::is_write) && operations.iter().any(|it| !it.is_direct)
+        });
+        if can_delegate() && needs_check && !waiter.check_lock_cached(state.pointer, holder).await {
+            self.divert_queue(state, None, span, link);
+            return true;
+        }
+        self.divert_queue(state, can_delegate().then_some(holder), span, link);
+        if self.with_queue(state, |queue| queue.operations.is_empty()) {
+            return true;
+        }
+        let request_attempt = match mode {
+            WriteMode::Delegate => Some(attempt),
+            _ => (attempt % (BASELINE_ATTEMPT_COUNT + 4)).checked_sub(BASELINE_ATTEMPT_COUNT),
+        };
+        if let Some(attempt) = request_attempt {
+            return waiter.wait_for_holder(state.pointer, holder, attempt).await;
+        }
+        self.fabric.count_event("lock_retried");
+        if mode == WriteMode::Handover {
+            self.session.back_off(attempt.min(MAX_HANDOVER_BACKOFF)).await;
+        }
+        true
+    }
+
+    /// Delegates the queue of a busy leaf to `holder`, and reroutes the operations left of it.
+    fn divert_queue(
+        &self,
+        state: &NodeLockState,
+        holder: Option<LeaseId>,
+        span: Option<Span>,
+        link: Option<LeftLink>,
+    ) {
+        let (mut misrouted, mut waiting) = (Vec::new(), Vec::new());
+        for operation in self.take_queue(state) {
+            let probe = operation.action.get_probe();
+            let holder = holder.filter(|_| !operation.is_direct);
+            // The holder of a leaf usually holds the leaves that it has just split off, too. A read
+            // is here because it could not catch up with those, so it is always delegated.
+            let may_follow_holder = holder.is_some()
+                && !operation.is_remote()
+                && (operation.retry_count == 0 || !operation.is_write());
+            if link.as_ref().is_some_and(|(low, _)| probe.is_before(low)) && !may_follow_holder {
+                misrouted.push(operation);
+            } else if let Some(holder) = holder.filter(|_| operation.is_remote()) {
+                let redirect =
+                    span.clone().map(|span| Redirect::Successor(Box::new((holder, span))));
+                self.committer
+                    .responder
+                    .decline_operation(operation, redirect.unwrap_or(Redirect::Lock));
+            } else if let Some(holder) = holder {
+                span.as_ref().inspect(|span| self.delegator.add_hint(holder, span, probe));
+                self.delegator
+                    .send_operation(Destination { holder, is_redirected: false }, operation);
+            } else if operation.set_may_apply(self, false) {
+                waiting.push(operation);
+            }
+        }
+        self.requeue_operations(state, waiting);
+        self.add_misrouted(misrouted, link);
+    }
+
+    /// Returns as many of the queued operations as one commit takes, and whether those are all.
+    fn take_batch(&self, state: &NodeLockState) -> (Vec<Operation>, bool) {
+        let mut budget = self.structure.admission.get_commit_budget();
+        let fits = |operation: &&Operation| {
+            operation.get_write().is_none_or(|it| {
+                budget.admit_entry(&it.key, it.value.as_deref().unwrap_or_default())
+            })
+        };
+        self.with_queue(state, |LeafQueue { operations, commit_count }| {
+            *commit_count += 1;
+            let count = match self.worker.options.write_mode {
+                WriteMode::Spin => operations.len().min(1),
+                _ => operations.iter().take_while(fits).count(),
+            };
+            match count == operations.len() {
+                true => (std::mem::take(operations), true),
+                false => (operations.drain(..count).collect(), false),
+            }
+        })
+    }
+
+    /// Posts one commit. Also returns whether it has taken the whole queue.
+    async fn commit_queue(&self, guard: &mut Guard) -> (Option<PostedBatch>, bool) {
+        let state = guard.get_state().clone();
+        if self.has_queued_write(&state) {
+            // Operations that time out during this wait are still reported as not applied.
+            self.session.wait_until_writable(state.pointer.node).await;
+        }
+        guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
+        let ((mut operations, is_complete), now) =
+            (self.take_batch(&state), self.fabric.get_time());
+        self.decline_stale_operations(&mut operations);
+        self.remove_uncovered(guard, &mut operations);
+        if operations.len() > 1
+            || operations.iter().any(Operation::is_remote)
+            || state.is_cached(now)
+        {
+            self.structure.locks.cache_lock(&state, Duration::ZERO);
+            state.hot_range.borrow_mut().get_or_insert_with(|| HotRange::new(state.pointer));
+        }
+        match self.committer.post_batch(guard, operations, now).await {
+            Ok(batch) => return (Some(batch), is_complete),
+            Err(BatchError::Cancelled(operations)) => self.requeue_operations(&state, operations),
+            Err(BatchError::PoolFull(operations)) => {
+                Box::pin(self.commit_singly(guard, operations)).await
+            }
+        }
+        (None, false)
+    }
+
+    /// Commits the operations of a batch one by one, since those that need no new node can succeed.
+    async fn commit_singly(&self, guard: &mut Guard, operations: Vec<Operation>) {
+        for operation in operations {
+            let mut single = vec![operation];
+            self.decline_stale_operations(&mut single);
+            self.remove_uncovered(guard, &mut single);
+            match self.committer.post_batch(guard, single, self.fabric.get_time()).await {
+                Ok(batch) => self.committer.finish_batch(batch).await,
+                Err(BatchError::Cancelled(single)) => {
+                    self.requeue_operations(guard.get_state(), single)
+                }
+                Err(BatchError::PoolFull(single)) => single.into_iter().for_each(|operation| {
+                    self.committer
+                        .responder
+                        .deliver_result(operation.origin, OperationResult::PoolFull);
+                }),
+            }
+        }
+    }
+
+    #[inline]
+    fn remove_uncovered(&self, guard: &Guard, operations: &mut Vec<Operation>) {
+        let node = &guard.node;
+        let misrouted: Vec<_> =
+            operations.extract_if(.., |it| !node.covers(it.action.get_probe())).collect();
+        if !misrouted.is_empty() {
+            self.add_misrouted(misrouted, node.left.map(|left| (node.low.clone(), left)));
+        }
+    }
+}
+
+/// Returns the range and the left link of a leaf, as far as its possibly torn `image` shows them.
+fn read_fences(pointer: Pointer, image: &[u8]) -> (Option<Span>, Option<LeftLink>) {
+    let view = View::from_start(pointer, image);
+    let span = view.get_low().zip(view.get_high()).map(|(low, high)| Span { low, high });
+    (span, view.get_low().zip(view.header.and_then(|header| header.left)))
+}
