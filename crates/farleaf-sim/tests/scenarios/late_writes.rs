@@ -25,7 +25,6 @@ struct Race {
     rewrites: BTreeMap<u64, Bytes>,
     /// The keys whose second write was acknowledged.
     rewritten_keys: Vec<Bytes>,
-    create_rewrite: fn(&[u8]) -> Request,
 }
 
 impl Race {
@@ -47,7 +46,6 @@ impl Race {
             first_writes,
             rewrites,
             rewritten_keys,
-            create_rewrite: |key| create_put(key, b"new"),
         };
         race.run_for(race.cluster.network.options.round_trip * 100);
         race.holder = race.cluster.find_busiest_holder();
@@ -80,10 +78,8 @@ impl Race {
             for completion in self.cluster.take_completions() {
                 let (tag, is_ok) = (completion.tag, completion.result.is_ok());
                 if let Some(key) = self.first_writes.remove(&tag).filter(|_| !is_ok) {
-                    self.rewrites.insert(
-                        self.cluster.submit(self.rewriter, (self.create_rewrite)(&key)),
-                        key,
-                    );
+                    self.rewrites
+                        .insert(self.cluster.submit(self.rewriter, create_put(&key, b"new")), key);
                 }
                 self.rewritten_keys.extend(self.rewrites.remove(&tag).filter(|_| is_ok));
             }
@@ -109,24 +105,20 @@ impl Race {
     }
 }
 
-/// Holds the requests of the sender for `duration`.
-fn count_overwritten_after_cut(mut race: Race, duration: Duration) -> usize {
-    let cut = Cut { host: Some(race.sender), server: None, direction: Some(Direction::Requests) };
-    race.cluster.network.add_cut(cut);
-    race.run_for(duration);
-    race.cluster.network.heal_cut(cut);
-    race.count_overwritten(Duration::from_millis(200))
-}
-
 /// The writes time out, and the session of their sender goes on.
 #[test]
 fn an_echo_does_not_confirm_a_write_that_has_timed_out() {
     for seeded_bug in [None, Some(SeededBug("echo-without-withdrawal"))] {
-        let race = Race::start(1, |options| {
+        let mut race = Race::start(1, |options| {
             options.network.seeded_bug = seeded_bug;
             options.engine.timeout = Duration::from_millis(100);
         });
-        let overwritten_count = count_overwritten_after_cut(race, Duration::from_millis(300));
+        let cut =
+            Cut { host: Some(race.sender), server: None, direction: Some(Direction::Requests) };
+        race.cluster.network.add_cut(cut);
+        race.run_for(Duration::from_millis(300));
+        race.cluster.network.heal_cut(cut);
+        let overwritten_count = race.count_overwritten(Duration::from_millis(200));
         assert_eq!(overwritten_count > 0, seeded_bug.is_some());
     }
 }
@@ -134,16 +126,24 @@ fn an_echo_does_not_confirm_a_write_that_has_timed_out() {
 #[test]
 fn a_delayed_write_does_not_overwrite_a_later_load_of_its_holder() {
     for seeded_bug in [None, Some(SeededBug("bulk-change-keeps-history"))] {
-        let is_violated = (0..12).any(|seed| {
-            let mut race = Race::start(seed, |options| options.network.seeded_bug = seeded_bug);
-            race.rewriter = race.holder;
-            race.create_rewrite = |key| {
-                let mut entries = Entries::default();
-                entries.push(key, b"new");
-                Request::Load(entries)
-            };
-            count_overwritten_after_cut(race, Duration::from_millis(800)) > 0
+        let Race { mut cluster, holder, sender, .. } = Race::start(1, |options| {
+            options.network.seeded_bug = seeded_bug;
+            options.engine.timeout = Duration::from_millis(100);
         });
+        cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        cluster.network.set_host_paused(holder, true);
+        let tag = cluster.submit(sender, create_put(b"\xfe", b"old"));
+        cluster.run_for(STEP);
+        // The request is in the mailbox, and its withdrawal does not get there.
+        let cut = Cut { host: Some(sender), server: None, direction: Some(Direction::Requests) };
+        cluster.network.add_cut(cut);
+        assert!(cluster.wait_for_completion(tag).result.is_err());
+        let mut entries = Entries::default();
+        entries.push(b"\xfe", b"new");
+        cluster.network.set_host_paused(holder, false);
+        cluster.execute(holder, Request::Load(entries)).unwrap();
+        cluster.run_for(STEP * 10);
+        let is_violated = get_value(&mut cluster, holder, b"\xfe").unwrap()[..] != *b"new";
         assert_eq!(is_violated, seeded_bug.is_some());
     }
 }
