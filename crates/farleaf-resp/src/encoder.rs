@@ -4,6 +4,11 @@ use std::fmt::Display;
 
 use farleaf::Entries;
 
+/// The header and the line end of the longest value.
+const MAX_FRAMING_BYTES: usize = b"$65536\r\n\r\n".len();
+/// Covers a bulk string of 32 bytes.
+const SHORT_BULK_BYTES: usize = 48;
+
 /// The protocol version of a connection, which `HELLO` selects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Protocol {
@@ -43,30 +48,16 @@ impl Encoder<'_> {
     /// Writes each key and each value of `entries` as a bulk string.
     pub(crate) fn write_entries(&mut self, entries: &Entries) {
         entries.prefetch();
+        // One resize for the page is cheaper than a check of the capacity for each string.
+        let start = self.bytes.len();
+        let max_length = entries.get_byte_count() + 2 * MAX_FRAMING_BYTES * entries.len();
+        self.bytes.resize(start + max_length + SHORT_BULK_BYTES, 0);
+        let (target, mut end) = (self.bytes.as_mut_slice(), start);
         for (key, value) in entries.iter() {
-            self.write_short_bulk(key);
-            self.write_short_bulk(value);
+            end += store_bulk(&mut target[end..], key);
+            end += store_bulk(&mut target[end..], value);
         }
-    }
-
-    /// As [`Encoder::write_bulk`]. A value of 10 to 32 bytes takes a few moves of fixed size, and no
-    /// call of `memcpy`.
-    #[inline(always)]
-    fn write_short_bulk(&mut self, value: &[u8]) {
-        const HEADER_BYTES: usize = b"$10\r\n".len();
-        let (start, length) = (self.bytes.len(), value.len());
-        if !(10..=32).contains(&length) {
-            return self.write_bulk(value);
-        }
-        self.bytes.extend_from_slice(&[0; 48]);
-        let (header, target) = self.bytes[start..][..48].split_at_mut(HEADER_BYTES);
-        let [tens, ones] = format_digits(length);
-        header.copy_from_slice(&[b'$', tens, ones, b'\r', b'\n']);
-        for offset in [0, 8, 16, 24].map(|offset| (length - 8).min(offset)) {
-            target[offset..offset + 8].copy_from_slice(&value[offset..offset + 8]);
-        }
-        target[length..length + 2].copy_from_slice(b"\r\n");
-        self.bytes.truncate(start + HEADER_BYTES + length + 2);
+        self.bytes.truncate(end);
     }
 
     #[inline]
@@ -118,6 +109,46 @@ impl Encoder<'_> {
         self.bytes.extend_from_slice(line);
         self.bytes.extend_from_slice(b"\r\n");
     }
+}
+
+/// Stores `value` as a bulk string at the start of `target`, which has room for that and for
+/// `SHORT_BULK_BYTES`. Returns its size.
+#[inline(always)]
+fn store_bulk(target: &mut [u8], value: &[u8]) -> usize {
+    match value.len() {
+        16..=32 => store_short_bulk::<16, 2>(target, value),
+        10..16 => store_short_bulk::<8, 2>(target, value),
+        8..10 => store_short_bulk::<8, 1>(target, value),
+        4..8 => store_short_bulk::<4, 1>(target, value),
+        _ => store_any_bulk(target, value),
+    }
+}
+
+/// As [`store_bulk`], with two moves of `N` bytes for a `value` of `N` to `2 * N` bytes.
+#[inline(always)]
+fn store_short_bulk<const N: usize, const DIGIT_COUNT: usize>(
+    target: &mut [u8],
+    value: &[u8],
+) -> usize {
+    let ([tens, ones], length) = (format_digits(value.len()), value.len());
+    let (header, body) = target[..SHORT_BULK_BYTES].split_at_mut(DIGIT_COUNT + 3);
+    match DIGIT_COUNT {
+        1 => header.copy_from_slice(&[b'$', ones, b'\r', b'\n']),
+        _ => header.copy_from_slice(&[b'$', tens, ones, b'\r', b'\n']),
+    }
+    body[..N].copy_from_slice(&value[..N]);
+    body[length - N..length].copy_from_slice(&value[length - N..]);
+    body[length..length + 2].copy_from_slice(b"\r\n");
+    DIGIT_COUNT + 3 + length + 2
+}
+
+fn store_any_bulk(target: &mut [u8], value: &[u8]) -> usize {
+    let (mut digits, mut end) = (itoa::Buffer::new(), 0);
+    for part in [b"$", digits.format(value.len()).as_bytes(), b"\r\n", value, b"\r\n"] {
+        target[end..end + part.len()].copy_from_slice(part);
+        end += part.len();
+    }
+    end
 }
 
 /// Returns the last two decimal digits of `value`.
