@@ -17,6 +17,9 @@ use crate::server::Shared;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Replies are encoded and sent in pieces of about this size, which stay in the processor's cache.
 const SEND_CHUNK_BYTES: usize = 256 << 10;
+/// The input buffer of a connection that fills a smaller one. A turn can then start a whole window of
+/// commands, which the worker batches.
+const STREAMING_INPUT_BYTES: usize = 256 << 10;
 /// The least room of an admitted connection that has nothing in progress. It covers any one entry.
 const MIN_GRANTED_BYTES: usize = MAX_LOOKUP_BYTES + 1024;
 /// The same if it is not admitted, for commands that start no operation.
@@ -44,6 +47,8 @@ pub(crate) struct Connection {
     is_stalled: bool,
     /// Whether the last turn left input that it could not start or receive.
     is_backlogged: bool,
+    /// Whether the latest receive left bytes in the kernel.
+    is_streaming: bool,
     has_discarded_input: bool,
     linger_deadline: Option<Instant>,
 }
@@ -57,6 +62,7 @@ impl Connection {
             progressed_at: now,
             is_stalled: false,
             is_backlogged: false,
+            is_streaming: false,
             has_discarded_input: false,
             linger_deadline: None,
         }
@@ -199,8 +205,13 @@ impl Connection {
             return Ok(false);
         }
         let capacity_bytes = self.socket.get_capacity_bytes();
+        let can_grow = self.is_streaming && room.free_bytes > 4 * STREAMING_INPUT_BYTES;
+        if can_grow {
+            self.socket.reserve_input(STREAMING_INPUT_BYTES);
+        }
         self.socket.receive()?;
-        if !is_small {
+        self.is_streaming = self.socket.is_readable();
+        if can_grow || !is_small {
             room.take_bytes(self.socket.get_capacity_bytes() - capacity_bytes);
         }
         Ok(true)

@@ -116,6 +116,11 @@ impl Socket {
         Ok(())
     }
 
+    /// Lets the input buffer hold `byte_count` bytes, so that one [`Socket::receive`] can take more.
+    pub fn reserve_input(&mut self, byte_count: usize) {
+        self.input.reserve_exact(byte_count.saturating_sub(self.input.len()));
+    }
+
     /// Returns the bytes that were received and not consumed.
     #[inline]
     pub fn get_input(&self) -> &[u8] {

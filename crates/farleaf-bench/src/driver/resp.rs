@@ -14,7 +14,7 @@ use super::pipeline::{DecodeError, Dialect, Element, PipelineDriver, Queue, Read
 use crate::plan::Plan;
 
 /// A connection runs at most this many lookups at a time (docs/resp.md), so a generator has several.
-const LOOKUPS_PER_CONNECTION: usize = 1024;
+const LOOKUPS_PER_CONNECTION: usize = 4096;
 const LOOKUP_CONNECTION_COUNT: usize = 4;
 /// The same for scans.
 const SCANS_PER_CONNECTION: usize = 128;
