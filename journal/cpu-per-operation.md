@@ -98,7 +98,7 @@ Runs of 60 s on `f816d3d` show what a busy host does. A stall of the whole machi
 At 350,000 ops/s on two clients, the hand-off takes about 520 ns per operation on the calling thread and 230 ns
 on the worker, and twice to three times that in overload. Nearly all samples are loads of cache lines that the
 other core wrote last: the reply channel, the caller's task and the executor's queue. Two of the three belong to
-the executor, so nothing was changed. `get_many` and `put_many` pay this once per batch.
+the executor, so nothing was changed at first. [Batches between the threads](async-client.md) later removed most of it.
 
 ## A stall that looked like slowness
 

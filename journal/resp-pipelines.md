@@ -141,6 +141,20 @@ The cause is not known. We guessed that 4,096 writes per connection leave too fe
 | Up to eight, and commits are never deferred | 4.1M, in the quietest run |
 | One, and `--max-outstanding 4096` instead of 32,768 | 4.4M, 4.6M |
 
+## The CPU time of the interface
+
+On a busy host, the parcel mix cost 300 to 420 ns per operation in this crate and about 170 in the driver. In overload, a profile beside that of the library
+also showed 630 ns more in the kernel, and 570 more in the engine. The engine's extra time is spread over all its functions, as expected of smaller batches.
+
+| Change | Before | After | Verdict |
+| --- | --- | --- | --- |
+| Resize once per page, and copy strings of 4 to 32 bytes with two moves. ns per operation in the encoder. | 63, 63, 100, 113 | 44, 70, 84, 78 | Kept |
+| Match headers of one or two digits without a loop. ns in the parser and its caller. | 71, 79 | 74, 90 | Dropped |
+| Receive up to 256 KiB per turn instead of 16 KiB. ns in the whole server, in overload. | 3,685, 3,370, 3,378 | 3,750, 2,756, 3,205 | Kept |
+| The driver uses the window of 4,096 lookups per connection. The same unit. | 3,750, 2,756, 3,205 | 3,317, 3,046, 3,103 | Kept, with no measurable gain |
+
+In those runs RESP completed 57 to 71% of the library's rate. A reply already covers about 50 operations per system call, so delaying replies was not tried.
+
 ## What the tests missed at first
 
 - The `redis-protocol` oracle does not check the line end after an argument, so a seeded bug there
