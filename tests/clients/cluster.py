@@ -14,6 +14,7 @@ import redis
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = ROOT_DIRECTORY / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
+EXECUTABLE = BUILD_DIRECTORY / "farleaf"
 TIMEOUT_SECONDS = 120
 
 
@@ -75,9 +76,9 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(password: str | None) -> Iterator[Cluster]:
+def start_cluster(password: str | None, executable: Path = EXECUTABLE) -> Iterator[Cluster]:
     with subprocess.Popen(
-        [str(BUILD_DIRECTORY / "farleaf"), "up", "--base-port", "0", "--capacity", "64MiB"],
+        [str(executable), "up", "--base-port", "0", "--capacity", "64MiB"],
         env=create_environment(FARLEAF_PASSWORD=password or ""),
         stdout=subprocess.PIPE,
         text=True,

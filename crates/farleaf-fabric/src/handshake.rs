@@ -61,7 +61,10 @@ impl std::fmt::Debug for Token {
 pub enum HandshakeError {
     #[error("the peer does not speak the Farleaf memory protocol")]
     WrongProtocol,
-    #[error("the peer has wire version {peer}, and this process has wire version {local}")]
+    #[error(
+        "the peer has wire version {peer}, and this process has wire version {local}{}",
+        describe_migration(*peer)
+    )]
     VersionMismatch { local: u32, peer: u32 },
     #[error("the memory server requires a token, and none is set (FARLEAF_TOKEN)")]
     MissingToken,
@@ -69,6 +72,19 @@ pub enum HandshakeError {
     UnexpectedToken,
     #[error("the token differs from that of the memory server")]
     WrongToken,
+}
+
+/// Returns the steps that carry over the pool of a server with `peer_version`, if it is older.
+fn describe_migration(peer_version: u32) -> &'static str {
+    match peer_version {
+        1 => {
+            ". It runs Farleaf 0.4.1 or earlier, whose pools this version cannot use. To migrate, \
+             keep those memory servers running, stop all writers, and run `farleaf dump FILE` with \
+             0.4.1. Then start memory servers of this version, and run `farleaf init` and `farleaf \
+             restore FILE` with this version"
+        }
+        _ => "",
+    }
 }
 
 #[derive(Default)]

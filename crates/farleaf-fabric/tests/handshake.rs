@@ -78,3 +78,10 @@ fn another_protocol_or_version_is_named() {
         format!("the peer has wire version 99, and this process has wire version {WIRE_VERSION}");
     assert_eq!(error.to_string(), expected);
 }
+
+#[test]
+fn version_1_is_refused_with_the_migration_steps() {
+    let message = run_handshake("", "", |_, message| message[8] = 1).unwrap_err().to_string();
+    assert!(message.contains("`farleaf dump FILE` with 0.4.1"), "{message}");
+    assert!(message.contains("`farleaf restore FILE` with this version"), "{message}");
+}

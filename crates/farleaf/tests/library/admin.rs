@@ -76,6 +76,23 @@ fn a_dump_of_a_live_pool_restores_every_acknowledged_key() {
     assert_pool_is_clean(&target, expected.len());
 }
 
+/// `farleaf dump` of version 0.4.1 wrote the fixture.
+#[test]
+fn a_dump_of_version_0_4_1_is_restored() {
+    let cluster = TestCluster::start();
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/library/fixtures/version-0.4.1.dump");
+    admin::restore(&cluster.get_options(), path.as_ref(), |_| {}).unwrap();
+    let expected: [Entry; 5] = [
+        (vec![], b"empty key".into()),
+        (vec![0, 0xff, b'\r', b'\n'], (0..=0xff).collect()),
+        (b"empty value".into(), vec![]),
+        (b"overflow value".into(), vec![b'v'; 5000]),
+        (vec![0xff; MAX_KEY_BYTES], b"longest key".into()),
+    ];
+    assert_eq!(collect_entries(connect_client(&cluster.get_options()).scan(..)), expected);
+    assert_pool_is_clean(&cluster, expected.len());
+}
+
 #[test]
 fn a_damaged_dump_changes_nothing() {
     let (source, target) = (start_cluster(64), TestCluster::start());
