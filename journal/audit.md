@@ -63,7 +63,7 @@ On 6b7c16d, a seed has 1,340 acknowledged operations, 10.9 unknown outcomes and 
 reached 78 coverage marks, and a test requires a script for each of the others. A replayed seed that passes proves little,
 since any change of timing makes it another run.
 
-[Thirty minutes of chaos](../docs/benchmarks.md#thirty-minutes-of-chaos) on 6b7c16d completed 257 million operations through 366 faults, with no violation.
+[Thirty minutes of chaos](measurements-0.4.md#thirty-minutes-of-chaos) on 6b7c16d completed 257 million operations through 366 faults, with no violation.
 
 ## Promises and evidence
 

@@ -63,7 +63,7 @@ The three builds ran one after another on the same machines, once each, with 150
 | Best second, at 6M offered | | | 6.0M ops/s, and no session lost |
 
 **So 0.3.0 was a regression there.** The simulator traced its extra bytes to the whole reads of erratic tails: on a slow network every
-tail is erratic. That fix came after this comparison. [Benchmarks](../docs/benchmarks.md#many-machines) has `f816d3d`, which includes it.
+tail is erratic. That fix came after this comparison. [Benchmarks](measurements-0.4.md#many-machines) has `f816d3d`, which includes it.
 
 Two trial runs of a failover were spoiled by their scripts. One ran on a pool that had not been loaded. In the other, 15 of 200 loaders had
 joined the previous pool just before it was replaced, so their entries were never stored, and 3.2 million answers were counted as wrong.

@@ -1,6 +1,6 @@
 # 200 compute servers, 3 billion entries and 1,000 machines
 
-The [benchmarks](../docs/benchmarks.md#many-machines) describe the machines and the results. Clusters failed
+The [benchmarks](measurements-0.4.md#many-machines) describe the machines and the results. Clusters failed
 in ways that neither one machine nor the simulator had shown. Most changes were followed by one run there, and
 were [measured alone](#each-change-alone) in the simulator later.
 
@@ -90,7 +90,7 @@ re-replication took 21 s.
 ![Throughput and p99 of `a8881b5` through three kills at 10 s, a cut at 19 s and the loss of a memory machine at 32 s](images/cluster-faults.svg)
 
 With congestion control, `f816d3d` ran 4.2M and 8M ops/s on clusters of these sizes, and cleared the backlog of a loss at 3M in about 12 s.
-The [benchmarks](../docs/benchmarks.md#many-machines) have those runs, and [worse ones](#version-041) of later code. 1,000 machines started for it, but the time for them ran out before any load.
+The [benchmarks](measurements-0.4.md#many-machines) have those runs, and [worse ones](#version-041) of later code. 1,000 machines started for it, but the time for them ran out before any load.
 In the simulator, 976 workers on links like these held about 2.7M ops/s.
 
 ### Scaling of `0b6eedd`
@@ -116,7 +116,7 @@ Two more clusters of 200 compute machines were slower than that of `f816d3d`. Th
 | First | 0.4.0 | 3.5M and 4.2M ops/s on 12 memory machines | p99 2.4 and 10 s. At 3.5M, all failed attempts were on 7 generators. |
 | | | Then 3M, and a pause of a memory server | It fell behind, and 196 generators were stopped. |
 | | | A load of 500 million entries on 24 | 43 loaders had not finished after 90 s. 42 of them had lost their sessions to one silent memory machine. The [probable cause](settlement.md) is fixed. The run on that incomplete pool is void. |
-| Second | 0.4.1 | As in the [benchmarks](../docs/benchmarks.md#many-machines) | It fell behind after the pause, and all generators finished. |
+| Second | 0.4.1 | As in the [benchmarks](measurements-0.4.md#many-machines) | It fell behind after the pause, and all generators finished. |
 | | 0.4.0 | 3M and the pause | It fell behind, and 133 generators were stopped 116 s after the pause. |
 
 The scans after two stopped runs reported 308 and 430 wrong pages, because `verify` requires every scheduled write, sent or not. Each names an entry that was due in

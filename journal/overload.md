@@ -42,7 +42,7 @@ So a *slice* bounds the commits too, and bounds them more tightly while reads wa
 
 What counts is the ratio of reads to commits. The pause makes the bound one of work *per time*, so that a slow network,
 whose rounds last many pauses, is not limited by it. A commit that has waited for 250 ms lifts the lower bound, so
-that a worker which is saturated with reads still writes. [Benchmarks](../docs/benchmarks.md) has the repeated runs.
+that a worker which is saturated with reads still writes. [The measurements](measurements-0.4.md) have the repeated runs.
 
 **Those steps were short, and flattered the result.** On the final code, an overload that had lasted for several seconds completed
 5.9M ops/s against 5.1M without slices, and two of three runs at 7M did not catch up after a memory server's pause. At 7M, p99 was

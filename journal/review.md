@@ -132,7 +132,7 @@ Left as it is:
 - On a congested network, readers that are stuck on a parent count toward the limit of descents, and can delay all other reads of their
   worker. That needs a torn parent in a shard without a backup, and was not reproduced.
 - After the round trip had risen from 0.5 to 3 ms without any queue, 13,000 updates of one worker took 1.5 s instead of 0.16. The
-  [manual](../docs/architecture.md#full-links) states this.
+  manual states this.
 - The tree sees the whole `Link` of a member, of which it needs the window and two counters.
 
 ## Open
