@@ -67,6 +67,47 @@ Without effect:
 - One dynamic call per request with the key and value inlined, and a depot in one cache line: 578, 573 and 456
   against 562, 521 and 537.
 
+## Toward 150 ns
+
+15 million operations per second leave the generator about 150 ns. Timings on the shared host varied by 50%, which hid every
+single change. So one of 24 generators ran the parcel mix at 15M ops/s against the mock driver in virtual time, with the writes of
+the other 23 applied 2 to 4 ms late. Its completions were recorded and replayed 30 to 100 times, and the fastest time of each turn counts.
+That includes about 14 ns for the mock to queue a request. In the second column, 2 MiB were read between two turns.
+Each figure is the lowest of 14 or more such runs with thin LTO, in ns per operation. **Differences under 5 ns are noise.**
+
+| Each change on top of those above | Warm caches | L2 evicted |
+| --- | --- | --- |
+| Version 0.4.1 | 161 | 174 |
+| Buffer the latency samples | 161 | 171 |
+| A pending operation in one cache line, and a prefetch one group ahead | 156 | 163 |
+| Compute a depot instead of loading it | 156 | 170 |
+| Draw reads in blocks of 256 | 162 | 173 |
+| Schedule the inserts of a cursor in one vector | 161 | 172 |
+| Create the requests of a slice in vectorized columns | 149 | 170 |
+| Parse pages in vector registers, and accept adjacent entries at once | 151 | 170 |
+| **No scalar epilogue.** `next_multiple_of` left a bounds check in the loop, so the last 8 entries of every page ran in scalar code. | 142 | 162 |
+| No division by a resolution of 1 | 142 | 156 |
+| Load a page through its iterator, with `movbe` | 138 | 158 |
+| The two changes of the next table | 144 | 160 |
+
+Most of the first seven changes have no measurable gain alone, and drawing reads in blocks may be a loss. Together they gain about 10 ns.
+
+| Other workloads, warm caches | Workload | Before | After |
+| --- | --- | --- | --- |
+| Try the neighbor of the previous entry of a page, and count in a window instead of bisecting | `poisson-timestamps` | 614 | 307 |
+| Skip the inserts of a gap that are not yet due, 8 at a time | `clustered-timestamps` | 2,488 | 1,750 |
+| | `late-arrivals` | 582 | 511 |
+
+**The goal is met only against the mock with warm caches.** Beside the real engine, by `perf record` on a host with more runnable threads than
+cores, the generator took 336, 361 and 388 ns against 375, 505 and 448 for 0.4.1, in alternating runs at 1M ops/s. The engine's own code took about 1,800
+in both. No quiet host was available. Only evenly spaced timestamps with short ticks take the vector path, so subtract the generator before comparing workloads.
+
+Without effect, and removed:
+
+- Submitting the requests of a slice with one dynamic call: 139 against 138. The stall was in copying the request, and it moved into the driver.
+- Accepting the expected result of a write before its view is computed: 137 against 139.
+- Counting instructions with callgrind. It has no AVX-512, so it counts the AVX2 code, whose 64-bit multiplications are emulated.
+
 ## Valkey
 
 Our driver measured 1.4 million ops/s on 32 cores, and another one 2.7 million. A primary takes about 9 µs per

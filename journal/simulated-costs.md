@@ -1,0 +1,30 @@
+# Costs in the simulator
+
+## Problem
+
+Bytes and frames per operation decide the rate of a cluster, and real machines measure them slowly and with noise. The simulator's own load
+only resembled the parcel mix, checked no answer, and ran on links of one speed.
+
+## Decisions
+
+- **The simulator runs the generators of `farleaf bench`** in virtual time, so any workload file works and every answer is checked.
+- **Links have the costs of real machines.** A frame costs a memory machine about 50 µs, and its link carries 0.15 to 0.93 GB/s. Machines
+  differ by 4 to 6 times, and the slow one probably changes. In `--network uneven` each link draws a log-uniform rate from that range every 2 s. The interval is a guess.
+- **Reads have the ages of 3 billion entries.** With the 4 s of history that fit in the simulator, a far larger share of reads would ask for the
+  newest leaves. Older reads wrap around onto the loaded entries (`read_history_s`).
+- **Poisson timestamps come from 64 patterns of 1,024 sorted uniform numbers.** A sum of exponential gaps has no random access by index, which every check needs.
+
+## Measurements
+
+The engine of version 0.4.1, with one seed each:
+
+| Workload and network | Offered | Completed | Bytes per operation | Of them misdirected | Insert p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| `parcel-mix`, fast | 7M | 7.0M | 637 | 37 | 7.4 |
+| `poisson-timestamps`, fast | 7M | 7.0M | 744 | 76 | 6.9 |
+| `parcel-mix`, slow, with `--ramp` | 3.5M | 3.5M | 713 | 212 | 295 |
+| The same without it | 3.5M | 3.1M | 1,030 | 427 | 1,212 |
+| `parcel-mix`, uneven, without it | 3.5M | 2.9M | 1,092 | | 1,409 |
+
+Real machines moved 619 bytes on one host and 682 to 719 on clusters. On the slow network, a start at the full rate overloads this engine for the
+whole measurement, so the steady state needs `--ramp`.
