@@ -6,11 +6,12 @@ use std::time::Duration;
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, HostId};
-use farleaf_tree::{Bytes, Entries, Request};
+use farleaf_tree::{Bytes, Condition, Entries, Request, Write};
 
 use crate::support::{create_options, get_value};
 
 const STEP: Duration = Duration::from_millis(2);
+const DELAYED_KEY: &[u8] = b"\xfe";
 
 /// Three workers that write to one leaf. Each write of `sender` that fails is followed at once by a
 /// write to the same key from `rewriter`.
@@ -123,28 +124,46 @@ fn an_echo_does_not_confirm_a_write_that_has_timed_out() {
     }
 }
 
+/// Runs `request` at the holder after a write of `old` to the absent `DELAYED_KEY` has failed, while that
+/// write is in the holder's mailbox. Returns the final value of the key.
+fn run_after_failed_write(seeded_bug: Option<SeededBug>, request: Request) -> Option<Bytes> {
+    let Race { mut cluster, holder, sender, .. } = Race::start(1, |options| {
+        options.network.seeded_bug = seeded_bug;
+        options.engine.timeout = Duration::from_millis(100);
+    });
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    cluster.network.set_host_paused(holder, true);
+    let tag = cluster.submit(sender, create_put(DELAYED_KEY, b"old"));
+    cluster.run_for(STEP);
+    // The request is in the mailbox, and its withdrawal does not get there.
+    let cut = Cut { host: Some(sender), server: None, direction: Some(Direction::Requests) };
+    cluster.network.add_cut(cut);
+    assert!(cluster.wait_for_completion(tag).result.is_err());
+    cluster.network.set_host_paused(holder, false);
+    cluster.execute(holder, request).unwrap();
+    cluster.run_for(STEP * 10);
+    get_value(&mut cluster, holder, DELAYED_KEY)
+}
+
 #[test]
 fn a_delayed_write_does_not_overwrite_a_later_load_of_its_holder() {
     for seeded_bug in [None, Some(SeededBug("bulk-change-keeps-history"))] {
-        let Race { mut cluster, holder, sender, .. } = Race::start(1, |options| {
-            options.network.seeded_bug = seeded_bug;
-            options.engine.timeout = Duration::from_millis(100);
-        });
-        cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
-        cluster.network.set_host_paused(holder, true);
-        let tag = cluster.submit(sender, create_put(b"\xfe", b"old"));
-        cluster.run_for(STEP);
-        // The request is in the mailbox, and its withdrawal does not get there.
-        let cut = Cut { host: Some(sender), server: None, direction: Some(Direction::Requests) };
-        cluster.network.add_cut(cut);
-        assert!(cluster.wait_for_completion(tag).result.is_err());
         let mut entries = Entries::default();
-        entries.push(b"\xfe", b"new");
-        cluster.network.set_host_paused(holder, false);
-        cluster.execute(holder, Request::Load(entries)).unwrap();
-        cluster.run_for(STEP * 10);
-        let is_violated = get_value(&mut cluster, holder, b"\xfe").unwrap()[..] != *b"new";
-        assert_eq!(is_violated, seeded_bug.is_some());
+        entries.push(DELAYED_KEY, b"new");
+        let value = run_after_failed_write(seeded_bug, Request::Load(entries));
+        assert_eq!(value.unwrap()[..] != *b"new", seeded_bug.is_some());
+    }
+}
+
+/// The retry steps in docs/guarantees.md rely on this.
+#[test]
+fn a_swap_that_changes_nothing_stops_a_delayed_write_and_a_failed_condition_does_not() {
+    for (condition, expected) in
+        [(Condition::Absent, None), (Condition::Present, Some(&b"old"[..]))]
+    {
+        let key = Bytes::from_slice(DELAYED_KEY);
+        let write = Write { key, value: None, condition, return_previous: true };
+        assert_eq!(run_after_failed_write(None, Request::Write(write)).as_deref(), expected);
     }
 }
 
