@@ -98,6 +98,8 @@ struct Member {
     engine: RefCell<Engine>,
     command: Cell<Option<FleetCommand>>,
     completed_count: Cell<u64>,
+    /// Whether its latencies count.
+    is_timed: Cell<bool>,
     results: Rc<RefCell<Vec<Result<Record>>>>,
 }
 
@@ -139,6 +141,7 @@ impl SimulatedFleet {
             fabric,
             command: Cell::new(None),
             completed_count: Cell::new(0),
+            is_timed: Cell::new(true),
             results: self.results.clone(),
         });
         let driver = EngineDriver { member: member.clone(), timer: None, next_completion: None };
@@ -181,6 +184,16 @@ impl SimulatedFleet {
     /// Returns the number of requests that have succeeded so far.
     pub fn count_completions(&self) -> u64 {
         self.members.iter().map(|member| member.completed_count.get()).sum()
+    }
+
+    /// Sets whether the latencies and the failures of generator `index` count. Its answers always do.
+    pub fn set_timed(&self, index: usize, is_timed: bool) {
+        self.members[index].is_timed.set(is_timed);
+    }
+
+    /// Returns the state of the engine of generator `index`.
+    pub fn get_state(&self, index: usize) -> EngineState {
+        self.members[index].engine.borrow().get_state()
     }
 
     /// Returns the statistics of each engine.
@@ -233,7 +246,14 @@ async fn run_generator(member: Rc<Member>, mut generator: Generator) {
             FleetCommand::Verify => Command::Verify,
             FleetCommand::Close => break,
         };
-        let result = generator.run_command(command).await;
+        let mut result = generator.run_command(command).await;
+        if let Ok(record) = &mut result
+            && !member.is_timed.get()
+        {
+            let mut findings = std::mem::take(record).findings;
+            findings.failed_operations = 0;
+            record.findings = findings;
+        }
         member.results.borrow_mut().push(result);
     }
     member.engine.borrow_mut().close();

@@ -117,6 +117,27 @@ impl BenchmarkOptions {
         }
     }
 
+    /// Returns a pool with the history, on a fast network, and the number of its entries.
+    pub fn load_cluster(&self) -> Result<(Cluster, u64)> {
+        let mut cluster = self.create_cluster();
+        let loaded_count = WorkloadRunner::load_history(&mut cluster, &self.fleet)?;
+        tracing::info!(loaded_count, "loaded the history");
+        Ok((cluster, loaded_count))
+    }
+
+    /// Starts the workers, lets them fill their caches, and switches to the reference network.
+    pub fn start_workers(&self, cluster: &mut Cluster) -> Result<WorkloadRunner> {
+        cluster.network.options.seeded_bug = self.seeded_bug;
+        let runner = WorkloadRunner::start_workers(cluster, &self.fleet)?;
+        cluster.run_for(PRELOAD_TIME);
+        tracing::info!("started the workers");
+
+        cluster.network.options.round_trip = self.round_trip;
+        cluster.network.options.server_link = Some(self.link_speed);
+        cluster.network.set_link_variation(self.link_variation);
+        Ok(runner)
+    }
+
     fn create_cluster(&self) -> Cluster {
         let mut options = ClusterOptions { server_count: self.server_count, ..Default::default() };
         options.network.round_trip = SETUP_ROUND_TRIP;
@@ -158,19 +179,9 @@ fn read_used_bytes(cluster: &mut Cluster) -> Result<u64> {
 
 /// Loads the history, runs one step and scans every entry. A wrong answer is an error.
 pub fn run_benchmark(options: &BenchmarkOptions) -> Result<BenchmarkReport> {
-    let mut cluster = options.create_cluster();
-    let loaded_count = WorkloadRunner::load_history(&mut cluster, &options.fleet)?;
+    let (mut cluster, loaded_count) = options.load_cluster()?;
     let loaded_bytes = read_used_bytes(&mut cluster)?;
-    tracing::info!(loaded_count, "loaded the history");
-
-    cluster.network.options.seeded_bug = options.seeded_bug;
-    let runner = WorkloadRunner::start_workers(&mut cluster, &options.fleet)?;
-    cluster.run_for(PRELOAD_TIME);
-    tracing::info!("started the workers");
-
-    cluster.network.options.round_trip = options.round_trip;
-    cluster.network.options.server_link = Some(options.link_speed);
-    cluster.network.set_link_variation(options.link_variation);
+    let runner = options.start_workers(&mut cluster)?;
     for share in RAMP_SHARES.into_iter().filter(|_| options.has_ramp) {
         runner.run_step(
             &mut cluster,

@@ -58,13 +58,34 @@ impl WorkloadRunner {
         [warmup, duration]: [Duration; 2],
         after_warmup: impl FnOnce(&mut Cluster),
     ) -> Result<StepCost> {
-        self.start_command(cluster, FleetCommand::Run { rate, warmup, duration });
+        self.start_step(cluster, rate, [warmup, duration]);
         cluster.run_for(warmup);
         after_warmup(cluster);
+        let counters = self.measure_period(cluster, duration);
+        Ok(StepCost { duration, counters, summary: self.wait_for_summary(cluster)? })
+    }
+
+    /// Starts to offer `rate` operations per second for `warmup + duration`. The caller runs the
+    /// cluster, and then calls [`WorkloadRunner::wait_for_summary`].
+    pub fn start_step(&self, cluster: &mut Cluster, rate: f64, [warmup, duration]: [Duration; 2]) {
+        self.start_command(cluster, FleetCommand::Run { rate, warmup, duration });
+    }
+
+    /// Runs for `duration`, and returns the increase of the counters.
+    pub fn measure_period(&self, cluster: &mut Cluster, duration: Duration) -> Counters {
         let baseline = self.collect_counters(cluster);
         cluster.run_for(duration);
-        let counters = self.collect_counters(cluster).subtract_baseline(&baseline);
-        Ok(StepCost { duration, counters, summary: self.wait_for_summary(cluster)? })
+        self.collect_counters(cluster).subtract_baseline(&baseline)
+    }
+
+    /// Returns the hosts of the workers.
+    pub fn get_hosts(&self) -> &[HostId] {
+        &self.hosts
+    }
+
+    /// Returns the generators, which are in the order of [`WorkloadRunner::get_hosts`].
+    pub fn get_fleet(&self) -> &SimulatedFleet {
+        &self.fleet
     }
 
     /// Checks every entry against the writes so far, closes the workers, and returns the number of
@@ -90,7 +111,9 @@ impl WorkloadRunner {
         self.hosts.iter().for_each(|&host| cluster.network.wake_host(host));
     }
 
-    fn wait_for_summary(&self, cluster: &mut Cluster) -> Result<CommandSummary> {
+    /// Waits until every operation has finished, and returns the latencies of those that ended after
+    /// the warm-up.
+    pub fn wait_for_summary(&self, cluster: &mut Cluster) -> Result<CommandSummary> {
         let is_finished = cluster.run_until(COMMAND_TIMEOUT, |_| self.fleet.is_finished());
         ensure!(is_finished, "the generators did not finish within {COMMAND_TIMEOUT:?}");
         self.fleet.take_summary()

@@ -349,7 +349,7 @@ async fn drain_writes(layers: Rc<Layers>, supervisor: Rc<Supervisor>) {
     supervisor.report_drained();
 }
 
-/// Returns when the lease has ended, or the session has closed gracefully.
+/// Returns when the lease has ended, the session has closed gracefully, or it delays other workers.
 async fn supervise_session(
     layers: Rc<Layers>,
     supervisor: Rc<Supervisor>,
@@ -362,7 +362,8 @@ async fn supervise_session(
             layers.fabric.count_event("close_timed_out");
         }
     };
-    if let Either::Right((end, _)) = select(pin!(close), pin!(supervisor.run())).await
+    let (close, balance) = (pin!(close), pin!(layers.balancer.balance_periodically()));
+    if let Either::Right((end, _)) = select(select(close, balance), pin!(supervisor.run())).await
         && !layers.is_closing.get()
         && end != SessionEnd::Reconfiguration
     {

@@ -40,6 +40,7 @@ pub(crate) struct Layers {
     pub(crate) admission: Rc<Admission>,
     pub(crate) locks: Rc<LockTable>,
     pub(crate) reader: Rc<Reader>,
+    pub(crate) balancer: Balancer,
     allocator: Rc<Allocator>,
     inbox: Rc<Inbox>,
     outbox: Rc<Outbox>,
@@ -82,7 +83,6 @@ impl Layers {
             delegator: delegator.clone(),
             responder: responder.clone(),
         };
-        context.spawner.spawn(balancer.balance_periodically());
         let writer = Writer::start(
             context.clone(),
             structure.clone(),
@@ -109,6 +109,7 @@ impl Layers {
             admission,
             locks,
             reader,
+            balancer,
             allocator,
             inbox,
             outbox,

@@ -85,8 +85,8 @@ pub(crate) fn encode_write(stream: &mut Vec<u8>, write: &Write, is_redirected: b
 pub(crate) fn encode_action(stream: &mut Vec<u8>, action: &Action, is_redirected: bool) {
     match action {
         Action::Write(write) => encode_write(stream, write, is_redirected),
-        Action::Read { key, is_below } => {
-            stream.push(READ | u8::from(*is_below) << 3);
+        Action::Read { key, is_below, is_barrier } => {
+            stream.push(READ | u8::from(*is_below) << 3 | u8::from(*is_barrier) << 4);
             push_string(stream, key);
         }
     }
@@ -146,7 +146,7 @@ impl RequestMessage {
                 let key = copy_bytes(take_string(stream)?);
                 // A reader that asks has failed to catch up, so the receiver takes the lock for it.
                 Self::Operation {
-                    action: Action::Read { key, is_below: has_bit(3) },
+                    action: Action::Read { key, is_below: has_bit(3), is_barrier: has_bit(4) },
                     is_redirected: true,
                 }
             }

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Timestamp};
 use futures::channel::oneshot;
@@ -17,6 +18,8 @@ pub(crate) enum Action {
     Read {
         key: Bytes,
         is_below: bool,
+        /// A write to the leaf that has returned before this read began must not follow it.
+        is_barrier: bool,
     },
 }
 
@@ -26,6 +29,8 @@ pub(crate) struct Sender {
     /// Its slot on the home member of this worker.
     pub(crate) slot: u32,
     pub(crate) has_ended: Cell<bool>,
+    /// Its delay, while that is much longer than that of the other workers.
+    pub(crate) slow_delay: Cell<Option<Duration>>,
     /// Its requests were pending after this tick, except for the withdrawn ones.
     pub(crate) echo: Cell<u64>,
     /// It has withdrawn the requests before this sequence number.
@@ -42,7 +47,8 @@ pub(crate) struct RemoteOrigin {
     pub(crate) sender: Rc<Sender>,
     pub(crate) sequence: u64,
     pub(crate) received_at: Timestamp,
-    /// Another holder has named this worker as its successor, so this one locks the leaf if it must.
+    /// Another holder has named this worker as its successor, or the sender is slow. This worker then
+    /// locks the leaf if it must.
     pub(crate) is_redirected: bool,
 }
 
@@ -101,7 +107,7 @@ impl Action {
     pub(crate) fn get_probe(&self) -> Probe<'_> {
         match self {
             Self::Write(write) => Probe::at(&write.key),
-            Self::Read { key, is_below } => Probe { key, is_below: *is_below },
+            Self::Read { key, is_below, .. } => Probe { key, is_below: *is_below },
         }
     }
 }
@@ -141,6 +147,12 @@ impl Operation {
     #[inline]
     pub(crate) fn is_remote(&self) -> bool {
         self.get_remote().is_some()
+    }
+
+    /// Returns the delay of the sender, if the operation is from a slow worker.
+    #[inline]
+    pub(crate) fn get_slow_delay(&self) -> Option<Duration> {
+        self.get_remote()?.sender.slow_delay.get()
     }
 
     /// Records whether the operation may take effect. Returns `false` if its caller has been told

@@ -1,14 +1,15 @@
 //! A write that has returned never takes effect after a write to its key that began later.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, HostId};
-use farleaf_tree::{Bytes, Condition, Entries, Request, Write};
+use farleaf_tree::{Bytes, Condition, Entries, KeyRange, Request, Write};
 
-use crate::support::{create_options, get_value};
+use crate::support::{create_options, execute_all, get_value};
 
 const STEP: Duration = Duration::from_millis(2);
 const DELAYED_KEY: &[u8] = b"\xfe";
@@ -164,6 +165,35 @@ fn a_swap_that_changes_nothing_stops_a_delayed_write_and_a_failed_condition_does
         let key = Bytes::from_slice(DELAYED_KEY);
         let write = Write { key, value: None, condition, return_previous: true };
         assert_eq!(run_after_failed_write(None, Request::Write(write)).as_deref(), expected);
+    }
+}
+
+/// The range delete finds no key, so it commits nothing.
+#[test]
+fn a_delayed_write_does_not_follow_a_later_delete_of_its_empty_range() {
+    for seeded_bug in [None, Some(SeededBug("skip-range-without-barrier"))] {
+        let Race { mut cluster, holder, sender, rewriter, .. } = Race::start(1, |options| {
+            options.network.seeded_bug = seeded_bug;
+            options.engine.timeout = Duration::from_millis(100);
+            options.engine.max_node_entries = Some(32);
+        });
+        cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        let cut = Cut { host: Some(sender), server: None, direction: Some(Direction::Requests) };
+        cluster.network.add_cut(cut);
+        let tag = cluster.submit(sender, create_put(DELAYED_KEY, b"old"));
+        // These writes keep the leaf with its holder.
+        while cluster.is_pending(tag) {
+            execute_all(&mut cluster, rewriter, [create_put(&[0xff, 0], b"")]);
+        }
+        assert!(cluster.wait_for_completion(tag).result.is_err());
+        let bound = Bound::Included(Bytes::from_slice(DELAYED_KEY));
+        let range = KeyRange { start: bound.clone(), end: bound };
+        execute_all(&mut cluster, rewriter, [Request::DeleteRange(range)]);
+        // The request arrives, and its withdrawal does not.
+        cluster.network.set_host_paused(sender, true);
+        cluster.network.heal_cut(cut);
+        cluster.run_for(STEP * 10);
+        assert_eq!(get_value(&mut cluster, holder, DELAYED_KEY).is_some(), seeded_bug.is_some());
     }
 }
 

@@ -25,6 +25,7 @@ mod retention;
 mod salvage;
 mod scale;
 mod short_lived_workers;
+mod slow_worker;
 mod space;
 mod stale_state;
 mod stalls;

@@ -65,8 +65,8 @@ fn short_sessions_on_a_slow_network_sweep_the_whole_tree_together() {
         assert!(cluster.check_pool().unfinished_merges > 0);
         cluster.engine_options.cache_bytes = 0;
         // Each session sweeps about half of the tree from a random start, and one in five reaches its
-// last leaves. So 32 sessions miss those on one seed in a thousand.
-for _ in 0..32 {
+        // last leaves. So 32 sessions miss those on one seed in a thousand.
+        for _ in 0..32 {
             let worker = cluster.connect_worker();
             cluster.run_for(Duration::from_secs(12));
             cluster.close_worker(worker);

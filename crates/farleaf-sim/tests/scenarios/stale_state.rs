@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use farleaf_sim::requests::{create_delete, create_put};
+use farleaf_fabric::SeededBug;
+use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, LOCK_RECOVERY_TIME};
 use farleaf_tree::{Condition, Request, Response, Write};
 
@@ -57,6 +58,28 @@ fn a_fenced_holder_does_not_answer_from_its_copy_of_the_leaf() {
         let is_current = matches!(result, Ok(Response::Written { applied: true, .. }) | Err(_));
         assert!(is_current, "{result:?}");
         cluster.finish();
+    }
+}
+
+#[test]
+fn a_lookup_does_not_share_a_read_that_was_posted_before_it_began() {
+    for seeded_bug in [None, Some(SeededBug("share-earlier-read"))] {
+        let mut options = create_options(None, 4);
+        options.network.seeded_bug = seeded_bug;
+        let mut cluster = Cluster::new(1, options);
+        let [reader, writer] = cluster.connect_workers(2)[..] else { unreachable!() };
+        load_entries(&mut cluster, writer, 0..2000);
+        let key = create_key(1000);
+        get_value(&mut cluster, reader, &key);
+        let cut = Cut { host: Some(reader), server: None, direction: Some(Direction::Replies) };
+        cluster.network.add_cut(cut);
+        cluster.submit(reader, create_get(&key));
+        execute_all(&mut cluster, writer, [create_put(&key, &create_value(0))]);
+        let tag = cluster.submit(reader, create_get(&key));
+        cluster.run_for(Duration::from_millis(1));
+        cluster.network.heal_cut(cut);
+        let current = Ok(Response::Value(Some(create_value(0)[..].into())));
+        assert_eq!(cluster.wait_for_completion(tag).result != current, seeded_bug.is_some());
     }
 }
 

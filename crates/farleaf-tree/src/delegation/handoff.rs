@@ -4,7 +4,7 @@
 //! the leaves and redirects their operations, and the successor locks them when the first one arrives.
 //! A range costs less at a worker with a lower load, and at one whose home is the primary of its tail,
 //! where the answers follow the commit. A slow worker keeps none, and its senders
-//! take the locks (journal/hot-leaves.md).
+//! take the locks. A holder in turn locks leaves for a slow sender (journal/slow-workers.md).
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -30,6 +30,9 @@ const NOISE_SHARE: f32 = 0.125;
 /// A worker is slow if its delay exceeds this many times the median one, and `MIN_SLOW_DELAY`.
 const SLOW_FACTOR: u32 = 8;
 const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
+/// A slow holder needs up to 8 round trips to finish its commits. Above this delay it ends its session
+/// instead, which takes one.
+const MAX_HOLDER_DELAY: Duration = Duration::from_millis(250);
 /// That median is over the workers that have sent within this time.
 const DELAY_WINDOW: Duration = Duration::from_secs(3);
 
@@ -79,7 +82,8 @@ pub(crate) struct Balancer {
 deref_to_context!(Balancer);
 
 impl Balancer {
-    pub(crate) async fn balance_periodically(self) {
+    /// Returns when this worker is so slow that its session should end.
+    pub(crate) async fn balance_periodically(&self) {
         let mut previous_sample = Duration::ZERO;
         loop {
             let (start, cache_time) =
@@ -90,11 +94,22 @@ impl Balancer {
             let delay = sample.min(std::mem::replace(&mut previous_sample, sample));
             self.delegator.hints.borrow_mut().remove_unused(now, cache_time * HINT_LIFETIME_FACTOR);
             let slow_delay = self.compute_slow_delay(delay);
-            if delay > slow_delay && !self.is_slow.replace(true) {
+            self.responder.max_delay.set(slow_delay);
+            let was_slow = self.is_slow.replace(delay > slow_delay);
+            if self.is_slow.get() && !was_slow {
                 self.fabric.count_event("worker_slow");
                 self.locks.release_unused_nodes();
+            } else if self.is_slow.get()
+                && delay > MAX_HOLDER_DELAY
+                && self.locks.get_held_leaf_count() > 0
+            {
+                self.fabric.count_event("slow_holder_ended_session");
+                tracing::warn!(
+                    ?delay,
+                    "ending the session, since other workers wait for its locks"
+                );
+                return;
             }
-            self.is_slow.set(delay > slow_delay);
             let mut senders = self.responder.list_senders(now - start);
             senders.retain(|&(lease, status)| {
                 status.delay <= slow_delay && self.delegator.can_delegate_to(lease)

@@ -43,6 +43,10 @@ impl ParkedWrites {
         debug_assert!(operation.stamp <= stamp && stamp <= self.order.get_stamp());
         self.responder.fabric.count_event("write_parked");
         operation.get_remote().inspect(|it| self.responder.request_echo(&it.sender, stamp));
+        // The other writes to the key must not wait for a slow sender. Its retry has the echo.
+        if operation.get_slow_delay().is_some() {
+            return self.responder.decline_operation(operation, Redirect::Retry);
+        }
         let parked = ParkedWrite { operation, stamp, parked_at: self.responder.fabric.get_time() };
         self.queues.borrow_mut().entry(bucket).or_default().push_back(parked);
     }

@@ -33,6 +33,8 @@ pub(crate) struct Responder {
     /// By slot.
     clients: RefCell<Vec<Option<Client>>>,
     unanswered_count: Cell<usize>,
+    /// A sender with a longer delay is slow.
+    pub(super) max_delay: Cell<Duration>,
 }
 
 deref_to_context!(Responder);
@@ -40,7 +42,9 @@ deref_to_context!(Responder);
 impl Responder {
     pub(crate) fn start(context: Rc<Context>, inbox: Rc<Inbox>, order: Rc<WriteOrder>) -> Rc<Self> {
         let (clients, unanswered_count) = Default::default();
-        let responder = Rc::new(Self { context, inbox, order, clients, unanswered_count });
+        let max_delay = Cell::new(Duration::MAX);
+        let responder =
+            Rc::new(Self { context, inbox, order, clients, unanswered_count, max_delay });
         responder.spawner.spawn(responder.clone().watch_senders());
         responder
     }
@@ -72,6 +76,7 @@ impl Responder {
                     let (sender, sequence) = (client.sender.clone(), client.request_count);
                     client.request_count += 1;
                     self.unanswered_count.update(|count| count + 1);
+                    let is_redirected = is_redirected || sender.slow_delay.get().is_some();
                     let remote = RemoteOrigin { sender, sequence, received_at, is_redirected };
                     let stamp = self.order.get_stamp();
                     handle(RemoteRequest::Operation(Operation::new(
@@ -83,7 +88,11 @@ impl Responder {
                 RequestMessage::Release(pointer) => handle(RemoteRequest::Release(pointer)),
                 RequestMessage::Echo(step) => client.sender.echo.update(|echo| echo + step),
                 RequestMessage::Withdrawal(end) => client.sender.first_sequence.set(end),
-                RequestMessage::Status(status) => client.status = status,
+                RequestMessage::Status(status) => {
+                    client.status = status;
+                    let slow_delay = Some(status.delay).filter(|&it| it > self.max_delay.get());
+                    client.sender.slow_delay.set(slow_delay);
+                }
             }
         }
         if client.request_count > initial_count {
@@ -102,6 +111,7 @@ impl Responder {
             lease,
             slot,
             has_ended,
+            slow_delay: Cell::default(),
             echo,
             first_sequence,
             last_answered,

@@ -39,6 +39,8 @@ use crate::write_order::WriteOrder;
 
 /// After giving up a lock on request, a worker leaves it to the others for this long.
 const YIELD_ROUND_TRIPS: u32 = 6;
+/// A sender reads an answer and writes its retry, and each waits for the frame in flight.
+const RETRY_ROUND_TRIPS: u32 = 4;
 
 /// The share of the lock lists that a lock takes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -221,6 +223,15 @@ impl LockTable {
         if self.worker.options.write_mode == WriteMode::Delegate {
             let deadline = self.fabric.get_time() + delay + self.admission.get_lock_cache_time();
             state.cached_until.update(|until| until.max(deadline));
+        }
+    }
+
+    /// Keeps a leaf locked until a sender with `delay` has repeated its write. A new lock would need a
+    /// new echo. Half of the cached locks are left to hot leaves.
+    #[cold]
+    pub(crate) fn cache_lock_for_retry(&self, state: &NodeLockState, delay: Duration) {
+        if self.leaf_count.get() < self.admission.tuning.cached_lock_count / 2 {
+            self.cache_lock(state, delay * RETRY_ROUND_TRIPS);
         }
     }
 

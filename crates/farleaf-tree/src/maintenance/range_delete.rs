@@ -34,10 +34,11 @@ pub(super) struct Deletion {
 }
 
 impl RangeDeleter {
-    /// Returns whether a read without the lock shows that the leaf at `pointer` covers `[low, high)`
-    /// and has no key in it. Each valid block is as current as it is for a lookup.
+    /// Returns whether the leaf at `pointer` covers `[low, high)` and has no key in it, without taking
+    /// the lock from its holder. That holder may still receive a write that has returned, so it must
+    /// confirm the result.
     pub(super) async fn check_keys_absent(
-        &self,
+        self: &Rc<Self>,
         pointer: Pointer,
         low: &[u8],
         high: &[u8],
@@ -48,7 +49,8 @@ impl RangeDeleter {
                 && node.covers(Probe::at(low))
                 && node.covers(Probe::below(high))
                 && find_entries(&node.entries, low, high).is_empty()
-        })
+        }) && (self.find_first_key(&Bytes::from_slice(low)).await)
+            .is_none_or(|key| Probe::at(&key).is_after(high))
     }
 
     /// Deletes `[low, high)` leaf by leaf. `first` is the rightmost of them, if it is locked. It takes
@@ -118,7 +120,7 @@ impl RangeDeleter {
         let timeout = self.worker.options.timeout / HOLDER_READS_PER_TIMEOUT;
         let Some(bytes) = self
             .fabric
-            .run_with_timeout(timeout, self.writer.read_from_holder(Probe::at(low)))
+            .run_with_timeout(timeout, self.writer.read_with_barrier(Probe::at(low)))
             .await
         else {
             return Some(low.clone());

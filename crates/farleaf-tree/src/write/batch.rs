@@ -169,6 +169,9 @@ impl BatchCommitter {
         for (_, index) in order_by_key(operations) {
             let operation = &operations[index];
             let Action::Write(write) = &operation.action else {
+                if matches!(operation.action, Action::Read { is_barrier: true, .. }) {
+                    guard.get_state().history.set(self.structure.locks.order.start_history());
+                }
                 // The leaf covers the probe before its commit. A split may move it out of the next
                 // image, and a reader that followed it there could be moved on for ever.
                 results[index] = OperationResult::Block(encode_excerpt(
@@ -220,6 +223,9 @@ impl BatchCommitter {
             large_value.or(position.ok().map(|index| guard.node.entries.get_value(index)));
         let (is_applied, result) = evaluate_write(write, current);
         if must_wait || !is_applied {
+            if let Some(delay) = operation.get_slow_delay().filter(|_| must_wait) {
+                self.structure.locks.cache_lock_for_retry(guard.get_state(), delay);
+            }
             reference
                 .into_iter()
                 .flatten()

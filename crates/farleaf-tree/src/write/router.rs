@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{Notify, Purpose};
+use farleaf_fabric::{Notify, Purpose, SeededBug};
 use farleaf_pool::Inbox;
 use futures::channel::oneshot;
 
@@ -105,8 +105,25 @@ impl Writer {
         self: &Rc<Self>,
         probe: Probe<'_>,
     ) -> impl Future<Output = Vec<u8>> + use<> {
+        self.request_block(probe, false)
+    }
+
+    /// As [`Writer::read_from_holder`]. It also counts as a write to every key of the leaf in the
+    /// [`write_order`](crate::write_order).
+    pub(crate) fn read_with_barrier(
+        self: &Rc<Self>,
+        probe: Probe<'_>,
+    ) -> impl Future<Output = Vec<u8>> + use<> {
+        self.request_block(probe, !self.fabric.has_bug(SeededBug("skip-range-without-barrier")))
+    }
+
+    fn request_block(
+        self: &Rc<Self>,
+        Probe { key, is_below }: Probe<'_>,
+        is_barrier: bool,
+    ) -> impl Future<Output = Vec<u8>> + use<> {
         let (sender, receiver) = oneshot::channel();
-        let action = Action::Read { key: copy_bytes(probe.key), is_below: probe.is_below };
+        let action = Action::Read { key: copy_bytes(key), is_below, is_barrier };
         self.route_operation(Operation::new(action, Origin::Reader(sender), 0));
         async {
             match receiver.await {
@@ -212,7 +229,9 @@ impl Writer {
                 return None;
             }
             (None, None) => return Some(operation),
-            (Some(remote), _) if remote.is_redirected => return Some(operation),
+            (Some(remote), _) if remote.is_redirected && self.may_hold_leaves() => {
+                return Some(operation);
+            }
             // A holder that took further locks for its senders would collect every range.
             (Some(_), _) => (self.delegator.find_successor(probe))
                 .or_else(|| self.locks.find_next_held_key(probe).map(Redirect::LockBelow))

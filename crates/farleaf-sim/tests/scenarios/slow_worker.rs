@@ -1,0 +1,74 @@
+//! The latency of the other workers while the requests of one are delayed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use farleaf_sim::requests::create_put;
+use farleaf_sim::{Cluster, HostId};
+use fastrand::Rng;
+
+use crate::support::{create_options, create_value};
+
+const STEP: Duration = Duration::from_micros(500);
+const WORKER_COUNT: usize = 4;
+const TAIL_COUNT: u8 = 4;
+const DELAY: Duration = Duration::from_millis(600);
+
+/// Submits one insert per step to each worker, at a random tail. Returns the p99 latency of the
+/// inserts that the workers other than `excluded` get within `duration` after `warmup`, and the
+/// number of those that failed.
+fn measure_inserts(
+    cluster: &mut Cluster,
+    excluded: HostId,
+    warmup: Duration,
+    duration: Duration,
+) -> (Duration, usize) {
+    let start = cluster.network.get_time() + warmup;
+    let (window, mut random) = (start..start + duration, Rng::with_seed(start.0));
+    let (mut start_times, mut latencies, mut error_count) = (BTreeMap::new(), Vec::new(), 0);
+    while cluster.network.get_time() < window.end || !start_times.is_empty() {
+        let now = cluster.network.get_time();
+        for (index, worker) in (now.0..).zip(cluster.get_workers()) {
+            let key = [&[random.u8(..TAIL_COUNT)][..], &index.to_be_bytes()].concat();
+            let tag = cluster.submit(worker, create_put(&key, &create_value(index)));
+            if worker != excluded && window.contains(&now) {
+                start_times.insert(tag, now);
+            }
+        }
+        cluster.run_for(STEP);
+        for completion in cluster.take_completions() {
+            if let Some(started_at) = start_times.remove(&completion.tag) {
+                latencies.push(now + STEP - started_at);
+                error_count += usize::from(completion.result.is_err());
+            }
+        }
+    }
+    latencies.sort_unstable();
+    (latencies[latencies.len() * 99 / 100], error_count)
+}
+
+#[test]
+fn a_worker_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_2_s() {
+    // Each worker is the slow one in turn, so the holders of all tails are.
+    for slow_index in 0..WORKER_COUNT {
+        let mut options = create_options(None, 16);
+        options.network.jitter_percent = 50;
+        options.network.memory.scratch_slot_bytes = 2 << 20;
+        let mut cluster = Cluster::new(1, options);
+        let slow_worker = cluster.connect_workers(WORKER_COUNT)[slow_index];
+        let [warmup, duration] = [200, 300].map(Duration::from_millis);
+        let (normal_p99, error_count) =
+            measure_inserts(&mut cluster, slow_worker, warmup, duration);
+        assert_eq!(error_count, 0);
+
+        cluster.network.set_host_delay(slow_worker, DELAY);
+        let [warmup, duration] = [2, 2].map(Duration::from_secs);
+        let (p99, error_count) = measure_inserts(&mut cluster, slow_worker, warmup, duration);
+        assert!(
+            p99 <= 2 * normal_p99 && error_count == 0,
+            "slow_index {slow_index}: p99 rose from {normal_p99:?} to {p99:?}, and {error_count} inserts failed"
+        );
+        cluster.network.set_host_delay(slow_worker, Duration::ZERO);
+        cluster.finish();
+    }
+}
