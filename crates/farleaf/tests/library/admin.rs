@@ -7,6 +7,7 @@ use std::thread;
 
 use farleaf::admin::{self, AdminError, FormatError, RestoreProgress};
 use farleaf::{MAX_KEY_BYTES, MAX_VALUE_BYTES, keys};
+use farleaf_pool::cluster::estimate_status;
 
 use crate::*;
 
@@ -193,4 +194,27 @@ fn blocking_functions_work_inside_an_executor() {
         admin::restore(&options, &path, |_| {}).unwrap();
         assert_eq!(collect_entries(client.scan(..)), [(b"key".to_vec(), b"value".to_vec())]);
     });
+}
+
+#[test]
+fn an_estimated_status_reads_only_a_sample_of_the_allocation_tables() {
+    let cluster = start_cluster(256);
+    let entries = (0..40_000_u32).map(|index| (index.to_be_bytes(), [7; 1000]));
+    connect_client(&cluster.get_options()).bulk_load(entries).unwrap();
+    let read_status = |max_table_count| {
+        let mut driver = farleaf::transport::Driver::new(None).unwrap();
+        let fabric = driver.get_fabric();
+        let reading = estimate_status(&fabric, cluster.get_addresses(), max_table_count);
+        let status = driver.block_on(reading).unwrap().unwrap();
+        (status, fabric.get_traffic().verb_count)
+    };
+    let ((exact, exact_verb_count), (estimate, verb_count)) =
+        (read_status(usize::MAX), read_status(64));
+    let table_count = exact.capacity_bytes >> 21;
+    assert!(
+        verb_count + table_count / 2 < exact_verb_count,
+        "{verb_count} of {exact_verb_count} verbs"
+    );
+    let expected_bytes = exact.used_bytes / 2..exact.used_bytes * 2;
+    assert!(expected_bytes.contains(&estimate.used_bytes), "{estimate:?}, {exact:?}");
 }
