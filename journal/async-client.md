@@ -36,7 +36,8 @@ million ops/s. The runs of a column alternated, and the second series had far mo
 | Default options, which grew to 3 workers | | 2.19, 1.51 | | 1.15, 1.78, 1.33 |
 
 The smaller future alone changed nothing measurable: 0.92 three times before it, and 0.96, 0.73 and 0.96 with it. With four workers, 8 Tokio threads compete
-for the 8 cores. Their time goes mostly to cache misses on the state of tasks, which move between cores, and to parking.
+for the 8 cores. Their time goes mostly to cache misses on the state of tasks, which move between cores, and to parking. Sharing one or two lanes among all callers, to make the batches larger, showed no effect
+in three runs each, during which `Worker` itself varied from 0.45 to 2.07.
 
 The benchmark's driver boxed each operation into a `FuturesUnordered`, and now reuses tasks. Its hand-off then took 15% of all samples, nearly all at atomic operations,
 each of which waits for the cache misses before it. Prefetching the tasks, the wakers and the next lines of the request vector took that to about 6%.
