@@ -227,7 +227,8 @@ impl Session {
     /// write should then be sent that way, since a failure would make its outcome unknown.
     #[inline]
     pub fn is_overdue(&self, sent_at: Timestamp) -> bool {
-        self.fabric.get_time() > sent_at + self.get_overdue_time()
+        let now = self.fabric.get_time();
+        now > sent_at + MIN_OVERDUE_TIME && now > sent_at + self.get_overdue_time()
     }
 
     /// Returns the time after which a reply is overdue.

@@ -28,6 +28,10 @@ const MIN_LOCK_CACHE_TIME: Duration = Duration::from_millis(40);
 const LOCK_CACHE_ROUND_TRIPS: u32 = 32;
 const LOCK_CACHE_PACES: u32 = 4;
 
+/// A leaf that is split off a tail with delegated writes stays locked for this much longer. A worker
+/// that has stalled for so long would otherwise pay a lock and a read of a leaf for each few writes.
+pub(crate) const LATE_WRITE_TIME: Duration = Duration::from_millis(500);
+
 /// The shares of the lock lists. The allocator takes another half of the lock budget, and as much
 /// again remains for inner nodes, tables and recovery, which therefore never wait for a leaf.
 pub(crate) struct Tuning {

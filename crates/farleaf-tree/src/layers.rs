@@ -82,6 +82,7 @@ impl Layers {
             locks: locks.clone(),
             delegator: delegator.clone(),
             responder: responder.clone(),
+            loads: Default::default(),
         };
         let writer = Writer::start(
             context.clone(),

@@ -183,11 +183,8 @@ impl Delegator {
             Redirect::LockBelow(key) => hints.cut_hint(probe, holder, Some(key)),
             Redirect::Successor(successor) => {
                 let ((successor, span), now) = (*successor, self.fabric.get_time());
-                hints.cut_hint(
-                    probe,
-                    holder,
-                    Some(span.high.clone()).filter(|high| !high.is_empty()),
-                );
+                // The holder keeps the leaves that it has split off.
+                hints.shorten_hint(probe, holder, &span.low);
                 if self.can_delegate_to(successor) {
                     hints.add_hint(&span, successor, now, now + self.session.get_overdue_time());
                 }

@@ -1,29 +1,33 @@
 //! Which worker should hold each hot range. Otherwise the first one to write would keep them all.
 //!
 //! A holder names a *successor* among its senders for a range that would cost less there. It unlocks
-//! the leaves and redirects their operations, and the successor locks them when the first one arrives.
+//! the tail and redirects its operations, and the successor locks it when the first one arrives.
 //! A range costs less at a worker with a lower load, and at one whose home is the primary of its tail,
 //! where the answers follow the commit. A slow worker keeps none, and its senders
 //! take the locks. A holder in turn locks leaves for a slow sender (journal/slow-workers.md).
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Link};
+use farleaf_pool::layout::Pointer;
+use rustc_hash::FxHashMap;
 
 use super::{Delegator, Responder};
 use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};
-use crate::key::compare_keys;
-use crate::locks::{HotRange, LockTable};
+
+use crate::locks::{LockTable, NodeLockState};
 use crate::message::WorkerStatus;
-use crate::request::Span;
 
 const INTERVAL: Duration = Duration::from_millis(150);
 /// An unused hint expires after this many times the time for which a holder caches a lock.
 const HINT_LIFETIME_FACTOR: u32 = 8;
 /// A range with fewer delegated operations in an interval does not move.
 const MIN_OPERATION_COUNT: u32 = 24;
+/// A load is a moving average over this many intervals, so that a stall and its backlog move nothing.
+const LOAD_INTERVAL_COUNT: u32 = 8;
 /// A move must save this many operations per second, and a share of the loads that noise can explain.
 const MIN_GAIN: f32 = 5_000.0;
 const NOISE_SHARE: f32 = 0.125;
@@ -77,6 +81,8 @@ pub(crate) struct Balancer {
     pub(crate) locks: Rc<LockTable>,
     pub(crate) delegator: Rc<Delegator>,
     pub(crate) responder: Rc<Responder>,
+    /// By tail: its load, and the intervals since its first sample.
+    pub(crate) loads: RefCell<FxHashMap<Pointer, (f32, u32)>>,
 }
 
 deref_to_context!(Balancer);
@@ -145,61 +151,58 @@ impl Balancer {
         // Holders that decide at the same time should not all prefer the same candidate.
         let rotation = self.fabric.choose_index(candidates.len().max(1));
         candidates.rotate_left(rotation);
-        let initial_load = holder.load;
-        for (range, load, _) in ranges.into_iter().filter(|range| range.2) {
-            let primary = self.session.get_primary_index(range.tail.node);
+
+        for (tail, load, _) in ranges.into_iter().filter(|range| range.2) {
+            let primary = self.session.get_primary_index(tail.pointer.node);
             if let Some(index) = choose_successor(holder, &candidates, load, primary) {
-                self.fabric.count_event("leaf_handed_off");
-                range.successor.set(Some(candidates[index].lease));
+                self.hand_off_tail(&tail, candidates[index].lease);
                 candidates[index].load += load;
                 holder.load -= load;
             }
         }
-        if holder.load < initial_load {
-            self.add_successor_hints();
-            self.locks.release_unused_nodes();
-        }
         holder.load
     }
 
-    /// Returns each range whose tail is held, with its delegated operations per second, busiest first.
-    /// A range may move if it is established and most of its operations are delegated.
-    fn take_range_loads(&self, elapsed: Duration) -> Vec<(Rc<HotRange>, f32, bool)> {
-        let tails = self.locks.list_held_leaves().into_iter().filter(|state| state.is_tail());
-        let measure_load = |range: Rc<HotRange>| {
+    /// Returns each held tail with its delegated operations per second, busiest first, and whether it may
+    /// move: it must be established, and most of its operations must be delegated.
+    fn take_range_loads(&self, elapsed: Duration) -> Vec<(Rc<NodeLockState>, f32, bool)> {
+        let previous = self.loads.take();
+        let measure_load = |tail: Rc<NodeLockState>| {
+            let range = tail
+                .hot_range
+                .borrow()
+                .clone()
+                .filter(|it| it.tail == tail.pointer && it.successor.get().is_none())?;
             let [local_count, remote_count] = range.operation_counts.take();
-            let is_active = remote_count >= MIN_OPERATION_COUNT;
-            let is_movable = range.is_established.replace(is_active) && is_active;
-            let load = remote_count as f32 / elapsed.as_secs_f32();
-            (range, load, is_movable && 2 * remote_count > local_count)
+            let sample = remote_count as f32 / elapsed.as_secs_f32();
+            let (load, age) = previous.get(&tail.pointer).map_or((sample, 0), |&(load, age)| {
+                (load + (sample - load) / (age + 1).min(LOAD_INTERVAL_COUNT) as f32, age + 1)
+            });
+            self.loads.borrow_mut().insert(tail.pointer, (load, age));
+            let is_established = range.is_established.get() || age >= LOAD_INTERVAL_COUNT;
+            let is_delegated =
+                remote_count >= MIN_OPERATION_COUNT && 2 * remote_count > local_count;
+            Some((tail, load, is_established && is_delegated))
         };
-        let ranges = tails.filter_map(|state| state.hot_range.borrow().clone());
         let mut loads: Vec<_> =
-            ranges.filter(|it| it.successor.get().is_none()).map(measure_load).collect();
+            self.locks.list_held_leaves().into_iter().filter_map(measure_load).collect();
         loads.sort_unstable_by(|left, right| {
-            right.1.total_cmp(&left.1).then(left.0.tail.cmp(&right.0.tail))
+            right.1.total_cmp(&left.1).then(left.0.pointer.cmp(&right.0.pointer))
         });
         loads
     }
 
-    /// Adds one hint for the held leaves of each range that has a successor.
-    fn add_successor_hints(&self) {
-        let mut leaves = Vec::new();
-        for state in self.locks.list_held_leaves() {
-            let tail = state.hot_range.borrow().as_ref().map(|range| range.tail);
-            leaves.extend(tail.zip(state.get_successor()).zip(state.get_span()));
-        }
-        leaves.sort_unstable_by(|left, right| {
-            left.0.cmp(&right.0).then_with(|| compare_keys(&left.1.low, &right.1.low))
-        });
+    fn hand_off_tail(&self, tail: &Rc<NodeLockState>, successor: LeaseId) {
+        let (Some(range), Some(span)) = (tail.hot_range.borrow().clone(), tail.get_span()) else {
+            return;
+        };
+        self.fabric.count_event("leaf_handed_off");
+        range.successor.set(Some(successor));
         // The senders that have not heard of the successor yet must be told too.
         let now = self.fabric.get_time();
         let redirected_until = now + self.admission.get_lock_cache_time() * 2;
-        for range in leaves.chunk_by(|left, right| left.0 == right.0) {
-            let (((_, successor), first), (_, last)) = (&range[0], &range[range.len() - 1]);
-            let span = Span { low: first.low.clone(), high: last.high.clone() };
-            self.delegator.hints.borrow_mut().add_hint(&span, *successor, now, redirected_until);
-        }
+        self.delegator.hints.borrow_mut().add_hint(&span, successor, now, redirected_until);
+        self.locks.release_if_unused(tail);
     }
 }
 

@@ -66,6 +66,16 @@ impl Hints {
         Some((hint.holder, hint.span.clone()))
     }
 
+    /// Makes the hint of `probe` end at `high`, if it names `holder` and starts below that.
+    pub(super) fn shorten_hint(&mut self, probe: Probe<'_>, holder: LeaseId, high: &Bytes) {
+        if self.find_hint(probe).is_some_and(|hint| hint.holder == holder)
+            && let Some(hint) = self.0.seek(probe).map(|cursor| self.0.remove(cursor))
+            && hint.span.low < *high
+        {
+            self.0.insert(high, Hint { span: Span { high: high.clone(), ..hint.span }, ..hint });
+        }
+    }
+
     /// Records that `holder` does not hold the leaf of `probe`, nor any other up to `next_key`.
     pub(super) fn cut_hint(&mut self, probe: Probe<'_>, holder: LeaseId, next_key: Option<Bytes>) {
         let Some(hint) = self.find_hint(probe).filter(|hint| hint.holder == holder) else { return };

@@ -171,7 +171,19 @@ impl LockTable {
         pointer: Pointer,
         locked: LockedNode,
     ) -> Guard {
+        if self.leaf_count.get() == self.admission.tuning.cached_lock_count / 8 * 7 {
+            self.release_oldest_leaves();
+        }
         attach_lock(self.wait_for_latch(self.get_state(pointer), None).await, locked)
+    }
+
+    /// Makes room for new leaves, which are more likely to get writes.
+    #[cold]
+    fn release_oldest_leaves(&self) {
+        let mut leaves = self.list_held_leaves();
+        leaves.retain(|state| !state.is_tail());
+        leaves.sort_unstable_by_key(|state| (state.cached_until.get(), state.pointer));
+        leaves[..leaves.len() / 4].iter().for_each(|state| self.uncache_lock(state));
     }
 
     async fn wait_for_latch(
@@ -318,7 +330,12 @@ impl LockTable {
     /// Unlocks what can be unlocked, and returns whether that was everything.
     pub(crate) fn release_unused_nodes(&self) -> bool {
         self.has_cached.set(false);
-        let states: Vec<_> = self.states.borrow().values().cloned().collect();
+        let has_expired = |state: &&Rc<NodeLockState>| {
+            let is_current = state.is_cached(self.fabric.get_time()) && self.may_hold_leaves();
+            self.has_cached.update(|has_cached| has_cached || is_current);
+            !is_current
+        };
+        let states: Vec<_> = self.states.borrow().values().filter(has_expired).cloned().collect();
         states.iter().for_each(|state| self.release_if_unused(state));
         self.states.borrow().is_empty()
     }

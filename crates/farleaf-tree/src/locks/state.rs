@@ -8,6 +8,7 @@ use farleaf_pool::Lock;
 use farleaf_pool::layout::Pointer;
 
 use super::hot_range::HotRange;
+use crate::admission::LATE_WRITE_TIME;
 use crate::format::image::Image;
 use crate::format::node::Node;
 use crate::request::Span;
@@ -66,7 +67,13 @@ impl NodeLockState {
 
     /// Makes a node that has been split off `source` continue its state.
     pub(crate) fn inherit_state(&self, source: &Self) {
-        self.cached_until.set(source.cached_until.get());
+        let has_senders = source.is_tail()
+            && source
+                .hot_range
+                .borrow()
+                .as_ref()
+                .is_some_and(|it| it.operation_counts.get()[1] > 0);
+        self.cached_until.set(source.cached_until.get() + LATE_WRITE_TIME * u32::from(has_senders));
         self.hot_range.replace(source.hot_range.borrow().clone());
         self.history.set(source.history.get());
     }
@@ -101,9 +108,9 @@ impl NodeLockState {
         self.hot_range.borrow().as_ref().is_some_and(|range| range.tail == self.pointer)
     }
 
-    /// Returns the worker that the leaf has been handed off to.
+    /// Returns the worker that this tail has been handed off to.
     #[inline]
     pub(crate) fn get_successor(&self) -> Option<LeaseId> {
-        self.hot_range.borrow().as_ref()?.successor.get()
+        self.hot_range.borrow().as_ref().filter(|range| range.tail == self.pointer)?.successor.get()
     }
 }

@@ -83,11 +83,8 @@ impl Writer {
     #[inline]
     pub(crate) fn start_write(self: &Rc<Self>, id: RequestId) {
         let Some(write) = self.worker.pending.get_write(id) else { return };
-        let probe = Probe::at(&write.key);
-        let holder = self
-            .delegator
-            .find_holder(probe)
-            .filter(|_| self.locks.find_held_leaf(probe).is_none());
+        // If this worker holds the leaf after all, the answer corrects the hint.
+        let holder = self.delegator.find_holder(Probe::at(&write.key));
         drop(write);
         if holder.is_some_and(|holder| self.delegator.send_request(holder, id)) {
             // The holder may make this worker its successor.
