@@ -3,6 +3,8 @@
 //! A worker claims free nodes in batches and locks them ahead of need. A claim names its lease
 //! until the node is known to be linked, so a crash leaks nothing: recovery settles each claim.
 
+mod extent;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -255,13 +257,13 @@ impl Allocator {
         };
         let pointers = self.session.update_table(table_node, claim).await;
         self.close_claims(table_node, count - pointers.len());
-        let locks = join_all(pointers.into_iter().map(|pointer| self.lock_spare(pointer))).await;
+        let locks = join_all(pointers.into_iter().map(|pointer| self.lock_claimed(pointer))).await;
         Some(locks.into_iter().flatten().collect())
     }
 
     /// Locks a claimed node, or else frees it again once its lock is free. The caller must not wait
     /// for that: the last user of the node can still hold it, and wait for a lock of the caller.
-    async fn lock_spare(self: &Rc<Self>, pointer: Pointer) -> Option<SpareNode> {
+    pub async fn lock_claimed(self: &Rc<Self>, pointer: Pointer) -> Option<SpareNode> {
         if let Ok(lock) = self.session.try_lock(pointer.node, 0).await.lock {
             return Some(SpareNode { pointer, lock });
         }

@@ -50,7 +50,7 @@ pub struct Patch<'a> {
     pub offset: usize,
     /// The new bytes.
     pub bytes: &'a [u8],
-    /// The patch only guards concurrent readers, and a later patch overwrites it.
+    /// Only readers need the patch: it is a hint, or a later patch overwrites it.
     pub is_primary_only: bool,
 }
 

@@ -39,6 +39,8 @@ pub(crate) struct Tuning {
     pub(crate) task_lock_count: usize,
     /// The leaves that have been split off and have no downlink yet.
     pub(crate) new_node_count: usize,
+    /// The nodes of forecasts that are locked ahead of their use.
+    pub(crate) forecast_lock_count: usize,
     /// With this many locked leaves, no further one stays locked while it is unused.
     pub(crate) cached_lock_count: usize,
     /// The nodes' worth of entries in one commit, which bounds the inserts of a leaf per round trip.
@@ -86,6 +88,7 @@ impl Admission {
         let tuning = Tuning {
             task_lock_count: budget / 4,
             new_node_count: budget / 4,
+            forecast_lock_count: budget / 8,
             cached_lock_count: budget / 2,
             commit_node_count: 48.max(budget / 16),
             load_node_count: 48,

@@ -183,6 +183,7 @@ impl Layers {
         while !self.locks.release_unused_nodes() || self.responder.get_unanswered_count() > 0 {
             self.session.back_off(0).await;
         }
+        self.structure.end_forecasts();
         self.allocator.close().await;
         self.writer.stop_serving().await;
         while !self.inbox.is_flushed() {

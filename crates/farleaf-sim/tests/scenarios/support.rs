@@ -76,6 +76,8 @@ pub fn create_long_chain(server_count: usize) -> (Cluster, u64) {
                 .collect();
             tags.into_iter().for_each(|tag| _ = cluster.wait_for_completion(tag));
             key_count += batch_size;
+            // With a forecast, readers would not follow the chain.
+            cluster.run_for(Duration::from_millis(600));
         }
         cluster.run_for(Duration::from_secs(1));
         let unposted_count = cluster.check_pool().unfinished_splits;

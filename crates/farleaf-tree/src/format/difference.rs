@@ -16,7 +16,8 @@ use smallvec::SmallVec;
 
 use super::block::{Block, Validity};
 use super::checksum::CHECKSUM_BYTES;
-use super::geometry::{HEADER_BYTES, MAX_SLOT_COUNT, SlotGeometry};
+use super::forecast::{FORECAST_OFFSET, Forecast};
+use super::geometry::{FORECAST_BYTES, HEADER_BYTES, MAX_SLOT_COUNT, SlotGeometry};
 use super::image::Image;
 use super::node::Node;
 use crate::entries::SHORT_BYTES;
@@ -32,6 +33,7 @@ pub(crate) struct Difference {
     retired: Vec<(u16, [u8; CHECKSUM_BYTES])>,
     /// Ascending ranges of the new image.
     written: SmallVec<[Range<u16>; 4]>,
+    forecast: Option<Box<[u8; FORECAST_BYTES]>>,
 }
 
 impl Difference {
@@ -59,7 +61,13 @@ impl Difference {
         let write = |range: &Range<u16>| {
             Patch::new(range.start.into(), &new.bytes[range.start.into()..range.end.into()])
         };
-        self.retired.iter().map(retire).chain(self.written.iter().map(write))
+        // A backup that takes over gets a new forecast from the next holder.
+        let forecast = self.forecast.iter().map(|bytes| Patch {
+            offset: FORECAST_OFFSET,
+            bytes: &bytes[..],
+            is_primary_only: true,
+        });
+        self.retired.iter().map(retire).chain(forecast).chain(self.written.iter().map(write))
     }
 
     /// Returns the geometry of `new`, and its blocks that are written with their slots.
@@ -71,6 +79,11 @@ impl Difference {
         let slots = 0..new.layout.get_block_count();
         let written = slots.filter(move |&slot| self.is_written(geometry.get_offset(slot)));
         (geometry, written.map(|slot| (slot, new.get_block(slot))))
+    }
+
+    /// Adds the forecast of the tail `pointer`.
+    pub(crate) fn add_forecast(&mut self, pointer: Pointer, forecast: &Forecast) {
+        self.forecast = Some(Box::new(forecast.encode(pointer)));
     }
 
     /// Seeds a bug in the simulator.

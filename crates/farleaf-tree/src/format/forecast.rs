@@ -6,6 +6,8 @@
 //! A forecast is a hint. Its nodes are linked in its order or never, so a left link of the tail that
 //! names one of them proves that those before it have been linked too.
 
+use std::ops::RangeInclusive;
+
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use smallvec::SmallVec;
 
@@ -16,17 +18,30 @@ use crate::request::MAX_KEY_BYTES;
 pub(crate) const FORECAST_OFFSET: usize = NODE_BYTES - FORECAST_BYTES;
 pub(crate) const MAX_EXTENT_COUNT: usize = 5;
 const FIXED_BYTES: usize = 16;
-const EXTENT_BYTES: usize = 13;
+const EXTENT_BYTES: usize = 12;
 
 const _: () =
     assert!(CHECKSUM_BYTES + FIXED_BYTES + MAX_EXTENT_COUNT * EXTENT_BYTES <= FORECAST_BYTES);
+
+/// A span has 9 to 16 significant bits, followed by zero bytes. Its fences are then short, and the
+/// width of a forecast does not overflow.
+const SPANS: RangeInclusive<u64> = 1 << 8..=1 << 52;
+
+fn get_span_shift(span: u64) -> u32 {
+    (span.ilog2() / 8 - 1) * 8
+}
+
+/// Returns the nearest span below `span` that a forecast can hold.
+pub(crate) fn round_span(span: u64) -> Option<u64> {
+    SPANS.contains(&span).then(|| span >> get_span_shift(span) << get_span_shift(span))
+}
 
 /// Leaves with equal key spans, in consecutive nodes of one generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct LeafExtent {
     pub(crate) first: Pointer,
-    /// The difference between the fences of a leaf. It is not 0.
-    pub(crate) span: u32,
+    /// The difference between the fences of a leaf. It is a result of [`round_span`].
+    pub(crate) span: u64,
     pub(crate) leaf_count: u8,
 }
 
@@ -36,9 +51,17 @@ impl LeafExtent {
         Pointer { node: NodeId(self.first.node.0.wrapping_add(index as u32)), ..self.first }
     }
 
+    /// Keeps the first `count` leaves, and returns the others if there are any.
+    pub(crate) fn split_off(&mut self, count: usize) -> Option<Self> {
+        let leaf_count =
+            self.leaf_count.checked_sub(count.try_into().ok()?).filter(|&it| it > 0)?;
+        self.leaf_count -= leaf_count;
+        Some(Self { first: self.get_pointer(count), span: self.span, leaf_count })
+    }
+
     #[inline]
-    pub(crate) fn get_width(&self) -> u64 {
-        u64::from(self.span) * u64::from(self.leaf_count)
+    fn get_width(&self) -> u64 {
+        self.span * u64::from(self.leaf_count)
     }
 }
 
@@ -66,7 +89,6 @@ pub(crate) struct Forecast {
 }
 
 impl Forecast {
-    #[cfg_attr(not(test), expect(dead_code))]
     pub(crate) fn encode(&self, tail: Pointer) -> [u8; FORECAST_BYTES] {
         assert!((1..=MAX_EXTENT_COUNT).contains(&self.extents.len()));
         let mut bytes = [0; FORECAST_BYTES];
@@ -84,8 +106,10 @@ impl Forecast {
             extents.as_chunks_mut::<EXTENT_BYTES>().0.iter_mut().zip(&self.extents)
         {
             target[..8].copy_from_slice(&extent.first.to_word().to_le_bytes());
-            target[8..12].copy_from_slice(&extent.span.to_le_bytes());
-            target[12] = extent.leaf_count;
+            let shift = get_span_shift(extent.span);
+            debug_assert_eq!(round_span(extent.span), Some(extent.span));
+            target[8..10].copy_from_slice(&((extent.span >> shift) as u16).to_le_bytes());
+            target[10..].copy_from_slice(&[shift as u8, extent.leaf_count]);
         }
         seal_record(tail, FORECAST_OFFSET, &mut bytes);
         bytes
@@ -98,8 +122,10 @@ impl Forecast {
         let [.., prefix_length, slot_count, leaf_entry_count, block_entry_count] = *fixed;
         let decode_extent = |bytes: &[u8; EXTENT_BYTES]| {
             let first = Pointer::from_word(u64::from_le_bytes(*bytes.first_chunk()?));
-            let span = u32::from_le_bytes(*bytes[8..].first_chunk()?);
-            (span > 0 && bytes[12] > 0).then_some(LeafExtent { first, span, leaf_count: bytes[12] })
+            let [.., low, high, shift, leaf_count] = *bytes;
+            let span =
+                round_span(u64::from(u16::from_le_bytes([low, high])).checked_shl(shift.into())?)?;
+            (leaf_count > 0).then_some(LeafExtent { first, span, leaf_count })
         };
         let forecast = Self {
             origin: u64::from_le_bytes(*fixed.first_chunk()?),
@@ -126,8 +152,8 @@ impl Forecast {
         let mut origin = self.origin;
         for extent in &self.extents {
             if index < extent.leaf_count.into() {
-                let low = origin + u64::from(extent.span) * index as u64;
-                let high = low + u64::from(extent.span);
+                let low = origin + extent.span * index as u64;
+                let high = low + extent.span;
                 return Some(ForecastLeaf { pointer: extent.get_pointer(index), low, high });
             }
             (origin, index) = (origin + extent.get_width(), index - usize::from(extent.leaf_count));
@@ -140,7 +166,7 @@ impl Forecast {
     #[inline]
     pub(crate) fn get_position(&self, coordinate: u64) -> f64 {
         let Some(mut distance) = coordinate.checked_sub(self.origin) else {
-            return -((self.origin - coordinate) as f64) / f64::from(self.extents[0].span);
+            return -((self.origin - coordinate) as f64) / self.extents[0].span as f64;
         };
         let (mut extents, mut leaf_count) = (&self.extents[..], 0);
         while let [extent, _, ..] = extents
@@ -149,7 +175,9 @@ impl Forecast {
             (distance, leaf_count) = (rest, leaf_count + u32::from(extent.leaf_count));
             extents = &extents[1..];
         }
-        f64::from(leaf_count) + distance as f64 / f64::from(extents[0].span)
+        let (span, max_fraction) = (extents[0].span, 1.0 - 1e-9);
+        let fraction = ((distance % span) as i64 as f64 / span as i64 as f64).min(max_fraction);
+        f64::from(leaf_count) + (distance / span) as f64 + fraction
     }
 
     /// Returns the index of the leaf in the node `pointer`.

@@ -9,16 +9,13 @@ pub(crate) const FORECAST_BYTES: usize = 96;
 pub(crate) const MAX_SLOT_COUNT: usize = 30;
 /// The cache records the slot of a child in four bits.
 pub(crate) const MAX_INNER_SLOT_COUNT: usize = 16;
-/// A node with fewer slots has large entries, and gives the room of the forecast to them.
-const MIN_FORECAST_SLOT_COUNT: usize = 8;
 
 /// The size of a slot, by the number of slots.
 const STRIDES: [u16; 32] = {
     let (mut strides, mut slot_count) = ([0; 32], 1);
     while slot_count <= MAX_SLOT_COUNT {
-        let forecast_bytes = if slot_count < MIN_FORECAST_SLOT_COUNT { 0 } else { FORECAST_BYTES };
         strides[slot_count] =
-            ((NODE_BYTES - HEADER_BYTES - forecast_bytes) / slot_count) as u16 & !7;
+            ((NODE_BYTES - HEADER_BYTES - FORECAST_BYTES) / slot_count) as u16 & !7;
         slot_count += 1;
     }
     strides

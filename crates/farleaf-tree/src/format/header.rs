@@ -8,7 +8,7 @@ use super::layout::Layout;
 use super::node::{Child, Node};
 
 /// The header holds this many bytes of the low fence.
-pub(super) const LOW_BYTES: usize = 24;
+pub(crate) const LOW_BYTES: usize = 24;
 
 const FROZEN: u8 = 1;
 const REVERSED: u8 = 2;

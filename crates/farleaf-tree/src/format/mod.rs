@@ -6,9 +6,9 @@
 //! | `geometry`, `header`, `block`, `search` | The stored parts of a node, each valid by itself |
 //! | `view` | The valid parts among the bytes that a read has returned |
 //! | `layout`, `packing`, `grid` | Which entries go into which block |
-//! | `image`, `difference` | The bytes of a whole node, and the writes that change them |
+//! | `image`, `difference`, `leaf_part` | The bytes of a whole node, and the writes that change them |
 //! | `split` | Where to cut a node that has overflowed |
-//! | `forecast` | Where the next leaves of a run will be |
+//! | `run_meter`, `forecast` | The density of a run, and where its next leaves will be |
 //! | `overflow` | Values that are too large for a leaf |
 
 pub(crate) mod block;
@@ -20,9 +20,12 @@ mod grid;
 pub(crate) mod header;
 pub(crate) mod image;
 mod layout;
+#[cfg_attr(not(test), expect(dead_code))]
+pub(crate) mod leaf_part;
 pub(crate) mod node;
 pub(crate) mod overflow;
 mod packing;
+pub(crate) mod run_meter;
 mod search;
 pub(crate) mod split;
 #[cfg(test)]

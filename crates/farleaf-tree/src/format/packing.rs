@@ -97,6 +97,13 @@ pub(super) fn choose_geometry(node: &Node, start: usize) -> SlotGeometry {
     suitable.next().expect("the best candidate is suitable").0
 }
 
+/// Returns the geometry that suits the entries of `node`, and about how many such entries it holds.
+pub(super) fn estimate_capacity(node: &Node) -> (SlotGeometry, usize) {
+    let geometry = choose_geometry(node, 0);
+    let block_capacity = BlockSizes::measure(node, 0).get_capacity(geometry);
+    (geometry, (block_capacity * geometry.get_slot_count() as f32) as usize)
+}
+
 pub(super) struct Packer<'a> {
     node: &'a Node,
     geometry: SlotGeometry,

@@ -6,16 +6,20 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use super::geometry::SlotGeometry;
 use super::image::Layout;
 use super::node::Node;
-use super::packing::{Packer, choose_geometry};
-use crate::key::{count_common_bytes, get_coordinate, interpolate, join_key};
-use crate::request::{Bytes, MAX_KEY_BYTES};
+use super::packing::{Packer, choose_geometry, estimate_capacity};
+use crate::key::{count_common_bytes, interpolate};
+use crate::request::Bytes;
 
 /// The fill of a leaf that is split off a run of evenly spaced keys. Few cells then overflow.
-pub(crate) const EVEN_FILL: f32 = 0.93;
+const EVEN_FILL: f32 = 0.93;
 /// The same for keys at random distances, of which about one in twelve is then outside its cell.
 const RANDOM_FILL: f32 = 0.76;
+/// The same in a leaf with fewer than `MIN_RANDOM_ENTRY_COUNT` entries, which has few cells to be wrong about.
+const SHORT_RANDOM_FILL: f32 = 0.88;
+const MIN_RANDOM_ENTRY_COUNT: usize = 64;
 /// The spacing of keys is judged by the spans of groups of this many entries.
 const SPACING_GROUP_LENGTH: usize = 5;
 /// Adjacent groups are uneven if their spans differ by this factor. Half of random ones do.
@@ -25,20 +29,30 @@ const MAX_RANDOM_RATIO: f32 = 16.0;
 /// A gap this many times wider than the entries next to it ends a run.
 const GAP_FACTOR: f32 = 64.0;
 const GAP_SAMPLE_COUNT: usize = 16;
-/// Bound on the nodes that one commit sheds by key span.
-const MAX_SPAN_CUTS: usize = 96;
 /// A load of uniform entries measures the capacity of one leaf in this many.
 const LEAVES_PER_SAMPLE: usize = 16;
 /// The spacing of keys is measured among this many entries.
 const SPACING_SAMPLE_LENGTH: usize = 256;
 
-/// The measured density of an ascending run whose inserts arrive out of order.
-#[derive(Clone)]
-pub(crate) struct RunDensity {
-    /// The newest key when the measurement began.
-    pub(crate) origin: Bytes,
-    /// Inserts since then.
-    pub(crate) insert_count: usize,
+/// How many entries like those of some leaf fit in one.
+#[derive(Clone, Copy)]
+pub(crate) struct LeafCapacity {
+    pub(crate) geometry: SlotGeometry,
+    pub(crate) entry_count: usize,
+}
+
+impl LeafCapacity {
+    /// Measures the entries of `leaf`, which has overflowed. A leaf with keys as dense as those of a
+    /// full leaf has the same sizes, even if late inserts have yet to fill `leaf`.
+    pub(crate) fn measure(leaf: &Node, max_entries: Option<usize>) -> Self {
+        let (geometry, entry_count) = estimate_capacity(leaf);
+        Self { geometry, entry_count: entry_count.min(max_entries.unwrap_or(usize::MAX)) }
+    }
+
+    /// Returns how many entries a tail holds, whose last block has long keys.
+    pub(crate) fn get_tail_entry_count(&self) -> usize {
+        self.entry_count - self.entry_count.div_ceil(self.geometry.get_slot_count())
+    }
 }
 
 /// What the commit knows about the change that overflowed a node.
@@ -46,7 +60,6 @@ pub(crate) struct RunDensity {
 pub(crate) struct SplitHint {
     /// The lowest and the highest index of the new entries.
     pub(crate) inserted: Option<RangeInclusive<usize>>,
-    pub(crate) density: Option<RunDensity>,
     /// The new entries are sorted input that no later insert falls between.
     pub(crate) is_load: bool,
 }
@@ -84,13 +97,35 @@ pub(crate) fn split_node(
     parts
 }
 
+/// Cuts `leaf` at `fences`, and further where a part does not fit. The parts have `geometry` if they can.
+pub(crate) fn split_at_fences(
+    leaf: &Node,
+    fences: &[Bytes],
+    geometry: SlotGeometry,
+    max_entries: Option<usize>,
+) -> Vec<(Node, Layout)> {
+    let (mut parts, mut start, mut low) = (Vec::with_capacity(fences.len() + 1), 0, &leaf.low);
+    for high in fences.iter().chain([&leaf.high]) {
+        let end = leaf.entries.count_below_fence(high);
+        let mut part = leaf.copy_part(start..end, low, high);
+        (part.geometry, part.prefers_reversed) =
+            (Some(geometry), leaf.prefers_reversed && *high == leaf.high);
+        match Layout::plan(&part, max_entries) {
+            Some(layout) => parts.push((part, layout)),
+            None => append_parts(&part, &SplitHint::default(), max_entries, &mut parts),
+        }
+        (start, low) = (end, high);
+    }
+    parts
+}
+
 fn append_parts(
     node: &Node,
     hint: &SplitHint,
     max_entries: Option<usize>,
     parts: &mut Vec<(Node, Layout)>,
 ) {
-    let splitter = Splitter { node, max_entries, fill: choose_fill(node) };
+    let splitter = Splitter { node, max_entries, has_random_keys: has_random_keys(node) };
     let (cuts, is_gap) = splitter.choose_cuts(hint);
     if cuts.is_empty() {
         // Runs of marked children are bounded, and so is the size of one entry.
@@ -109,15 +144,26 @@ fn append_parts(
                 .as_ref()
                 .filter(|range| is_gap && (start..end).contains(range.start()));
             let inserted = inserted.map(|range| range.start() - start..=range.end() - start);
-            let part_hint = SplitHint { inserted, density: None, is_load: hint.is_load };
+            let part_hint = SplitHint { inserted, is_load: hint.is_load };
             append_parts(&part, &part_hint, max_entries, parts);
         }
         (start, low) = (end, high);
     }
 }
 
-/// Returns the fill at which most entries of a leaf like `node` are in the slot of their cell.
-pub(crate) fn choose_fill(node: &Node) -> f32 {
+/// Returns how many entries to give a node that holds `capacity`, so that most are in the slot of
+/// their cell.
+pub(crate) fn choose_entry_count(capacity: usize, has_random_keys: bool) -> usize {
+    let fill = match capacity {
+        _ if !has_random_keys => EVEN_FILL,
+        ..MIN_RANDOM_ENTRY_COUNT => SHORT_RANDOM_FILL,
+        _ => RANDOM_FILL,
+    };
+    ((capacity as f32 * fill).round() as usize).max(1)
+}
+
+/// Returns whether `node` is a leaf whose keys are at random distances, and neither even nor clustered.
+pub(super) fn has_random_keys(node: &Node) -> bool {
     let get_key = |group: usize| node.entries.get_key(group * SPACING_GROUP_LENGTH);
     let pair_count =
         (node.entries.len().min(SPACING_SAMPLE_LENGTH) / SPACING_GROUP_LENGTH).saturating_sub(2);
@@ -129,15 +175,13 @@ pub(crate) fn choose_fill(node: &Node) -> f32 {
         clustered_count += usize::from(ratio > MAX_RANDOM_RATIO);
     }
     // A few uneven groups are the edges of runs, or the gaps that late inserts will fill.
-    let is_random = uneven_count * 4 > pair_count && clustered_count * 8 <= pair_count;
-    if is_random { RANDOM_FILL } else { EVEN_FILL }
+    uneven_count * 4 > pair_count && clustered_count * 8 <= pair_count
 }
 
 struct Splitter<'a> {
     node: &'a Node,
     max_entries: Option<usize>,
-    /// The fill of a node that is split off a run.
-    fill: f32,
+    has_random_keys: bool,
 }
 
 impl Splitter<'_> {
@@ -160,12 +204,13 @@ impl Splitter<'_> {
         let is_ascending =
             is_wide(right_gap) && (!is_wide(left_gap) || is_in_upper_half == Some(true));
         let mut indexes = if hint.is_load {
-            self.list_load_cuts()
-        } else if is_ascending {
-            match hint.density.as_ref().map(|density| self.list_span_cuts(density)) {
-                Some(cuts) if !cuts.is_empty() => return (cuts, false),
-                _ => self.list_ascending_cuts(|start| self.get_capacity(start)),
+            let cuts = self.list_load_cuts();
+            if !cuts.is_empty() {
+                return (cuts, false);
             }
+            Vec::new()
+        } else if is_ascending {
+            self.list_ascending_cuts()
         } else if is_wide(left_gap) && is_in_upper_half != Some(true) {
             let step = self.get_run_count(self.get_capacity(0));
             (1..count.div_ceil(step)).rev().map(|part| count - part * step).collect()
@@ -203,7 +248,7 @@ impl Splitter<'_> {
     }
 
     fn get_run_count(&self, capacity: usize) -> usize {
-        ((capacity as f32 * self.fill).round() as usize).max(1)
+        choose_entry_count(capacity, self.has_random_keys)
     }
 
     /// Finds the boundary between the run that received the inserts and unrelated keys. Without a
@@ -212,11 +257,6 @@ impl Splitter<'_> {
         let count = self.node.entries.len();
         let get_share =
             |key, low, high| interpolate(self.get_key(key), self.get_key(low), self.get_key(high));
-        let ends_ascending_run = |&index: &usize| {
-            index >= 3
-                && get_share(index - 1, index.saturating_sub(GAP_SAMPLE_COUNT), index)
-                    < 1.0 / GAP_FACTOR
-        };
         let starts_descending_run = |&index: &usize| {
             index + 3 <= count
                 && get_share(index, index - 1, (index + GAP_SAMPLE_COUNT).min(count - 1))
@@ -225,72 +265,84 @@ impl Splitter<'_> {
         let (first, last) = inserted.into_inner();
         let mut above = (last + 1..count).take(2 * GAP_SAMPLE_COUNT);
         let mut below = (1..=first).rev().take(2 * GAP_SAMPLE_COUNT).filter(|_| last + 1 < count);
-        // The run takes the whole gap, so that interpolation finds the keys above it.
-        let cut_above = |index| (index, Bytes::from_slice(self.get_key(index)));
         let cut_below = || below.find(starts_descending_run).map(|index| self.create_cut(index));
-        above.find(ends_ascending_run).map(cut_above).or_else(cut_below)
+        above
+            .find(|&index| self.ends_ascending_run(index))
+            .map(|index| self.create_gap_cut(index))
+            .or_else(cut_below)
     }
 
-    fn list_ascending_cuts(&self, mut get_capacity: impl FnMut(usize) -> usize) -> Vec<usize> {
+    fn list_ascending_cuts(&self) -> Vec<usize> {
         let (mut indexes, mut start) = (Vec::new(), 0);
-        let (count, mut capacity) = (self.node.entries.len(), get_capacity(0));
+        let (count, mut capacity) = (self.node.entries.len(), self.get_capacity(0));
         while start + capacity < count {
             start += self.get_run_count(capacity);
             indexes.push(start);
-            capacity = get_capacity(start);
+            capacity = self.get_capacity(start);
         }
         indexes
     }
 
-    /// Leaves of entries of one size have nearly the same capacity, so few of them are measured. A
-    /// part that does not fit after all is cut again.
-    fn list_load_cuts(&self) -> Vec<usize> {
-        if !self.node.entries.is_uniform() {
-            return self.list_ascending_cuts(|start| self.get_capacity(start));
-        }
-        let (mut leaf_count, mut capacity) = (0, 0);
-        self.list_ascending_cuts(|start| {
-            if leaf_count % LEAVES_PER_SAMPLE == 0 {
+    /// Cuts a leaf into full ones, and at the end of each run that fills a leaf. Leaves of entries of
+    /// one size have nearly the same capacity, so few of them are measured. A part that does not fit
+    /// after all is cut again.
+    fn list_load_cuts(&self) -> Vec<Cut> {
+        let count = self.node.entries.len();
+        let sample_interval = if self.node.entries.is_uniform() { LEAVES_PER_SAMPLE } else { 1 };
+        let (mut cuts, mut start, mut capacity) = (Vec::<Cut>::new(), 0, 0);
+        // The leaves since the start of the current run. Those left of the node are unknown.
+        let mut leaf_count = usize::from(!self.node.low.is_empty());
+        for sample_index in 0.. {
+            // The entries near the end would give too low a capacity.
+            if sample_index % sample_interval == 0
+                || leaf_count == 0
+                || start + 2 * capacity > count
+            {
                 capacity = self.get_capacity(start);
             }
-            leaf_count += 1;
-            capacity
-        })
-    }
-
-    /// Cuts by key span, so that each shed leaf is nearly full once its late inserts have arrived.
-    fn list_span_cuts(&self, density: &RunDensity) -> Vec<Cut> {
-        let (entries, low) = (&self.node.entries, &self.node.low);
-        let (newest_key, capacity) = (self.get_key(entries.len() - 1), self.get_capacity(0));
-        let skip_count = count_common_bytes(&density.origin, newest_key)
-            .min(count_common_bytes(low, newest_key));
-        let get_position = |key: &[u8]| get_coordinate(key, skip_count);
-        let measured_span = get_position(newest_key).saturating_sub(get_position(&density.origin));
-        let leaf_count = density.insert_count as f64 / self.get_run_count(capacity) as f64;
-        let span = (measured_span as f64 / leaf_count) as u64;
-        // A fence keeps only the bytes that resolve a small fraction of the span.
-        let fence_length = (span.leading_zeros() as usize + 7).div_ceil(8).min(8);
-        let mask = u64::MAX << (64 - 8 * fence_length);
-        let (mut cuts, mut start, mut position) = (Vec::new(), 0, get_position(low));
-        while leaf_count >= 2.0
-            && span > 256
-            && entries.len() - start > capacity * 3 / 4
-            && cuts.len() < MAX_SPAN_CUTS
-        {
-            // The span restarts at the first entry after a pause in the keys.
-            let first_position = get_position(self.get_key(start));
-            position = if first_position - position >= span { first_position } else { position };
-            position = position.saturating_add(span) & mask;
-            let fence =
-                join_key(&newest_key[..skip_count], &position.to_be_bytes()[..fence_length]);
-            let end = entries.partition_keys(|key| key < &fence[..]);
-            if end == entries.len() || end == start || fence.len() > MAX_KEY_BYTES {
-                break;
+            let is_last = start + capacity >= count;
+            let end = if is_last { count } else { start + self.get_run_count(capacity) };
+            match self.find_run_end(start..count.min(end + 1)) {
+                Some(index) if leaf_count > 0 && (index > start + 1 || start > 0) => {
+                    cuts.push(self.create_gap_cut(index));
+                    (start, leaf_count) = (index, 0);
+                }
+                _ if is_last => break,
+                gap => {
+                    cuts.push(self.create_cut(end));
+                    (start, leaf_count) = (end, if gap.is_some() { 0 } else { leaf_count + 1 });
+                }
             }
-            cuts.push((end, fence));
-            start = end;
         }
         cuts
+    }
+
+    /// Returns the first of `indexes` whose key is far above those before it.
+    fn find_run_end(&self, indexes: Range<usize>) -> Option<usize> {
+        let (first, last) = (indexes.start, indexes.end - 1);
+        let get_share =
+            |key, low, high| interpolate(self.get_key(key), self.get_key(low), self.get_key(high));
+        // Without a gap, the middle key is not near either end.
+        let share = get_share(first.midpoint(last), first, last);
+        let is_even = (4.0 / GAP_FACTOR..1.0 - 4.0 / GAP_FACTOR).contains(&share);
+        (first + 1..=last).take_while(|_| !is_even).find(|&index| self.ends_ascending_run(index))
+    }
+
+    /// Returns whether the key at `index` is far above those before it.
+    fn ends_ascending_run(&self, index: usize) -> bool {
+        let get_key = |index| self.get_key(index);
+        index >= 3
+            && interpolate(
+                get_key(index - 1),
+                get_key(index.saturating_sub(GAP_SAMPLE_COUNT)),
+                get_key(index),
+            ) < 1.0 / GAP_FACTOR
+    }
+
+    /// Returns a cut that gives the whole gap below `index` to the run that ends there, so that
+    /// interpolation finds the keys above it.
+    fn create_gap_cut(&self, index: usize) -> Cut {
+        (index, Bytes::from_slice(self.get_key(index)))
     }
 
     fn list_even_cuts(&self) -> Vec<usize> {

@@ -10,6 +10,7 @@ use super::checksum::{CHECKSUM_BYTES, compute_checksum, hash_prefix};
 use super::forecast::{Forecast, LeafExtent};
 use super::geometry::{HEADER_BYTES, SlotGeometry};
 use super::image::{Difference, Image, Layout, decode_node};
+use super::leaf_part::LeafPart;
 use super::node::{Child, Node};
 use super::overflow;
 use super::split::{SplitHint, split_node};
@@ -130,6 +131,30 @@ fn an_excerpt_covers_its_probe_and_has_the_entries_of_its_range() {
 }
 
 #[test]
+fn a_block_is_changed_without_the_rest_of_its_leaf() {
+    let mut changed_count = 0;
+    for seed in 0..300 {
+        let mut random = Rng::with_seed(seed);
+        let (mut leaf, layout) = split_if_needed(generate_leaf(&mut random)).remove(0);
+        let Some(index) = random.choice(0..leaf.entries.len()) else { continue };
+        let (mut memory, key) = (
+            store_image(&Image::encode(POINTER, &leaf, layout)),
+            leaf.entries.get_key(index).to_vec(),
+        );
+        let mut part =
+            LeafPart::decode(&memory, &View::from_start(POINTER, &memory), &key).unwrap();
+        let value = StoredValue::from_inline(&[5; 64][..random.usize(..64)]);
+        leaf.entries.replace_value(index, value);
+        part.node.entries.replace_value(part.node.entries.search_key(&key).unwrap(), value);
+        let Some((offset, bytes)) = part.encode() else { continue };
+        memory[offset..][..bytes.len()].copy_from_slice(&bytes);
+        assert_eq!(decode_node(POINTER, &memory), Some(leaf), "seed {seed}");
+        changed_count += 1;
+    }
+    assert!((150..300).contains(&changed_count), "changed_count is {changed_count}");
+}
+
+#[test]
 fn a_forecast_maps_keys_to_leaves_and_leaves_to_indexes() {
     let create_extent = |node, span, leaf_count| LeafExtent {
         first: Pointer { node: NodeId(node), generation: 9 },
@@ -137,23 +162,23 @@ fn a_forecast_maps_keys_to_leaves_and_leaves_to_indexes() {
         leaf_count,
     };
     let forecast = Forecast {
-        origin: 1000,
+        origin: 10_000,
         leaves_per_second: 2.5,
         prefix_length: 3,
         geometry: SlotGeometry::new(26).unwrap(),
         leaf_entry_count: 120,
         block_entry_count: 5,
-        extents: [create_extent(700, 100, 3), create_extent(20, 50, 2)].into_iter().collect(),
+        extents: [create_extent(700, 1000, 3), create_extent(20, 500, 2)].into_iter().collect(),
     };
     let bytes = forecast.encode(POINTER);
     assert_eq!(Forecast::decode(POINTER, &bytes).as_ref(), Some(&forecast));
     assert_eq!(Forecast::decode(Pointer { generation: 4, ..POINTER }, &bytes), None);
     assert_eq!(
-        [950, 1000, 1250, 1375, 1500].map(|it| forecast.get_position(it)),
+        [9500, 10_000, 12_500, 13_750, 15_000].map(|it| forecast.get_position(it)),
         [-0.5, 0.0, 2.5, 4.5, 7.0]
     );
     let leaf = forecast.get_leaf(4).unwrap();
-    assert_eq!((leaf.pointer.node, leaf.low, leaf.high), (NodeId(21), 1350, 1400));
+    assert_eq!((leaf.pointer.node, leaf.low, leaf.high), (NodeId(21), 13_500, 14_000));
     assert_eq!(forecast.find_leaf(leaf.pointer), Some(4));
     assert_eq!(forecast.find_leaf(Pointer { generation: 10, ..leaf.pointer }), None);
     assert!(forecast.get_leaf(5).is_none());

@@ -85,20 +85,20 @@ impl<'a> View<'a> {
     }
 
     /// Returns the slot beside the view toward `probe`, if the block at that edge is at most
-    /// `max_distance` of its own ranges from `probe`, and the step that leads further.
+    /// `max_distance` of its own ranges from `probe`, the step that leads further, and that distance.
     pub(crate) fn find_adjacent_slot(
         &self,
         probe: Probe<'_>,
         max_distance: f32,
-    ) -> Option<(usize, isize)> {
+    ) -> Option<(usize, isize, f32)> {
         let slots = self.list_slots();
         [(slots.start, -1), (slots.end.checked_sub(1)?, 1)].into_iter().find_map(|(slot, step)| {
             let block = self.get_block(slot, probe.key)?;
             let side = block.locate_probe(probe);
             let is_edge = if side == Ordering::Less { block.is_first() } else { block.is_last() };
             let is_toward = side as isize * block.get_slot_step() == step;
-            (is_toward && !is_edge && block.measure_distance(probe.key) <= max_distance)
-                .then_some((slot.checked_add_signed(step)?, step))
+            let distance = (is_toward && !is_edge).then(|| block.measure_distance(probe.key))?;
+            (distance <= max_distance).then_some((slot.checked_add_signed(step)?, step, distance))
         })
     }
 

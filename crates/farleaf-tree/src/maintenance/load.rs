@@ -210,7 +210,7 @@ impl Merge {
         entries.extend_from(old, old_index..old.len());
         let [first, last] = [indexes.start, indexes.end - 1]
             .map(|index| entries.search_key(input.get_key(index)).expect("the key was copied"));
-        let hint = SplitHint { inserted: Some(first..=last), density: None, is_load: true };
+        let hint = SplitHint { inserted: Some(first..=last), is_load: true };
         Self { entries, hint, changes }
     }
 }

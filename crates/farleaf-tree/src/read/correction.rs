@@ -7,9 +7,10 @@ use super::location::Location;
 use super::operation::{LeafRead, ReadOperation, Role, Step};
 use super::plan::{MAX_PARALLEL_READS, ReadPlan};
 use crate::cache::CachedRoute;
+use crate::format::header::{Header, LOW_BYTES};
 use crate::format::node::{Child, Route};
 use crate::format::view::View;
-use crate::key::Probe;
+use crate::key::{Probe, copy_bytes, interpolate};
 use crate::request::Bytes;
 use crate::routes::window::Window;
 
@@ -26,8 +27,8 @@ const MAX_DETOUR_WEIGHT: u32 = 16;
 /// A probe that is at most this many blocks from the one that was read has been displaced by a full
 /// block. One that is further away is in a leaf that has split.
 const MAX_DISPLACEMENT: f32 = 3.0;
-/// The slots that are read for a displaced probe.
-const CORRECTION_SLOTS: usize = 2;
+/// The slots that are read for a displaced probe exceed its distance by this.
+const DISTANCE_MARGIN: f32 = 0.5;
 /// After this many misses, an operation reads whole leaves.
 const MAX_PARTIAL_MISSES: u32 = 3;
 
@@ -86,12 +87,14 @@ impl Progress {
 
 /// What a read without a covering block says about the probe.
 pub(super) enum Miss {
-    /// The read was of a header, of a tail or of a leaf that is not linked, and says nothing.
+    /// The read was of a part of a tail, or of a leaf that is not linked, and says nothing.
     Unlocated,
-    /// The probe is in this slot, or a few steps further.
-    Adjacent { slot: usize, step: isize },
+    /// The probe is in this slot, or in the next ones by `step`, `slot_count` in all.
+    Adjacent { slot: usize, step: isize, slot_count: usize },
     /// The probe may be in other slots, or the leaf has changed.
     Unexplained,
+    /// The header of the leaf has this low fence, which is not right of the probe.
+    Inside { low: Bytes, child: Child },
     /// The probe is left of the leaf, whose low fence is at least `low`.
     Left { low: Bytes, left: Child, role: Role },
     /// The whole node is torn, retired, frozen, reused, or not where the probe is.
@@ -105,10 +108,17 @@ impl Miss {
             Self::Left { low, left, role: get_link_role(read, view) }
         } else if window.is_whole_node() {
             Self::Elsewhere
-        } else if let Some((slot, step)) = view.find_adjacent_slot(probe, MAX_DISPLACEMENT) {
-            Self::Adjacent { slot, step }
-        } else if read.role == Role::Tail || !window.has_slots() {
+        } else if let Some((slot, step, distance)) =
+            view.find_adjacent_slot(probe, MAX_DISPLACEMENT)
+        {
+            Self::Adjacent { slot, step, slot_count: (distance + DISTANCE_MARGIN) as usize + 1 }
+        } else if read.role == Role::Tail {
             Self::Unlocated
+        } else if let Some(header) = view.header.filter(Header::has_whole_low) {
+            Self::Inside {
+                low: copy_bytes(header.low_prefix),
+                child: header.create_child(view.pointer),
+            }
         } else {
             Self::Unexplained
         }
@@ -118,6 +128,9 @@ impl Miss {
     pub(super) fn combine(self, earlier: Option<Self>) -> Self {
         match (self, earlier) {
             (Self::Unlocated, Some(earlier @ Self::Left { .. })) => earlier,
+            (Self::Unexplained, Some(earlier @ (Self::Left { .. } | Self::Inside { .. }))) => {
+                earlier
+            }
             (miss, _) => miss,
         }
     }
@@ -149,12 +162,20 @@ impl Reader {
                 _ => None,
             });
         }
-        let miss_count = progress.miss_count;
+        let (miss_count, link_high) = (progress.miss_count, operation.link_high.take());
         match miss {
             Miss::Left { low, left, role } => {
                 self.fabric.count_event("read_stepped_left");
                 progress.count_link(read.role == Role::Linked);
                 self.step_left(operation, read, &low, (left, role))
+            }
+            Miss::Inside { low, child } if link_high.is_some() => {
+                progress.count_detour(LINK_WEIGHT);
+                let route = Route { child, low, high: *link_high.unwrap_or_default() };
+                let position = interpolate(operation.job.get_probe().key, &route.low, &route.high);
+                let mut plan = ReadPlan::new(self, operation.job.get_demand(), miss_count);
+                plan.post_route(&route, read.role, position);
+                push_reads(&mut operation.reads, plan)
             }
             Miss::Elsewhere => {
                 self.fabric.count_event("read_rerouted");
@@ -170,12 +191,12 @@ impl Reader {
                 progress.count_detour(REROUTING_WEIGHT);
                 Step::ReadParent
             }
-            Miss::Adjacent { slot, step }
+            Miss::Adjacent { slot, step, slot_count }
                 if miss_count < MAX_PARTIAL_MISSES && read.role != Role::Tail =>
             {
                 self.fabric.count_event("read_displaced");
                 progress.count_detour(WIDENING_WEIGHT);
-                self.read_adjacent_slots(operation, read, slot, step)
+                self.read_adjacent_slots(operation, read, (slot, step), slot_count)
             }
             Miss::Adjacent { .. } if miss_count < MAX_PARTIAL_MISSES => {
                 progress.count_detour(WIDENING_WEIGHT);
@@ -198,18 +219,18 @@ impl Reader {
         &self,
         operation: &mut ReadOperation,
         read: LeafRead,
-        slot: usize,
-        step: isize,
+        (slot, step): (usize, isize),
+        slot_count: usize,
     ) -> Step {
         let demand = operation.job.get_demand();
         let mut plan = ReadPlan::new(self, demand, operation.progress.miss_count);
         let (child, role) = (read.get_child(), read.role);
         if !demand.is_lookup() && demand.is_reverse == (step < 0) {
-            plan.add_margin(CORRECTION_SLOTS as f32);
+            plan.add_margin(slot_count as f32);
             plan.post_grid(child, role, slot as f32 + 0.5, None);
         } else {
-            let first = if step < 0 { (slot + 1).saturating_sub(CORRECTION_SLOTS) } else { slot };
-            let end = if step < 0 { slot + 1 } else { slot + CORRECTION_SLOTS };
+            let first = if step < 0 { (slot + 1).saturating_sub(slot_count) } else { slot };
+            let end = if step < 0 { slot + 1 } else { slot + slot_count };
             plan.post_window(
                 Window::for_slots(child, first..end).include_adjacent_header(),
                 role,
@@ -232,12 +253,14 @@ impl Reader {
     ) -> Step {
         let (probe, demand) = (operation.job.get_probe(), operation.job.get_demand());
         let fresh = operation.fresh_route.take();
-        let is_fresh = fresh.is_some();
+        let (is_fresh, read_role) = (fresh.is_some(), read.role);
         let cached = self.worker.cache.borrow().find_unmarked_route(0, probe);
         // An uncached parent costs a descent, so it is not read again between two links.
         let needs_parent = cached.is_some() || !is_fresh && [read.role, role] != [Role::Linked; 2];
         let route = fresh.map(|route| *route).or(cached);
         let route = route.filter(|route| !probe.is_before(&route.low));
+        let floor = route.as_ref().map(|route| route.low.clone());
+        let miss_count = operation.progress.miss_count;
         let location = route
             .map(|route| self.locate_probe(CachedRoute { route, position: None }, probe, is_fresh));
         let mut plan = ReadPlan::new(self, demand, operation.progress.miss_count);
@@ -265,8 +288,28 @@ impl Reader {
                 plan.post_window(Window::for_node(route.child), Role::Tail, 0);
             }
             _ => {
-                plan.post_window(Window::for_node(left), role, 0);
-                if needs_parent {
+                if !demand.is_lookup() && !demand.is_reverse
+                    || left.geometry.is_none()
+                    || low.len() >= LOW_BYTES
+                {
+                    plan.post_window(Window::for_node(left), role, 0);
+                } else {
+                    plan.post_window(Window::for_header(left), role, 0);
+                    operation.link_high = Some(Box::new(copy_bytes(low)));
+                    // One split is likelier than several.
+                    if let Some(floor) =
+                        floor.filter(|_| demand.is_lookup() && read_role != Role::Linked)
+                    {
+                        plan.add_alternative();
+                        let position = interpolate(probe.key, &floor, low);
+                        plan.post_route(
+                            &Route { child: left, low: floor, high: copy_bytes(low) },
+                            role,
+                            position,
+                        );
+                    }
+                }
+                if needs_parent && miss_count.is_power_of_two() {
                     plan.request_parent();
                 }
             }

@@ -41,8 +41,7 @@ impl Reader {
         // the reader can catch up. The timeout doubles with each request, so a slow holder is heard.
         let timeout =
             MIN_HOLDER_TIMEOUT + self.fabric.get_round_trip() * operation.progress.round_trips;
-        let writer = &self.writer;
-        let request = writer.read_from_holder(operation.job.get_probe());
+        let request = self.writer.read_from_holder(operation.job.get_probe());
         let mut round_trips = 0;
         if let Some((low, left)) = link.as_deref()
             && self.check_abandoned(low, *left, &mut round_trips).await

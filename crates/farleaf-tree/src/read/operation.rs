@@ -74,6 +74,8 @@ pub(super) struct ReadOperation {
     pub(super) posted_at: Timestamp,
     /// The most informative miss among the alternatives so far.
     miss: Option<Miss>,
+    /// The high fence of the leaf whose header is being read.
+    pub(super) link_high: Option<Box<Bytes>>,
     /// What the parent named when it was read along with the leaf.
     pub(super) fresh_route: Option<Box<Route>>,
 }
@@ -114,8 +116,16 @@ enum Outcome {
 impl ReadOperation {
     #[inline]
     pub(super) fn new(job: Job) -> Box<Self> {
-        let (progress, reads, miss, fresh_route) = Default::default();
-        Box::new(Self { job, progress, reads, posted_at: Timestamp(0), miss, fresh_route })
+        let (progress, reads, miss, link_high, fresh_route) = Default::default();
+        Box::new(Self {
+            job,
+            progress,
+            reads,
+            posted_at: Timestamp(0),
+            miss,
+            link_high,
+            fresh_route,
+        })
     }
 }
 
@@ -309,7 +319,7 @@ impl Reader {
                 while has_alternative {
                     has_alternative = operation.reads.pop().is_some_and(|it| it.has_alternative);
                 }
-                (operation.miss, operation.fresh_route) = (None, None);
+                (operation.miss, operation.link_high, operation.fresh_route) = Default::default();
                 let _purpose = Purpose::Scan.enter();
                 self.continue_scan(operation, continuation)
             }
@@ -334,6 +344,7 @@ impl Reader {
     ) -> Outcome {
         if let Role::Forecast(tail) = read.role
             && !self.tails.borrow().is_linked(tail, view.pointer)
+            && !self.fabric.has_bug(SeededBug("read-unlinked-leaf"))
         {
             return Outcome::Missed(Miss::Unlocated);
         }

@@ -25,6 +25,8 @@ const MAX_TAIL_HEIGHT: f32 = 1.3;
 /// The share of the slots of a tail that such a span takes, and the error of that in slots.
 const TAIL_SPAN_SHARE: f32 = 0.9;
 const TAIL_MARGIN: f32 = 1.0;
+/// The second read of a tail has this many further slots on each side.
+const RETRY_MARGIN: usize = 3;
 /// A lookup reads the tail on a mere chance that its key is there only if this many slots suffice.
 const MAX_ALTERNATIVE_SLOTS: usize = 6;
 
@@ -246,15 +248,18 @@ impl<'a> ReadPlan<'a> {
     fn post_forecast(&mut self, tail: Pointer, estimate: TailEstimate) -> Option<Bytes> {
         let TailEstimate { geometry, needs_forecast, .. } = estimate;
         let (child, is_lookup) = (Child::new(tail, Some(geometry)), self.demand.is_lookup());
-        let is_in_doubt = estimate.may_be_linked && estimate.may_be_in_tail;
         let leaf = estimate.leaf.as_ref().filter(|_| match is_lookup || self.miss_count > 0 {
             true => estimate.may_be_linked,
             false => estimate.is_likely_linked,
         });
         let (mut slots, slot, available_slots) =
             estimate.choose_slots(self.demand.is_reverse, self.missing_slots);
-        if self.miss_count > u32::from(!is_in_doubt) {
-            slots = 0..geometry.get_slot_count();
+        match self.miss_count {
+            0 => {}
+            1 if !estimate.is_splitting => {
+                slots = slots.start.saturating_sub(RETRY_MARGIN)..slots.end + RETRY_MARGIN
+            }
+            _ => slots = 0..geometry.get_slot_count(),
         }
         let reads_tail = leaf.is_none()
             || estimate.may_be_in_tail

@@ -21,6 +21,8 @@ pub(super) struct TailClock {
     leaves_per_second: f64,
     /// The moving average of the error of a prediction.
     error: f64,
+    /// Reads that are posted together see the same, and count as one sample.
+    sampled_at: Timestamp,
     /// When the tail was last seen with a new left link.
     advanced_at: Timestamp,
     is_stalled: bool,
@@ -33,6 +35,7 @@ impl TailClock {
             time,
             leaves_per_second: 0.0,
             error: INITIAL_ERROR,
+            sampled_at: Timestamp(0),
             advanced_at: time,
             is_stalled: false,
         }
@@ -57,6 +60,9 @@ impl TailClock {
 
     /// Records that a read posted at `time` has seen `position`.
     pub(super) fn record_position(&mut self, position: f64, time: Timestamp) {
+        if std::mem::replace(&mut self.sampled_at, time) == time {
+            return;
+        }
         let predicted = self.predict_position(time);
         self.error += ((position - predicted).abs() - self.error) * ERROR_GAIN;
         (self.position, self.time) = (predicted + (position - predicted) * POSITION_GAIN, time);

@@ -55,6 +55,8 @@ pub(super) struct TailEstimate {
     pub(super) may_be_linked: bool,
     pub(super) is_likely_linked: bool,
     pub(super) may_be_in_tail: bool,
+    /// The tail splits at about that time, which moves all of its blocks.
+    pub(super) is_splitting: bool,
     /// The low fence of the tail, if the probe is still in it and the fence is predictable.
     pub(super) low: Option<Bytes>,
     is_reversed: bool,
@@ -178,6 +180,9 @@ impl Tail {
             may_be_linked,
             is_likely_linked: excess > 0.0,
             may_be_in_tail: excess < doubt,
+            is_splitting: (top - capacity - (top - capacity).round().max(self.linked_count as f64))
+                .abs()
+                < doubt,
             low: low.map(|leaf| create_fence(&self.prefix, leaf.low)),
             is_reversed: self.is_reversed,
             probe_height: ((position - base) * leaf_slots) as f32,
@@ -189,10 +194,15 @@ impl Tail {
         }
     }
 
-    /// Learns from the header of the tail. Returns `false` if its link is not in the forecast.
+    /// Learns from the header of the tail. Returns `false` if its link or its low fence is not in the forecast.
     fn record_header(&mut self, header: &Header<'_>, posted_at: Timestamp) -> bool {
         let index = header.left.and_then(|left| self.forecast.find_leaf(left.pointer));
         let Some(index) = index.filter(|_| !header.is_frozen) else { return false };
+        // The holder may have revised the spans.
+        let low = self.forecast.get_leaf(index).map(|leaf| create_fence(&self.prefix, leaf.high));
+        if header.has_whole_low() && low.as_deref() != Some(header.low_prefix) {
+            return false;
+        }
         let (base, is_new) = (index as f64 + 1.0, index >= self.linked_count);
         (self.linked_count, self.is_reversed) =
             (self.linked_count.max(index + 1), header.is_reversed);
@@ -337,6 +347,7 @@ impl Reader {
         {
             return tail.record_top(view, posted_at);
         }
+        self.fabric.count_event("forecast_dropped");
         tail.cache_leaves(&mut self.worker.cache.borrow_mut(), pointer, tail.linked_count);
         tails.0.remove(&pointer);
     }

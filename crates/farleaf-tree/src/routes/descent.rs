@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use farleaf_fabric::ReplyData;
+use farleaf_pool::layout::Pointer;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, WeakShared};
 use rustc_hash::FxHashMap;
@@ -26,6 +27,47 @@ type InnerRead = LocalBoxFuture<'static, ReplyData>;
 /// The reads of inner nodes that are in flight.
 #[derive(Default)]
 pub(super) struct InnerReads(RefCell<FxHashMap<Window, WeakShared<InnerRead>>>);
+
+/// The left links that a descent has followed at one level.
+#[derive(Default)]
+struct Chain {
+    /// The level, the node that its parent named, and the next node.
+    position: Option<(u8, Pointer, Pointer)>,
+    link_count: u32,
+}
+
+impl Chain {
+    /// A descent looks at the parent again whenever its links above this number have doubled.
+    const MIN_LINK_COUNT: u32 = 2;
+
+    /// Returns whether the parent now names the node in `view`, and named another one at its level.
+    fn has_moved(&self, view: &View<'_>) -> bool {
+        let level = view.header.map(|header| header.level);
+        self.position.is_some_and(|(other, first, _)| level == Some(other) && first != view.pointer)
+    }
+
+    /// Returns the node to read after the one in `view`, or `None` for another look at the parent.
+    fn follow_link(
+        &mut self,
+        view: &View<'_>,
+        is_via_link: bool,
+        left: Pointer,
+    ) -> Option<Pointer> {
+        let level = view.header?.level;
+        match &mut self.position {
+            Some((_, _, next)) if is_via_link => *next = left,
+            // The parent is unchanged, so the chain is abandoned and has an end.
+            Some((other, first, next)) if (*other, *first) == (level, view.pointer) => {
+                self.link_count += 1;
+                return Some(*next);
+            }
+            _ => *self = Self { position: Some((level, view.pointer, left)), link_count: 0 },
+        }
+        self.link_count += 1;
+        (self.link_count <= Self::MIN_LINK_COUNT || !self.link_count.is_power_of_two())
+            .then_some(left)
+    }
+}
 
 impl Routes {
     /// Reads a window of an inner node, and caches its blocks.
@@ -114,13 +156,23 @@ impl Routes {
         };
         let (mut pointer, mut is_from_cache) = (take_cached_start(), true);
         let (mut attempt, mut was_root_low, mut follows_link) = (0, false, false);
+        let mut chain = Chain::default();
         loop {
             *round_trips += 1;
             let data = self.read_inner(Window::for_node(Child::new(pointer, None))).await;
             let (view, is_via_link) =
                 (View::from_start(pointer, &data), std::mem::take(&mut follows_link));
             let is_linked = is_via_link || view.header.is_some_and(|header| !header.is_frozen);
-            pointer = match find_route_in_view(&view, probe, is_via_link) {
+            let route = match view.find_left(probe) {
+                // The node moves left faster than links can be followed. Its first child leads to
+                // `probe` too, and the holder of the leaves can answer in the end.
+                Some((low, _)) if is_linked && !is_via_link && chain.has_moved(&view) => {
+                    self.fabric.count_event("descent_left_moving_chain");
+                    find_route_in_view(&view, Probe::at(&low), false)
+                }
+                _ => find_route_in_view(&view, probe, is_via_link),
+            };
+            pointer = match route {
                 Some((node_level, _)) if node_level < level => {
                     // The first read may be a shared one from before the root grew.
                     if std::mem::replace(&mut was_root_low, true) {
@@ -145,12 +197,13 @@ impl Routes {
                     // leave the parent stale for the next descent.
                     Some(_) if is_from_cache => take_cached_start(),
                     Some((_, left)) if is_linked => {
-                        follows_link = true;
-                        left.pointer
+                        let next = chain.follow_link(&view, is_via_link, left.pointer);
+                        follows_link = next.is_some();
+                        next.unwrap_or(ROOT)
                     }
                     _ => {
                         self.fabric.count_event("descent_restarted");
-                        attempt += 1;
+                        (attempt, chain) = (attempt + 1, Chain::default());
                         if attempt % REPAIR_ATTEMPT == 0 {
                             self.request_repair(pointer);
                         }

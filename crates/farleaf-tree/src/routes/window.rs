@@ -45,12 +45,14 @@ impl Window {
         if usize::from(self.start) == HEADER_BYTES { Self { start: 0, ..self } } else { self }
     }
 
-    pub(crate) fn has_header(&self) -> bool {
-        self.start == 0
+    /// Returns the offset and the length.
+    #[inline]
+    pub(crate) fn get_bytes(&self) -> (usize, usize) {
+        (self.start.into(), (self.end - self.start).into())
     }
 
-    pub(crate) fn has_slots(&self) -> bool {
-        usize::from(self.end) > HEADER_BYTES
+    pub(crate) fn has_header(&self) -> bool {
+        self.start == 0
     }
 
     pub(crate) fn is_whole_node(&self) -> bool {
@@ -59,11 +61,8 @@ impl Window {
 
     #[inline]
     pub(crate) fn post_read(self, session: &Session) -> WindowRead {
-        let length = usize::from(self.end - self.start);
-        WindowRead {
-            window: self,
-            read: session.read(self.child.pointer.node, self.start.into(), length),
-        }
+        let (offset, length) = self.get_bytes();
+        WindowRead { window: self, read: session.read(self.child.pointer.node, offset, length) }
     }
 
     /// Returns the view of `bytes`, which were read from this window.

@@ -20,6 +20,7 @@ use super::merge::Adoption;
 use super::overflow::OverflowChanges;
 use super::split::{NewNode, Split};
 use crate::compaction_queue::has_shrunk;
+use crate::format::forecast::Forecast;
 use crate::format::image::{Difference, Image, Layout};
 use crate::format::node::ROOT;
 use crate::format::split::SplitHint;
@@ -53,6 +54,8 @@ pub(crate) struct PostedCommit {
     /// The guards keep other tasks out until the commit is published.
     new_nodes: Vec<(Guard, Option<Permit>)>,
     is_root: bool,
+    /// The forecast that the commit publishes, which names its new nodes.
+    forecast: Option<Forecast>,
     adoptions: Vec<Adoption>,
 }
 
@@ -126,12 +129,12 @@ impl Structure {
 
     /// Waits until `commit` is published, and starts step 4.
     pub(crate) async fn finish_commit(self: &Rc<Self>, commit: PostedCommit) {
-        let PostedCommit { publication, new_nodes, is_root, adoptions, .. } = commit;
+        let PostedCommit { publication, new_nodes, is_root, adoptions, forecast, .. } = commit;
         wait_for_write(publication).await;
         adoptions.into_iter().for_each(|adoption| self.start_adopted_merges(adoption));
 
         if !is_root {
-            return self.start_downlinks(new_nodes, true);
+            return self.start_downlinks(new_nodes, true, forecast.is_some());
         }
         for (guard, _) in new_nodes {
             self.allocator.finalize_claim(guard.get_state().pointer, NodeState::InUse);
@@ -166,7 +169,7 @@ impl Structure {
         if !change.overflow.is_empty() {
             self.overflow.claim_unlinked(&mut change.overflow).await?;
         }
-        let plan = self.plan_node(guard, change).await;
+        let plan = self.plan_node(guard, change, commit).await;
         if !matches!(plan, Ok(Some(_))) {
             self.overflow.finalize_claims(std::mem::take(&mut change.overflow), false);
         }
@@ -190,6 +193,7 @@ impl Structure {
         &self,
         guard: &mut Guard,
         change: &Change<'_>,
+        commit: &mut PostedCommit,
     ) -> Result<Option<(Option<Layout>, Vec<NewNode>)>, PoolFull> {
         // A wait for the shard would keep the lock for the rest of the session.
         if !self.session.has_backup(guard.get_state().pointer.node) {
@@ -220,10 +224,10 @@ impl Structure {
             split.into_iter().for_each(|split| self.splitter.discard_nodes(split.new_nodes));
             return Ok(None);
         }
-        let Some(Split { node, layout, new_nodes }) = split else {
+        let Some(Split { node, layout, new_nodes, forecast }) = split else {
             return Ok(Some((layout, Vec::new())));
         };
-        guard.node = node;
+        (guard.node, commit.forecast) = (node, forecast);
         guard.update_index();
         Ok(Some((Some(layout), new_nodes)))
     }
@@ -267,6 +271,7 @@ impl Structure {
             // Writes that cancel out change no block, but their answers show each other's effects.
             return wait_for_write(prerequisite).await;
         };
+        commit.forecast.as_ref().inspect(|forecast| difference.add_forecast(pointer, forecast));
         if self.fabric.has_bug(SeededBug("keep-moved-blocks")) {
             difference.forget_retirements();
         }

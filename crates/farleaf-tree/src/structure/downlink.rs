@@ -8,6 +8,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::{Notify, Permit, Purpose};
 use farleaf_pool::Priority;
@@ -28,6 +29,9 @@ use crate::request::Bytes;
 const MAX_STALLED_LEAVES: usize = 8;
 /// The number of queued operations that are expected to split off one leaf.
 const OPERATIONS_PER_LEAF: usize = 64;
+
+/// The leaves of a forecast wait this long, so that one commit of their parent takes several.
+const FORECAST_DELAY: Duration = Duration::from_millis(50);
 
 struct Downlink {
     pin: Pin,
@@ -60,11 +64,13 @@ impl DownlinkQueue {
 }
 
 impl Structure {
-    /// Inserts the downlinks of linked, live nodes in the background.
+    /// Inserts the downlinks of linked, live nodes in the background. With `is_forecast`, readers
+    /// find them without.
     pub(super) fn start_downlinks(
         self: &Rc<Self>,
         nodes: Vec<(Guard, Option<Permit>)>,
         is_claimed: bool,
+        is_forecast: bool,
     ) {
         let Some(level) = nodes.first().map(|(guard, _)| guard.node.level) else { return };
         let highs = nodes.iter().map(|(guard, _)| guard.node.high.clone()).collect();
@@ -77,8 +83,11 @@ impl Structure {
             _permit,
         };
         self.downlinks.queued.borrow_mut().extend(nodes.into_iter().map(create_downlink));
-        self.spawner
-            .spawn(Purpose::Downlink.instrument(self.clone().insert_downlinks(level, highs)));
+        self.spawner.spawn(Purpose::Downlink.instrument(self.clone().insert_downlinks(
+            level,
+            highs,
+            is_forecast,
+        )));
     }
 
     /// Returns the parent of the leaf at `probe`, if it is being copied and `operation_count` operations
@@ -99,7 +108,10 @@ impl Structure {
         .then_some(node)
     }
 
-    async fn insert_downlinks(self: Rc<Self>, level: u8, highs: Vec<Bytes>) {
+    async fn insert_downlinks(self: Rc<Self>, level: u8, highs: Vec<Bytes>, is_forecast: bool) {
+        if is_forecast {
+            self.fabric.sleep(FORECAST_DELAY).await;
+        }
         for high in &highs {
             while self
                 .downlinks
@@ -203,7 +215,7 @@ impl Structure {
     /// Inserts the downlink of a linked, live node if its parent lacks it, and waits for that.
     pub(super) async fn insert_downlink(self: &Rc<Self>, guard: Guard) {
         let state = guard.get_state().clone();
-        self.start_downlinks(vec![(guard, None)], false);
+        self.start_downlinks(vec![(guard, None)], false, false);
         self.downlinks.finished.wait_until(|| !state.is_pinned()).await;
     }
 }

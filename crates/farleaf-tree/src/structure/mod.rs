@@ -8,15 +8,18 @@
 //! | `acquire` | Locking a node by level and key |
 //! | `commit` | Writing a node to its replicas |
 //! | `split`, `overflow` | The new nodes of a commit |
+//! | `forecaster`, `tail_plan` | The cuts and the nodes of the next leaves of a tail |
 //! | `downlink` | Naming new nodes in their parent |
 //! | `merge` | Merging nodes into their right siblings |
 
 mod acquire;
 mod commit;
 mod downlink;
+mod forecaster;
 mod merge;
 mod overflow;
 mod split;
+mod tail_plan;
 
 use std::rc::Rc;
 
@@ -59,7 +62,7 @@ impl Structure {
         let node_permits = &admission.node_permits;
         Rc::new(Self {
             overflow: OverflowStore::new(context.clone(), allocator.clone(), node_permits.clone()),
-            splitter: Splitter::new(context.clone(), allocator.clone(), node_permits.clone()),
+            splitter: Splitter::new(context.clone(), allocator.clone(), &admission),
             downlinks: DownlinkQueue::default(),
             context,
             routes,
@@ -68,5 +71,10 @@ impl Structure {
             waiter,
             allocator,
         })
+    }
+
+    /// Frees the nodes that are claimed for future leaves. The session is closing.
+    pub(crate) fn end_forecasts(&self) {
+        self.splitter.forecaster.end_all_plans();
     }
 }

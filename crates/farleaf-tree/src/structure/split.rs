@@ -5,8 +5,11 @@ use std::rc::Rc;
 use farleaf_fabric::{Permit, Semaphore};
 use farleaf_pool::{Allocator, PoolFull, Priority, SpareNode};
 
+use super::forecaster::{Forecaster, PlannedSplit};
+use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};
 use crate::entries::{Entries, StoredValue};
+use crate::format::forecast::Forecast;
 use crate::format::image::{Image, Layout};
 use crate::format::node::{Child, Node, ROOT};
 use crate::format::split::{SplitHint, split_node};
@@ -26,12 +29,14 @@ pub(super) struct Split {
     pub(super) node: Node,
     pub(super) layout: Layout,
     pub(super) new_nodes: Vec<NewNode>,
+    pub(super) forecast: Option<Forecast>,
 }
 
 pub(super) struct Splitter {
     context: Rc<Context>,
     allocator: Rc<Allocator>,
     node_permits: Rc<Semaphore>,
+    pub(super) forecaster: Rc<Forecaster>,
 }
 
 deref_to_context!(Splitter);
@@ -40,9 +45,14 @@ impl Splitter {
     pub(super) fn new(
         context: Rc<Context>,
         allocator: Rc<Allocator>,
-        node_permits: Rc<Semaphore>,
+        admission: &Admission,
     ) -> Self {
-        Self { context, allocator, node_permits }
+        let forecaster = Forecaster::new(
+            context.clone(),
+            allocator.clone(),
+            admission.tuning.forecast_lock_count,
+        );
+        Self { context, allocator, node_permits: admission.node_permits.clone(), forecaster }
     }
 
     pub(super) async fn prepare_split(
@@ -51,16 +61,21 @@ impl Splitter {
         hint: &SplitHint,
         priority: Priority,
     ) -> Result<Split, PoolFull> {
-        let mut new_nodes = Vec::new();
+        let (mut new_nodes, mut forecast) = (Vec::new(), None);
         let result = match guard.get_state().pointer {
             ROOT => self.grow_root(&guard.node, hint, &mut new_nodes).await,
-            _ => self.split_off_lower(&guard.node, hint, priority, &mut new_nodes).await,
+            _ => {
+                let mut split = self.divide_node(guard, hint).await;
+                forecast = split.forecast.take();
+                self.split_off_lower(guard.node.left, split, priority, &mut new_nodes).await
+            }
         };
         let Ok((node, layout)) = result else {
             self.discard_nodes(new_nodes);
+            self.forecaster.end_all_plans();
             return Err(PoolFull);
         };
-        Ok(Split { node, layout, new_nodes })
+        Ok(Split { node, layout, new_nodes, forecast })
     }
 
     /// Frees the new nodes of a split that is not committed.
@@ -68,16 +83,30 @@ impl Splitter {
         self.allocator.return_unused(new_nodes.into_iter().map(|new| new.spare));
     }
 
+    /// Cuts a tail by its plan, if it has one, and any other node by its entries.
+    async fn divide_node(&self, guard: &Guard, hint: &SplitHint) -> PlannedSplit {
+        let (state, node) = (guard.get_state(), &guard.node);
+        let is_tail =
+            state.is_tail() && hint.inserted.is_some() && !hint.is_load && node.is_run_end();
+        let range = state.hot_range.borrow().clone().filter(|_| is_tail);
+        if let Some(range) = range
+            && let Some(split) = self.forecaster.plan_split(&range, node).await
+        {
+            return split;
+        }
+        let parts = split_node(node, hint, self.worker.options.max_node_entries);
+        PlannedSplit { parts, nodes: Vec::new(), forecast: None }
+    }
+
     async fn split_off_lower(
         &self,
-        node: &Node,
-        hint: &SplitHint,
+        left: Option<Child>,
+        PlannedSplit { mut parts, nodes, .. }: PlannedSplit,
         priority: Priority,
         new_nodes: &mut Vec<NewNode>,
     ) -> Result<(Node, Layout), PoolFull> {
-        let mut parts = split_node(node, hint, self.worker.options.max_node_entries);
         let (mut upper, layout) = parts.pop().expect("a split has a part");
-        upper.left = self.place_parts(parts, node.left, priority, new_nodes).await?;
+        upper.left = self.place_parts(parts, nodes, left, priority, new_nodes).await?;
         // The link of a node takes the same space whether or not it is set.
         Ok((upper, layout))
     }
@@ -94,7 +123,7 @@ impl Splitter {
         loop {
             self.fabric.count_event("root_grown");
             let (first_index, parts) = (new_nodes.len(), split_node(&root, &hint, max_entries));
-            self.place_parts(parts, None, Priority::Structure, new_nodes).await?;
+            self.place_parts(parts, Vec::new(), None, Priority::Structure, new_nodes).await?;
             let mut entries = Entries::default();
             for NewNode { spare, node, image, .. } in &new_nodes[first_index..] {
                 let child = image.create_child(spare.pointer);
@@ -107,10 +136,11 @@ impl Splitter {
         }
     }
 
-    /// Allocates a node for each part and links them. Returns the link to the last one.
+    /// Allocates a node for each part that has none in `planned`, and links them. Returns the link to the last one.
     async fn place_parts(
         &self,
         parts: Vec<(Node, Layout)>,
+        mut planned: Vec<Option<SpareNode>>,
         mut left: Option<Child>,
         priority: Priority,
         new_nodes: &mut Vec<NewNode>,
@@ -119,7 +149,17 @@ impl Splitter {
         if parts.first().is_some_and(|(node, _)| node.level == 0) {
             permit = Some(self.node_permits.acquire(parts.len()).await);
         }
-        let spares = self.allocator.allocate(parts.len(), priority).await?;
+        planned.resize_with(parts.len(), || None);
+        let missing_count = planned.iter().filter(|spare| spare.is_none()).count();
+        let allocated = match missing_count {
+            0 => Ok(Vec::new()),
+            _ => self.allocator.allocate(missing_count, priority).await,
+        };
+        let Ok(mut allocated) = allocated.map(Vec::into_iter) else {
+            self.allocator.return_unused(planned.into_iter().flatten());
+            return Err(PoolFull);
+        };
+        let spares = planned.into_iter().filter_map(|spare| spare.or_else(|| allocated.next()));
         for ((mut node, layout), spare) in parts.into_iter().zip(spares) {
             node.left = left.replace(layout.create_child(spare.pointer));
             let image = Image::encode(spare.pointer, &node, layout);

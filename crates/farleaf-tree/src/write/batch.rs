@@ -68,13 +68,7 @@ impl BatchCommitter {
         let (initial_count, mut changes) = (guard.node.entries.len(), LeafChanges::default());
         let results = self.apply_operations(guard, &mut operations, &mut changes).await;
         let now = self.fabric.get_time();
-        HotRange::record_inserts(
-            guard,
-            initial_count,
-            changes.insert_count,
-            &mut changes.hint,
-            now,
-        );
+        HotRange::record_inserts(guard, changes.insert_count, &changes.hint, now);
         let remote_count = operations.iter().filter(|operation| operation.is_remote()).count();
         // The answers follow the commit on its connection if the mailbox is on its primary.
         let is_at_home = self.session.get_primary_index(guard.get_state().pointer.node)

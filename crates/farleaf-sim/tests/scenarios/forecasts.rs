@@ -1,0 +1,104 @@
+//! Leaves whose addresses readers compute from the forecast of their tail.
+
+use std::time::Duration;
+
+use farleaf_fabric::SeededBug;
+use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{Cluster, Crash, HostId};
+
+use crate::support::{create_key, create_options, create_value, get_value};
+
+const STEP: Duration = Duration::from_millis(10);
+const KEYS_PER_STEP: u64 = 50;
+
+/// A writer that appends keys at a steady rate, and a reader that follows them.
+struct Run {
+    cluster: Cluster,
+    writer: HostId,
+    reader: HostId,
+    key_count: u64,
+}
+
+impl Run {
+    /// Returns a run whose tail has a forecast, which the reader knows.
+    fn start(seeded_bug: Option<SeededBug>) -> Self {
+        let mut options = create_options(None, 16);
+        options.network.seeded_bug = seeded_bug;
+        let mut cluster = Cluster::new(1, options);
+        let (writer, reader) = (cluster.connect_worker(), cluster.connect_worker());
+        let mut run = Self { cluster, writer, reader, key_count: 0 };
+        (0..30).for_each(|_| _ = run.run_step(1));
+        run
+    }
+
+    /// Submits `count` keys whose indexes are `stride` apart.
+    fn submit_keys(&mut self, count: u64, stride: u64) {
+        for index in (0..count).map(|number| self.key_count + number * stride) {
+            self.cluster.submit(self.writer, create_put(&create_key(index), &create_value(index)));
+        }
+        self.key_count += count * stride;
+    }
+
+    /// Appends keys, and returns the round trips of a lookup of one that has left the tail.
+    fn run_step(&mut self, stride: u64) -> u32 {
+        self.submit_keys(KEYS_PER_STEP, stride);
+        let key = create_key(self.key_count.saturating_sub(6 * KEYS_PER_STEP * stride));
+        let tag = self.cluster.submit(self.reader, create_get(&key));
+        self.cluster.run_for(STEP);
+        self.cluster.wait_for_completion(tag).round_trips
+    }
+
+    fn count_round_trips(&mut self, step_count: u32, stride: u64) -> u32 {
+        (0..step_count).map(|_| self.run_step(stride)).sum()
+    }
+}
+
+/// The writer is killed at each verb of a split. A key that was read before must not vanish.
+#[test]
+fn a_leaf_is_not_read_before_its_tail_has_linked_it() {
+    for seeded_bug in [None, Some(SeededBug("read-unlinked-leaf"))] {
+        let has_vanished = |verb_count: &u64| {
+            let mut run = Run::start(seeded_bug);
+            let key = create_key(run.key_count + 125);
+            run.submit_keys(500, 1);
+            let Run { mut cluster, writer, reader, .. } = run;
+            cluster.run_verbs(writer, *verb_count);
+            cluster.network.set_host_paused(writer, true);
+            // The reader now expects the leaf of `key` to be linked.
+            cluster.run_for(STEP * 8);
+            let was_present = get_value(&mut cluster, reader, &key).is_some();
+            cluster.kill_host(writer, Crash::Immediate);
+            cluster.run_for(Duration::from_secs(3));
+            cluster.settle_killed_requests();
+            let witness = cluster.connect_worker();
+            let has_vanished = was_present && get_value(&mut cluster, witness, &key).is_none();
+            if seeded_bug.is_none() {
+                assert_eq!(cluster.finish().leaked_nodes, 0, "after verb {verb_count}");
+            }
+            has_vanished
+        };
+        assert_eq!((0..40).find(has_vanished).is_some(), seeded_bug.is_some());
+    }
+}
+
+#[test]
+fn a_reader_finds_each_new_leaf_in_one_round_trip_and_follows_a_new_density() {
+    let mut run = Run::start(None);
+    assert!(run.count_round_trips(200, 1) <= 204);
+
+    run.count_round_trips(150, 3);
+
+    let round_trips = run.count_round_trips(200, 3);
+    assert!(round_trips <= 204, "{round_trips} round trips");
+    run.cluster.finish();
+}
+
+#[test]
+fn an_idle_run_returns_the_nodes_of_its_forecast() {
+    let mut cluster = Run::start(None).cluster;
+    assert!(cluster.check_pool().spare_nodes >= 24);
+
+    cluster.run_for(Duration::from_secs(1));
+
+    assert_eq!(cluster.check_pool().spare_nodes, 0);
+}
