@@ -102,3 +102,37 @@ The most completed fell slightly, from 182,000 and 186,000 to 169,000 and 148,00
 One core commits everything for a depot. Inserts from many senders arrive out of order, so each leaf is committed
 several times. A reorder buffer at the holder would write each leaf once, but there is [little to save](overload.md#one-overloaded-holder).
 The [`FAA` ring](faa-ring.md) has the same limit in its drainer.
+
+## Holders after the rewrite of the write path
+
+The sections above describe 0.4. With paced links a holder should be on the home member that is the primary of its
+tail, so ranges now move by a cost: the load of the candidate, plus a penalty if its home is another server. Senders
+report their load and their delay with their requests.
+
+**A holder no longer locks leaves for its senders.** It declines a key whose leaf it does not hold, and names the next key
+that it does hold. Only a request that was redirected to a successor makes that worker take the lock. Under the
+[late-write rule](late-writes.md) a new lock needs an echo, so serving such a request had become slower than declining it.
+
+Each of these failed first, on 8 simulated workers and 4 tails (20,000 stores, a fifth of them to recent keys):
+
+| Version | Handoffs | Retried operations | p95, round trips |
+| --- | --- | --- | --- |
+| The holder accepts any key, as in 0.4 | 46 | 8,024 | 34 |
+| It declines, and a redirect replaces the holder of the sender's whole hint | 36 | 5,210 | 28 |
+| A redirect carries its range, and a range needs 24 operations per interval to move | 4 | 196 | 14 |
+
+In the first, the successor's own operations made the old holder lock the tail again. In the second, one hint covered
+all four tails, because they had begun in one leaf, so one successor received all of them.
+
+**Split-off leaves stay locked for 500 ms,** and the oldest go when the lock lists fill. With the 40 ms of a tail, one stall of
+a worker made its backlog miss every held leaf. It then paid a lock and 4 KiB for every few inserts, and fell further behind. Six
+workers on a busy host, offered 2.5M inserts/s, completed 0.94M with 1,260 handoffs and 1.8 million retries. With the longer time,
+loads that are averaged over 8 intervals, and a handoff of the tail alone, they completed 1.96M of 2M with no handoff and 1,100
+retries. The offered rates differ and these changes were not measured apart.
+
+**A worker delegates only to a holder that keeps the lock for three more round trips.** A holder of a single commit is often gone
+before a request reaches it, and its senders then wait for its lease to end.
+
+**Only a long wait helps a merge.** With 200 workers, about 300 helpers and 100 sweeps contended for the sibling of one frozen
+leaf, with 130,000 to 256,000 lock attempts in 3 s. The sweeps came from workers that had all started together. Spreading their first
+step removed the contention: 184 attempts.
