@@ -88,7 +88,7 @@ impl Admission {
         let tuning = Tuning {
             task_lock_count: budget / 4,
             new_node_count: budget / 4,
-            forecast_lock_count: budget / 8,
+            forecast_lock_count: budget / 4,
             cached_lock_count: budget / 2,
             commit_node_count: 48.max(budget / 16),
             load_node_count: 48,

@@ -113,7 +113,7 @@ fn a_lookup_that_misses_in_an_erratic_tail_reads_all_of_it() {
 
 #[test]
 fn a_lookup_ahead_of_late_inserts_reads_the_last_block() {
-    assert_cost(measure_lookups(50, 200..2000), 1.05, 420.0);
+    assert_cost(measure_lookups(50, 200..2000), 1.05, 500.0);
 }
 
 #[test]

@@ -60,6 +60,13 @@ impl Progress {
         self.holder_timeout_round_trips = self.round_trips;
     }
 
+    /// Records that a parent took `round_trips` longer than the leaf that was read with it.
+    pub(super) fn record_descent(&mut self, round_trips: u32) {
+        self.round_trips += round_trips;
+        self.miss_weight += round_trips * LINK_WEIGHT;
+        self.link_weight += round_trips * LINK_WEIGHT;
+    }
+
     fn should_ask_holder(&self) -> bool {
         self.miss_weight >= (self.holder_timeout_round_trips / 4).max(MAX_MISS_WEIGHT)
     }

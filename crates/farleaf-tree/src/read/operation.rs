@@ -390,7 +390,7 @@ impl Reader {
     async fn wait_with_parent(self: Rc<Self>, mut operation: Box<ReadOperation>) {
         let mut round_trips = 0;
         let route = self.routes.refresh_route(operation.job.get_probe(), &mut round_trips).await;
-        operation.progress.round_trips += round_trips - 1;
+        operation.progress.record_descent(round_trips - 1);
         operation.fresh_route = Some(Box::new(route));
         // No reply may be left to wake the poll of the queues, so this task takes the first step.
         let advance = |context: &mut Context<'_>| {
