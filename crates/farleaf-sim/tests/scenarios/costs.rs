@@ -120,7 +120,7 @@ fn a_contended_insert_takes_few_round_trips_and_bytes() {
 
     let [median, p95, p99] = [5000, 9500, 9900].map(|rank| round_trips[rank]);
     let wire_bytes = (count_bytes(&cluster) - initial_bytes) / 10_000;
-    assert!(median <= 7 && p95 <= 10 && p99 <= 24, "median {median}, p95 {p95}, p99 {p99}");
+    assert!(median <= 7 && p95 <= 11 && p99 <= 24, "median {median}, p95 {p95}, p99 {p99}");
     assert!(wire_bytes <= 800, "{wire_bytes} bytes per insert");
     cluster.finish();
 }

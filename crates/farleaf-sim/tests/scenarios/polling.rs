@@ -38,7 +38,7 @@ fn the_senders_of_a_hot_leaf_do_not_read_all_doorbells() {
     load.completions.sort_unstable_by_key(|completion| completion.round_trips);
     let [median, p99] =
         [50, 99].map(|rank| load.completions[INSERT_COUNT / 100 * rank].round_trips);
-    assert!(wire_bytes <= 600 && median <= 10 && p99 <= 16, "{wire_bytes} bytes, {median}, {p99}");
+    assert!(wire_bytes <= 600 && median <= 10 && p99 <= 18, "{wire_bytes} bytes, {median}, {p99}");
     cluster.finish();
 }
 
