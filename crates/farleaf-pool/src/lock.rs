@@ -65,6 +65,38 @@ impl Session {
     /// Tries to lock `node` and reads its first `read_length` bytes, in one round trip. A lock of
     /// an ended lease is taken over, after that lease is fenced and its commit rolled back.
     pub async fn try_lock(self: &Rc<Self>, node: NodeId, read_length: usize) -> LockAttempt {
+        self.try_lock_with(node, read_length, || ()).await.0
+    }
+
+    /// As [`Session::try_lock`], and also reads `length` bytes at `offset`.
+    pub async fn try_lock_part(
+        self: &Rc<Self>,
+        node: NodeId,
+        read_length: usize,
+        (offset, length): (usize, usize),
+    ) -> (LockAttempt, ReplyData) {
+        let (attempt, part) =
+            self.try_lock_with(node, read_length, || self.read_primary(node, offset, length)).await;
+        (attempt, wait_for_reply(part).await)
+    }
+
+    /// Posts a read of a locked node.
+    pub fn read_locked(&self, lock: &Lock, offset: usize, length: usize) -> Ticket {
+        self.read_primary(lock.node, offset, length)
+    }
+
+    fn read_primary(&self, node: NodeId, offset: usize, length: usize) -> Ticket {
+        let primary = self.get_shard(node).primary;
+        self.get_link(primary).read(self.locate_image(primary, node, offset), length)
+    }
+
+    /// Calls `post_more` behind each `CAS`, and returns its last result too.
+    async fn try_lock_with<T>(
+        self: &Rc<Self>,
+        node: NodeId,
+        read_length: usize,
+        post_more: impl Fn() -> T,
+    ) -> (LockAttempt, T) {
         let shard = self.get_shard(node);
         let is_unlisted = self.fabric.has_bug(SeededBug("lock-without-list"));
         let listed_node = if is_unlisted { NodeId(0) } else { node };
@@ -77,18 +109,18 @@ impl Session {
                 _ => (own_word | ROLLBACK_BIT, NODE_BYTES),
             };
             let swap = self.swap_lock_word(node, expected_word, new_word);
-            let address = self.locate_image(shard.primary, node, 0);
-            let image = wait_for_reply(self.get_link(shard.primary).read(address, length)).await;
+            let more = post_more();
+            let image = wait_for_reply(self.read_primary(node, 0, length)).await;
             let previous_word = wait_for_reply(swap).await.get_word(0);
             if previous_word == expected_word {
                 if expected_word != 0 {
                     self.roll_back(node, &image).await;
                 }
-                return LockAttempt { lock: Ok(Lock { node, record }), image };
+                return (LockAttempt { lock: Ok(Lock { node, record }), image }, more);
             }
             if let Some(holder) = get_lock_holder(previous_word) {
                 if self.directory.check_live(holder).await {
-                    return LockAttempt { lock: Err(holder), image };
+                    return (LockAttempt { lock: Err(holder), image }, more);
                 }
                 if !self.fabric.has_bug(SeededBug("steal-without-revoke")) {
                     self.directory.revoke_everywhere(holder).await;

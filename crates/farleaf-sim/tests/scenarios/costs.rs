@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use farleaf_fabric::{Purpose, SeededBug};
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{BenchmarkOptions, Cluster, HostId, Load, NetworkProfile, run_benchmark};
+use farleaf_sim::{
+    BenchmarkOptions, Cluster, HostId, Load, NetworkProfile, RequiredEvent, run_benchmark,
+};
 use farleaf_tree::{Request, Response};
 use fastrand::Rng;
 
@@ -94,6 +96,32 @@ fn a_scan_over_an_emptied_range_costs_about_a_lookup() {
         let verb_count = (count_verbs(&cluster) - initial_count) / 100;
         assert!(round_trips <= Some(3) && verb_count <= 4, "{round_trips:?}, {verb_count} verbs");
     }
+    cluster.finish();
+}
+
+#[test]
+fn an_uncontended_write_to_a_cold_leaf_moves_at_most_900_bytes() {
+    const ENTRY_COUNT: u64 = 100_000;
+    let mut cluster = Cluster::new(1, create_options(None, 32));
+    let worker = cluster.connect_worker();
+    load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut create_update =
+        || create_put(&create_key(random.u64(..ENTRY_COUNT)), &create_value(random.u64(..)));
+    // The sweep and the heartbeats run meanwhile.
+    let count_bytes = |cluster: &Cluster| -> u64 {
+        let traffic = cluster.network.get_fabric(worker).get_traffic_by_purpose();
+        traffic
+            .iter()
+            .filter(|(purpose, _)| **purpose != Purpose::Other)
+            .map(|(_, it)| it.wire_bytes)
+            .sum()
+    };
+    let initial_bytes = count_bytes(&cluster);
+    (0..500).for_each(|_| _ = cluster.execute(worker, create_update()).unwrap());
+    let wire_bytes = (count_bytes(&cluster) - initial_bytes) / 500;
+    assert!(wire_bytes <= 900, "{wire_bytes} bytes per write");
+    RequiredEvent::new("block_committed").observe_network(&cluster.network);
     cluster.finish();
 }
 

@@ -15,7 +15,8 @@ pub(crate) struct LeafPart {
     pub(crate) node: Node,
     pointer: Pointer,
     offset: usize,
-    max_bytes: usize,
+    /// The size of its slot.
+    pub(crate) max_bytes: usize,
     position: BlockPosition,
 }
 

@@ -20,7 +20,6 @@ mod grid;
 pub(crate) mod header;
 pub(crate) mod image;
 mod layout;
-#[cfg_attr(not(test), expect(dead_code))]
 pub(crate) mod leaf_part;
 pub(crate) mod node;
 pub(crate) mod overflow;

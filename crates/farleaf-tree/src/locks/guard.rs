@@ -4,9 +4,10 @@ use std::ops::{Deref, DerefMut};
 use std::rc::{Rc, Weak};
 
 use farleaf_fabric::Permit;
+use farleaf_pool::Lock;
 
-use super::LockTable;
 use super::state::{LockedNode, NodeLockState};
+use super::{LockOutcome, LockTable};
 use crate::format::image::Image;
 use crate::format::node::Node;
 
@@ -16,6 +17,26 @@ pub(super) struct LocalLatch {
     pub(super) state: Rc<NodeLockState>,
     pub(super) locked: Option<Box<LockedNode>>,
     pub(super) permit: Option<Permit>,
+}
+
+impl LocalLatch {
+    /// Attaches a lock that has just been taken, with the whole `image` of its node.
+    pub(super) fn attach_image(self, lock: Lock, image: &[u8]) -> LockOutcome {
+        let Some((node, image)) = Image::decode_locked(self.state.pointer, image) else {
+            return LockOutcome::Gone;
+        };
+        self.table.inbox.expect_contention();
+        self.state.history.set(self.table.order.start_history());
+        LockOutcome::Locked(self.attach_lock(LockedNode { lock, node, image }))
+    }
+
+    pub(super) fn attach_lock(mut self, locked: LockedNode) -> Guard {
+        debug_assert!(self.locked.is_none() && !self.state.is_held_leaf());
+        self.locked = Some(Box::new(locked));
+        let guard = Guard(self);
+        guard.update_index();
+        guard
+    }
 }
 
 impl Drop for LocalLatch {

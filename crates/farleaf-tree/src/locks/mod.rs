@@ -9,6 +9,7 @@
 
 mod guard;
 mod hot_range;
+mod part;
 mod state;
 mod wait;
 
@@ -24,17 +25,19 @@ use rustc_hash::FxHashMap;
 use self::guard::LocalLatch;
 pub(crate) use self::guard::{Guard, Pin};
 pub(crate) use self::hot_range::HotRange;
+pub(crate) use self::part::PartGuard;
 pub(crate) use self::state::{LockedNode, NodeLockState};
 pub(crate) use self::wait::LockWaiter;
 use crate::admission::Admission;
 use crate::compaction_queue::CompactionQueue;
 use crate::context::{Context, deref_to_context};
-use crate::format::image::Image;
+use crate::format::geometry::HEADER_BYTES;
 use crate::format::node::Node;
 use crate::key::Probe;
 use crate::options::WriteMode;
 use crate::range_map::RangeMap;
 use crate::request::{Bytes, Span};
+use crate::routes::window::Window;
 use crate::write_order::WriteOrder;
 
 /// After giving up a lock on request, a worker leaves it to the others for this long.
@@ -134,34 +137,53 @@ impl LockTable {
         pointer: Pointer,
         class: LockClass,
     ) -> LockOutcome {
+        match self.acquire_latch(pointer, class).await {
+            latch if latch.locked.is_some() => LockOutcome::Locked(Guard(latch)),
+            latch => Box::pin(self.lock_remotely(latch)).await,
+        }
+    }
+
+    /// Tries once to lock a leaf, and reads only its header and `window`. Returns the guard instead if
+    /// the previous task has passed the lock on, and nothing if the leaf is busy.
+    pub(crate) async fn try_lock_part(
+        self: &Rc<Self>,
+        window: Window,
+    ) -> Result<PartGuard, Option<Guard>> {
+        let latch = self.acquire_latch(window.child.pointer, LockClass::Limited).await;
+        if latch.locked.is_some() {
+            return Err(Some(Guard(latch)));
+        }
+        self.wait_for_yield(&latch.state).await;
+        let attempt =
+            self.session.try_lock_part(window.child.pointer.node, HEADER_BYTES, window.get_bytes());
+        let (LockAttempt { lock, image: header }, blocks) = attempt.await;
+        Ok(PartGuard { lock: lock.map_err(|_| None)?, latch, window, header, blocks })
+    }
+
+    /// Returns a latch that has the lock, or else the permit that locking needs.
+    async fn acquire_latch(self: &Rc<Self>, pointer: Pointer, class: LockClass) -> LocalLatch {
         let (mut permit, mut state) = (None, self.states.borrow().get(&pointer).cloned());
-        let latch = loop {
+        loop {
             // The permit precedes the latch, which a task that needs no permit may be waiting for.
             if class == LockClass::Limited && !state.take().is_some_and(|it| it.is_held_leaf()) {
                 permit = Some(self.admission.lock_permits.acquire(1).await);
             }
             let latch = self.wait_for_latch(self.get_state(pointer), permit.take()).await;
-            if latch.locked.is_some() {
-                return LockOutcome::Locked(Guard(latch));
-            } else if class == LockClass::Reserved || latch.permit.is_some() {
-                break latch;
+            if latch.locked.is_some() || class == LockClass::Reserved || latch.permit.is_some() {
+                return latch;
             }
-        };
-        Box::pin(self.lock_remotely(latch)).await
+        }
+    }
+
+    async fn wait_for_yield(&self, state: &NodeLockState) {
+        self.fabric.sleep(state.yield_until.get() - self.fabric.get_time()).await;
     }
 
     async fn lock_remotely(&self, latch: LocalLatch) -> LockOutcome {
-        let pointer = latch.state.pointer;
-        self.fabric.sleep(latch.state.yield_until.get() - self.fabric.get_time()).await;
-        let LockAttempt { lock, image } = self.session.try_lock(pointer.node, NODE_BYTES).await;
-        match lock.map(|lock| (lock, Image::decode_locked(pointer, &image))) {
-            Ok((lock, Some((node, image)))) => {
-                self.inbox.expect_contention();
-                latch.state.history.set(self.order.start_history());
-                LockOutcome::Locked(attach_lock(latch, LockedNode { lock, node, image }))
-            }
-            Ok((_, None)) => LockOutcome::Gone,
-            Err(holder) => LockOutcome::Busy { holder, image },
+        self.wait_for_yield(&latch.state).await;
+        match self.session.try_lock(latch.state.pointer.node, NODE_BYTES).await {
+            LockAttempt { lock: Ok(lock), image } => latch.attach_image(lock, &image),
+            LockAttempt { lock: Err(holder), image } => LockOutcome::Busy { holder, image },
         }
     }
 
@@ -174,7 +196,7 @@ impl LockTable {
         if self.leaf_count.get() == self.admission.tuning.cached_lock_count / 8 * 7 {
             self.release_oldest_leaves();
         }
-        attach_lock(self.wait_for_latch(self.get_state(pointer), None).await, locked)
+        self.wait_for_latch(self.get_state(pointer), None).await.attach_lock(locked)
     }
 
     /// Makes room for new leaves, which are more likely to get writes.
@@ -347,12 +369,4 @@ impl LockTable {
             self.release_unused_nodes();
         }
     }
-}
-
-fn attach_lock(mut latch: LocalLatch, locked: LockedNode) -> Guard {
-    debug_assert!(latch.locked.is_none() && !latch.state.is_held_leaf());
-    latch.locked = Some(Box::new(locked));
-    let guard = Guard(latch);
-    guard.update_index();
-    guard
 }

@@ -14,6 +14,7 @@ use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
 use super::batch::{BatchCommitter, BatchError, PostedBatch};
+use super::block::{commit_block, edit_block, find_window};
 use crate::context::{Context, deref_to_context};
 use crate::delegation::{Delegator, Destination};
 use crate::format::node::Child;
@@ -22,6 +23,7 @@ use crate::locks::{Guard, HotRange, LockClass, LockOutcome, NodeLockState};
 use crate::operation::{Operation, OperationResult, Origin, Redirect};
 use crate::options::WriteMode;
 use crate::request::{Bytes, Span};
+use crate::routes::window::Window;
 
 use crate::structure::Structure;
 
@@ -211,8 +213,24 @@ impl Combiner {
             if self.with_queue(state, |queue| queue.operations.is_empty()) {
                 break;
             }
-            let attempt_result = structure.locks.try_lock(state.pointer, LockClass::Limited);
-            match Purpose::Lock.instrument(attempt_result).await {
+            let window = self.with_queue(state, |queue| match &queue.operations[..] {
+                [operation]
+                    if attempt == 0 && !state.is_held_leaf() && self.session.is_writable(node) =>
+                {
+                    find_window(self, state.pointer, operation)
+                }
+                _ => None,
+            });
+            let outcome = match window {
+                Some(window) => Box::pin(self.write_block(state, window)).await,
+                None => Some(
+                    Purpose::Lock
+                        .instrument(structure.locks.try_lock(state.pointer, LockClass::Limited))
+                        .await,
+                ),
+            };
+            let Some(outcome) = outcome else { continue };
+            match outcome {
                 LockOutcome::Locked(guard) if guard.node.is_frozen => {
                     Box::pin(self.handle_frozen_leaf(guard)).await
                 }
@@ -242,6 +260,28 @@ impl Combiner {
             }
             self.add_misrouted(self.take_queue(state), None);
         }
+        None
+    }
+
+    /// Tries to commit the only queued write by reading `window`. Returns the outcome of the lock if the
+    /// queue needs the whole leaf, and `None` if it is committed or the leaf is busy.
+    async fn write_block(&self, state: &NodeLockState, window: Window) -> Option<LockOutcome> {
+        let guard = match Purpose::Lock.instrument(self.structure.locks.try_lock_part(window)).await
+        {
+            Ok(guard) => guard,
+            Err(guard) => return guard.map(LockOutcome::Locked),
+        };
+        self.session.wait_until_writable(state.pointer.node).await;
+        let edit = self.with_queue(state, |LeafQueue { operations, .. }| match &operations[..] {
+            [operation] if !operation.is_remote() => {
+                Some((edit_block(&guard, operation)?, operations.pop()?))
+            }
+            _ => None,
+        });
+        let Some((edit, operation)) = edit else {
+            return Some(Purpose::Lock.instrument(guard.load_node()).await);
+        };
+        commit_block(self, guard, operation, edit).await;
         None
     }
 
