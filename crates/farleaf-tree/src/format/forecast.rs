@@ -16,7 +16,7 @@ use super::geometry::{FORECAST_BYTES, SlotGeometry};
 use crate::request::MAX_KEY_BYTES;
 
 pub(crate) const FORECAST_OFFSET: usize = NODE_BYTES - FORECAST_BYTES;
-pub(crate) const MAX_EXTENT_COUNT: usize = 5;
+pub(crate) const MAX_EXTENT_COUNT: usize = 6;
 const FIXED_BYTES: usize = 16;
 const EXTENT_BYTES: usize = 12;
 
@@ -29,6 +29,11 @@ const SPANS: RangeInclusive<u64> = 1 << 8..=1 << 52;
 
 fn get_span_shift(span: u64) -> u32 {
     (span.ilog2() / 8 - 1) * 8
+}
+
+/// Returns the power of 256 of which the fences for `span` are multiples.
+pub(crate) fn get_span_unit(span: u64) -> u64 {
+    1 << get_span_shift(span)
 }
 
 /// Returns the nearest span below `span` that a forecast can hold.

@@ -4,6 +4,7 @@ use farleaf_pool::layout::{NODE_BYTES, Pointer};
 
 use super::block::{Block, Validity};
 pub(crate) use super::difference::Difference;
+use super::forecast::{FORECAST_OFFSET, Forecast};
 use super::header::Header;
 use super::layout::Boundary;
 pub(crate) use super::layout::Layout;
@@ -17,6 +18,8 @@ pub(crate) struct Image {
     /// A crash has left a block retired, so the next commit encodes the whole node.
     pub(crate) has_retired_block: bool,
     pub(super) layout: Layout,
+    /// The forecast of a tail that has been decoded.
+    pub(crate) forecast: Option<Box<Forecast>>,
 }
 
 impl Image {
@@ -32,7 +35,7 @@ impl Image {
             bytes.resize(offset, 0);
             plan.encode(pointer, offset, &mut bytes);
         }
-        Self { bytes, has_retired_block: false, layout }
+        Self { bytes, has_retired_block: false, layout, forecast: None }
     }
 
     /// Decodes a whole node that was read under its lock. Returns `None` if the node is not a tree
@@ -40,7 +43,9 @@ impl Image {
     pub(crate) fn decode_locked(pointer: Pointer, bytes: &[u8]) -> Option<(Node, Self)> {
         let (node, layout, has_retired_block) = decode_blocks(pointer, bytes)?;
         let length = layout.geometry.get_offset(layout.get_block_count()).min(bytes.len());
-        Some((node, Self { bytes: bytes[..length].to_vec(), has_retired_block, layout }))
+        let forecast =
+            bytes.get(FORECAST_OFFSET..).and_then(|it| Forecast::decode(pointer, it)).map(Box::new);
+        Some((node, Self { bytes: bytes[..length].to_vec(), has_retired_block, layout, forecast }))
     }
 
     /// Returns the reference to this node.

@@ -8,7 +8,7 @@
 //! | `layout`, `packing`, `grid` | Which entries go into which block |
 //! | `image`, `difference`, `leaf_part` | The bytes of a whole node, and the writes that change them |
 //! | `split` | Where to cut a node that has overflowed |
-//! | `run_meter`, `forecast` | The density of a run, and where its next leaves will be |
+//! | `run_meter`, `leaf_counts`, `forecast` | The density of a run, and where its next leaves will be |
 //! | `overflow` | Values that are too large for a leaf |
 
 pub(crate) mod block;
@@ -20,6 +20,7 @@ mod grid;
 pub(crate) mod header;
 pub(crate) mod image;
 mod layout;
+pub(crate) mod leaf_counts;
 pub(crate) mod leaf_part;
 pub(crate) mod node;
 pub(crate) mod overflow;

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
 
+use super::forecast::Forecast;
+use super::leaf_counts::LeafCounts;
 use super::node::Node;
 use super::split::has_random_keys;
 use crate::key::{copy_bytes, count_common_bytes, get_coordinate};
@@ -50,6 +52,10 @@ pub(crate) struct RunMeter {
     random_share: Option<f32>,
     /// The next leaf with this many entries is sampled.
     sample_entry_count: Option<usize>,
+    /// The leaves of the current plan.
+    pub(crate) leaves: LeafCounts,
+    /// The forecast that the tail had when it was locked.
+    pub(crate) inherited: Option<Box<Forecast>>,
 }
 
 impl RunMeter {
@@ -85,11 +91,17 @@ impl RunMeter {
     /// Records that `leaf`, which has been split off the tail, has `insert_count` new entries.
     pub(crate) fn record_leaf(&mut self, leaf: &Node, insert_count: usize) {
         self.insert_count += insert_count;
+        self.leaves.add_entries(&leaf.low, insert_count);
         if self.sample_entry_count.take_if(|count| leaf.entries.len() >= *count).is_some() {
             let sample = f32::from(u8::from(has_random_keys(leaf)));
             let share = self.random_share.get_or_insert(sample);
             *share += (sample - *share) / 8.0;
         }
+    }
+
+    /// Assumes the spacing that an earlier holder has found, unless it has been sampled.
+    pub(crate) fn assume_random_keys(&mut self, has_random_keys: bool) {
+        self.random_share.get_or_insert(u8::from(has_random_keys).into());
     }
 
     /// Samples the spacing of the keys in the next leaf that has nearly `entry_count` entries.

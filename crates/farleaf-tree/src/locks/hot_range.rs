@@ -51,7 +51,7 @@ impl HotRange {
         else {
             return;
         };
-        let node = &mut guard.node;
+        let super::LockedNode { node, image, .. } = &mut **guard;
         if !node.is_run_end() {
             return range.meter.borrow_mut().record_leaf(node, insert_count);
         }
@@ -61,6 +61,7 @@ impl HotRange {
         }
         range.is_established.update(|it| it || Rc::strong_count(range) > 1);
         let mut meter = range.meter.borrow_mut();
+        meter.inherited = image.forecast.take().or(meter.inherited.take());
         meter.record_tail(node, *inserted.start(), insert_count, now);
         let prefers_reversed =
             |entry_count| meter.prefers_reversed(node.prefers_reversed, entry_count);

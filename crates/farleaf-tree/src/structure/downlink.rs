@@ -110,7 +110,9 @@ impl Structure {
 
     async fn insert_downlinks(self: Rc<Self>, level: u8, highs: Vec<Bytes>, is_forecast: bool) {
         // Each queued leaf has a permit, which a split may be about to need.
-        if is_forecast && self.downlinks.queued.borrow().len() < self.admission.tuning.new_node_count / 2 {
+        if is_forecast
+            && self.downlinks.queued.borrow().len() < self.admission.tuning.new_node_count / 2
+        {
             self.fabric.sleep(FORECAST_DELAY).await;
         }
         for high in &highs {

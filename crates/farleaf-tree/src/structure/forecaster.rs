@@ -136,7 +136,7 @@ impl Forecaster {
             _ => {}
         }
         if run.plan.is_none() && run.split_count >= 1 << run.failure_count {
-            run.plan = TailPlan::new(tail, &meter, max_entries, now);
+            run.plan = TailPlan::new(tail, &mut meter, max_entries, now);
         }
         let Some(fences) = run.plan.as_ref()?.list_fences(tail) else {
             self.fabric.count_event("forecast_failed");
@@ -170,7 +170,7 @@ impl Forecaster {
             locks.extend(parts[..parts.len() - 1].iter().map(take_lock));
         }
         let plan = run.plan.as_mut()?;
-        plan.advance(&fences, has_nodes);
+        plan.advance(tail, &fences, has_nodes, &mut meter.leaves, now);
         let forecast = plan.create_forecast();
         range.forecast_entry_count.set(forecast.as_ref().map(|_| plan.get_leaf_entry_count()));
         self.prepare_nodes(range.tail, run);

@@ -9,7 +9,8 @@ use std::time::Duration;
 use farleaf_fabric::Timestamp;
 use farleaf_pool::layout::Pointer;
 
-use crate::format::forecast::{Forecast, LeafExtent, MAX_EXTENT_COUNT, round_span};
+use crate::format::forecast::{Forecast, LeafExtent, MAX_EXTENT_COUNT, get_span_unit, round_span};
+use crate::format::leaf_counts::{LeafCounts, Totals};
 use crate::format::node::Node;
 use crate::format::run_meter::{RunDensity, RunMeter};
 use crate::format::split::{LeafCapacity, choose_entry_count};
@@ -22,8 +23,12 @@ const MIN_SAMPLE_LEAVES: f64 = 0.75;
 const EXTENT_DURATION: Duration = Duration::from_millis(200);
 /// Each extent costs a claim, and lies in one allocation group.
 const EXTENT_LEAF_COUNTS: [usize; 2] = [8, 224];
-/// The span of planned leaves is revised if it is off by this share, which readers pay for.
-const MAX_SPAN_ERROR: f64 = 0.04;
+/// The span of planned leaves is revised if it is too long or too short by these shares, which
+/// readers pay for.
+const MAX_SPAN_ERROR: f64 = 0.05;
+const MAX_SPAN_SHORTFALL: f64 = 0.2;
+/// The entries of this many leaves replace the density of the first inserts.
+const MIN_COUNTED_LEAVES: f64 = 2.0;
 /// For keys at random distances, the error must also be this many standard deviations of the estimate.
 const MIN_ERROR_DEVIATIONS: f64 = 3.0;
 /// A full tail whose keys reach less than this share of a leaf has outgrown its plan.
@@ -40,9 +45,10 @@ pub(super) struct TailPlan {
     /// The coordinate of the low fence of the tail, and the span of a leaf at the latest density.
     next_low: u64,
     span: u64,
+    entry_span: f64,
     leaf_entry_count: usize,
     pub(super) leaves_per_second: f64,
-    /// Claimed nodes. The first `used_count` have been split off, and lie in the first extent.
+    /// Claimed nodes. The first `used_count` have been split off, and lie in the first two extents.
     extents: VecDeque<LeafExtent>,
     used_count: usize,
     /// The low fence that the tail has if nothing but this plan has changed it.
@@ -50,49 +56,60 @@ pub(super) struct TailPlan {
 }
 
 impl TailPlan {
-    /// Returns `None` if too little of the run has been measured.
+    /// Continues at the density of an earlier holder, or else at that of the inserts so far. Returns
+    /// `None` if those are too few.
     pub(super) fn new(
         tail: &Node,
-        meter: &RunMeter,
+        meter: &mut RunMeter,
         max_entries: Option<usize>,
         now: Timestamp,
     ) -> Option<Self> {
         let (capacity, newest_key) =
             (LeafCapacity::measure(tail, max_entries), tail.entries.get_last_key()?);
-        let prefix_length = meter.choose_prefix_length(newest_key, capacity.entry_count, now)?;
-        let density = meter.measure_density(newest_key, prefix_length, now)?;
-        let (prefix, expected_low) =
-            (copy_bytes(&newest_key[..prefix_length]), copy_bytes(&tail.low));
-        let (next_low, span, leaf_entry_count, leaves_per_second, extents, used_count) =
-            Default::default();
-        let mut plan = Self {
-            prefix,
-            capacity,
-            next_low,
-            span,
-            leaf_entry_count,
-            leaves_per_second,
-            extents,
-            used_count,
-            expected_low,
+        let is_current = |forecast: &Forecast| {
+            let position =
+                forecast.get_position(get_coordinate(&tail.low, forecast.prefix_length.into()));
+            (0.0..=forecast.get_leaf_count() as f64).contains(&position)
         };
-        plan.update_density(density, meter.has_random_keys())?;
-        // The plan starts at the first key if the low fence is far below it.
-        let first_key = tail.entries.get_key(0);
-        let [low, first] = [&tail.low[..], first_key].map(|key| get_coordinate(key, prefix_length));
-        let is_near = tail.low.starts_with(&plan.prefix) && first.wrapping_sub(low) < plan.span;
-        let unit = 1 << (plan.span.trailing_zeros() / 8 * 8);
-        plan.next_low = if is_near { low } else { first } & !(unit - 1);
+        let (prefix_length, density) = match meter.inherited.take().filter(|it| is_current(it)) {
+            Some(forecast) => {
+                let entry_count = f64::from(forecast.leaf_entry_count);
+                let even_count = choose_entry_count(capacity.entry_count, false);
+                meter.assume_random_keys(entry_count < 0.96 * even_count as f64);
+                let entry_span = forecast.extents.last()?.span as f64 / entry_count;
+                let entries_per_second = f64::from(forecast.leaves_per_second) * entry_count;
+                (
+                    forecast.prefix_length.into(),
+                    RunDensity { entry_span, entries_per_second, sample_count: usize::MAX },
+                )
+            }
+            None => {
+                let length = meter.choose_prefix_length(newest_key, capacity.entry_count, now)?;
+                (length, meter.measure_density(newest_key, length, now)?)
+            }
+        };
+        let (prefix, first_key) = (newest_key.get(..prefix_length)?, tail.entries.get_key(0));
         let is_measured =
             density.sample_count as f64 >= MIN_SAMPLE_LEAVES * capacity.entry_count as f64;
-        (is_measured && first_key.starts_with(&plan.prefix)).then_some(plan)
-    }
-
-    fn update_density(&mut self, density: RunDensity, has_random_keys: bool) -> Option<()> {
-        self.leaf_entry_count = choose_entry_count(self.capacity.entry_count, has_random_keys);
-        self.leaves_per_second = density.entries_per_second / self.leaf_entry_count as f64;
-        self.span = round_span((density.entry_span * self.leaf_entry_count as f64) as u64)?;
-        Some(())
+        (is_measured && first_key.starts_with(prefix)).then_some(())?;
+        let leaf_entry_count = choose_entry_count(capacity.entry_count, meter.has_random_keys());
+        let span = round_span((density.entry_span * leaf_entry_count as f64) as u64)?;
+        // The plan starts at the first key if the low fence is far below it.
+        let [low, first] = [&tail.low[..], first_key].map(|key| get_coordinate(key, prefix_length));
+        let is_near = tail.low.starts_with(prefix) && first.wrapping_sub(low) < span;
+        meter.leaves = LeafCounts::default();
+        Some(Self {
+            prefix: copy_bytes(prefix),
+            capacity,
+            next_low: if is_near { low } else { first } & !(get_span_unit(span) - 1),
+            entry_span: density.entry_span,
+            span,
+            leaf_entry_count,
+            leaves_per_second: density.entries_per_second / leaf_entry_count as f64,
+            extents: VecDeque::new(),
+            used_count: 0,
+            expected_low: copy_bytes(&tail.low),
+        })
     }
 
     pub(super) fn get_capacity(&self) -> LeafCapacity {
@@ -112,45 +129,65 @@ impl TailPlan {
         now: Timestamp,
     ) -> Option<bool> {
         (tail.low == self.expected_low).then_some(())?;
-        let density =
-            meter.measure_density(tail.entries.get_last_key()?, self.prefix.len(), now)?;
-        let has_random_keys = meter.has_random_keys();
-        self.update_density(density, has_random_keys)?;
-        let deviation =
-            if has_random_keys { (density.sample_count as f64).sqrt().recip() } else { 0.0 };
-        let max_error = MAX_SPAN_ERROR.max(MIN_ERROR_DEVIATIONS * deviation);
-        let next_span = self.get_span(0);
-        if (next_span as f64 / self.span as f64 - 1.0).abs() <= max_error {
+        let (newest_key, has_random_keys) = (tail.entries.get_last_key()?, meter.has_random_keys());
+        let get_max_error = |totals: Totals| {
+            let variance = if has_random_keys { totals.entry_count.recip() } else { 0.0 };
+            MAX_SPAN_ERROR.max(MIN_ERROR_DEVIATIONS * variance.sqrt())
+        };
+        let (settled, young) = (meter.leaves.get_settled(), meter.leaves.sum_young());
+        let mut max_error = MAX_SPAN_ERROR;
+        if settled.leaf_count >= MIN_COUNTED_LEAVES {
+            (self.entry_span, max_error) = (settled.get_entry_span(), get_max_error(settled));
+        }
+        // Young leaves can only show that the run has become denser.
+        if young.leaf_count >= MIN_COUNTED_LEAVES
+            && young.get_entry_span() * (1.0 + get_max_error(young)) < self.entry_span
+        {
+            self.entry_span = young.get_entry_span();
+        }
+        self.leaf_entry_count = choose_entry_count(self.capacity.entry_count, has_random_keys);
+        self.span = round_span((self.entry_span * self.leaf_entry_count as f64) as u64)?;
+        let density = meter.measure_density(newest_key, self.prefix.len(), now);
+        if let Some(density) = density.filter(|it| it.sample_count >= self.leaf_entry_count) {
+            self.leaves_per_second =
+                density.entry_span * density.entries_per_second / self.span as f64;
+        }
+        // Too long a span overflows leaves, and too short a one only wastes some of their space.
+        let error = self.get_span(0) as f64 / self.span as f64 - 1.0;
+        if (-MAX_SPAN_SHORTFALL.max(max_error)..=max_error).contains(&error) {
             return Some(false);
         }
-        if let Some(first) = self.extents.front_mut().filter(|_| self.used_count > 0) {
-            let rest = first.split_off(self.used_count);
-            rest.inspect(|&rest| self.extents.insert(1, rest));
-        }
-        let future = self.extents.iter_mut().skip(usize::from(self.used_count > 0));
+        let (index, offset) = self.find_extent(0).unwrap_or((self.extents.len(), 0));
+        let rest = self
+            .extents
+            .get_mut(index)
+            .filter(|_| offset > 0)
+            .and_then(|extent| extent.split_off(offset));
+        rest.inspect(|&rest| self.extents.insert(index + 1, rest));
+        let future = self.extents.iter_mut().skip(index + usize::from(offset > 0));
         future.for_each(|extent| extent.span = self.span);
         Some(true)
     }
 
-    /// Returns the extent of the leaf that is `offset` leaves ahead, and its index there.
-    fn find_leaf(&self, offset: usize) -> Option<(&LeafExtent, usize)> {
-        let mut index = self.used_count + offset;
-        self.extents.iter().find_map(|extent| match index.checked_sub(extent.leaf_count.into()) {
-            Some(rest) => {
-                index = rest;
-                None
-            }
-            None => Some((extent, index)),
-        })
+    /// Returns the index of the extent of the leaf that is `offset` leaves ahead, and its index there.
+    fn find_extent(&self, offset: usize) -> Option<(usize, usize)> {
+        let mut rest = self.used_count + offset;
+        for (index, extent) in self.extents.iter().enumerate() {
+            let Some(next) = rest.checked_sub(extent.leaf_count.into()) else {
+                return Some((index, rest));
+            };
+            rest = next;
+        }
+        None
     }
 
     fn get_span(&self, offset: usize) -> u64 {
-        self.find_leaf(offset).map_or(self.span, |(extent, _)| extent.span)
+        self.find_extent(offset).map_or(self.span, |(index, _)| self.extents[index].span)
     }
 
     /// Returns the node of the leaf that is `offset` leaves ahead.
     pub(super) fn get_pointer(&self, offset: usize) -> Option<Pointer> {
-        self.find_leaf(offset).map(|(extent, index)| extent.get_pointer(index))
+        self.find_extent(offset).map(|(index, rest)| self.extents[index].get_pointer(rest))
     }
 
     /// Returns the high fences of the leaves to split off `tail`, which has overflowed. Returns `None`
@@ -181,17 +218,32 @@ impl TailPlan {
         }
     }
 
-    /// Moves past the leaves of `fences`. With `has_nodes` they take the next nodes of the plan, and
-    /// otherwise the plan has used none yet.
-    pub(super) fn advance(&mut self, fences: &[Bytes], has_nodes: bool) {
-        assert!(has_nodes || self.used_count == 0, "a plan that has begun leaves out no leaf");
-        self.expected_low = copy_bytes(fences.last().expect("a split has a fence"));
-        self.next_low = get_coordinate(&self.expected_low, self.prefix.len());
+    /// Moves past the leaves that `fences` cut off `tail`, and adds them to `counts`. With `has_nodes`
+    /// they take the next nodes of the plan, and otherwise the plan has used none yet.
+    pub(super) fn advance(
+        &mut self,
+        tail: &Node,
+        fences: &[Bytes],
+        has_nodes: bool,
+        counts: &mut LeafCounts,
+        now: Timestamp,
+    ) {
+        assert!(has_nodes || !self.has_begun(), "a plan that has begun leaves out no leaf");
+        let mut start = 0;
+        for high in fences {
+            let (end, coordinate) =
+                (tail.entries.count_below_fence(high), get_coordinate(high, self.prefix.len()));
+            counts.add_leaf(&self.expected_low, coordinate - self.next_low, end - start, now);
+            (self.expected_low, self.next_low, start) = (copy_bytes(high), coordinate, end);
+        }
         self.used_count += if has_nodes { fences.len() } else { 0 };
-        while let Some(first) =
-            self.extents.pop_front_if(|first| usize::from(first.leaf_count) < self.used_count)
+        // Readers need the extent before the current one until its leaves have their downlinks.
+        while self.extents.len() > 2
+            && self.extents.iter().take(2).map(|it| usize::from(it.leaf_count)).sum::<usize>()
+                < self.used_count
         {
-            self.used_count -= usize::from(first.leaf_count);
+            self.used_count -=
+                self.extents.pop_front().map_or(0, |first| usize::from(first.leaf_count));
         }
     }
 
@@ -203,7 +255,7 @@ impl TailPlan {
     pub(super) fn get_missing_extents(&self) -> (usize, usize) {
         let leaf_count = (self.leaves_per_second * EXTENT_DURATION.as_secs_f64()) as usize;
         (
-            MAX_EXTENT_COUNT.saturating_sub(self.extents.len()),
+            (MAX_EXTENT_COUNT - usize::from(!self.has_begun())).saturating_sub(self.extents.len()),
             leaf_count.clamp(EXTENT_LEAF_COUNTS[0], EXTENT_LEAF_COUNTS[1]),
         )
     }
@@ -215,9 +267,15 @@ impl TailPlan {
 
     /// Returns what to publish, once the plan has begun.
     pub(super) fn create_forecast(&self) -> Option<Forecast> {
-        let first = self.extents.front().filter(|_| self.has_begun())?;
+        let get_width = |(extent, count): (&LeafExtent, usize)| extent.span * count as u64;
+        let mut remaining_count = Some(self.used_count).filter(|_| self.has_begun())?;
+        let used = self.extents.iter().map(|extent| {
+            let count = remaining_count.min(extent.leaf_count.into());
+            remaining_count -= count;
+            (extent, count)
+        });
         Some(Forecast {
-            origin: self.next_low - first.span * self.used_count as u64,
+            origin: self.next_low - used.map(get_width).sum::<u64>(),
             leaves_per_second: self.leaves_per_second as f32,
             prefix_length: self.prefix.len() as u8,
             geometry: self.capacity.geometry,
