@@ -77,8 +77,3 @@ macro_rules! deref_to_context {
 }
 
 pub(crate) use deref_to_context;
-
-thread_local! {
-    /// An ideal feed of hints for the simulator: the routes of each split, and when it was published.
-    pub(crate) static HINT_FEED: RefCell<Vec<(farleaf_fabric::Timestamp, Vec<crate::format::node::Route>)>> = RefCell::default();
-}

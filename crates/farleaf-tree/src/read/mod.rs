@@ -62,7 +62,6 @@ pub(crate) struct Reader {
     queues: Vec<MemberQueues>,
     tails: RefCell<Tails>,
     scan_estimate: ScanEstimate,
-    feed_position: std::cell::Cell<usize>,
 }
 
 deref_to_context!(Reader);
@@ -75,7 +74,6 @@ impl Reader {
             queues: (0..context.session.get_member_count()).map(|_| Default::default()).collect(),
             tails: RefCell::default(),
             scan_estimate: ScanEstimate::default(),
-            feed_position: crate::context::HINT_FEED.with_borrow(Vec::len).into(),
             context,
             routes,
             writer,
@@ -90,16 +88,6 @@ impl Reader {
 
     /// Advances the lookups and scans whose reads have returned.
     pub(crate) fn poll_reads(self: &Rc<Self>, context: &mut task::Context<'_>) {
-        // A hint arrives with the next frame of its link, and costs no bytes here.
-        crate::context::HINT_FEED.with_borrow(|feed| {
-            while let Some((time, routes)) = feed.get(self.feed_position.get())
-                && *time + self.fabric.get_round_trip() <= self.fabric.get_time()
-            {
-                routes.iter().skip(1).for_each(|_| self.fabric.count_event("hint_received"));
-                self.worker.cache.borrow_mut().insert_leaves(routes.clone());
-                self.feed_position.update(|position| position + 1);
-            }
-        });
         for queues in &self.queues {
             self.poll_lookups(&mut queues.lookups.borrow_mut(), context);
         }

@@ -54,7 +54,6 @@ pub(crate) struct PostedCommit {
     /// The guards keep other tasks out until the commit is published.
     new_nodes: Vec<(Guard, Option<Permit>)>,
     is_root: bool,
-    tail: Option<crate::format::node::Route>,
     /// The forecast that the commit publishes, which names its new nodes.
     forecast: Option<Forecast>,
     adoptions: Vec<Adoption>,
@@ -130,23 +129,10 @@ impl Structure {
 
     /// Waits until `commit` is published, and starts step 4.
     pub(crate) async fn finish_commit(self: &Rc<Self>, commit: PostedCommit) {
-        let PostedCommit { publication, new_nodes, is_root, adoptions, forecast, tail, .. } =
-            commit;
+        let PostedCommit { publication, new_nodes, is_root, adoptions, forecast, .. } = commit;
         wait_for_write(publication).await;
         adoptions.into_iter().for_each(|adoption| self.start_adopted_merges(adoption));
 
-        let create_route = |(guard, _): &(Guard, _)| crate::format::node::Route {
-            child: guard.image.create_child(guard.get_state().pointer),
-            low: guard.node.low.clone(),
-            high: guard.node.high.clone(),
-        };
-        if let Some(tail) =
-            tail.filter(|_| new_nodes.first().is_some_and(|new| new.0.node.level == 0))
-        {
-            let routes = new_nodes.iter().map(create_route).chain([tail]).collect();
-            crate::context::HINT_FEED
-                .with_borrow_mut(|feed| feed.push((self.fabric.get_time(), routes)));
-        }
         if !is_root {
             return self.start_downlinks(new_nodes, true, forecast.is_some());
         }
@@ -199,12 +185,6 @@ impl Structure {
         let image = Image::encode(pointer, &guard.node, layout);
         let difference = guard.image.compute_difference(pointer, &image);
         guard.image = image;
-        let (low, high) = (guard.node.low.clone(), guard.node.high.clone());
-        commit.tail = Some(crate::format::node::Route {
-            child: guard.image.create_child(pointer),
-            low,
-            high,
-        });
         Ok(Some(difference))
     }
 

@@ -25,7 +25,7 @@ use crate::format::split::split_at_fences;
 use crate::locks::HotRange;
 
 /// A slower run gets no extents. Its tail stays in the caches of readers for long enough.
-const MIN_LEAVES_PER_SECOND: f64 = f64::INFINITY;
+const MIN_LEAVES_PER_SECOND: f64 = 2.0;
 /// The leaves of a slower run are put on the replicas of its tail, so that its commits need no further
 /// frames. Those of a faster one would overload these servers.
 const MAX_COLOCATED_LEAVES_PER_SECOND: f64 = 400.0;
