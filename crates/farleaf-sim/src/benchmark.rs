@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use farleaf_bench::simulation::{FleetOptions, RAMP_SHARES};
 use farleaf_fabric::SeededBug;
+use farleaf_pool::cluster::Status;
 
 use crate::cluster::{Cluster, ClusterOptions};
 use crate::cost::StepCost;
-use crate::network::{LinkSpeed, LinkVariation, ServerId};
+use crate::network::{LinkSpeed, LinkVariation, Network, ServerId, Slowdown};
 use crate::runner::WorkloadRunner;
 
 /// The round trip of the phases that are not measured.
@@ -27,6 +28,35 @@ pub enum NetworkProfile {
     Slow,
     /// As slow, with 24 memory servers whose rates vary between 0.15 and 0.93 GB/s.
     Uneven,
+}
+
+/// A fault of one memory server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum ServerFault {
+    /// It exits.
+    Kill,
+    /// It exits, and starts again empty.
+    Restart,
+    /// It stops answering.
+    Pause,
+    /// Its round trip grows by 100 ms.
+    Delay,
+    /// Its link keeps a quarter of its speed.
+    Throttle,
+}
+
+impl ServerFault {
+    /// Applies the fault to `server`.
+    pub fn inject(self, network: &mut Network, server: ServerId) {
+        let (delay, normal) = (Duration::from_millis(100), Slowdown::default());
+        match self {
+            Self::Kill => network.kill_server(server),
+            Self::Restart => network.restart_server(server),
+            Self::Pause => network.set_server_paused(server, true),
+            Self::Delay => network.set_slowdown(server, Slowdown { delay, ..normal }),
+            Self::Throttle => network.set_slowdown(server, Slowdown { time_factor: 4, ..normal }),
+        }
+    }
 }
 
 /// The parameters of [`run_benchmark`].
@@ -50,8 +80,10 @@ pub struct BenchmarkOptions {
     pub warmup: Duration,
     /// The time of the measurement.
     pub duration: Duration,
-    /// Whether a memory server is killed when the measurement starts.
-    pub loses_server: bool,
+    /// What happens to one memory server at the end of `warmup`.
+    pub fault: Option<ServerFault>,
+    /// The time between that fault and the measurement.
+    pub settling_time: Duration,
     /// The seed of the network.
     pub seed: u64,
     /// The bug that is enabled in the workers.
@@ -84,7 +116,8 @@ impl BenchmarkOptions {
             has_ramp: false,
             warmup: Duration::from_millis(100),
             duration: Duration::from_millis(100),
-            loses_server: false,
+            fault: None,
+            settling_time: Duration::ZERO,
             seed: 0,
             seeded_bug: None,
         };
@@ -157,6 +190,8 @@ impl BenchmarkOptions {
 pub struct BenchmarkReport {
     /// The measurement.
     pub step: StepCost,
+    /// The state of the pool after it.
+    pub status: Status,
     /// The used bytes of both copies per entry, at the end.
     pub pool_bytes_per_entry: f64,
     /// The growth of the used bytes per entry that the run added, if it added any.
@@ -165,7 +200,14 @@ pub struct BenchmarkReport {
 
 impl fmt::Display for BenchmarkReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}\nPool bytes per entry: {:.1}", self.step, self.pool_bytes_per_entry)?;
+        let Status { epoch, degraded_shards, memory_servers, .. } = &self.status;
+        let member_count = memory_servers.len();
+        writeln!(formatter, "{}", self.step)?;
+        writeln!(
+            formatter,
+            "Epoch {epoch}, {member_count} members, {degraded_shards} degraded shards"
+        )?;
+        write!(formatter, "Pool bytes per entry: {:.1}", self.pool_bytes_per_entry)?;
         match self.pool_bytes_per_added_entry {
             Some(byte_count) => writeln!(formatter, ", per added entry: {byte_count:.1}"),
             None => writeln!(formatter),
@@ -173,14 +215,14 @@ impl fmt::Display for BenchmarkReport {
     }
 }
 
-fn read_used_bytes(cluster: &mut Cluster) -> Result<u64> {
-    Ok(cluster.get_status().context("the pool is unavailable")?.used_bytes)
+fn read_status(cluster: &mut Cluster) -> Result<Status> {
+    cluster.get_status().context("the pool is unavailable")
 }
 
 /// Loads the history, runs one step and scans every entry. A wrong answer is an error.
 pub fn run_benchmark(options: &BenchmarkOptions) -> Result<BenchmarkReport> {
     let (mut cluster, loaded_count) = options.load_cluster()?;
-    let loaded_bytes = read_used_bytes(&mut cluster)?;
+    let loaded_bytes = read_status(&mut cluster)?.used_bytes;
     let runner = options.start_workers(&mut cluster)?;
     for share in RAMP_SHARES.into_iter().filter(|_| options.has_ramp) {
         runner.run_step(
@@ -190,20 +232,26 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Result<BenchmarkReport> {
             |_| {},
         )?;
     }
-    let lost_server = options.loses_server.then_some(ServerId(options.server_count / 2));
-    let timing = [options.warmup, options.duration];
-    let step = runner.run_step(&mut cluster, options.rate, timing, |cluster| {
-        lost_server.inspect(|&server| cluster.network.kill_server(server));
-    })?;
+    let warmup = options.warmup + options.settling_time;
+    runner.start_step(&mut cluster, options.rate, [warmup, options.duration]);
+    cluster.run_for(options.warmup);
+    let server = ServerId(options.server_count / 2);
+    options.fault.inspect(|fault| fault.inject(&mut cluster.network, server));
+    cluster.run_for(options.settling_time);
+    let counters = runner.measure_period(&mut cluster, options.duration);
+    let summary = runner.wait_for_summary(&mut cluster)?;
+    let step = StepCost { duration: options.duration, counters, summary };
+    let status = read_status(&mut cluster)?;
     tracing::info!("finished the step");
 
     cluster.network.options.server_link = None;
     let entry_count = runner.verify_and_close(&mut cluster)?;
-    let used_bytes = read_used_bytes(&mut cluster)?;
+    let used_bytes = read_status(&mut cluster)?.used_bytes;
     tracing::info!(entry_count, "verified the entries");
     let added_bytes = used_bytes as f64 - loaded_bytes as f64;
     Ok(BenchmarkReport {
         step,
+        status,
         pool_bytes_per_entry: used_bytes as f64 / entry_count.max(1) as f64,
         pool_bytes_per_added_entry: (entry_count > loaded_count)
             .then(|| added_bytes / (entry_count - loaded_count) as f64),

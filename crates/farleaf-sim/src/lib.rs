@@ -31,7 +31,9 @@ mod runner;
 mod scale;
 mod workload;
 
-pub use benchmark::{BenchmarkOptions, BenchmarkReport, NetworkProfile, run_benchmark};
+pub use benchmark::{
+    BenchmarkOptions, BenchmarkReport, NetworkProfile, ServerFault, run_benchmark,
+};
 pub use campaign::{Campaign, Failure, Summary};
 pub use cluster::{Cluster, ClusterOptions, OutcomeCounts};
 pub use cost::{Counters, StepCost};
@@ -40,7 +42,7 @@ pub use health::LOCK_RECOVERY_TIME;
 pub use load::Load;
 pub use network::{
     Crash, Cut, Direction, HostId, Image, LinkSpeed, LinkVariation, LockWord, Network,
-    NetworkOptions, ServerId,
+    NetworkOptions, ServerId, Slowdown,
 };
 pub use required_event::RequiredEvent;
 pub use run::{RunReport, run_seed};

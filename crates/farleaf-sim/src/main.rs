@@ -7,7 +7,9 @@ use std::time::Duration;
 use clap::{Args, Parser};
 use farleaf_bench::units::{parse_count, parse_duration};
 use farleaf_fabric::SeededBug;
-use farleaf_sim::{BenchmarkOptions, Campaign, NetworkProfile, run_at_scale, run_benchmark};
+use farleaf_sim::{
+    BenchmarkOptions, Campaign, NetworkProfile, ServerFault, run_at_scale, run_benchmark,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -74,9 +76,12 @@ struct BenchmarkArguments {
     /// Begin with 25%, 50% and 75% of the rate, each for the time of the warm-up.
     #[arg(long)]
     ramp: bool,
-    /// Kill a memory server when the measurement starts.
+    /// What happens to one memory server after the warmup.
     #[arg(long)]
-    lose_server: bool,
+    fault: Option<ServerFault>,
+    /// The virtual time between that fault and the measurement.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    settling_time: Option<Duration>,
 }
 
 impl BenchmarkArguments {
@@ -90,7 +95,8 @@ impl BenchmarkArguments {
         options.rate = self.rate.map_or(options.rate, |rate| rate as f64);
         options.warmup = self.warmup.unwrap_or(options.warmup);
         options.duration = self.duration.unwrap_or(options.duration);
-        BenchmarkOptions { has_ramp: self.ramp, loses_server: self.lose_server, ..options }
+        options.settling_time = self.settling_time.unwrap_or_default();
+        BenchmarkOptions { has_ramp: self.ramp, fault: self.fault, ..options }
     }
 }
 

@@ -24,7 +24,7 @@ use self::fencing::FencingMonitor;
 pub use self::fencing::LockWord;
 use self::host::Host;
 pub use self::image::Image;
-pub use self::link_speed::{LinkSpeed, LinkVariation};
+pub use self::link_speed::{LinkSpeed, LinkVariation, Slowdown};
 use self::server::Server;
 
 /// [`Network::run_task`] fails after this much virtual time.

@@ -36,7 +36,27 @@ impl LinkVariation {
     }
 }
 
+/// Makes the link of one server slower than the others.
+#[derive(Clone, Copy, Debug)]
+pub struct Slowdown {
+    /// It is added to each round trip.
+    pub delay: Duration,
+    /// Each message occupies the link this many times as long.
+    pub time_factor: u32,
+}
+
+impl Default for Slowdown {
+    fn default() -> Self {
+        Self { delay: Duration::ZERO, time_factor: 1 }
+    }
+}
+
 impl Network {
+    /// Applies `slowdown` to the address of `server`, also after a restart.
+    pub fn set_slowdown(&mut self, server: ServerId, slowdown: Slowdown) {
+        self.servers[server.0].slowdown = slowdown;
+    }
+
     /// Varies the rate of `options.server_link` by server and over time, from now on.
     pub fn set_link_variation(&mut self, variation: Option<LinkVariation>) {
         self.link_variation = variation.map(|variation| (variation, self.now));
@@ -54,11 +74,12 @@ impl Network {
 
     /// Queues a message for the link of `server`, and returns when it will have passed.
     pub(super) fn occupy_link(&mut self, server: ServerId, byte_count: usize) -> Timestamp {
-        let Some(speed) = self.get_link_speed(server) else { return self.now };
+        let Slowdown { delay, time_factor } = self.servers[server.0].slowdown;
+        let Some(speed) = self.get_link_speed(server) else { return self.now + delay / 2 };
         let byte_time =
             Duration::from_nanos(byte_count as u64 * 1_000_000_000 / speed.bytes_per_second);
         let free_at = &mut self.servers[server.0].link_free_at;
-        *free_at = self.now.max(*free_at) + speed.message_time + byte_time;
-        *free_at
+        *free_at = self.now.max(*free_at) + (speed.message_time + byte_time) * time_factor;
+        *free_at + delay / 2
     }
 }

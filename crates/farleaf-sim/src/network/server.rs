@@ -9,7 +9,7 @@ use farleaf_memory::{Connection, Execution, Memory, Step};
 
 use super::clock::Clock;
 use super::fencing::Access;
-use super::{Direction, Event, Network, Pipe, ServerId};
+use super::{Direction, Event, Network, Pipe, ServerId, Slowdown};
 
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A frame stalls for at most this long in all, so that a large one does not look like a pause.
@@ -20,6 +20,7 @@ pub(super) struct Server {
     pub(super) memory: Option<Arc<Memory>>,
     pub(super) clock: Clock,
     pub(super) is_paused: bool,
+    pub(super) slowdown: Slowdown,
     /// When the messages that are queued for its link will have passed.
     pub(super) link_free_at: Timestamp,
 }
@@ -31,6 +32,7 @@ impl Network {
             memory: None,
             clock: Clock::new(self.now),
             is_paused: false,
+            slowdown: Slowdown::default(),
             link_free_at: self.now,
         });
         let server = ServerId(self.servers.len() - 1);

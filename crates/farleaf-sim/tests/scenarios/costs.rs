@@ -5,7 +5,7 @@ use std::time::Duration;
 use farleaf_fabric::{Purpose, SeededBug};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{
-    BenchmarkOptions, Cluster, HostId, Load, NetworkProfile, RequiredEvent, run_benchmark,
+    BenchmarkOptions, Cluster, HostId, Load, NetworkProfile, ServerFault, RequiredEvent, run_benchmark,
 };
 use farleaf_tree::{Request, Response};
 use fastrand::Rng;
@@ -183,7 +183,7 @@ fn the_traffic_of_the_parcel_mix_has_a_purpose() {
 #[test]
 fn a_benchmark_counts_the_copies_after_the_loss_of_a_memory_server() {
     let options = BenchmarkOptions {
-        loses_server: true,
+        fault: Some(ServerFault::Kill),
         rate: 50_000.0,
         duration: Duration::from_secs(1),
         ..create_small_benchmark("parcel-mix")
