@@ -22,6 +22,7 @@ mod identity;
 mod installation;
 mod joiner;
 mod lease;
+mod lease_tables;
 mod metadata;
 mod placement;
 mod readiness;

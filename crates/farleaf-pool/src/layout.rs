@@ -1,7 +1,8 @@
 //! Where nodes and lock words are in the data region of a memory server.
 //!
 //! The data region is an array of *extents*, each of which holds one replica of one shard: first
-//! the images of its nodes, then one lock word per node, padded to a page.
+//! the images of its nodes, then one lock word per node and one copy word per allocation group,
+//! padded to a page.
 
 use farleaf_fabric::wire::PACKET_BYTES;
 use farleaf_fabric::{Address, Region};
@@ -66,7 +67,8 @@ impl Geometry {
     /// Returns the size of an extent.
     pub const fn get_extent_bytes(self) -> u64 {
         let node_count = self.get_shard_nodes() as u64;
-        node_count * NODE_BYTES as u64 + (node_count * 8).next_multiple_of(NODE_BYTES as u64)
+        let word_count = node_count + node_count / GROUP_NODES as u64;
+        node_count * NODE_BYTES as u64 + (word_count * 8).next_multiple_of(NODE_BYTES as u64)
     }
 
     /// Returns the index of the shard of `node`.
@@ -90,6 +92,12 @@ impl Geometry {
     pub const fn locate_lock(self, extent: u32, node: NodeId) -> Address {
         let images_bytes = self.get_shard_nodes() as u64 * NODE_BYTES as u64;
         self.locate(extent, images_bytes + self.get_index(node) * 8)
+    }
+
+    /// Returns the address of the copy word of the group of `node` in a replica at `extent`.
+    pub const fn locate_copy_word(self, extent: u32, node: NodeId) -> Address {
+        let start = self.get_shard_nodes() as u64 * (NODE_BYTES as u64 + 8);
+        self.locate(extent, start + self.get_index(node) / GROUP_NODES as u64 * 8)
     }
 
     const fn get_index(self, node: NodeId) -> u64 {

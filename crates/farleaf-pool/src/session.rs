@@ -191,12 +191,11 @@ impl Session {
         self.read(lock.get_node(), 0, 0).wait().await;
     }
 
-    /// Returns whether the shard of `node` has two complete replicas and is not being moved. If so,
+    /// Returns whether the group of `node` is on two replicas and is not being moved. If so,
     /// it stays writable for the rest of the session.
     #[inline]
     pub fn is_writable(&self, node: NodeId) -> bool {
-        self.supervisor.is_writable(self.lease.configuration.geometry.get_shard(node))
-            || self.fabric.has_bug(SeededBug("write-with-one-copy"))
+        self.supervisor.is_writable(node) || self.fabric.has_bug(SeededBug("write-with-one-copy"))
     }
 
     /// Returns whether the shard of `node` has a second replica, which may be incomplete. Otherwise
@@ -255,12 +254,11 @@ impl Session {
         self.lease.links.iter().any(|link| self.is_link_stalled(link))
     }
 
-    /// Waits until the shard of `node` has two complete replicas and is not being moved, and for
+    /// Waits until the group of `node` is on two replicas and is not being moved, and for
     /// a reply from a replica whose server is overdue or disconnected.
     pub async fn wait_until_writable(&self, node: NodeId) {
         if !self.is_writable(node) {
-            let shard = self.lease.configuration.geometry.get_shard(node);
-            self.supervisor.clone().wait_until_writable(shard).await;
+            self.supervisor.clone().wait_until_writable(node).await;
         }
         for link in self.get_replica_links(node) {
             if self.is_link_stalled(link) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use farleaf_fabric::LeaseId;
 use farleaf_pool::cluster::{MemberState, Status, get_status, observe};
+use farleaf_pool::layout::NodeId;
 use farleaf_tree::{CheckOptions, CheckReport, EngineOptions, EngineState, check_pool};
 
 use crate::cluster::Cluster;
@@ -67,11 +68,14 @@ impl Cluster {
             lease.configuration.clone()
         });
         let is_on_primary = |server: ServerId, offset: u64| {
-            let extent = offset / configuration.geometry.get_extent_bytes();
-            configuration.shards.iter().map(|shard| shard.primary).any(|primary| {
-                let address = &configuration.members[usize::from(primary.member)].address;
-                u64::from(primary.extent) == extent && *address == server.get_address()
-            })
+            let geometry = configuration.geometry;
+            let extent = offset / geometry.get_extent_bytes();
+            let is_copy_word = offset >= geometry.locate_copy_word(extent as u32, NodeId(0)).offset;
+            !is_copy_word
+                && configuration.shards.iter().map(|shard| shard.primary).any(|primary| {
+                    let address = &configuration.members[usize::from(primary.member)].address;
+                    u64::from(primary.extent) == extent && *address == server.get_address()
+                })
         };
         let locks = lock_words.into_iter().filter(|word| is_on_primary(word.server, word.offset));
         locks.map(|word| word.holder).collect()

@@ -6,6 +6,7 @@ use super::error::SessionEnd;
 use super::joiner::Joiner;
 use super::lease::Lease;
 use super::upkeep::Upkeep;
+use crate::layout::NodeId;
 
 /// Keeps a lease alive, and does its share of re-replication and reconfiguration.
 pub struct Supervisor {
@@ -25,13 +26,13 @@ impl Supervisor {
         self.upkeep.run(&self.joiner).await
     }
 
-    /// Returns whether `shard` is known to have two complete replicas.
+    /// Returns whether the allocation group of `node` is known to be on two replicas.
     #[inline]
-    pub fn is_writable(&self, shard: usize) -> bool {
-        self.upkeep.transfers.is_writable(shard)
+    pub fn is_writable(&self, node: NodeId) -> bool {
+        self.upkeep.transfers.is_writable(node)
     }
 
-    /// Returns whether [`Supervisor::is_writable`] holds for every shard.
+    /// Returns whether [`Supervisor::is_writable`] holds for every node.
     #[inline]
     pub fn is_fully_writable(&self) -> bool {
         self.upkeep.transfers.is_fully_writable()
@@ -43,10 +44,10 @@ impl Supervisor {
         !self.upkeep.transfers.are_complete()
     }
 
-    /// Has [`Supervisor::run`] copy `shard` at once, and waits until it is writable. A shard
-    /// without a backup becomes writable only in a later session.
-    pub async fn wait_until_writable(self: Rc<Self>, shard: usize) {
-        self.upkeep.transfers.wait_until_writable(shard).await;
+    /// Has [`Supervisor::run`] copy the group of `node` at once, and waits until it is writable. A
+    /// shard without a backup becomes writable only in a later session.
+    pub async fn wait_until_writable(self: Rc<Self>, node: NodeId) {
+        self.upkeep.transfers.wait_until_writable(node).await;
     }
 
     /// Returns whether a write may start. Otherwise the session is about to end, and the outcome of

@@ -190,7 +190,7 @@ impl Upkeep {
         let Some(change) = self.proposal.borrow().clone() else { return Ok(None) };
         // Each epoch takes a slot per live lease, until the previous ones are released. A batch takes
         // two epochs, and an eviction must always find room. The oldest member has the most leases.
-        let table = self.transfers.get_lease_table(0).await?;
+        let table = self.transfers.lease_tables.get_table(0).await?;
         let (live_count, epoch_count) =
             (count_live_leases(&table), if self.has_moves { 2 } else { 4 });
         if table.leases.len() > live_count
@@ -286,7 +286,7 @@ impl Upkeep {
     }
 
     async fn count_live_leases(&self) -> Result<usize, JoinError> {
-        Ok(count_live_leases(&*self.transfers.get_lease_table(self.get_home()).await?))
+        self.transfers.lease_tables.count_live().await
     }
 
     fn propose_unless_proposing(&self, change: Change) {
@@ -303,13 +303,8 @@ impl Upkeep {
         max_interval: Duration,
     ) -> Result<(), JoinError> {
         let live_count = self.count_live_leases().await?;
-        let mean = (interval * live_count.max(1) as u32).min(max_interval);
+        let mean = (interval * live_count as u32).min(max_interval);
         sleep_randomly(&self.lease.fabric, 2 * mean).await;
         Ok(())
-    }
-
-    /// Returns the member whose lease table this worker lists.
-    fn get_home(&self) -> usize {
-        (self.lease.id.0 % self.lease.links.len() as u64) as usize
     }
 }

@@ -51,7 +51,7 @@ impl Access {
 #[derive(Default)]
 pub(super) struct FencingMonitor {
     revoked: FxHashSet<(Incarnation, LeaseId)>,
-    /// Every word of a data region that a `CAS` has addressed. Only lock words are.
+    /// Every word of a data region that a `CAS` has addressed. Only lock words and copy words are.
     lock_words: BTreeSet<(ServerId, u64)>,
 }
 

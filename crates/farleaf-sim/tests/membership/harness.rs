@@ -103,7 +103,7 @@ impl Worker {
         let get_link = |replica: Replica| &lease.links[usize::from(replica.member)];
         let node = NodeId(table_node.0 + 1 + self.index);
         let acknowledged = self.acknowledged.borrow().get(&shard).copied().unwrap_or(0);
-        let has_complete_backup = supervisor.is_writable(shard);
+        let has_complete_backup = supervisor.is_writable(node);
         let own_table = create_table(shard);
         let read_replica = async |replica| {
             let link = get_link(replica);
@@ -120,7 +120,7 @@ impl Worker {
         if is_primary_lost || has_complete_backup && is_backup_lost {
             self.lost_write_count.update(|count| count + 1);
         }
-        supervisor.clone().wait_until_writable(shard).await;
+        supervisor.clone().wait_until_writable(node).await;
         for replica in [replicas.backup, replicas.primary] {
             if acknowledged == 0 {
                 get_link(replica).write(locate(replica, table_node), own_table.as_bytes());

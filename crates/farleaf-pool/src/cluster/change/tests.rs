@@ -100,8 +100,8 @@ fn the_shard_size_follows_the_capacity() {
         (3 << 20, 3, 1, 2),
         (256 << 20, 3, 4, 63),
         (4 << 30, 12, 16, 1402),
-        (64 << 30, 12, 64, 5621),
-        (32 << 30, 24, 64, 5876),
+        (64 << 30, 12, 64, 5615),
+        (32 << 30, 24, 64, 5865),
     ] {
         let pool = create_pool(&vec![capacity_bytes; server_count]);
         assert_eq!(
