@@ -5,9 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use farleaf::{Bytes, Condition, Entries, KeyRange, Request, Response, Write, blocking, keys};
-use farleaf_history::History;
+use anyhow::{Result, bail, ensure};
+use farleaf::admin::{self, RecoveryOptions};
+use farleaf::{
+    Bytes, Condition, Entries, KeyRange, Options, Request, Response, Write, blocking, keys,
+};
+use farleaf_history::{History, Interval};
 use futures::executor::block_on;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -37,6 +40,8 @@ pub(crate) struct Auditor<'a> {
     /// The keys and values of the generations that were deleted.
     deleted_bytes: AtomicU64,
     violations: Mutex<Vec<String>>,
+    /// The ranges whose keys may have vanished, each with the time of the acceptance.
+    accepted_losses: Mutex<Vec<(Interval, KeyRange)>>,
 }
 
 impl<'a> Auditor<'a> {
@@ -46,8 +51,8 @@ impl<'a> Auditor<'a> {
         recorder: &'a Recorder,
         deletes_singly: bool,
     ) -> Self {
-        let (deleted_bytes, violations) = Default::default();
-        Self { client, clock, recorder, deletes_singly, deleted_bytes, violations }
+        let (deleted_bytes, violations, accepted_losses) = Default::default();
+        Self { client, clock, recorder, deletes_singly, deleted_bytes, violations, accepted_losses }
     }
 
     pub(crate) fn get_deleted_bytes(&self) -> u64 {
@@ -76,6 +81,19 @@ impl<'a> Auditor<'a> {
     pub(crate) fn close(&self) -> Vec<String> {
         self.client.close();
         self.violations.lock().clone()
+    }
+
+    /// Runs a recovery. With `accepts_loss`, the keys of the ranges that it lists may vanish.
+    pub(crate) fn recover_pool(&self, options: &Options, accepts_loss: bool) -> Result<()> {
+        // No history is checked between the acceptance and its record.
+        let (mut accepted_losses, start) = (self.accepted_losses.lock(), self.clock.get_time());
+        let recovery_options = RecoveryOptions { force: false, accept_loss: accepts_loss };
+        let report = admin::recover_pool(options, recovery_options)?;
+        ensure!(report.refusal.is_none(), "a recovery was refused: {:?}", report.refusal);
+        let interval = create_interval(start, self.clock.get_time(), false);
+        let ranges = report.lost_ranges.into_iter().filter(|_| accepts_loss);
+        accepted_losses.extend(ranges.map(|range| (interval, range)));
+        Ok(())
     }
 
     /// Stores the archive, and returns the history that [`Auditor::audit_archive`] completes.
@@ -162,7 +180,11 @@ impl<'a> Auditor<'a> {
         Ok(())
     }
 
-    fn check_history(&self, history: History<Bytes>) {
+    fn check_history(&self, mut history: History<Bytes>) {
+        for (interval, range) in self.accepted_losses.lock().iter() {
+            let request = Request::DeleteRange(range.clone());
+            history.record_interrupted_request(*interval, &request, Bytes::from_slice);
+        }
         for violation in history.find_violations() {
             self.report_violation(violation.to_string());
         }

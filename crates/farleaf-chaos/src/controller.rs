@@ -80,6 +80,9 @@ impl Controller<'_> {
                 Step::Sleep(duration) => self.sleep_until(self.clock.get_time() + duration)?,
                 Step::WaitForRedundancy => self.wait_for_redundancy(false)?,
                 Step::Reverse => self.cluster.reverse_disruptions()?,
+                Step::Recover { accepts_loss } => {
+                    self.auditor.recover_pool(&self.cluster.create_options(), accepts_loss)?;
+                }
                 Step::StartReplacement(index) => {
                     replacement = Some(self.start_replacement(index)?);
                     starts.push(self.clock.get_time());

@@ -52,6 +52,8 @@ pub enum FaultKind {
     Combined,
     /// SIGKILL a memory server, and another as soon as redundancy is back
     SuccessiveLosses,
+    /// SIGKILL two memory servers at once, restart them empty, recover, and accept the loss later
+    DoubleLoss,
     /// Add a new memory server and drain an old one
     AddDrain,
     /// Add and drain, and SIGKILL a compute server meanwhile
@@ -109,6 +111,10 @@ pub(crate) enum Step {
     Inject(Disruption),
     Sleep(Duration),
     WaitForRedundancy,
+    /// Runs `farleaf recover`.
+    Recover {
+        accepts_loss: bool,
+    },
     /// Reverses the disruptions so far.
     Reverse,
     /// Starts to replace a memory server, which continues during the later steps.
@@ -193,11 +199,15 @@ impl Schedule {
                 random.shuffle(&mut disruptions);
                 vec![Inject(disruptions[0]), delay, Inject(disruptions[1]), hold]
             }
-            SuccessiveLosses => {
+            SuccessiveLosses | DoubleLoss => {
                 let other_index =
                     (memory_index + random.usize(1..self.memory_count)) % self.memory_count;
-                let other = Target::Memory(other_index);
-                vec![Inject(Kill(memory)), WaitForRedundancy, Inject(Kill(other)), hold]
+                let [first, second] = [memory, Target::Memory(other_index)].map(Kill).map(Inject);
+                let [recover, accept] = [false, true].map(|accepts_loss| Recover { accepts_loss });
+                match kind {
+                    DoubleLoss => vec![first, second, delay, Reverse, recover, hold, accept],
+                    _ => vec![first, WaitForRedundancy, second, hold],
+                }
             }
             AddDrain => vec![StartReplacement(memory_index)],
             AddDrainKill => vec![StartReplacement(memory_index), delay, Inject(Kill(compute))],
@@ -225,7 +235,7 @@ mod tests {
     fn a_second_memory_loss_waits_for_redundancy() {
         use Disruption::*;
 
-        for fault in draw_faults(1) {
+        for fault in draw_faults(1).into_iter().filter(|it| it.kind != FaultKind::DoubleLoss) {
             for steps in fault.steps.split(|step| *step == Step::WaitForRedundancy) {
                 let losses = steps.iter().filter(|step| match step {
                     Step::Inject(Kill(target) | Pause(target) | Cut(target, _)) => {

@@ -102,6 +102,7 @@ pub struct Link {
     error: OnceCell<LinkError>,
     failure: Notify,
     reply_count: Cell<u64>,
+    byte_count: Cell<u64>,
     lease_table_version: Cell<u32>,
     lease_table_changed: Notify,
 }
@@ -121,6 +122,7 @@ impl Link {
             error: OnceCell::new(),
             failure: Notify::default(),
             reply_count: Cell::new(0),
+            byte_count: Cell::new(0),
             lease_table_version: Cell::new(0),
             lease_table_changed: Notify::default(),
         }
@@ -249,6 +251,11 @@ impl Link {
     /// Returns the number of replies so far.
     pub fn get_reply_count(&self) -> u64 {
         self.reply_count.get()
+    }
+
+    /// Returns the bytes of the answered frames, each counted in its longer direction.
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count.get()
     }
 
     /// Returns the `lease_table_version` of the latest reply.
@@ -407,6 +414,7 @@ impl Link {
             self.shared.round_trip_ns.set(((average * 31 + sample) / 32).max(1000));
         }
         self.reply_count.set(self.reply_count.get() + 1);
+        self.byte_count.update(|count| count + pending.byte_count as u64);
         if self.lease_table_version.replace(header.lease_table_version)
             != header.lease_table_version
         {

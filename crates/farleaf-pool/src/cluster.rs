@@ -28,6 +28,7 @@ mod placement;
 mod readiness;
 mod recovery;
 mod report;
+mod slowness;
 mod starts;
 mod status;
 mod supervisor;

@@ -20,8 +20,9 @@ const OPERATION_LABELS: [(OperationKind, &str); 4] = [
     (OperationKind::DeleteRange, "delete_range"),
 ];
 const ERROR_CODES: [&str; 4] = ["TRYAGAIN", "UNKNOWN", "OOM", "ERR"];
-const MEMBER_STATE_LABELS: [(MemberState, &str); 5] = [
+const MEMBER_STATE_LABELS: [(MemberState, &str); 6] = [
     (MemberState::Up, "up"),
+    (MemberState::Slow, "slow"),
     (MemberState::Draining, "draining"),
     (MemberState::Joining, "joining"),
     (MemberState::Unreachable, "unreachable"),
@@ -182,6 +183,11 @@ impl Scrape {
             ("pool_degraded_shards", "Shards with fewer than two copies.", status.degraded_shards),
             ("pool_lost_shards", "Shards without a copy.", status.lost_shards),
             ("pool_lost_ranges", "Key ranges whose loss is not accepted.", status.lost_ranges),
+            (
+                "pool_slow_servers",
+                "Memory servers that are slow.",
+                status.slow_servers.len() as u64,
+            ),
             ("pool_stopped", "Whether the pool needs an operator.", status.is_stopped.into()),
             ("pool_used_bytes", "Allocated nodes, counting both copies.", status.used_bytes),
             ("pool_capacity_bytes", "Limit of pool_used_bytes.", status.capacity_bytes),

@@ -200,12 +200,12 @@ pub struct BenchmarkReport {
 
 impl fmt::Display for BenchmarkReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Status { epoch, degraded_shards, memory_servers, .. } = &self.status;
+        let Status { epoch, degraded_shards, memory_servers, slow_servers, .. } = &self.status;
         let member_count = memory_servers.len();
         writeln!(formatter, "{}", self.step)?;
         writeln!(
             formatter,
-            "Epoch {epoch}, {member_count} members, {degraded_shards} degraded shards"
+            "Epoch {epoch}, {member_count} members, {degraded_shards} degraded shards, slow: {slow_servers:?}"
         )?;
         write!(formatter, "Pool bytes per entry: {:.1}", self.pool_bytes_per_entry)?;
         match self.pool_bytes_per_added_entry {

@@ -101,7 +101,9 @@ impl Display for StatusText<'_> {
             )?;
         }
         for address in &status.evicted_servers {
-            write!(formatter, "\n{:width$}  evicted", address.escape_debug().to_string())?;
+            let state =
+                if status.slow_servers.contains(address) { "evicted: slow" } else { "evicted" };
+            write!(formatter, "\n{:width$}  {state}", address.escape_debug().to_string())?;
         }
         Ok(())
     }

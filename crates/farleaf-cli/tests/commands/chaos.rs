@@ -43,6 +43,12 @@ fn the_locks_of_a_killed_compute_server_are_measured_beside_single_deletes() {
 }
 
 #[test]
+fn only_the_listed_ranges_vanish_in_a_double_loss() {
+    let (report, _) = run_chaos(&["--duration=5s", "--faults=double-loss"], 0);
+    assert!(report["violations"] == 0 && report["faults"] != 0, "{report}");
+}
+
+#[test]
 fn lost_writes_are_reported() {
     let (report, _) = run_chaos(&["--duration=5s", "--fault-gap=1min", "--lose-writes"], 1);
     let details = report["violation_details"][0].as_str().unwrap();

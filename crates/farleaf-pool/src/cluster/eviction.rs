@@ -2,7 +2,6 @@
 //!
 //! The reports about a suspect are collected on the first other member, the *witness*.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
@@ -12,12 +11,12 @@ use futures::future::{Either, select};
 
 use super::change::Change;
 use super::configuration::{MIN_MEMBERS, Purpose};
-use super::contact::{get_process_tag, sleep_randomly};
+use super::contact::sleep_randomly;
 use super::error::{ChangeError, JoinError};
 use super::heartbeat::get_silence_timeout;
 use super::joiner::Joiner;
 use super::lease::{OpenLink, PartialLease};
-use super::report::{Report, Reporter, read_reports};
+use super::report::{Report, Reporter, Votes, read_reports};
 
 /// While a vote is recent, the first voter counts and the others probe the epoch this often.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -25,8 +24,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RANK_DELAY: Duration = Duration::from_millis(20);
 const RANK_ROUND_TRIPS: u32 = 12;
 const MAX_COUNT_INTERVAL: Duration = Duration::from_secs(2);
-/// The vote of one process, in fixed point.
-const WHOLE_VOTE: u64 = 1 << 32;
 
 /// The state of the vote on one suspect.
 struct Tally {
@@ -137,29 +134,14 @@ impl PartialLease {
         self.members[usize::from(suspect == 0)].as_ref().expect("only the suspect is missing")
     }
 
-    /// A quorum is more than half of the votes, and more than three quarters if `is_strict`. The
-    /// leases of a process share its routes, so they share one vote.
+    /// A quorum is more than half of the votes, and more than three quarters if `is_strict`.
     async fn count_reports(&self, suspect: usize, is_strict: bool) -> Result<Tally, JoinError> {
         let OpenLink { link, slot } = self.get_witness(suspect);
-        let mut voters = read_reports(link).await?;
-        voters.retain(|voter| !voter.has_posted(Report::Abstention));
-        let is_reporter = |voter: &&Reporter| voter.has_posted(self.create_report(suspect));
-        // By process: the number of its reporters and of its leases.
-        let mut processes = BTreeMap::<u64, (u64, u64)>::new();
-        for voter in &voters {
-            let process = match self.fabric.has_bug(SeededBug("vote-per-lease")) {
-                true => voter.lease.id.0,
-                false => get_process_tag(voter.lease.id),
-            };
-            let (reporter_count, lease_count) = processes.entry(process).or_default();
-            *reporter_count += u64::from(is_reporter(&voter));
-            *lease_count += 1;
-        }
-        let get_vote = |(reporter_count, lease_count)| WHOLE_VOTE * reporter_count / lease_count;
-        let all_votes = WHOLE_VOTE * processes.len() as u64;
-        let votes: u64 = processes.into_values().map(get_vote).sum();
+        let (voters, report) = (read_reports(link).await?, self.create_report(suspect));
+        let is_reporter = |voter: &&Reporter| voter.has_posted(report);
+        let votes = Votes::count(&self.fabric, &voters, report);
         Ok(Tally {
-            has_quorum: if is_strict { 4 * votes > 3 * all_votes } else { 2 * votes > all_votes },
+            has_quorum: votes.exceeds_fraction(if is_strict { 3 } else { 2 }, 4),
             rank: voters.iter().filter(is_reporter).filter(|it| it.lease.slot < *slot).count()
                 as u32,
         })

@@ -1,15 +1,19 @@
 //! What a lease tells the other workers: one word on each member, indexed by its scratch slot.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use farleaf_fabric::control::LeaseInfo;
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Incarnation, LeaseId, Link};
+use farleaf_fabric::{Fabric, Incarnation, LeaseId, Link, SeededBug};
 
-use super::contact::list_leases;
+use super::contact::{get_process_tag, list_leases};
 use super::error::JoinError;
 use super::lease::OpenLink;
 use super::metadata::{locate_report, wait_for_verb};
+
+/// The vote of one process, in fixed point.
+const WHOLE_VOTE: u64 = 1 << 32;
 
 #[derive(Clone, Copy)]
 pub(super) enum Report {
@@ -19,6 +23,8 @@ pub(super) enum Report {
     Abstention,
     /// The member with this incarnation is unreachable.
     Suspect(Incarnation),
+    /// The member with this incarnation answers much later than the others.
+    Slow(Incarnation),
     /// The worker is ready for a planned change.
     Drained,
     /// The requests of the worker queue up, so a planned change that is not urgent should wait.
@@ -32,6 +38,7 @@ impl Report {
             Self::None => 0,
             Self::Abstention => lease.0,
             Self::Suspect(incarnation) => lease.0 ^ (incarnation.0 | 1 << 63),
+            Self::Slow(incarnation) => lease.0 ^ (!incarnation.0 | 1 << 63),
             Self::Drained => lease.0 ^ 1,
             Self::Backlog => lease.0 ^ 2,
         }
@@ -52,6 +59,36 @@ pub(super) struct Reporter {
 impl Reporter {
     pub(super) fn has_posted(&self, report: Report) -> bool {
         self.word == report.encode(self.lease.id)
+    }
+}
+
+/// The support for one report.
+pub(super) struct Votes {
+    in_favor: u64,
+    total: u64,
+}
+
+impl Votes {
+    /// The leases of a process share its routes, so they share one vote.
+    pub(super) fn count(fabric: &Fabric, voters: &[Reporter], report: Report) -> Self {
+        // By process: the number of its reporters and of its leases.
+        let mut processes = BTreeMap::<u64, (u64, u64)>::new();
+        for voter in voters.iter().filter(|voter| !voter.has_posted(Report::Abstention)) {
+            let process = match fabric.has_bug(SeededBug("vote-per-lease")) {
+                true => voter.lease.id.0,
+                false => get_process_tag(voter.lease.id),
+            };
+            let (reporter_count, lease_count) = processes.entry(process).or_default();
+            *reporter_count += u64::from(voter.has_posted(report));
+            *lease_count += 1;
+        }
+        let get_vote = |(reporter_count, lease_count)| WHOLE_VOTE * reporter_count / lease_count;
+        let total = WHOLE_VOTE * processes.len() as u64;
+        Self { in_favor: processes.into_values().map(get_vote).sum(), total }
+    }
+
+    pub(super) fn exceeds_fraction(&self, numerator: u64, denominator: u64) -> bool {
+        self.in_favor * denominator > self.total * numerator
     }
 }
 

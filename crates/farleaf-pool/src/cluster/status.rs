@@ -27,6 +27,8 @@ const MAX_RESTARTS: u32 = 16;
 pub enum MemberState {
     /// It answers in the current epoch.
     Up,
+    /// It answers much later than the other members.
+    Slow,
     /// It answers, and its replicas are being moved away.
     Draining,
     /// It answers, and has not reached the current epoch.
@@ -63,6 +65,8 @@ pub struct Status {
     pub memory_servers: Vec<MemberStatus>,
     /// Addresses at which a server is admitted again when it answers.
     pub evicted_servers: Vec<String>,
+    /// The member whose state is [`MemberState::Slow`], and the server that is evicted for that.
+    pub slow_servers: Vec<String>,
     /// Live leases, without the one that read this status.
     pub live_leases: u64,
     /// Number of shards.
@@ -141,6 +145,7 @@ async fn read_status(
     let (_, link) = lease.list_links().next().expect("the caller checked for an open link");
     let shard_tables = configuration.geometry.get_shard_nodes() / GROUP_NODES;
     let stride = (shards.len() * shard_tables as usize).div_ceil(max_table_count).max(1);
+    let slow_member = lease.find_slow_member().await?;
     let (table, progress, has_accepted_change, used_counts) = futures::try_join!(
         list_leases(link),
         lease.read_progress(transfers),
@@ -189,6 +194,7 @@ async fn read_status(
             address: member.address.clone(),
             state: match errors[index] {
                 None if member.is_draining => MemberState::Draining,
+                None if slow_member == Some(index) => MemberState::Slow,
                 None => MemberState::Up,
                 Some(JoinError::Reconfiguring) => MemberState::Joining,
                 Some(JoinError::Restarted { .. }) => MemberState::Restarted,
@@ -204,6 +210,12 @@ async fn read_status(
         epoch: configuration.epoch.0,
         memory_servers: (0..configuration.members.len()).map(describe_member).collect(),
         evicted_servers: configuration.evicted_addresses.clone(),
+        slow_servers: (slow_member
+            .map(|member| &configuration.members[member].address)
+            .into_iter())
+        .chain(configuration.get_slow_server().map(|server| &server.address))
+        .cloned()
+        .collect(),
         live_leases: count_live_leases(&table).saturating_sub(1) as u64,
         shards: shards.len() as u64,
         shard_bytes,

@@ -7,20 +7,21 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Notify, SeededBug};
-use futures::future::{Either, join_all, select, try_join3};
+use futures::future::{Either, join_all, select, try_join4};
 
 use super::acceptor::AcceptorState;
 use super::admission::prepare_admission;
 use super::change::Change;
 use super::configuration::{Configuration, Shard};
 use super::contact::{count_live_leases, sleep_randomly};
-use super::error::{JoinError, SessionEnd};
+use super::error::{AdminError, JoinError, SessionEnd};
 use super::heartbeat::{TICK, wait_for_tick};
 use super::joiner::Joiner;
 use super::lease::Lease;
 use super::metadata::{ACCEPTOR_WORD, read_word};
 use super::readiness::tolerates_loss;
 use super::report::{Report, read_reports};
+use super::slowness::{check_slow_candidate, watch_for_slow_member};
 use super::suspicion::monitor_members;
 use super::transfers::Transfers;
 
@@ -36,6 +37,11 @@ const MIN_BUSY_VERB_COUNT: u64 = 16;
 /// A readmission stops the writes again. Unless some shard needs the server, it starts no sooner than
 /// this after the re-replication.
 const READMISSION_DELAY: Duration = Duration::from_millis(1500);
+/// A server that was evicted as slow is not probed for this long. It may be slow only under load, so the
+/// time doubles whenever it is evicted again. Its probe is large, so it gets one in this many.
+const QUARANTINE: Duration = Duration::from_secs(10);
+const MAX_QUARANTINE_DOUBLINGS: u8 = 8;
+const PROBES_PER_SLOW_PROBE: usize = 20;
 /// A readmission and a batch of moves wait at most this long for the workers to clear their backlogs,
 /// so that they also happen under a lasting overload. The backlog of an eviction is the longer one.
 const MAX_READMISSION_WAIT: Duration = Duration::from_secs(40);
@@ -83,10 +89,11 @@ impl Upkeep {
     /// Works until the lease must end, and leaves the reason with `joiner`.
     pub(super) async fn run(&self, joiner: &Joiner) -> SessionEnd {
         let work = async {
-            let upkeep = try_join3(
+            let upkeep = try_join4(
                 self.transfers.run_urgent_copies(),
                 self.maintain_pool(joiner),
                 self.report_readiness(),
+                self.relieve_slow_member(),
             );
             let has_failed = match select(pin!(self.watch_changes(joiner)), pin!(upkeep)).await {
                 Either::Left((result, _)) => result.is_err(),
@@ -220,24 +227,69 @@ impl Upkeep {
             }
             self.propose_unless_proposing(Change::Advance);
         }
+        self.readmit_servers().await?;
+        std::future::pending().await
+    }
+
+    /// Probes the evicted addresses until this worker has a proposal.
+    async fn readmit_servers(&self) -> Result<(), JoinError> {
+        let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
         let is_urgent = !configuration.shards.iter().all(Shard::has_backup);
         if !is_urgent {
             fabric.sleep(READMISSION_DELAY).await;
         }
+        // A slow member is better than a pool that would not survive another loss.
+        let accepts_slow =
+            !tolerates_loss(configuration) || fabric.has_bug(SeededBug("readmit-slow-server"));
+        let started_at = fabric.get_time();
+        let probe = async |address: &String| {
+            let slow_server = configuration.get_slow_server().filter(|it| it.address == *address);
+            let is_due = slow_server.is_none_or(|server| {
+                let doubling_count = (server.eviction_count - 1).min(MAX_QUARANTINE_DOUBLINGS);
+                fabric.get_time() - started_at >= QUARANTINE * (1 << doubling_count)
+                    && fabric.choose_index(PROBES_PER_SLOW_PROBE) == 0
+            });
+            if accepts_slow
+                || is_due
+                    && !check_slow_candidate(&self.lease, address, slow_server.is_some()).await?
+            {
+                self.propose_unless_proposing(
+                    prepare_admission(&self.lease, address, false).await?,
+                );
+            } else if is_due {
+                fabric.count_event("slow_server_refused");
+                tracing::debug!(address, "an evicted server is too slow to be admitted");
+            }
+            Ok::<_, AdminError>(())
+        };
         while !configuration.evicted_addresses.is_empty() && self.proposal.borrow().is_none() {
             self.wait_for_turn(PROBE_INTERVAL, Duration::MAX).await?;
             if !is_urgent {
                 self.wait_for_backlogs(MAX_READMISSION_WAIT).await?;
             }
-            let probe =
-                async |address: &String| match prepare_admission(&self.lease, address, false).await
-                {
-                    Ok(change) => self.propose_unless_proposing(change),
-                    Err(error) => tracing::debug!(%error, "an evicted server was not admitted"),
-                };
-            join_all(configuration.evicted_addresses.iter().map(probe)).await;
+            for result in join_all(configuration.evicted_addresses.iter().map(probe)).await {
+                if let Err(error) = result {
+                    tracing::debug!(%error, "an evicted server was not admitted");
+                }
+            }
         }
-        std::future::pending().await
+        Ok(())
+    }
+
+    /// Evicts a member that most processes report as slow, if the pool can replace it.
+    async fn relieve_slow_member(&self) -> Result<Infallible, JoinError> {
+        let configuration = &self.lease.configuration;
+        let evict_member = |member: usize| {
+            let address = configuration.members[member].address.clone();
+            tracing::warn!(address, "a memory server answers much later than the others");
+            let change = Change::EvictSlow { address };
+            match configuration.apply(&change) {
+                Ok(_) => self.propose_change(change),
+                Err(error) => tracing::warn!("the slow memory server stays a member: {error}"),
+            }
+        };
+        self.wait_for_transfers().await;
+        watch_for_slow_member(&self.lease, evict_member).await
     }
 
     /// Declares the members ready once the pool can lose any one of them.

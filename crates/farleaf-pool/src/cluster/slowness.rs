@@ -1,0 +1,177 @@
+//! Finds a memory server that answers much later than the others.
+//!
+//! Every operation needs both replicas of a shard, so one slow member sets the latency of the pool.
+//! All measurements are relative to the median member: an overload of the pool, or of the measuring
+//! worker, delays all of them (journal/slow-servers.md).
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use farleaf_fabric::{Fabric, Link, SeededBug};
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+
+use super::configuration::MIN_MEMBERS;
+use super::contact::Contact;
+use super::error::JoinError;
+use super::heartbeat::wait_for_tick_within;
+use super::lease::{Lease, OpenLink, PartialLease};
+use super::metadata::{CLAIM_WORD, wait_for_verb};
+use super::report::{Report, Votes, read_reports};
+
+/// A reply is late after this time and this many times the median.
+const MIN_LATE_TIME: Duration = Duration::from_millis(20);
+const LATE_FACTOR: u32 = 3;
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A worker that has posted fewer verbs in an interval sends no probe.
+const MIN_BUSY_VERB_COUNT: u64 = 16;
+/// A late reply adds 1 to the score of a member, and any other subtracts 2. At this score, which takes
+/// at least 3 s, the worker reports the member.
+const SLOW_SCORE: u32 = 15;
+/// A measurement on a new connection takes this many samples.
+const SAMPLE_COUNT: usize = 3;
+/// A server that was evicted as slow returns only if it transfers this in less than
+/// [`MAX_TRANSFER_FACTOR`] times the median time of [`REFERENCE_COUNT`] members.
+const TRANSFER_BYTES: usize = 1 << 20;
+const MAX_TRANSFER_FACTOR: u32 = 2;
+const REFERENCE_COUNT: usize = 3;
+
+/// Pings `links`, and returns the index of the only one whose reply is late.
+async fn find_late_link(fabric: &Fabric, links: &[&Link]) -> Option<usize> {
+    let started_at = fabric.get_time();
+    let ping = async |(index, link): (usize, &&Link)| (link.ping().await, index).1;
+    let mut replies: FuturesUnordered<_> = links.iter().enumerate().map(ping).collect();
+    let mut is_pending = vec![true; links.len()];
+    let mut deadline = started_at + Duration::MAX;
+    while let Some(Some(index)) =
+        fabric.run_with_timeout(deadline - fabric.get_time(), replies.next()).await
+    {
+        is_pending[index] = false;
+        if replies.len() == (links.len() - 1) / 2 {
+            deadline =
+                started_at + MIN_LATE_TIME.max((fabric.get_time() - started_at) * LATE_FACTOR);
+        }
+    }
+    is_pending.iter().position(|&it| it).filter(|_| replies.len() == 1)
+}
+
+/// Returns the index of the one of `links` that is late in consecutive samples. They must be idle.
+async fn find_distant_link(fabric: &Fabric, links: &[&Link]) -> Option<usize> {
+    let index = find_late_link(fabric, links).await?;
+    for _ in 1..SAMPLE_COUNT {
+        _ = links[index].ping().await;
+        find_late_link(fabric, links).await.filter(|&other| other == index)?;
+    }
+    Some(index)
+}
+
+/// Returns the shortest time that a large read on `link` takes beyond a round trip.
+async fn measure_transfer(fabric: &Fabric, link: &Link) -> Result<Duration, JoinError> {
+    let mut shortest = [Duration::MAX; 2];
+    for _ in 0..SAMPLE_COUNT {
+        for (length, shortest) in [0, TRANSFER_BYTES].into_iter().zip(&mut shortest) {
+            let started_at = fabric.get_time();
+            wait_for_verb(link, link.read(CLAIM_WORD, length)).await?;
+            *shortest = (fabric.get_time() - started_at).min(*shortest);
+        }
+    }
+    Ok(shortest[1].saturating_sub(shortest[0]))
+}
+
+/// Returns whether the server at `address`, which is not a member, would be a slow one. Its bandwidth
+/// is measured too if `was_slow`.
+pub(super) async fn check_slow_candidate(
+    lease: &Lease,
+    address: &str,
+    was_slow: bool,
+) -> Result<bool, JoinError> {
+    let fabric = &*lease.fabric;
+    let candidate = Contact::connect(fabric, address).await?;
+    let first = fabric.choose_index(lease.links.len());
+    let references = lease.links.iter().cycle().skip(first).take(REFERENCE_COUNT);
+    let links: Vec<_> = [&candidate.link].into_iter().chain(references).map(|it| &**it).collect();
+    let measure = async {
+        if find_distant_link(fabric, &links).await == Some(0) {
+            return Ok(true);
+        }
+        if !was_slow {
+            return Ok(false);
+        }
+        let mut times = try_join_all(links.iter().map(|it| measure_transfer(fabric, it))).await?;
+        times[1..].sort_unstable();
+        Ok(times[0] > times[1 + REFERENCE_COUNT / 2] * MAX_TRANSFER_FACTOR)
+    };
+    candidate.run_with_lease(fabric, measure).await
+}
+
+impl PartialLease {
+    /// Returns the member that collects the reports of slow members. The first two and the last one
+    /// collect other reports, so the smallest pool has none.
+    fn get_slowness_witness(&self) -> Option<&OpenLink> {
+        self.members.get(2).filter(|_| self.members.len() > MIN_MEMBERS)?.as_ref()
+    }
+
+    fn create_slow_report(&self, member: usize) -> Report {
+        Report::Slow(self.configuration.members[member].incarnation)
+    }
+
+    /// Returns the member that most processes report as slow.
+    async fn find_reported_member(&self) -> Result<Option<usize>, JoinError> {
+        let Some(witness) = self.get_slowness_witness() else { return Ok(None) };
+        let voters = read_reports(&witness.link).await?;
+        let count_votes =
+            |member| Votes::count(&self.fabric, &voters, self.create_slow_report(member));
+        Ok((0..self.members.len()).find(|&member| count_votes(member).exceeds_fraction(1, 2)))
+    }
+
+    /// Returns the member that the workers report as slow, or else the one that is slow to answer
+    /// this lease, which must be idle.
+    pub(super) async fn find_slow_member(&self) -> Result<Option<usize>, JoinError> {
+        if let Some(member) = self.find_reported_member().await? {
+            return Ok(Some(member));
+        }
+        let (members, links): (Vec<_>, Vec<_>) =
+            self.list_links().map(|(member, link)| (member, &**link)).unzip();
+        Ok(find_distant_link(&self.fabric, &links).await.map(|index| members[index]))
+    }
+}
+
+/// Probes the members while this worker is busy, and reports one that stays slow. It calls
+/// `evict_member` whenever it finds that most processes report the same.
+pub(super) async fn watch_for_slow_member(
+    lease: &Lease,
+    evict_member: impl Fn(usize),
+) -> Result<Infallible, JoinError> {
+    let (fabric, partial) = (&*lease.fabric, lease.to_partial());
+    let Some(witness) = partial.get_slowness_witness() else { return std::future::pending().await };
+    let links: Vec<_> = lease.links.iter().map(|link| &**link).collect();
+    let (mut scores, mut reported) = (vec![0_u32; links.len()], None);
+    loop {
+        let earlier_verb_count = fabric.get_traffic().verb_count;
+        let earlier_bytes: Vec<_> = links.iter().map(|link| link.get_byte_count()).collect();
+        wait_for_tick_within(fabric, lease.id, PROBE_INTERVAL).await;
+        let is_busy = fabric.get_traffic().verb_count - earlier_verb_count >= MIN_BUSY_VERB_COUNT;
+        let late = if is_busy { find_late_link(fabric, &links).await } else { None };
+        // The busiest member is the first to queue in an overload, and its load would move with its
+        // shards. Any other is late with less work than a member that is not.
+        let get_bytes = |&member: &usize| links[member].get_byte_count() - earlier_bytes[member];
+        let busiest = (0..links.len()).max_by_key(get_bytes);
+        let late = late.filter(|_| late != busiest || fabric.has_bug(SeededBug("evict-busiest")));
+        for (member, score) in scores.iter_mut().enumerate() {
+            *score = match late == Some(member) {
+                true => SLOW_SCORE.min(*score + 1),
+                false => score.saturating_sub(2),
+            };
+        }
+        let slow = scores.iter().position(|&score| score == SLOW_SCORE);
+        let slow = slow.or(reported.filter(|&member| scores[member] > SLOW_SCORE / 2));
+        if std::mem::replace(&mut reported, slow) != slow {
+            slow.map_or(Report::None, |it| partial.create_slow_report(it)).post(lease.id, witness);
+            // The worker whose report completes the majority counts it.
+            if slow.is_some() && partial.find_reported_member().await? == slow {
+                slow.inspect(|&member| evict_member(member));
+            }
+        }
+    }
+}
