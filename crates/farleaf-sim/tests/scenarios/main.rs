@@ -28,6 +28,7 @@ mod salvage;
 mod scale;
 mod short_lived_workers;
 mod slow_worker;
+mod server_faults;
 mod space;
 mod stale_state;
 mod stalls;

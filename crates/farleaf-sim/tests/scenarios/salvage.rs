@@ -151,6 +151,25 @@ fn every_entry_with_a_copy_returns_and_the_others_fail_until_the_loss_is_accepte
     }
 }
 
+#[test]
+fn a_write_between_two_losses_survives_in_an_incomplete_backup() {
+    let mut options = create_options(Some(8), 1040);
+    options.server_count = 4;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    (0..ENTRY_COUNT).step_by(100).for_each(|it| load_entries(&mut cluster, worker, it..it + 100));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.network.kill_server(ServerId(0));
+    cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
+    let keys: Vec<_> = (0..ENTRY_COUNT / 2).step_by(10).map(create_key).collect();
+    execute_all(&mut cluster, worker, keys.iter().map(|key| create_put(key, b"new")));
+    cluster.network.restart_server(ServerId(1));
+    assert!(!run_recovery(&mut cluster, RecoveryOptions::default()).lost_ranges.is_empty());
+    for key in &keys {
+        assert_eq!(get_value(&mut cluster, worker, key).as_deref(), Some(&b"new"[..]));
+    }
+}
+
 /// Recovers while two servers are paused, and returns the refusal.
 fn recover_with_paused_servers(seeded_bug: Option<SeededBug>) -> Option<RecoveryRisk> {
     let (mut cluster, worker) = create_loaded_pool(5);
