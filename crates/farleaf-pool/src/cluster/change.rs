@@ -17,16 +17,15 @@ use super::error::ChangeError;
 use super::metadata::MAX_SCRATCH_SLOTS;
 use super::placement::{Extents, Load, PlannedMove, choose_geometry};
 
-/// No session runs while this many bytes are copied.
-const MOVE_BATCH_BYTES: u64 = 128 << 20;
-const MAX_MOVES_PER_BATCH: u64 = 32;
+/// Bounds the time that one plan takes to compute.
+const MAX_PLANNED_MOVES: usize = 256;
 /// Bounds the size of a configuration.
 const MAX_STAGED_SHARDS: usize = 2048;
 
 /// The difference between one configuration and the next.
 ///
-/// `Admit`, `Drain` and `Advance` are *planned*. Their proposer has seen every transfer complete, so it also
-/// finishes the current batch of moves, or else names the next.
+/// `Admit`, `Drain` and `Advance` are *planned*. Their proposer has seen every transfer complete, apart
+/// from precopies, so they also finish the current batch of moves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Change {
     /// Removes a member. Its proposer has seen a complete backup for each of its primaries.
@@ -39,6 +38,8 @@ pub(super) enum Change {
     Drain { address: String },
     /// Continues a drain, a rebalancing or a growth.
     Advance,
+    /// Makes the first precopies a batch of moves. Its proposer has seen every transfer complete.
+    StartMoves { move_count: usize },
     /// Stops all sessions for the recovery of `owner`, and removes each member whose bit is set.
     Recover { owner: u64, missing_mask: u128, successors: Vec<Successor> },
     /// A step of the owner, which has seen every transfer complete.
@@ -90,12 +91,14 @@ impl Configuration {
             Change::EvictSlow { address } => next.evict_slow_member(address)?,
             Change::Admit { address, info, adds_shards } => {
                 next.finish_transfers();
+                next.transfers.clear();
                 next.add_member(address, info)?;
                 next.is_rebalancing = true;
                 next.is_growing |= adds_shards;
             }
             Change::Drain { address } => {
                 next.finish_transfers();
+                next.transfers.clear();
                 next.start_drain(address)?;
             }
             Change::Advance => {
@@ -106,6 +109,16 @@ impl Configuration {
                 next.finish_transfers();
                 if let Some(member) = drained {
                     next.remove_member(member);
+                }
+                if !next.shards.iter().all(Shard::has_backup) {
+                    // The extents that have become free go to the backups first.
+                    next.transfers.clear();
+                }
+            }
+            &Change::StartMoves { move_count } => {
+                for transfer in next.transfers.iter_mut().take(move_count) {
+                    *transfer =
+                        transfer.to_move().expect("precopies have no other transfer beside them");
                 }
             }
             Change::Recover { owner, missing_mask, successors } => {
@@ -122,7 +135,7 @@ impl Configuration {
         let is_planned =
             matches!(change, Change::Admit { .. } | Change::Drain { .. } | Change::Advance);
         if next.transfers.is_empty() && is_planned {
-            next.plan_transfers(!self.has_moves());
+            next.plan_transfers();
         }
         Ok(next)
     }
@@ -253,14 +266,15 @@ impl Configuration {
         self.members.remove(member)
     }
 
+    /// Applies and removes every transfer that is not a precopy.
     fn finish_transfers(&mut self) {
-        for transfer in self.transfers.drain(..) {
+        for transfer in self.transfers.extract_if(.., |transfer| !transfer.is_precopy()) {
             match transfer.purpose {
                 Purpose::Move(Role::Primary) => {
                     self.shards[transfer.shard].primary = transfer.target
                 }
                 Purpose::Move(Role::Backup) => self.shards[transfer.shard].backup = transfer.target,
-                Purpose::Replicate | Purpose::Clear | Purpose::Reset => {}
+                _ => {}
             }
         }
         self.shards.append(&mut self.staged_shards);
@@ -299,34 +313,31 @@ impl Configuration {
         }
     }
 
-    /// Continues the drain, else the rebalancing, else the growth. Without `may_move` it names no
-    /// moves, so that sessions run between two batches.
-    fn plan_transfers(&mut self, may_move: bool) {
-        let limit = MOVE_BATCH_BYTES / self.geometry.get_extent_bytes();
-        let limit = limit.clamp(1, MAX_MOVES_PER_BATCH) as usize;
+    /// Continues the drain, else the rebalancing, else the growth.
+    fn plan_transfers(&mut self) {
         let mut moves = None;
         if let Some(member) = self.find_draining() {
-            moves = Load::new(self).plan_drain(&self.shards, member, limit);
+            moves = Load::new(self).plan_drain(&self.shards, member, MAX_PLANNED_MOVES);
             self.members[member].is_draining = moves.is_some();
         }
         if moves.is_none() && self.is_rebalancing {
-            moves = Some(Load::new(self).plan_rebalancing(&self.shards, limit));
+            moves = Some(Load::new(self).plan_rebalancing(&self.shards, MAX_PLANNED_MOVES));
             self.is_rebalancing = moves.take_if(|moves| moves.is_empty()).is_none();
         }
         match moves {
-            Some(moves) if may_move => self.add_moves(&moves),
+            Some(moves) => self.add_precopies(&moves),
             None if self.is_growing => {
                 self.stage_shards(MAX_STAGED_SHARDS);
                 self.is_growing = self.staged_shards.len() == MAX_STAGED_SHARDS;
             }
-            _ => {}
+            None => {}
         }
     }
 
-    fn add_moves(&mut self, moves: &[PlannedMove]) {
+    fn add_precopies(&mut self, moves: &[PlannedMove]) {
         let mut extents = Extents::new(self);
         for planned in moves {
-            let purpose = Purpose::Move(planned.role);
+            let purpose = Purpose::Precopy(planned.role);
             self.add_transfer(&mut extents, planned.shard, purpose, planned.destination);
         }
     }

@@ -121,7 +121,10 @@ pub(super) enum Role {
 pub(super) enum Purpose {
     /// The target is the shard's backup. Writes resume as soon as the transfer is complete.
     Replicate,
-    /// The target takes this role in the next configuration.
+    /// The target is filled while the shard takes writes, ahead of a move to this role. A writer marks
+    /// its group as dirty there.
+    Precopy(Role),
+    /// The target gets the dirty groups of its precopy, and takes this role in the next configuration.
     Move(Role),
     /// The target is a replica of a staged shard, and is filled with zeros.
     Clear,
@@ -143,9 +146,20 @@ pub(super) struct Transfer {
 
 impl Transfer {
     /// Returns the marker word that declares this transfer complete. No other assignment of the
-    /// target extent has the same marker.
+    /// target extent has the same marker, and bit 14 is clear.
     pub(super) fn get_marker(&self) -> u64 {
-        self.epoch.0 << 16 | self.shard as u64
+        let is_move = matches!(self.purpose, Purpose::Move(_));
+        self.epoch.0 << 16 | u64::from(is_move) << 15 | self.shard as u64
+    }
+
+    pub(super) fn is_precopy(&self) -> bool {
+        matches!(self.purpose, Purpose::Precopy(_))
+    }
+
+    /// Returns the move that follows a precopy.
+    pub(super) fn to_move(self) -> Option<Self> {
+        let Purpose::Precopy(role) = self.purpose else { return None };
+        Some(Self { purpose: Purpose::Move(role), ..self })
     }
 }
 
@@ -267,7 +281,7 @@ impl Configuration {
             || self.members.iter().any(|member| member.is_draining)
     }
 
-    /// Returns whether this configuration names a batch of moves. No session runs in it.
+    /// Returns whether this configuration names a batch of moves. No write starts in it.
     pub(super) fn has_moves(&self) -> bool {
         self.transfers.iter().any(|transfer| matches!(transfer.purpose, Purpose::Move(_)))
     }

@@ -163,7 +163,7 @@ fn get_event_name(change: &Change) -> &'static str {
         Change::EvictSlow { .. } => "slow_eviction_chosen",
         Change::Admit { .. } => "admission_chosen",
         Change::Drain { .. } => "drain_chosen",
-        Change::Advance => "advance_chosen",
+        Change::Advance | Change::StartMoves { .. } => "advance_chosen",
         Change::Recover { .. } | Change::ContinueRecovery { .. } => "recovery_step_chosen",
     }
 }

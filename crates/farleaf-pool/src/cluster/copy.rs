@@ -2,7 +2,8 @@
 //!
 //! The source does not change meanwhile: a group takes no new images until it is filled, and the
 //! leases of earlier epochs have ended on every member. A rollback may write to the backup
-//! concurrently, but it writes the same bytes as the copy.
+//! concurrently, but it writes the same bytes as the copy. A precopy is the exception: a writer first
+//! marks the group as dirty, which makes the move copy it again.
 //!
 //! The target extent has a *copy word* for each group. It holds the lease of the copier, and then the
 //! group marker of the transfer. Any other value is left from an earlier transfer.
@@ -12,7 +13,7 @@ use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Address, LeaseId, Link, ReplyData, SeededBug};
 use futures::future::try_join_all;
 
-use super::configuration::{Purpose, Replica, Role, Transfer};
+use super::configuration::{Purpose, Replica, Transfer};
 use super::contact::send_call;
 use super::error::JoinError;
 use super::lease::Lease;
@@ -25,6 +26,8 @@ const CHUNK_NODES: usize = 64;
 const LOCK_WORDS_BYTES: usize = GROUP_NODES as usize * WORD_BYTES;
 /// Tells a group marker from a lease id.
 const MARKER_BIT: u64 = 1 << 63;
+/// Turns the group marker of a precopy into the mark of a writer.
+const DIRTY_BIT: u64 = 1 << 14;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum GroupState {
@@ -43,14 +46,22 @@ pub(super) struct GroupCopy<'a> {
 }
 
 impl GroupCopy<'_> {
-    pub(super) async fn read_state(&self) -> Result<GroupState, JoinError> {
-        let link = self.get_link(self.transfer.target);
+    /// Returns [`GroupState::Complete`] if the group may take writes.
+    pub(super) async fn request_writes(&self) -> Result<GroupState, JoinError> {
+        let link = get_link(self.lease, self.transfer.target);
+        if self.transfer.is_precopy() {
+            if !self.lease.fabric.has_bug(SeededBug("skip-dirty-mark")) {
+                let mark = get_group_marker(self.transfer) | DIRTY_BIT;
+                wait_for_verb(link, link.write_word(self.locate_copy_word(), mark)).await?;
+            }
+            return Ok(GroupState::Complete);
+        }
         self.decode_state(read_word(link, self.locate_copy_word()).await?).await
     }
 
     /// Fills the group unless it is complete. Returns `false` if a live lease is doing that.
     pub(super) async fn complete_group(&self) -> Result<bool, JoinError> {
-        let (lease, link) = (self.lease, self.get_link(self.transfer.target));
+        let (lease, link) = (self.lease, get_link(self.lease, self.transfer.target));
         let mut expected_word = 0;
         let table = loop {
             let swap = link.compare_and_swap(self.locate_copy_word(), expected_word, lease.id.0);
@@ -75,17 +86,15 @@ impl GroupCopy<'_> {
             }
         };
         self.post_content(table).await?;
-        let marker = link.write_word(self.locate_copy_word(), self.get_marker());
-        wait_for_verb(link, marker).await.map(|_| true)
-    }
-
-    fn get_marker(&self) -> u64 {
-        self.transfer.get_marker() | MARKER_BIT
+        // The swap fails if a writer has marked the group meanwhile.
+        let marker = get_group_marker(self.transfer);
+        let swap = link.compare_and_swap(self.locate_copy_word(), lease.id.0, marker);
+        wait_for_verb(link, swap).await.map(|_| true)
     }
 
     async fn decode_state(&self, word: u64) -> Result<GroupState, JoinError> {
         Ok(match decode_holder(word) {
-            _ if word == self.get_marker() => GroupState::Complete,
+            _ if is_complete(self.transfer, word) => GroupState::Complete,
             Some(holder) if self.lease_tables.check_live(holder).await? => GroupState::Locked,
             _ => GroupState::Unlocked,
         })
@@ -95,26 +104,12 @@ impl GroupCopy<'_> {
         self.lease.configuration.geometry.locate_copy_word(self.transfer.target.extent, self.table)
     }
 
-    fn get_link(&self, replica: Replica) -> &Link {
-        &self.lease.links[replica.get_member_index()]
-    }
-
-    fn get_source(&self) -> Replica {
-        self.lease.configuration.shards[self.transfer.shard].primary
-    }
-
-    async fn read_nodes(&self, first: NodeId, node_count: usize) -> Result<ReplyData, JoinError> {
-        let (source, geometry) = (self.get_source(), self.lease.configuration.geometry);
-        let (link, address) = (self.get_link(source), geometry.locate_image(source.extent, first));
-        wait_for_verb(link, link.read(address, node_count * NODE_BYTES)).await
-    }
-
     /// Returns the table that the target gets.
     async fn read_table(&self) -> Result<Table, JoinError> {
         let (fabric, mut table) = (&self.lease.fabric, Table::default());
         match self.transfer.purpose {
-            Purpose::Replicate | Purpose::Move(_) => {
-                table = Table::decode(&self.read_nodes(self.table, 1).await?);
+            Purpose::Replicate | Purpose::Precopy(_) | Purpose::Move(_) => {
+                table = Table::decode(&read_nodes(self.lease, self.table, 1).await?);
             }
             // Pointers to the lost nodes remain in other nodes and in caches, and dirty extents may
             // hold their images. So the nodes of a reset shard start at a random generation.
@@ -132,7 +127,7 @@ impl GroupCopy<'_> {
     async fn post_content(&self, table: Table) -> Result<(), JoinError> {
         let (fabric, geometry) = (&self.lease.fabric, self.lease.configuration.geometry);
         let Transfer { purpose, target, is_dirty, .. } = *self.transfer;
-        let link = self.get_link(target);
+        let link = get_link(self.lease, target);
         // No pointer leads to an unused node, and a checksum is bound to its pointer. So of the old
         // content of an extent, only the tables and the lock words could be taken for the shard's.
         let is_dirty = is_dirty && !fabric.has_bug(SeededBug("skip-zeroing"));
@@ -143,52 +138,94 @@ impl GroupCopy<'_> {
             fabric.count_event("dirty_extent_zeroed");
             link.write(geometry.locate_lock(target.extent, self.table), &[0; LOCK_WORDS_BYTES]);
         }
-        if matches!(purpose, Purpose::Replicate | Purpose::Move(_)) {
+        if !matches!(purpose, Purpose::Reset | Purpose::Clear) {
             // A freed node counts, since a stale pointer may still lead to it.
             let is_used = |node: &NodeId| table.get_entry(*node).generation != 0;
-            self.post_copies(target, Table::list_nodes(self.table).filter(is_used)).await?;
-        }
-        if purpose == Purpose::Move(Role::Primary)
-            && !fabric.has_bug(SeededBug("move-without-rollback"))
-        {
-            self.roll_back_locked_nodes().await?;
+            let nodes: Vec<_> = Table::list_nodes(self.table).filter(is_used).collect();
+            post_copies(self.lease, target, &nodes).await?;
         }
         Ok(())
     }
+}
 
-    /// Reads `nodes`, which ascend, from the source and posts their writes to `replica`.
-    async fn post_copies(
-        &self,
-        replica: Replica,
-        nodes: impl Iterator<Item = NodeId>,
-    ) -> Result<(), JoinError> {
-        let copy_chunk = async |chunk: &[NodeId]| {
-            let address = self.lease.configuration.geometry.locate_image(replica.extent, chunk[0]);
-            self.get_link(replica).write(address, &self.read_nodes(chunk[0], chunk.len()).await?);
-            Ok(())
-        };
-        let nodes: Vec<_> = nodes.collect();
-        let chunks = nodes.chunk_by(|a, b| a.0 + 1 == b.0).flat_map(|run| run.chunks(CHUNK_NODES));
-        try_join_all(chunks.map(copy_chunk)).await.map(drop)
-    }
+/// Returns the tables of the groups that `transfer` has not completed.
+pub(super) async fn list_incomplete_groups(
+    lease: &Lease,
+    transfer: &Transfer,
+) -> Result<Vec<NodeId>, JoinError> {
+    let (geometry, target) = (lease.configuration.geometry, transfer.target);
+    let (first, link) = (geometry.get_first_node(transfer.shard), get_link(lease, target));
+    let group_count = geometry.get_shard_nodes() / GROUP_NODES;
+    let read = link
+        .read(geometry.locate_copy_word(target.extent, first), group_count as usize * WORD_BYTES);
+    let words = wait_for_verb(link, read).await?;
+    let indexes =
+        (0..group_count).filter(|&it| !is_complete(transfer, words.get_word(it as usize)));
+    Ok(indexes.map(|index| NodeId(first.0 + index * GROUP_NODES)).collect())
+}
 
-    /// The locks of a shard vanish with its old primary, and with them the record of which nodes
-    /// may differ between the replicas. So each locked node is rolled back first.
-    async fn roll_back_locked_nodes(&self) -> Result<(), JoinError> {
-        let (source, configuration) = (self.get_source(), &self.lease.configuration);
-        let address = configuration.geometry.locate_lock(source.extent, self.table);
-        let link = self.get_link(source);
-        let words = wait_for_verb(link, link.read(address, LOCK_WORDS_BYTES)).await?;
-        if words.iter().all(|&byte| byte == 0) {
-            return Ok(());
+/// The locks of a shard vanish with its old primary, and with them the record of which nodes may differ
+/// between the replicas. So each locked node is rolled back before a move. No write may start meanwhile.
+pub(super) async fn roll_back_locked_nodes(lease: &Lease, shard: usize) -> Result<(), JoinError> {
+    let (geometry, replicas) = (lease.configuration.geometry, lease.configuration.shards[shard]);
+    let (first, link) = (geometry.get_first_node(shard).0, get_link(lease, replicas.primary));
+    let node_count = geometry.get_shard_nodes().min((CHUNK_NODES * NODE_BYTES / WORD_BYTES) as u32);
+    for start in (first..first + geometry.get_shard_nodes()).step_by(node_count as usize) {
+        let address = geometry.locate_lock(replicas.primary.extent, NodeId(start));
+        let words =
+            wait_for_verb(link, link.read(address, node_count as usize * WORD_BYTES)).await?;
+        let indexes = (0..node_count).filter(|&index| words.get_word(index as usize) != 0);
+        let locked: Vec<_> = indexes.map(|index| NodeId(start + index)).collect();
+        if !locked.is_empty() {
+            lease.fabric.count_event("move_rolled_back_locks");
+            post_copies(lease, replicas.backup, &locked).await?;
+            let link = get_link(lease, replicas.backup);
+            wait_for_verb(link, link.ping()).await?;
         }
-        self.lease.fabric.count_event("move_rolled_back_locks");
-        let indexes = (0..GROUP_NODES).filter(|&index| words.get_word(index as usize) != 0);
-        let backup = configuration.shards[self.transfer.shard].backup;
-        self.post_copies(backup, indexes.map(|index| NodeId(self.table.0 + index))).await?;
-        let link = self.get_link(backup);
-        wait_for_verb(link, link.ping()).await.map(drop)
     }
+    Ok(())
+}
+
+/// Reads `nodes`, which ascend, from their primary and posts their writes to `replica`.
+async fn post_copies(lease: &Lease, replica: Replica, nodes: &[NodeId]) -> Result<(), JoinError> {
+    let copy_chunk = async |chunk: &[NodeId]| {
+        let address = lease.configuration.geometry.locate_image(replica.extent, chunk[0]);
+        get_link(lease, replica).write(address, &read_nodes(lease, chunk[0], chunk.len()).await?);
+        Ok(())
+    };
+    let chunks = nodes.chunk_by(|a, b| a.0 + 1 == b.0).flat_map(|run| run.chunks(CHUNK_NODES));
+    try_join_all(chunks.map(copy_chunk)).await.map(drop)
+}
+
+async fn read_nodes(
+    lease: &Lease,
+    first: NodeId,
+    node_count: usize,
+) -> Result<ReplyData, JoinError> {
+    let geometry = lease.configuration.geometry;
+    let primary = lease.configuration.shards[geometry.get_shard(first)].primary;
+    let (link, address) = (get_link(lease, primary), geometry.locate_image(primary.extent, first));
+    wait_for_verb(link, link.read(address, node_count * NODE_BYTES)).await
+}
+
+fn get_link(lease: &Lease, replica: Replica) -> &Link {
+    &lease.links[replica.get_member_index()]
+}
+
+fn get_group_marker(transfer: &Transfer) -> u64 {
+    transfer.get_marker() | MARKER_BIT
+}
+
+/// Returns whether the copy `word` of a group leaves no work to `transfer`.
+fn is_complete(transfer: &Transfer, word: u64) -> bool {
+    let other_marker = match transfer.purpose {
+        Purpose::Precopy(_) => Some(get_group_marker(transfer) | DIRTY_BIT),
+        Purpose::Move(role) => {
+            Some(get_group_marker(&Transfer { purpose: Purpose::Precopy(role), ..*transfer }))
+        }
+        _ => None,
+    };
+    word == get_group_marker(transfer) || Some(word) == other_marker
 }
 
 fn decode_holder(word: u64) -> Option<LeaseId> {

@@ -87,7 +87,7 @@ pub struct Status {
     pub copying_shards: u64,
     /// Shards whose new backup, since the last planned change, is complete.
     pub copied_shards: u64,
-    /// Shards in the current batch of moves. Requests wait until the batch is complete.
+    /// Shards of which a replica is being moved.
     pub moving_shards: u64,
     /// Whether a drain, a rebalancing or another configuration change is unfinished.
     pub is_reconfiguring: bool,
@@ -170,7 +170,7 @@ async fn read_status(
                 copying_shards += 1;
                 is_degraded[transfer.shard] = true;
             }
-            Purpose::Move(_) => moving_shards += 1,
+            Purpose::Precopy(_) | Purpose::Move(_) => moving_shards += 1,
             Purpose::Clear | Purpose::Reset => {}
         }
     }

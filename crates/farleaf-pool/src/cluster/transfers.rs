@@ -11,12 +11,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{LeaseId, Notify};
+use farleaf_fabric::{LeaseId, Notify, SeededBug};
 use futures::future::{select_all, try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::configuration::{Purpose, Transfer};
-use super::copy::{GroupCopy, GroupState};
+use super::configuration::{Purpose, Role, Transfer};
+use super::copy::{GroupCopy, GroupState, list_incomplete_groups, roll_back_locked_nodes};
 use super::error::JoinError;
 use super::lease::{Lease, PartialLease};
 use super::lease_tables::LeaseTables;
@@ -37,6 +37,12 @@ const GROUP_CONCURRENCY: usize = 4;
 const GROUP_INTERVAL: Duration = Duration::from_millis(16);
 /// The interval is shorter if all transfers would otherwise take longer than this.
 const MAX_COPY_DURATION: Duration = Duration::from_secs(30);
+/// Precopies share one target or one source, so the pool runs only this many.
+const PRECOPY_COUNT: usize = 4;
+/// A batch of moves stops all writes, so it has at most this many shards, and this many dirty groups
+/// unless its first shard has more.
+const MAX_BATCH_MOVES: usize = 64;
+const MAX_BATCH_GROUPS: usize = 64;
 
 /// The marker and the copy lock of a transfer.
 #[derive(Clone, Copy, Default)]
@@ -134,10 +140,17 @@ impl Transfers {
         self.incomplete.borrow().is_empty()
     }
 
+    /// Returns whether a planned change may be proposed. It cancels the precopies, or keeps them.
+    pub(super) fn has_only_precopies_left(&self) -> bool {
+        self.incomplete.borrow().iter().all(|&index| self.get_transfer(index).is_precopy())
+    }
+
     /// Only queues the group, so that dropping the future never abandons a copy lock.
     pub(super) async fn wait_until_writable(&self, node: NodeId) {
         let table = node.get_table();
-        if self.find_transfer(table).is_some_and(|it| it.purpose == Purpose::Replicate)
+        if self
+            .find_transfer(table)
+            .is_some_and(|it| it.purpose == Purpose::Replicate || it.is_precopy())
             && !self.is_writable(table)
             && self.requested_groups.borrow_mut().insert(table, false).is_none()
         {
@@ -192,9 +205,9 @@ impl Transfers {
             self.work_added.wait_until(|| !self.urgent.borrow().is_empty()).await;
             let tables: Vec<_> =
                 self.urgent.borrow().iter().copied().take(MAX_WATCHED_GROUPS).collect();
-            let read_state =
-                async |table: &NodeId| self.get_urgent_group(*table).read_state().await;
-            let states = try_join_all(tables.iter().map(read_state)).await?;
+            let request =
+                async |table: &NodeId| self.get_urgent_group(*table).request_writes().await;
+            let states = try_join_all(tables.iter().map(request)).await?;
             self.unclaimed.borrow_mut().clear();
             for (table, state) in tables.into_iter().zip(states) {
                 match state {
@@ -241,10 +254,12 @@ impl Transfers {
         Ok((unlocked, locked_count))
     }
 
-    /// Learns which transfers are complete, and runs one more unless the pool runs one per member.
+    /// Learns which transfers are complete, and runs one more unless the pool runs enough of them.
     /// Returns whether it completed one.
     pub(super) async fn run_background_step(&self) -> Result<bool, JoinError> {
         let (unlocked, locked_count) = self.update_progress().await?;
+        let (member_count, live_count) =
+            (self.lease.links.len(), self.lease_tables.count_live().await?);
         if unlocked.is_empty() {
             return Ok(false);
         }
@@ -252,20 +267,35 @@ impl Transfers {
         let interval = match self.get_transfer(index).purpose {
             // A batch of moves stops all writes until all of it is complete.
             Purpose::Move(_) => Duration::ZERO,
-            _ if locked_count >= self.lease.links.len() => return Ok(false),
-            _ => self.get_group_interval().await?,
+            Purpose::Precopy(_) if locked_count >= PRECOPY_COUNT => return Ok(false),
+            Purpose::Precopy(_) => {
+                GROUP_INTERVAL / PRECOPY_COUNT as u32 * live_count.min(PRECOPY_COUNT) as u32
+            }
+            _ if locked_count >= member_count => return Ok(false),
+            _ => self.get_pool_interval() * live_count.min(member_count) as u32,
         };
         self.run_transfer(index, lock_word, interval).await
     }
 
-    /// Returns the time between two groups of one background copier.
-    async fn get_group_interval(&self) -> Result<Duration, JoinError> {
+    /// Returns how many of the precopies, which are all complete, form the next batch of moves.
+    pub(super) async fn choose_move_count(&self) -> Result<usize, JoinError> {
+        let moves = self.lease.configuration.transfers.iter().filter_map(|it| it.to_move());
+        let list_dirty = async |transfer| list_incomplete_groups(&self.lease, &transfer).await;
+        let mut group_count = 0;
+        let is_within_limit = |dirty_groups: &Vec<NodeId>| {
+            group_count += dirty_groups.len();
+            group_count <= MAX_BATCH_GROUPS
+        };
+        let dirty_groups = try_join_all(moves.take(MAX_BATCH_MOVES).map(list_dirty)).await?;
+        Ok(dirty_groups.into_iter().take_while(is_within_limit).count().max(1))
+    }
+
+    /// Returns the time between two groups of all background copiers together.
+    fn get_pool_interval(&self) -> Duration {
         let (configuration, member_count) = (&self.lease.configuration, self.lease.links.len());
         let groups_per_shard = configuration.geometry.get_shard_nodes() / GROUP_NODES;
         let group_count = configuration.transfers.len() as u32 * groups_per_shard;
-        let pool_interval =
-            (GROUP_INTERVAL / member_count as u32).min(MAX_COPY_DURATION / group_count);
-        Ok(pool_interval * self.lease_tables.count_live().await?.min(member_count) as u32)
+        (GROUP_INTERVAL / member_count as u32).min(MAX_COPY_DURATION / group_count)
     }
 
     /// Completes every transfer, while no session needs the links.
@@ -292,15 +322,19 @@ impl Transfers {
         let (link, extent) =
             (&lease.links[transfer.target.get_member_index()], transfer.target.extent);
         let swap = link.compare_and_swap(locate_copy_lock(extent), lock_word, lease.id.0);
+        let tables = list_incomplete_groups(lease, transfer).await?;
         if wait_for_verb(link, swap).await?.get_word(0) != lock_word {
             return Ok(false);
         }
-        let (fabric, geometry) = (&lease.fabric, lease.configuration.geometry);
-        let first = geometry.get_first_node(transfer.shard).0;
-        let tables = (first..first + geometry.get_shard_nodes()).step_by(GROUP_NODES as usize);
+        let fabric = &lease.fabric;
+        if transfer.purpose == Purpose::Move(Role::Primary)
+            && !fabric.has_bug(SeededBug("move-without-rollback"))
+        {
+            roll_back_locked_nodes(lease, transfer.shard).await?;
+        }
         let wait_for_interval = async |table| {
             fabric.sleep(interval).await;
-            Ok(NodeId(table))
+            Ok(table)
         };
         let complete_group = async |table| {
             while !self.get_group(transfer, table).complete_group().await? {
@@ -315,6 +349,7 @@ impl Transfers {
         wait_for_verb(link, link.compare_and_swap(locate_copy_lock(extent), lease.id.0, 0)).await?;
         fabric.count_event(match transfer.purpose {
             Purpose::Replicate => "shard_replicated",
+            Purpose::Precopy(_) => "shard_precopied",
             Purpose::Move(_) => "shard_moved",
             Purpose::Clear | Purpose::Reset => "shard_cleared",
         });

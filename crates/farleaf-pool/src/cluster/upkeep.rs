@@ -12,7 +12,7 @@ use futures::future::{Either, join_all, select, try_join4};
 use super::acceptor::AcceptorState;
 use super::admission::prepare_admission;
 use super::change::Change;
-use super::configuration::{Configuration, Shard};
+use super::configuration::{Configuration, Shard, Transfer};
 use super::contact::{count_live_leases, sleep_randomly};
 use super::error::{AdminError, JoinError, SessionEnd};
 use super::heartbeat::{TICK, wait_for_tick};
@@ -146,10 +146,10 @@ impl Upkeep {
     }
 
     pub(super) async fn wait_for_transfers(&self) {
-        self.transfers.completed.wait_until(|| self.transfers.are_complete()).await;
+        self.transfers.completed.wait_until(|| self.transfers.has_only_precopies_left()).await;
     }
 
-    /// Proposes a planned change, until some change is accepted. Every transfer must be complete.
+    /// Proposes a planned change, until some change is accepted. [`Upkeep::wait_for_transfers`] must have returned.
     pub(super) fn propose_change(&self, change: Change) {
         self.proposal.replace(Some(change));
         self.proposal_added.notify_all();
@@ -222,10 +222,16 @@ impl Upkeep {
             }
         }
         if configuration.has_unfinished_plan() {
+            let starts_moves = configuration.transfers.first().is_some_and(Transfer::is_precopy);
             if !configuration.has_moves() {
-                self.wait_between_batches(joiner).await?;
+                self.wait_between_batches(joiner, starts_moves).await?;
             }
-            self.propose_unless_proposing(Change::Advance);
+            self.propose_unless_proposing(match starts_moves {
+                true => {
+                    Change::StartMoves { move_count: self.transfers.choose_move_count().await? }
+                }
+                false => Change::Advance,
+            });
         }
         self.readmit_servers().await?;
         std::future::pending().await
@@ -309,10 +315,14 @@ impl Upkeep {
     }
 
     /// Leaves the sessions most of the time, if the next change stops them.
-    async fn wait_between_batches(&self, joiner: &Joiner) -> Result<(), JoinError> {
+    async fn wait_between_batches(
+        &self,
+        joiner: &Joiner,
+        starts_moves: bool,
+    ) -> Result<(), JoinError> {
         let fabric = &self.lease.fabric;
         let stall = joiner.get_last_write_stall().min(MAX_COUNTED_STALL);
-        if self.lease.configuration.apply(&Change::Advance).is_ok_and(|next| next.has_moves()) {
+        if starts_moves {
             fabric.sleep(stall).await;
             if self.is_session || self.count_live_leases().await? > 1 {
                 fabric.sleep(stall * (SESSION_TO_STALL_RATIO - 1)).await;

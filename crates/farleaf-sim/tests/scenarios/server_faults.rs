@@ -56,7 +56,7 @@ fn a_lost_server_costs_seconds() {
 
 #[test]
 fn a_readmission_finishes_under_load() {
-    let report = run_fault(Some(ServerFault::Restart), 0, 30);
+    let report = run_fault(Some(ServerFault::Restart), 0, 15);
     let Status { memory_servers, is_reconfiguring, has_reserve, .. } = &report.status;
     assert!(memory_servers.len() == SERVER_COUNT && !is_reconfiguring && *has_reserve);
     assert!(get_latencies(&report)[1] < 3 * SECOND);
@@ -112,7 +112,6 @@ fn a_slow_server_returns_only_when_it_is_fast_again() {
         let mut cluster = create_pool(5, None);
         fault.inject(&mut cluster.network, FAULTY);
         run_lookups(&mut cluster, 200, 6 * SECOND);
-        println!("{fault:?} after 0");
         RequiredEvent::new("slow_eviction_chosen").observe_network(&cluster.network);
         cluster.run_for(60 * SECOND);
         RequiredEvent::new("slow_server_refused").observe_network(&cluster.network);

@@ -52,13 +52,13 @@ fn apply_checked(old: &Configuration, change: &Change) -> Result<Configuration, 
         assert!(!shard.has_backup() || assigned.insert(identify(&new, shard.backup)));
         assert!(!shard.has_backup() || shard.primary.member != shard.backup.member);
     }
-    for transfer in new.transfers.iter().filter(|it| matches!(it.purpose, Purpose::Move(_))) {
+    for transfer in new.transfers.iter().filter(|it| it.is_precopy() || is_move(it)) {
         assert!(assigned.insert(identify(&new, transfer.target)));
         assert_eq!(new.shards[transfer.shard].get_role(transfer.target.get_member_index()), None);
     }
     let is_planned = !matches!(change, Change::Evict { .. });
     for (index, (before, after)) in old.shards.iter().zip(&new.shards).enumerate() {
-        let moved = old.transfers.iter().find(|it| it.shard == index && is_planned);
+        let moved = old.transfers.iter().find(|it| it.shard == index && is_planned && is_move(it));
         let complete: Vec<_> = [before.primary, before.backup]
             .into_iter()
             .chain(moved.map(|transfer| transfer.target))
@@ -74,9 +74,20 @@ fn apply_checked(old: &Configuration, change: &Change) -> Result<Configuration, 
     Ok(new)
 }
 
+fn is_move(transfer: &Transfer) -> bool {
+    matches!(transfer.purpose, Purpose::Move(_))
+}
+
+fn plan_step(configuration: &Configuration) -> Change {
+    match configuration.transfers.first().is_some_and(Transfer::is_precopy) {
+        true => Change::StartMoves { move_count: 5 },
+        false => Change::Advance,
+    }
+}
+
 fn finish_plan(mut configuration: Configuration) -> Configuration {
     while configuration.has_unfinished_plan() {
-        configuration = apply_checked(&configuration, &Change::Advance).unwrap();
+        configuration = apply_checked(&configuration, &plan_step(&configuration)).unwrap();
     }
     configuration
 }
@@ -165,7 +176,7 @@ fn random_changes_of_unequal_servers_keep_two_copies() {
                 0 => create_eviction(&pool, member),
                 1 => Change::Drain { address: pool.members[member].address.clone() },
                 2 => create_admission(index, random.u64(2..40) << 20, random.bool()),
-                _ => Change::Advance,
+                _ => plan_step(&pool),
             };
             let had_reserve = Load::new(&pool).has_reserve();
             pool = apply_checked(&pool, &change).unwrap_or(pool);
