@@ -46,4 +46,4 @@ lose a large value must be rewritten in any case, so it would only have made tha
 
 ## Not built
 
-The copied part of an incomplete backup is discarded. The survey runs in one process, at the speed of its link.
+The survey runs in one process, at the speed of its link.

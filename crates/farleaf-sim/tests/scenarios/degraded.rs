@@ -189,9 +189,13 @@ fn a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf() {
         let indexes = (0..600).chain(KEY_COUNT - 600..KEY_COUNT).step_by(8);
         count_successes(&mut cluster, worker, indexes.map(create_load));
         cluster.run_for(Duration::from_secs(1));
-        let helped_count = cluster.network.get_event_count("merge_helped");
-        cluster.run_for(Duration::from_secs(5));
-        assert_eq!(cluster.network.get_event_count("merge_helped"), helped_count);
+        // A task that tries to absorb the leaf does so every 50 ms. The sweep may, for one timeout.
+        let is_quiet = |_| {
+            let helped_count = cluster.network.get_event_count("merge_helped");
+            cluster.run_for(Duration::from_millis(200));
+            cluster.network.get_event_count("merge_helped") == helped_count
+        };
+        assert!((0..27).any(is_quiet));
         event.observe_network(&cluster.network);
         cluster.check_history();
     }

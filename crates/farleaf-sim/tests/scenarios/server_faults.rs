@@ -91,13 +91,13 @@ fn create_pool(server_count: usize, seeded_bug: Option<SeededBug>) -> Cluster {
     let mut options = create_options(None, 16);
     (options.server_count, options.network.seeded_bug) = (server_count, seeded_bug);
     let mut cluster = Cluster::new(1, options);
-    let workers = cluster.connect_workers(2);
+    let workers = cluster.connect_workers(4);
     for index in 0..200 {
         execute_all(&mut cluster, workers[0], [create_put(&create_key(index), &[7; 3000])]);
         // A worker without demand returns its spare nodes, and claims the next in another shard.
         cluster.run_for(Duration::from_millis(if index % 4 == 0 { 800 } else { 0 }));
     }
-    limit_links(&mut cluster, 8_000_000);
+    limit_links(&mut cluster, 4_000_000);
     cluster
 }
 
