@@ -37,8 +37,8 @@ const TRANSFER_BYTES: usize = 1 << 20;
 const MAX_TRANSFER_FACTOR: u32 = 2;
 const REFERENCE_COUNT: usize = 3;
 
-/// Pings `links`, and returns the index of the only one whose reply is late.
-async fn find_late_link(fabric: &Fabric, links: &[&Link]) -> Option<usize> {
+/// Pings `links`, and returns for each whether its reply is late.
+async fn find_late_links(fabric: &Fabric, links: &[&Link]) -> Vec<bool> {
     let started_at = fabric.get_time();
     let ping = async |(index, link): (usize, &&Link)| (link.ping().await, index).1;
     let mut replies: FuturesUnordered<_> = links.iter().enumerate().map(ping).collect();
@@ -53,15 +53,15 @@ async fn find_late_link(fabric: &Fabric, links: &[&Link]) -> Option<usize> {
                 started_at + MIN_LATE_TIME.max((fabric.get_time() - started_at) * LATE_FACTOR);
         }
     }
-    is_pending.iter().position(|&it| it).filter(|_| replies.len() == 1)
+    is_pending
 }
 
-/// Returns the index of the one of `links` that is late in consecutive samples. They must be idle.
+/// Returns the index of one of `links` that is late in consecutive samples.
 async fn find_distant_link(fabric: &Fabric, links: &[&Link]) -> Option<usize> {
-    let index = find_late_link(fabric, links).await?;
+    let index = find_late_links(fabric, links).await.iter().position(|&is_late| is_late)?;
     for _ in 1..SAMPLE_COUNT {
         _ = links[index].ping().await;
-        find_late_link(fabric, links).await.filter(|&other| other == index)?;
+        find_late_links(fabric, links).await[index].then_some(())?;
     }
     Some(index)
 }
@@ -147,19 +147,27 @@ pub(super) async fn watch_for_slow_member(
     let Some(witness) = partial.get_slowness_witness() else { return std::future::pending().await };
     let links: Vec<_> = lease.links.iter().map(|link| &**link).collect();
     let (mut scores, mut reported) = (vec![0_u32; links.len()], None);
+    // By member: the bytes of about the last second.
+    let mut loads = vec![0; links.len()];
     loop {
         let earlier_verb_count = fabric.get_traffic().verb_count;
         let earlier_bytes: Vec<_> = links.iter().map(|link| link.get_byte_count()).collect();
         wait_for_tick_within(fabric, lease.id, PROBE_INTERVAL).await;
         let is_busy = fabric.get_traffic().verb_count - earlier_verb_count >= MIN_BUSY_VERB_COUNT;
-        let late = if is_busy { find_late_link(fabric, &links).await } else { None };
-        // The busiest member is the first to queue in an overload, and its load would move with its
-        // shards. Any other is late with less work than a member that is not.
-        let get_bytes = |&member: &usize| links[member].get_byte_count() - earlier_bytes[member];
-        let busiest = (0..links.len()).max_by_key(get_bytes);
-        let late = late.filter(|_| late != busiest || fabric.has_bug(SeededBug("evict-busiest")));
+        let is_late = match is_busy {
+            true => find_late_links(fabric, &links).await,
+            false => vec![false; links.len()],
+        };
+        for ((load, link), earlier) in loads.iter_mut().zip(&links).zip(earlier_bytes) {
+            *load = *load * 3 / 4 + link.get_byte_count() - earlier;
+        }
+        // The busiest members are the first to queue in an overload, and their load would move with
+        // their shards. A slow member is late with no more load than one that is not.
+        let prompt_loads = loads.iter().zip(&is_late).filter(|(_, is_late)| !**is_late);
+        let max_load = prompt_loads.map(|(load, _)| *load).max().unwrap_or(0);
+        let ignores_load = fabric.has_bug(SeededBug("evict-busiest"));
         for (member, score) in scores.iter_mut().enumerate() {
-            *score = match late == Some(member) {
+            *score = match is_late[member] && (loads[member] <= max_load || ignores_load) {
                 true => SLOW_SCORE.min(*score + 1),
                 false => score.saturating_sub(2),
             };

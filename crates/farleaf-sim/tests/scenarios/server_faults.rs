@@ -148,10 +148,12 @@ fn a_slow_member_that_cannot_be_replaced_is_only_named() {
     assert_eq!((status.epoch, status.memory_servers[1].state), (1, MemberState::Slow));
 }
 
-/// Saturates the link of one server with the reads of a few keys. Returns the evictions.
+/// Saturates the link of one server with the reads of one key. Returns the evictions.
 fn overload_one_server(seeded_bug: Option<SeededBug>) -> u64 {
     let mut cluster = create_pool(5, seeded_bug);
-    limit_links(&mut cluster, 2_000_000);
+    let worker = cluster.get_workers()[0];
+    execute_all(&mut cluster, worker, [create_put(&create_key(0), &[7; 900])]);
+    limit_links(&mut cluster, 1_000_000);
     run_lookups(&mut cluster, 1, 8 * SECOND);
     cluster.network.get_event_count("slow_eviction_chosen")
 }
