@@ -38,6 +38,8 @@ pub struct Worker {
     /// When every shard last took a write within one session.
     pub last_round_at: Cell<Timestamp>,
     pub lost_write_count: Cell<u32>,
+    /// What the worker also reads from the first member in each round.
+    pub extra_read_bytes: Cell<usize>,
 }
 
 impl Worker {
@@ -83,6 +85,10 @@ impl Worker {
                     std::future::pending::<()>().await;
                 }
             };
+            if self.extra_read_bytes.get() > 0 {
+                let address = lease.configuration.geometry.locate_image(0, NodeId(0));
+                lease.links[0].read(address, self.extra_read_bytes.get());
+            }
             join_all((0..lease.configuration.shards.len()).map(write_shard)).await;
             self.last_round_at.set(lease.fabric.get_time());
             lease.fabric.sleep(WRITE_INTERVAL).await;
@@ -203,6 +209,7 @@ impl Pool {
                 acknowledged: RefCell::default(),
                 last_round_at: Cell::default(),
                 lost_write_count: Cell::default(),
+                extra_read_bytes: Cell::default(),
             });
             worker.insert(new_worker).clone().run()
         });

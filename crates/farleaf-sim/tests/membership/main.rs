@@ -8,3 +8,4 @@ mod load;
 mod moves;
 mod random;
 mod restarts;
+mod slowness;

@@ -1,0 +1,93 @@
+//! Memory servers that answer much later than the others.
+
+use std::time::Duration;
+
+use farleaf_fabric::SeededBug;
+use farleaf_pool::cluster::MemberState;
+use farleaf_sim::{LinkSpeed, NetworkOptions, RequiredEvent, ServerFault, ServerId, Slowdown};
+
+use crate::harness::Pool;
+
+const SECOND: Duration = Duration::from_secs(1);
+const SLOW: ServerId = ServerId(2);
+
+/// Returns a pool whose workers keep the links busy.
+fn create_pool(server_count: usize, seeded_bug: Option<SeededBug>) -> Pool {
+    let link = LinkSpeed { message_time: Duration::from_micros(20), bytes_per_second: 8_000_000 };
+    let options = NetworkOptions { server_link: Some(link), seeded_bug, ..Default::default() };
+    let mut pool = Pool::new(1, server_count, options);
+    pool.start_workers(3);
+    pool
+}
+
+#[test]
+fn a_slow_server_is_evicted_and_returns_only_when_it_is_fast_again() {
+    for fault in [ServerFault::Delay, ServerFault::Throttle] {
+        let mut pool = create_pool(5, None);
+        fault.inject(&mut pool.network, SLOW);
+        pool.network.run_for(6 * SECOND);
+        RequiredEvent::new("slow_eviction_chosen").observe_network(&pool.network);
+        pool.network.run_for(40 * SECOND);
+        RequiredEvent::new("slow_server_refused").observe_network(&pool.network);
+        let status = pool.get_status();
+        assert_eq!((status.epoch, status.slow_servers), (2, vec![SLOW.get_address()]));
+
+        pool.network.set_slowdown(SLOW, Slowdown::default());
+        assert_eq!(pool.wait_until_stable(5).slow_servers, [""; 0]);
+        pool.check_writes();
+    }
+}
+
+#[test]
+fn only_one_slow_server_is_evicted_and_it_returns_when_another_is_lost() {
+    let mut pool = create_pool(5, None);
+    ServerFault::Delay.inject(&mut pool.network, SLOW);
+    pool.wait_until_stable(4);
+    ServerFault::Delay.inject(&mut pool.network, ServerId(0));
+    pool.network.run_for(10 * SECOND);
+    let status = pool.get_status();
+    assert_eq!((status.epoch, status.memory_servers[0].state), (2, MemberState::Slow));
+
+    pool.network.kill_server(ServerId(0));
+    pool.wait_for_members(3);
+    assert!(pool.wait_until_stable(4).memory_servers.iter().any(|it| it.address == "memory-2"));
+    pool.check_writes();
+}
+
+/// Restarts a server with a long delay, and returns how often it is admitted.
+fn restart_distant_server(seeded_bug: Option<SeededBug>) -> u64 {
+    let mut pool = create_pool(5, seeded_bug);
+    ServerFault::Delay.inject(&mut pool.network, SLOW);
+    pool.network.restart_server(SLOW);
+    pool.network.run_for(10 * SECOND);
+    pool.get_event_count("admission_chosen")
+}
+
+#[test]
+fn a_restarted_server_with_a_long_delay_is_not_readmitted() {
+    assert_eq!(restart_distant_server(None), 0);
+    assert!(restart_distant_server(Some(SeededBug("readmit-slow-server"))) > 0);
+}
+
+#[test]
+fn a_slow_member_of_three_is_only_named() {
+    let mut pool = create_pool(3, None);
+    ServerFault::Delay.inject(&mut pool.network, SLOW);
+    pool.network.run_for(6 * SECOND);
+    let status = pool.get_status();
+    assert_eq!((status.epoch, status.memory_servers[SLOW.0].state), (1, MemberState::Slow));
+}
+
+/// Saturates the link of the first member, and returns the number of evictions.
+fn overload_one_server(seeded_bug: Option<SeededBug>) -> u64 {
+    let mut pool = create_pool(5, seeded_bug);
+    pool.workers.iter().for_each(|(_, worker)| worker.extra_read_bytes.set(256 << 10));
+    pool.network.run_for(10 * SECOND);
+    pool.get_event_count("slow_eviction_chosen")
+}
+
+#[test]
+fn a_server_that_is_late_because_it_is_the_busiest_is_not_evicted() {
+    assert_eq!(overload_one_server(None), 0);
+    assert!(overload_one_server(Some(SeededBug("evict-busiest"))) > 0);
+}
