@@ -55,8 +55,10 @@ pub(super) fn locate_copy_lock(extent: u32) -> Address {
     locate_marker(extent).add_offset(WORD_BYTES as u64)
 }
 
-/// Waits for the result of a verb on `link`.
+/// Waits for the result of a verb on `link`. The next step of a vote, a ballot or a copy depends on it,
+/// so it does not wait for the pace.
 pub(super) async fn wait_for_verb(link: &Link, ticket: Ticket) -> Result<ReplyData, JoinError> {
+    link.expedite();
     ticket.await.map_err(|error| JoinError::from_link_error(link, error))
 }
 

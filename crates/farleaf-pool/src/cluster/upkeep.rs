@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Notify, SeededBug};
 use futures::future::{Either, join_all, select, try_join4};
 
@@ -18,7 +19,7 @@ use super::error::{AdminError, JoinError, SessionEnd};
 use super::heartbeat::{TICK, wait_for_tick};
 use super::joiner::Joiner;
 use super::lease::Lease;
-use super::metadata::{ACCEPTOR_WORD, read_word};
+use super::metadata::ACCEPTOR_WORD;
 use super::readiness::tolerates_loss;
 use super::report::{Report, read_reports};
 use super::slowness::{check_slow_candidate, watch_for_slow_member};
@@ -172,7 +173,10 @@ impl Upkeep {
             };
             select(interval, self.proposal_added.wait()).await;
             let link = &self.lease.links[fabric.choose_index(self.lease.links.len())];
-            let state = AcceptorState::decode(read_word(link, ACCEPTOR_WORD).await?, epoch);
+            // Every worker polls, so this read waits for the pace.
+            let word = link.read(ACCEPTOR_WORD, WORD_BYTES).await;
+            let word = word.map_err(|error| JoinError::from_link_error(link, error))?.get_word(0);
+            let state = AcceptorState::decode(word, epoch);
             if state.has_accepted() {
                 break None;
             }

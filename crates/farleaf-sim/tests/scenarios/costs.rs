@@ -5,7 +5,8 @@ use std::time::Duration;
 use farleaf_fabric::{Purpose, SeededBug};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{
-    BenchmarkOptions, Cluster, HostId, Load, NetworkProfile, ServerFault, RequiredEvent, run_benchmark,
+    BenchmarkOptions, Cluster, HostId, Load, NetworkProfile, RequiredEvent, ServerFault,
+    run_benchmark,
 };
 use farleaf_tree::{Request, Response};
 use fastrand::Rng;
