@@ -147,19 +147,20 @@ pub(super) async fn watch_for_slow_member(
     let Some(witness) = partial.get_slowness_witness() else { return std::future::pending().await };
     let links: Vec<_> = lease.links.iter().map(|link| &**link).collect();
     let (mut scores, mut reported) = (vec![0_u32; links.len()], None);
-    // By member: the bytes of about the last second.
+    // By member: the bytes of about the last two seconds.
     let mut loads = vec![0; links.len()];
     loop {
         let earlier_verb_count = fabric.get_traffic().verb_count;
         let earlier_bytes: Vec<_> = links.iter().map(|link| link.get_byte_count()).collect();
         wait_for_tick_within(fabric, lease.id, PROBE_INTERVAL).await;
         let is_busy = fabric.get_traffic().verb_count - earlier_verb_count >= MIN_BUSY_VERB_COUNT;
-        let is_late = match is_busy {
+        // A worker whose callers wait for a slow member is not busy for long.
+        let is_late = match is_busy || scores.iter().any(|&score| score > 0) {
             true => find_late_links(fabric, &links).await,
             false => vec![false; links.len()],
         };
         for ((load, link), earlier) in loads.iter_mut().zip(&links).zip(earlier_bytes) {
-            *load = *load * 3 / 4 + link.get_byte_count() - earlier;
+            *load = *load * 7 / 8 + link.get_byte_count() - earlier;
         }
         // The busiest members are the first to queue in an overload, and their load would move with
         // their shards. A slow member is late with no more load than one that is not.

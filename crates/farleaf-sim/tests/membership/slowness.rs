@@ -11,12 +11,13 @@ use crate::harness::Pool;
 const SECOND: Duration = Duration::from_secs(1);
 const SLOW: ServerId = ServerId(2);
 
-/// Returns a pool whose workers keep the links busy.
+/// Returns a pool whose workers keep the links busy, and that of the first member most.
 fn create_pool(server_count: usize, seeded_bug: Option<SeededBug>) -> Pool {
     let link = LinkSpeed { message_time: Duration::from_micros(20), bytes_per_second: 8_000_000 };
     let options = NetworkOptions { server_link: Some(link), seeded_bug, ..Default::default() };
     let mut pool = Pool::new(1, server_count, options);
     pool.start_workers(3);
+    pool.workers.iter().for_each(|(_, worker)| worker.extra_read_bytes.set(32 << 10));
     pool
 }
 
@@ -43,12 +44,12 @@ fn only_one_slow_server_is_evicted_and_it_returns_when_another_is_lost() {
     let mut pool = create_pool(5, None);
     ServerFault::Delay.inject(&mut pool.network, SLOW);
     pool.wait_until_stable(4);
-    ServerFault::Delay.inject(&mut pool.network, ServerId(0));
+    ServerFault::Delay.inject(&mut pool.network, ServerId(1));
     pool.network.run_for(10 * SECOND);
     let status = pool.get_status();
-    assert_eq!((status.epoch, status.memory_servers[0].state), (2, MemberState::Slow));
+    assert_eq!((status.epoch, status.memory_servers[1].state), (2, MemberState::Slow));
 
-    pool.network.kill_server(ServerId(0));
+    pool.network.kill_server(ServerId(1));
     pool.wait_for_members(3);
     assert!(pool.wait_until_stable(4).memory_servers.iter().any(|it| it.address == "memory-2"));
     pool.check_writes();
