@@ -13,11 +13,11 @@ const SLOW: ServerId = ServerId(2);
 
 /// Returns a pool whose workers keep the links busy, and that of the first member most.
 fn create_pool(server_count: usize, seeded_bug: Option<SeededBug>) -> Pool {
-    let link = LinkSpeed { message_time: Duration::from_micros(20), bytes_per_second: 8_000_000 };
+    let link = LinkSpeed { message_time: Duration::from_micros(20), bytes_per_second: 4_000_000 };
     let options = NetworkOptions { server_link: Some(link), seeded_bug, ..Default::default() };
     let mut pool = Pool::new(1, server_count, options);
-    pool.start_workers(3);
-    pool.workers.iter().for_each(|(_, worker)| worker.extra_read_bytes.set(32 << 10));
+    pool.start_workers(8);
+    pool.workers.iter().for_each(|(_, worker)| worker.extra_read_bytes.set(8 << 10));
     pool
 }
 
@@ -82,7 +82,7 @@ fn a_slow_member_of_three_is_only_named() {
 /// Saturates the link of the first member, and returns the number of evictions.
 fn overload_one_server(seeded_bug: Option<SeededBug>) -> u64 {
     let mut pool = create_pool(5, seeded_bug);
-    pool.workers.iter().for_each(|(_, worker)| worker.extra_read_bytes.set(256 << 10));
+    pool.workers.iter().for_each(|(_, worker)| worker.extra_read_bytes.set(128 << 10));
     pool.network.run_for(10 * SECOND);
     pool.get_event_count("slow_eviction_chosen")
 }
