@@ -14,11 +14,11 @@ use crate::support::{
 
 const KEY_COUNT: u64 = 24_000;
 
-fn create_cluster() -> (Cluster, HostId) {
+fn create_cluster(seed: u64) -> (Cluster, HostId) {
     let mut options = create_options(Some(8), 32);
     options.server_count = 4;
     options.network.memory.scratch_slot_bytes = 256 << 10;
-    let mut cluster = Cluster::new(1, options);
+    let mut cluster = Cluster::new(seed, options);
     let worker = cluster.connect_worker();
     load_entries(&mut cluster, worker, 0..KEY_COUNT);
     (cluster, worker)
@@ -35,7 +35,7 @@ fn remove_backups(cluster: &mut Cluster) {
 }
 
 fn create_degraded_cluster() -> (Cluster, HostId) {
-    let (mut cluster, worker) = create_cluster();
+    let (mut cluster, worker) = create_cluster(1);
     remove_backups(&mut cluster);
     (cluster, worker)
 }
@@ -144,7 +144,7 @@ fn range_deletes_that_have_timed_out_block_no_later_one() {
 fn large_values_in_a_shard_without_a_backup_keep_no_leaf_locked() {
     let create_puts =
         |byte| (0..100).map(move |index| create_put(&create_key(index * 240), &[byte; 2000]));
-    let (mut cluster, worker) = create_cluster();
+    let (mut cluster, worker) = create_cluster(1);
     assert_eq!(count_successes(&mut cluster, worker, create_puts(1)), 100);
     remove_backups(&mut cluster);
     count_successes(&mut cluster, worker, create_puts(2));
@@ -167,7 +167,7 @@ fn an_allocation_never_waits_for_a_table_without_a_backup() {
 
 /// Returns a degraded pool whose only worker has died `commit_count` commits into many merges.
 fn create_interrupted_merges(commit_count: u64) -> Cluster {
-    let (mut cluster, victim) = create_cluster();
+    let (mut cluster, victim) = create_cluster(commit_count);
     let get_commit_count = |cluster: &Cluster| cluster.get_statistics(victim).commits;
     cluster.submit(victim, Request::DeleteRange(create_range(0..KEY_COUNT)));
     cluster.wait_until(|cluster| cluster.network.get_event_count("merge_marked") >= 8);
@@ -182,7 +182,7 @@ fn create_interrupted_merges(commit_count: u64) -> Cluster {
 #[test]
 fn a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf() {
     let mut event = RequiredEvent::new("merge_wait_timed_out");
-    for commit_count in [5, 10, 20, 40, 60, 80] {
+    for commit_count in (5..=80).step_by(5) {
         let mut cluster = create_interrupted_merges(commit_count);
         let worker = cluster.connect_worker();
         cluster.run_for(Duration::from_secs(5));
