@@ -66,43 +66,47 @@ async fn find_distant_link(fabric: &Fabric, links: &[&Link]) -> Option<usize> {
     Some(index)
 }
 
-/// Returns the shortest time that a large read on `link` takes beyond a round trip.
-async fn measure_transfer(fabric: &Fabric, link: &Link) -> Result<Duration, JoinError> {
+/// Returns the shortest round trip of `link`, and what a read of `length` bytes adds to it.
+async fn measure_link(
+    fabric: &Fabric,
+    link: &Link,
+    length: usize,
+) -> Result<[Duration; 2], JoinError> {
     let mut shortest = [Duration::MAX; 2];
     for _ in 0..SAMPLE_COUNT {
-        for (length, shortest) in [0, TRANSFER_BYTES].into_iter().zip(&mut shortest) {
+        for (length, shortest) in [0, length].into_iter().zip(&mut shortest) {
             let started_at = fabric.get_time();
             wait_for_verb(link, link.read(CLAIM_WORD, length)).await?;
             *shortest = (fabric.get_time() - started_at).min(*shortest);
         }
     }
-    Ok(shortest[1].saturating_sub(shortest[0]))
+    Ok([shortest[0], shortest[1].saturating_sub(shortest[0])])
 }
 
-/// Returns whether the server at `address`, which is not a member, would be a slow one. Its bandwidth
-/// is measured too if `was_slow`.
+/// Returns whether the server at `address`, which is idle, is slower than the members under their load.
+/// Its bandwidth counts too if `was_slow`.
 pub(super) async fn check_slow_candidate(
     lease: &Lease,
     address: &str,
     was_slow: bool,
 ) -> Result<bool, JoinError> {
-    let fabric = &*lease.fabric;
+    let (fabric, length) = (&*lease.fabric, if was_slow { TRANSFER_BYTES } else { 0 });
     let candidate = Contact::connect(fabric, address).await?;
+    let measurement =
+        candidate.run_with_lease(fabric, measure_link(fabric, &candidate.link, length));
+    let [round_trip, transfer_time] = match measurement.await {
+        Err(error) if error.is_silence() => return Ok(true),
+        result => result?,
+    };
     let first = fabric.choose_index(lease.links.len());
     let references = lease.links.iter().cycle().skip(first).take(REFERENCE_COUNT);
-    let links: Vec<_> = [&candidate.link].into_iter().chain(references).map(|it| &**it).collect();
-    let measure = async {
-        if find_distant_link(fabric, &links).await == Some(0) {
-            return Ok(true);
-        }
-        if !was_slow {
-            return Ok(false);
-        }
-        let mut times = try_join_all(links.iter().map(|it| measure_transfer(fabric, it))).await?;
-        times[1..].sort_unstable();
-        Ok(times[0] > times[1 + REFERENCE_COUNT / 2] * MAX_TRANSFER_FACTOR)
+    let mut times = try_join_all(references.map(|link| measure_link(fabric, link, length))).await?;
+    let mut get_median = |index: usize| {
+        times.sort_unstable_by_key(|pair| pair[index]);
+        times[REFERENCE_COUNT / 2][index]
     };
-    candidate.run_with_lease(fabric, measure).await
+    Ok(round_trip > get_median(0) + MIN_LATE_TIME
+        || was_slow && transfer_time > get_median(1) * MAX_TRANSFER_FACTOR)
 }
 
 impl PartialLease {
