@@ -94,10 +94,8 @@ pub(super) async fn check_slow_candidate(
     let candidate = Contact::connect(fabric, address).await?;
     let measurement =
         candidate.run_with_lease(fabric, measure_link(fabric, &candidate.link, length));
-    let [round_trip, transfer_time] = match measurement.await {
-        Err(error) if error.is_silence() => return Ok(true),
-        result => result?,
-    };
+    // A very slow link outlasts the request timeout or the lease.
+    let Ok([round_trip, transfer_time]) = measurement.await else { return Ok(true) };
     let first = fabric.choose_index(lease.links.len());
     let references = lease.links.iter().cycle().skip(first).take(REFERENCE_COUNT);
     let mut times = try_join_all(references.map(|link| measure_link(fabric, link, length))).await?;
