@@ -27,6 +27,8 @@ bytes than a member that is not late.
 - **"The only late member, unless it is the busiest"** came first. A saturated member then hid a slow one.
 - **Bytes of the last 200 ms** were too noisy: a saturated link can complete no frame in that time, and looked idle.
 - **Probing only while the worker is busy** missed closed loops, which post few verbs while they wait for the slow member.
+- **Late in two thirds of the samples** missed a link that a quarter of the bandwidth had only just saturated, at three times the normal p99. A third
+  is now enough for a member with clearly less load.
 - **The same factor of three for a readmission** let 100 ms pass while the members had queues of 40 ms. A candidate is idle, so it now gets a margin of 20 ms.
 
 ## Open

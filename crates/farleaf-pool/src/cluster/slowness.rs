@@ -26,9 +26,9 @@ const LATE_FACTOR: u32 = 3;
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// A worker that has posted fewer verbs in an interval sends no probe.
 const MIN_BUSY_VERB_COUNT: u64 = 16;
-/// A late reply adds 1 to the score of a member, and any other subtracts 2. At this score, which takes
-/// at least 3 s, the worker reports the member.
-const SLOW_SCORE: u32 = 15;
+/// A late reply adds 2 to the score of a member. At this score, which takes at least 3 s, the worker
+/// reports the member.
+const SLOW_SCORE: u32 = 30;
 /// A measurement on a new connection takes this many samples.
 const SAMPLE_COUNT: usize = 3;
 /// A server that was evicted as slow returns only if it transfers this in less than
@@ -170,9 +170,12 @@ pub(super) async fn watch_for_slow_member(
         let max_load = prompt_loads.map(|(load, _)| *load).max().unwrap_or(0);
         let ignores_load = fabric.has_bug(SeededBug("evict-busiest"));
         for (member, score) in scores.iter_mut().enumerate() {
+            // Near saturation, members with equal loads are late in turn. So one of them must be late
+            // in two thirds of the samples, and one with clearly less load in a third.
+            let decay = if 4 * loads[member] <= 3 * max_load { 1 } else { 4 };
             *score = match is_late[member] && (loads[member] <= max_load || ignores_load) {
-                true => SLOW_SCORE.min(*score + 1),
-                false => score.saturating_sub(2),
+                true => SLOW_SCORE.min(*score + 2),
+                false => score.saturating_sub(decay),
             };
         }
         let slow = scores.iter().position(|&score| score == SLOW_SCORE);
