@@ -55,3 +55,9 @@ A restarted server, with 12 workers, 12 servers of 1 GiB, links of 12 MB/s and 6
 
 The first version of the group copy looked up its transfer by shard. A staged shard has two, so one replica was never cleared, and `check`
 found the old tables as leaks.
+
+## Open
+
+After a pause, the slowest insert of `a_lost_server_costs_seconds` has taken between 1.6 and 3.2 s, depending on the write path, against a limit of 3 s.
+Halving the pace of the background while frames queue gave 3.13 s instead of 3.18 s, and was dropped. Only 48 groups were urgent in that run, and
+77,000 operations were retried, so the time probably goes to the backlog and not to the copies.
