@@ -268,6 +268,15 @@ impl Link {
         self.lease_table_changed.wait_until(|| self.lease_table_version.get() != version).await;
     }
 
+    /// Returns when a verb that is posted now will probably leave.
+    #[inline]
+    pub fn predict_send_time(&self) -> Timestamp {
+        let now = self.shared.clock.now.get();
+        let last_sent_at = self.in_flight.borrow().back().map(|pending| pending.sent_at);
+        let due_at = last_sent_at.map(|sent_at| sent_at + self.shared.pacer.get_mean_pace());
+        if self.is_expedited.get() { now } else { now.max(due_at.unwrap_or(self.due_at.get())) }
+    }
+
     /// Lets the next frame leave without a wait for the pace, because other steps depend on it.
     #[inline]
     pub fn expedite(&self) {

@@ -24,11 +24,13 @@ const REROUTING_WEIGHT: u32 = 6;
 /// An operation stays on a chain of abandoned leaves only while its other misses weigh less than this.
 /// They add up over the whole chain, so one that is misled in a cycle still asks the holder.
 const MAX_DETOUR_WEIGHT: u32 = 16;
-/// A probe that is at most this many blocks from the one that was read has been displaced by a full
-/// block. One that is further away is in a leaf that has split.
-const MAX_DISPLACEMENT: f32 = 3.0;
+/// A probe that is at most this many blocks from the one that was read is looked for in the slots
+/// between. One that is further away is in a leaf that has split.
+const MAX_DISPLACEMENT: f32 = 8.0;
 /// The slots that are read for a displaced probe exceed its distance by this.
 const DISTANCE_MARGIN: f32 = 0.5;
+/// The slots that are read on each side of one that gives no direction.
+const SURROUNDING_SLOTS: usize = 1;
 /// After this many misses, an operation reads whole leaves.
 const MAX_PARTIAL_MISSES: u32 = 3;
 
@@ -135,7 +137,8 @@ impl Miss {
     pub(super) fn combine(self, earlier: Option<Self>) -> Self {
         match (self, earlier) {
             (Self::Unlocated, Some(earlier @ Self::Left { .. })) => earlier,
-            (Self::Unexplained, Some(earlier @ (Self::Left { .. } | Self::Inside { .. }))) => {
+            (Self::Unexplained, Some(earlier @ Self::Inside { .. }))
+            | (Self::Unexplained | Self::Adjacent { .. }, Some(earlier @ Self::Left { .. })) => {
                 earlier
             }
             (miss, _) => miss,
@@ -209,6 +212,10 @@ impl Reader {
                 progress.count_detour(WIDENING_WEIGHT);
                 self.post_by_cache(operation)
             }
+            Miss::Unexplained if miss_count == 1 && operation.job.get_demand().is_lookup() => {
+                progress.count_detour(WIDENING_WEIGHT);
+                self.read_surroundings(operation, &read)
+            }
             _ => {
                 self.fabric.count_event("read_widened");
                 progress.count_detour(WIDENING_WEIGHT);
@@ -220,6 +227,22 @@ impl Reader {
                 push_reads(&mut operation.reads, plan)
             }
         }
+    }
+
+    /// Reads what finds a key that is displaced across a carry, or whose leaf has split: the slots around
+    /// that of `read`, the header and the parent.
+    fn read_surroundings(&self, operation: &mut ReadOperation, read: &LeafRead) -> Step {
+        let (child, slot) = (read.get_child(), usize::from(read.slot));
+        let route = self.worker.cache.borrow().find_route(0, operation.job.get_probe());
+        let route = route.filter(|route| route.child.pointer == child.pointer);
+        operation.link_high = route.map(|route| Box::new(route.high));
+        let mut plan = ReadPlan::new(self, operation.job.get_demand(), 1);
+        plan.post_window(Window::for_header(child), read.role, slot);
+        plan.add_alternative();
+        let slots = slot.saturating_sub(SURROUNDING_SLOTS)..slot + SURROUNDING_SLOTS + 1;
+        plan.post_window(Window::for_slots(child, slots), read.role, slot);
+        plan.request_parent();
+        push_reads(&mut operation.reads, plan)
     }
 
     fn read_adjacent_slots(

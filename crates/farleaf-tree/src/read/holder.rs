@@ -81,7 +81,8 @@ impl Reader {
     /// Goes on to the leaf `left`, without counting the links that led there.
     fn follow_chain(self: &Rc<Self>, mut operation: Box<ReadOperation>, left: Child) {
         operation.progress.discount_links();
-        operation.reads.push(LeafRead::new(Window::for_node(left).post_read(&self.session)));
+        let read = LeafRead::new(Window::for_node(left).post_read(&self.session));
+        operation.reads.push(LeafRead { sent_at: self.fabric.get_time(), ..read });
         self.take_step(operation, Step::Wait);
     }
 

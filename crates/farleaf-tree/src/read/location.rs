@@ -1,6 +1,7 @@
 //! Which leaf probably holds a key, and how its blocks are laid out. A wrong guess only costs
 //! another read.
 
+use farleaf_fabric::Timestamp;
 use farleaf_pool::layout::Pointer;
 
 use super::Reader;
@@ -24,6 +25,14 @@ pub(super) enum Location {
 }
 
 impl Reader {
+    /// Returns when a read of `pointer` that is posted now will probably leave.
+    #[inline]
+    pub(super) fn predict_send_time(&self, pointer: Pointer) -> Timestamp {
+        self.session
+            .get_member_link(self.session.get_primary_index(pointer.node))
+            .predict_send_time()
+    }
+
     /// Returns where `probe` is, given the route that its parent has named. With `is_fresh`, the
     /// parent has just been read.
     #[inline]
@@ -38,7 +47,7 @@ impl Reader {
             return Location::Grid { route, position };
         }
         let tail = route.child.pointer;
-        match self.tails.borrow().locate_probe(tail, probe, self.fabric.get_time()) {
+        match self.tails.borrow().locate_probe(tail, probe, || self.predict_send_time(tail)) {
             Some(TailLocation::Linked { route, position }) => {
                 return Location::Grid { route, position };
             }

@@ -149,9 +149,9 @@ impl Reader {
     }
 
     #[cold]
-    fn continue_lookup(self: &Rc<Self>, BlockLookup { id, key, read, .. }: BlockLookup) {
+    fn continue_lookup(self: &Rc<Self>, BlockLookup { id, key, slot, read }: BlockLookup) {
         let mut operation = create_operation(key, Recipient::Request(id));
-        operation.reads.push(LeafRead::new(read));
+        operation.reads.push(LeafRead { slot, ..LeafRead::new(read) });
         self.take_step(operation, Step::Wait);
     }
 

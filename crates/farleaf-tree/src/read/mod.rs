@@ -6,6 +6,7 @@
 //! | `operation` | The queues in which all other reads wait, without tasks |
 //! | `location`, `plan` | Which leaf probably holds a key, and which of its slots to read |
 //! | `tails`, `tail_clock` | The same for the newest keys of a run, from the forecast of its tail |
+//! | `quiet_tails` | The same for a slow run, from the last read of its tail |
 //! | `scan`, `page` | Filling a page from the blocks that cover its cursor |
 //! | `correction`, `holder` | The next read after a miss, and the fallback after many |
 //! | `overflow` | Large values |
@@ -21,6 +22,7 @@ mod overflow;
 mod page;
 mod plan;
 mod preload;
+mod quiet_tails;
 mod scan;
 mod tail_clock;
 mod tails;
@@ -36,6 +38,7 @@ use farleaf_fabric::SeededBug;
 use self::lookup::{BlockLookup, StagedLookup};
 use self::operation::ReadOperation;
 use self::plan::ScanEstimate;
+use self::quiet_tails::QuietTails;
 use self::tails::Tails;
 use crate::context::{Context, deref_to_context};
 use crate::format::block::Block;
@@ -61,6 +64,7 @@ pub(crate) struct Reader {
     staged_operations: RefCell<Vec<Box<ReadOperation>>>,
     queues: Vec<MemberQueues>,
     tails: RefCell<Tails>,
+    quiet_tails: RefCell<QuietTails>,
     scan_estimate: ScanEstimate,
 }
 
@@ -73,6 +77,7 @@ impl Reader {
             staged_operations: RefCell::default(),
             queues: (0..context.session.get_member_count()).map(|_| Default::default()).collect(),
             tails: RefCell::default(),
+            quiet_tails: RefCell::default(),
             scan_estimate: ScanEstimate::default(),
             context,
             routes,

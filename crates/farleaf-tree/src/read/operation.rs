@@ -46,6 +46,8 @@ pub(super) struct LeafRead {
     /// A read of the forecast of the same node.
     pub(super) forecast: Option<PendingRead>,
     pub(super) role: Role,
+    /// When the read probably left, if it may be of a tail.
+    pub(super) sent_at: Timestamp,
     /// The slot in which the probe is expected.
     pub(super) slot: u8,
     /// The next read of the operation is for the same probe.
@@ -55,7 +57,14 @@ pub(super) struct LeafRead {
 impl LeafRead {
     #[inline]
     pub(super) fn new(main: WindowRead) -> Self {
-        Self { main, forecast: None, role: Role::Routed, slot: 0, has_alternative: false }
+        Self {
+            main,
+            forecast: None,
+            role: Role::Routed,
+            sent_at: Timestamp(0),
+            slot: 0,
+            has_alternative: false,
+        }
     }
 
     #[inline]
@@ -71,7 +80,6 @@ pub(super) struct ReadOperation {
     pub(super) progress: Progress,
     /// The last one is used first.
     pub(super) reads: LeafReads,
-    pub(super) posted_at: Timestamp,
     /// The most informative miss among the alternatives so far.
     miss: Option<Miss>,
     /// The high fence of the leaf whose header is being read.
@@ -117,15 +125,7 @@ impl ReadOperation {
     #[inline]
     pub(super) fn new(job: Job) -> Box<Self> {
         let (progress, reads, miss, link_high, fresh_route) = Default::default();
-        Box::new(Self {
-            job,
-            progress,
-            reads,
-            posted_at: Timestamp(0),
-            miss,
-            link_high,
-            fresh_route,
-        })
+        Box::new(Self { job, progress, reads, miss, link_high, fresh_route })
     }
 }
 
@@ -222,7 +222,6 @@ impl Reader {
     pub(super) fn take_step(self: &Rc<Self>, mut operation: Box<ReadOperation>, step: Step) {
         if let Step::Wait | Step::WaitWithParent = step {
             operation.progress.round_trips += 1;
-            operation.posted_at = self.fabric.get_time();
         }
         let spawn = |purpose: Purpose, task: futures::future::LocalBoxFuture<'static, ()>| {
             self.spawner.spawn(purpose.instrument(task));
@@ -289,7 +288,7 @@ impl Reader {
         operation: &mut ReadOperation,
         context: &mut Context<'_>,
     ) -> Option<Step> {
-        let ReadOperation { job, progress, reads, posted_at, .. } = operation;
+        let ReadOperation { job, progress, reads, .. } = operation;
         let (read, later) = reads.split_last().expect("a waiting operation has a read");
         let bytes = read.main.read.poll_data(context)?;
         let forecast_bytes = match &read.forecast {
@@ -300,7 +299,11 @@ impl Reader {
         let view = read.main.window.create_view(bytes);
         if read.role == Role::Tail || forecast_bytes.is_some() {
             let forecast = forecast_bytes.map(|bytes| Forecast::decode(view.pointer, bytes));
-            self.record_tail(&view, forecast, job.get_probe(), *posted_at);
+            if !self.record_tail(&view, forecast, job.get_probe(), read.sent_at)
+                && read.role == Role::Tail
+            {
+                self.quiet_tails.borrow_mut().record_read(&view, job.get_probe());
+            }
         }
         if let Some(header) = view.header
             && header.create_child(view.pointer).geometry != read.get_child().geometry

@@ -8,6 +8,7 @@ use farleaf_pool::layout::Pointer;
 use super::Reader;
 use super::location::Location;
 use super::operation::{LeafRead, LeafReads, ReadOperation, Role, Step};
+use super::quiet_tails::{MAX_QUIET_SLOTS, QuietPosition};
 use super::tails::TailEstimate;
 use crate::cache::CachedRoute;
 use crate::format::forecast::FORECAST_OFFSET;
@@ -27,6 +28,8 @@ const TAIL_SPAN_SHARE: f32 = 0.9;
 const TAIL_MARGIN: f32 = 1.0;
 /// The second read of a tail has this many further slots on each side.
 const RETRY_MARGIN: usize = 3;
+/// The first read of a tail has at most this many slots for a lookup, however uncertain its slot is.
+const MAX_LOOKUP_SLOTS: usize = 8;
 /// A lookup reads the tail on a mere chance that its key is there only if this many slots suffice.
 const MAX_ALTERNATIVE_SLOTS: usize = 6;
 
@@ -128,7 +131,13 @@ impl<'a> ReadPlan<'a> {
     #[inline]
     pub(super) fn post_window(&mut self, window: Window, role: Role, slot: usize) {
         let read = LeafRead::new(window.post_read(&self.reader.session));
-        self.reads.push(LeafRead { role, slot: slot as u8, ..read });
+        let may_be_tail = role == Role::Tail || window.is_whole_node();
+        let sent_at = if may_be_tail {
+            self.reader.predict_send_time(window.child.pointer)
+        } else {
+            read.sent_at
+        };
+        self.reads.push(LeafRead { role, sent_at, slot: slot as u8, ..read });
     }
 
     /// Makes the next read an alternative to the previous one.
@@ -219,23 +228,45 @@ impl<'a> ReadPlan<'a> {
     fn post_open_tail(
         &mut self,
         route: &Route,
-        height: Option<f32>,
+        (probe, height): (Probe<'_>, Option<f32>),
         is_fresh: bool,
     ) -> Option<Bytes> {
         let tail = route.child;
-        match (tail.geometry, height) {
-            (Some(geometry), Some(height @ ..MAX_TAIL_HEIGHT))
-                if self.miss_count <= u32::from(is_fresh) =>
-            {
-                let start = height * TAIL_SPAN_SHARE * geometry.get_slot_count() as f32;
+        let quiet = self.reader.quiet_tails.borrow().locate_probe(tail.pointer, &route.low, probe);
+        // The expected slot, and its margins below and above.
+        let position = match (quiet.filter(|_| self.miss_count == 0), height) {
+            (Some(QuietPosition { slot, is_newest: true }), _) => {
+                Some((slot, 0.0, MAX_QUIET_SLOTS as f32))
+            }
+            // The height shows whether the low fence of the route is current.
+            (Some(QuietPosition { slot, .. }), None | Some(..MAX_TAIL_HEIGHT)) => {
+                Some((slot, TAIL_MARGIN, TAIL_MARGIN))
+            }
+            (_, Some(height @ ..MAX_TAIL_HEIGHT)) if self.miss_count <= u32::from(is_fresh) => {
+                let slot_count = tail.geometry.map_or(0, SlotGeometry::get_slot_count);
+                Some((height * TAIL_SPAN_SHARE * slot_count as f32, TAIL_MARGIN, TAIL_MARGIN))
+            }
+            // The probe is above the newest key, or a little further from the low fence than expected.
+            (_, Some(height @ ..MAX_TAIL_HEIGHT)) if self.miss_count == 1 => {
+                let slot = height
+                    * TAIL_SPAN_SHARE
+                    * tail.geometry.map_or(0, SlotGeometry::get_slot_count) as f32;
+                Some((slot, slot, RETRY_MARGIN as f32))
+            }
+            _ => None,
+        };
+        match (tail.geometry.zip(position), height) {
+            (Some((geometry, (start, below, above))), _) => {
                 let slots = self.take_slots(geometry, start);
-                let first = geometry.clamp_slot(start - TAIL_MARGIN).min(slots.start);
-                let end = (geometry.clamp_slot(start + TAIL_MARGIN) + 1).max(slots.end);
+                let first = geometry.clamp_slot(start - below).min(slots.start);
+                let end = (geometry.clamp_slot(start + above) + 1).max(slots.end);
                 self.post_tail(tail, Some(first..end), geometry.clamp_slot(start), false);
                 let exit = self.demand.find_exit(route).filter(|_| self.demand.is_reverse);
                 return exit.filter(|_| self.missing_slots > 0.0).cloned();
             }
-            (_, Some(MAX_TAIL_HEIGHT..)) if !is_fresh && !self.demand.is_reverse => {
+            (_, Some(MAX_TAIL_HEIGHT..))
+                if !is_fresh && !self.demand.is_reverse && self.miss_count == 0 =>
+            {
                 self.post_tail(tail, None, 0, true);
                 self.request_parent();
             }
@@ -255,15 +286,21 @@ impl<'a> ReadPlan<'a> {
         let (mut slots, slot, available_slots) =
             estimate.choose_slots(self.demand.is_reverse, self.missing_slots);
         match self.miss_count {
+            0 if is_lookup => {
+                let start = slots.start.max(slot.saturating_sub(MAX_LOOKUP_SLOTS / 2));
+                slots = start..slots.end.min(start + MAX_LOOKUP_SLOTS);
+            }
             0 => {}
-            1 if !estimate.is_splitting => {
+            // The forecast has the leaf of the probe if the tail splits first.
+            1 if !estimate.is_splitting || leaf.is_some() => {
                 slots = slots.start.saturating_sub(RETRY_MARGIN)..slots.end + RETRY_MARGIN
             }
             _ => slots = 0..geometry.get_slot_count(),
         }
         let reads_tail = leaf.is_none()
             || estimate.may_be_in_tail
-                && (self.miss_count > 0 || is_lookup && slots.len() <= MAX_ALTERNATIVE_SLOTS);
+                && (self.miss_count > u32::from(estimate.is_likely_linked)
+                    || is_lookup && slots.len() <= MAX_ALTERNATIVE_SLOTS);
         self.post_tail(child, Some(slots).filter(|_| reads_tail), slot, needs_forecast);
         if let Some((route, position)) = leaf {
             self.add_alternative();
@@ -276,10 +313,17 @@ impl<'a> ReadPlan<'a> {
 
     /// Posts the reads for `location`. Returns the fence at which the scan needs the next leaf.
     #[inline]
-    fn post_location(&mut self, location: Location, is_fresh: bool) -> Option<Bytes> {
+    fn post_location(
+        &mut self,
+        location: Location,
+        probe: Probe<'_>,
+        is_fresh: bool,
+    ) -> Option<Bytes> {
         match location {
             Location::Grid { route, position } => self.post_route(&route, Role::Routed, position),
-            Location::Tail { route, height } => self.post_open_tail(&route, height, is_fresh),
+            Location::Tail { route, height } => {
+                self.post_open_tail(&route, (probe, height), is_fresh)
+            }
             Location::Forecast { tail, estimate } => self.post_forecast(tail, estimate),
             Location::Unknown => None,
         }
@@ -300,7 +344,7 @@ impl<'a> ReadPlan<'a> {
                 } if self.demand.is_reverse => {
                     self.post_route(&route, Role::Forecast(tail), position)
                 }
-                location => self.post_location(location, false),
+                location => self.post_location(location, probe, false),
             };
         }
         self.needs_parent = needs_parent;
@@ -344,7 +388,8 @@ impl Reader {
             // The parent has passed over a marked child, whose keys this leaf takes.
             plan.post_window(Window::for_node(cached.route.child), Role::Routed, 0);
         } else {
-            let fence = plan.post_location(self.locate_probe(cached, probe, is_fresh), is_fresh);
+            let fence =
+                plan.post_location(self.locate_probe(cached, probe, is_fresh), probe, is_fresh);
             plan.post_following_leaves(fence);
         }
         let (reads, step) = plan.finish();

@@ -21,7 +21,7 @@ pub(super) struct TailClock {
     leaves_per_second: f64,
     /// The moving average of the error of a prediction.
     error: f64,
-    /// Reads that are posted together see the same, and count as one sample.
+    /// Reads that are sent together see the same, and count as one sample.
     sampled_at: Timestamp,
     /// When the tail was last seen with a new left link.
     advanced_at: Timestamp,
@@ -46,7 +46,7 @@ impl TailClock {
         (self.position, self.leaves_per_second) = (self.position - shift, leaves_per_second.into());
     }
 
-    /// Returns the position that a read would see if it were posted at `time`.
+    /// Returns the position that a read would see if it were sent at `time`.
     #[inline]
     pub(super) fn predict_position(&self, time: Timestamp) -> f64 {
         let seconds = (time.0 as i64 - self.time.0 as i64) as f64 * 1e-9;
@@ -58,7 +58,7 @@ impl TailClock {
         self.error * ERRORS_PER_MARGIN
     }
 
-    /// Records that a read posted at `time` has seen `position`.
+    /// Records that a read sent at `time` has seen `position`.
     pub(super) fn record_position(&mut self, position: f64, time: Timestamp) {
         if std::mem::replace(&mut self.sampled_at, time) == time {
             return;
@@ -68,7 +68,7 @@ impl TailClock {
         (self.position, self.time) = (predicted + (position - predicted) * POSITION_GAIN, time);
     }
 
-    /// Records that a read posted at `time` has seen a left link that allows only `positions`.
+    /// Records that a read sent at `time` has seen a left link that allows only `positions`.
     pub(super) fn record_link(&mut self, positions: Range<f64>, is_new: bool, time: Timestamp) {
         let predicted = self.predict_position(time);
         if is_new {

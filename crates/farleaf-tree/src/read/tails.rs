@@ -34,6 +34,9 @@ const MIN_SLOT_MARGIN: f64 = 0.4;
 /// Keys at random distances have emptier leaves, and this much more error per empty share.
 const SLOT_MARGIN_PER_SLACK: f64 = 5.0;
 
+/// A read that ends too high still has its newest entries, so that side gets less of a margin.
+const LOWER_MARGIN_SHARE: f32 = 0.6;
+
 /// Where a probe is in a run.
 pub(super) enum TailLocation {
     /// Below the forecast.
@@ -94,13 +97,13 @@ impl TailEstimate {
                 max_depth + below + 0.5 * f32::from(u8::from(is_reverse)),
             )
         } else {
-            let lowest = (probe - probe_margin).min(top - top_margin);
+            let lowest = (probe - probe_margin).min(top - top_margin * LOWER_MARGIN_SHARE);
             let highest = (probe + probe_margin + above).min(top + top_margin);
             (lowest - below, probe.min(top), highest)
         };
         let available = match self.is_reversed {
             true => probe.min(top + top_margin),
-            false => probe.min(top - top_margin).max(0.0),
+            false => probe.min(top - top_margin * LOWER_MARGIN_SHARE).max(0.0),
         };
         let slots = geometry.clamp_slot(start)..geometry.clamp_slot(end) + 1;
         (slots, geometry.clamp_slot(expected), available / self.density)
@@ -195,7 +198,7 @@ impl Tail {
     }
 
     /// Learns from the header of the tail. Returns `false` if its link or its low fence is not in the forecast.
-    fn record_header(&mut self, header: &Header<'_>, posted_at: Timestamp) -> bool {
+    fn record_header(&mut self, header: &Header<'_>, sent_at: Timestamp) -> bool {
         let index = header.left.and_then(|left| self.forecast.find_leaf(left.pointer));
         let Some(index) = index.filter(|_| !header.is_frozen) else { return false };
         // The holder may have revised the spans.
@@ -208,22 +211,22 @@ impl Tail {
             (self.linked_count.max(index + 1), header.is_reversed);
         if header.is_reversed {
             let height = (header.first_slot as f64 + 0.5) / self.count_leaf_slots();
-            self.clock.record_position(base + height, posted_at);
+            self.clock.record_position(base + height, sent_at);
         }
-        self.clock.record_link(base..base + self.get_capacity(), is_new, posted_at);
+        self.clock.record_link(base..base + self.get_capacity(), is_new, sent_at);
         true
     }
 
     /// Learns from the newest block of the tail, if `view` has it.
-    fn record_top(&mut self, view: &View<'_>, posted_at: Timestamp) {
+    fn record_top(&mut self, view: &View<'_>, sent_at: Timestamp) {
         let Some((slot, block)) = view.find_last_block(&self.prefix) else { return };
         let position = self.get_position(Probe::at(&block.get_low(&self.prefix)));
         if self.is_reversed && position.is_finite() {
-            self.lead += (position - self.clock.predict_position(posted_at) - self.lead) / 4.0;
+            self.lead += (position - self.clock.predict_position(sent_at) - self.lead) / 4.0;
         } else if !self.is_reversed {
             let share = block.get_entry_count() as f64 / f64::from(self.forecast.block_entry_count);
             let height = (slot as f64 + share) / self.count_leaf_slots();
-            self.clock.record_position(self.linked_count as f64 + height, posted_at);
+            self.clock.record_position(self.linked_count as f64 + height, sent_at);
         }
     }
 
@@ -270,7 +273,7 @@ impl Tails {
         &self,
         tail: Pointer,
         probe: Probe<'_>,
-        now: Timestamp,
+        get_send_time: impl FnOnce() -> Timestamp,
     ) -> Option<TailLocation> {
         let tail = self.0.get(&tail)?;
         let position = tail.get_position(probe);
@@ -280,7 +283,7 @@ impl Tails {
             let route = tail.create_route(position as usize)?;
             TailLocation::Linked { route, position: position.fract() as f32 }
         } else {
-            TailLocation::Recent(tail.estimate(position.min(f64::from(u32::MAX)), now))
+            TailLocation::Recent(tail.estimate(position.min(f64::from(u32::MAX)), get_send_time()))
         })
     }
 
@@ -297,12 +300,12 @@ impl Tails {
         cache: &mut Cache,
         (pointer, header): (Pointer, &Header<'_>),
         (forecast, prefix): (Forecast, &[u8]),
-        posted_at: Timestamp,
+        sent_at: Timestamp,
     ) {
         let Some(index) = header.left.and_then(|left| forecast.find_leaf(left.pointer)) else {
             return;
         };
-        let (mut clock, mut lead) = (TailClock::new(index as f64 + 1.5, posted_at), 0.0);
+        let (mut clock, mut lead) = (TailClock::new(index as f64 + 1.5, sent_at), 0.0);
         let (mut shift, mut linked_count) = (0, 0);
         if let Some(old) = self.0.remove(&pointer) {
             let dropped_count = old.forecast.find_leaf(forecast.extents[0].first);
@@ -317,7 +320,7 @@ impl Tails {
         }
         clock.follow_forecast(shift as f64, forecast.leaves_per_second);
         let (prefix, forecast_read_at, is_reversed) =
-            (copy_bytes(prefix), posted_at, header.is_reversed);
+            (copy_bytes(prefix), sent_at, header.is_reversed);
         let tail =
             Tail { prefix, forecast, forecast_read_at, linked_count, clock, lead, is_reversed };
         self.0.insert(pointer, Box::new(tail));
@@ -325,30 +328,32 @@ impl Tails {
 }
 
 impl Reader {
-    /// Learns from a read of a tail for `probe`. `forecast` is `Some` if that was read too.
+    /// Learns from a read of a leaf that may be a tail, for `probe`. `forecast` is `Some` if that was read
+    /// too. Returns whether the leaf has a known forecast.
     pub(super) fn record_tail(
         &self,
         view: &View<'_>,
         forecast: Option<Option<Forecast>>,
         probe: Probe<'_>,
-        posted_at: Timestamp,
-    ) {
+        sent_at: Timestamp,
+    ) -> bool {
         let (mut tails, pointer) = (self.tails.borrow_mut(), view.pointer);
         let is_withdrawn = forecast == Some(None);
         if let (Some(header), Some(Some(forecast))) = (&view.header, forecast) {
             let length = forecast.prefix_length.into();
             if let Some(prefix) = header.low_prefix.get(..length).or(probe.key.get(..length)) {
                 let cache = &mut self.worker.cache.borrow_mut();
-                tails.adopt_forecast(cache, (pointer, header), (forecast, prefix), posted_at);
+                tails.adopt_forecast(cache, (pointer, header), (forecast, prefix), sent_at);
             }
         }
-        let Some(tail) = tails.0.get_mut(&pointer) else { return };
-        if view.header.is_none_or(|header| tail.record_header(&header, posted_at)) && !is_withdrawn
-        {
-            return tail.record_top(view, posted_at);
+        let Some(tail) = tails.0.get_mut(&pointer) else { return false };
+        if view.header.is_none_or(|header| tail.record_header(&header, sent_at)) && !is_withdrawn {
+            tail.record_top(view, sent_at);
+            return true;
         }
         self.fabric.count_event("forecast_dropped");
         tail.cache_leaves(&mut self.worker.cache.borrow_mut(), pointer, tail.linked_count);
         tails.0.remove(&pointer);
+        false
     }
 }

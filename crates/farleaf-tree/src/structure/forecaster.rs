@@ -32,8 +32,9 @@ const MAX_COLOCATED_LEAVES_PER_SECOND: f64 = 400.0;
 /// Nodes are locked this many round trips before their expected use.
 const LOCK_AHEAD_ROUND_TRIPS: u32 = 4;
 const MIN_LOCK_AHEAD_TIME: Duration = Duration::from_millis(10);
-/// A plan ends if its run has had no insert for one to two of these intervals.
+/// A plan ends if its run has had no insert for this interval, and for this many round trips.
 const TIDY_INTERVAL: Duration = Duration::from_millis(250);
+const IDLE_ROUND_TRIPS: u32 = 32;
 /// After its keys have left a plan, a run goes without one for a number of splits that doubles up to
 /// this power of two. A plan that lasts for as many splits resets the number.
 const MAX_BACKOFF_SHIFT: u32 = 8;
@@ -268,9 +269,10 @@ impl Forecaster {
         while !self.runs.borrow().is_empty() {
             self.fabric.sleep(TIDY_INTERVAL).await;
             let now = self.fabric.get_time();
+            let idle_time = TIDY_INTERVAL.max(self.fabric.get_round_trip() * IDLE_ROUND_TRIPS);
             let is_active = |range: Rc<HotRange>| {
                 range.successor.get().is_none()
-                    && now - range.meter.borrow().last_insert_at < TIDY_INTERVAL
+                    && now - range.meter.borrow().last_insert_at < idle_time
             };
             self.end_plans(|run| !run.range.upgrade().is_some_and(is_active));
         }
