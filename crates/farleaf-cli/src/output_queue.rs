@@ -1,7 +1,7 @@
 //! Writes to standard output and standard error that never block and never fail.
 //!
 //! Every memory server logs the same event at the same time. If a full disk or a full or closed
-//! pipe could stop a server, it would stop all of them (journal/logging.md).
+//! pipe could stop a server, it would stop all of them.
 
 use std::io::{self, Write};
 use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, PoisonError};
