@@ -17,6 +17,7 @@ mod loads;
 mod lookup_starvation;
 mod moving_tail;
 mod overload;
+mod parcel_costs;
 mod polling;
 mod range_deletes;
 mod rare_branches;

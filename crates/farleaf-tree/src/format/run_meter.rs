@@ -21,7 +21,7 @@ const SPAN_BITS: u32 = 24;
 const MIN_SAMPLE_FILL: f32 = 0.9;
 /// The tail is reversed while commits change more than the higher of these shares of a leaf on
 /// average, and until they change less than the lower.
-const REVERSAL_SHARES: [f32; 2] = [0.35, 0.45];
+const REVERSAL_SHARES: [f32; 2] = [0.28, 0.38];
 
 struct Sample {
     time: Timestamp,

@@ -15,8 +15,8 @@ use crate::request::Bytes;
 
 /// The fill of a leaf that is split off a run of evenly spaced keys. Few cells then overflow.
 const EVEN_FILL: f32 = 0.93;
-/// The same for keys at random distances, of which about one in twelve is then outside its cell.
-const RANDOM_FILL: f32 = 0.76;
+/// The same for keys at random distances, of which about one in seven is then outside its cell.
+const RANDOM_FILL: f32 = 0.8;
 /// The same in a leaf with fewer than `MIN_RANDOM_ENTRY_COUNT` entries, which has few cells to be wrong about.
 const SHORT_RANDOM_FILL: f32 = 0.88;
 const MIN_RANDOM_ENTRY_COUNT: usize = 64;

@@ -108,7 +108,7 @@ fn loaded_keys_are_in_the_slot_of_their_cell() {
     assert!(entry_count > 120.0 && hit_share > 0.98, "{entry_count} entries, {hit_share} hits");
 
     let (entry_count, hit_share) = measure_load(&generate_run(20_000, || -random.f64().ln()));
-    assert!(entry_count > 97.0 && hit_share > 0.85, "{entry_count} entries, {hit_share} hits");
+    assert!(entry_count > 102.0 && hit_share > 0.8, "{entry_count} entries, {hit_share} hits");
 }
 
 #[test]

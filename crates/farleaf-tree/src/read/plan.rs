@@ -29,9 +29,7 @@ const TAIL_MARGIN: f32 = 1.0;
 /// The second read of a tail has this many further slots on each side.
 const RETRY_MARGIN: usize = 3;
 /// The first read of a tail has at most this many slots for a lookup, however uncertain its slot is.
-const MAX_LOOKUP_SLOTS: usize = 8;
-/// A lookup reads the tail on a mere chance that its key is there only if this many slots suffice.
-const MAX_ALTERNATIVE_SLOTS: usize = 6;
+const MAX_LOOKUP_SLOTS: usize = 14;
 
 /// How many entries an operation needs, and on which side of its probe.
 #[derive(Clone, Copy)]
@@ -299,8 +297,7 @@ impl<'a> ReadPlan<'a> {
         }
         let reads_tail = leaf.is_none()
             || estimate.may_be_in_tail
-                && (self.miss_count > u32::from(estimate.is_likely_linked)
-                    || is_lookup && slots.len() <= MAX_ALTERNATIVE_SLOTS);
+                && (self.miss_count > u32::from(estimate.is_likely_linked) || is_lookup);
         self.post_tail(child, Some(slots).filter(|_| reads_tail), slot, needs_forecast);
         if let Some((route, position)) = leaf {
             self.add_alternative();

@@ -26,6 +26,8 @@ use crate::request::Bytes;
 const MAX_TAIL_COUNT: usize = 1 << 15;
 /// A forecast is read again after this time, since its speed may have changed.
 const MAX_FORECAST_AGE: Duration = Duration::from_secs(1);
+/// With a margin above this many leaves the speed has probably changed, so it is read 8 times as often.
+const MAX_STEADY_MARGIN: f64 = 0.5;
 /// It is also read when the tail is in one of this many last extents, but not more often than this.
 const MIN_FUTURE_EXTENTS: usize = 2;
 const MIN_FORECAST_AGE: Duration = Duration::from_millis(10);
@@ -35,7 +37,7 @@ const MIN_SLOT_MARGIN: f64 = 0.4;
 const SLOT_MARGIN_PER_SLACK: f64 = 5.0;
 
 /// A read that ends too high still has its newest entries, so that side gets less of a margin.
-const LOWER_MARGIN_SHARE: f32 = 0.6;
+const LOWER_MARGIN_SHARE: f32 = 0.2;
 
 /// Where a probe is in a run.
 pub(super) enum TailLocation {
@@ -173,12 +175,13 @@ impl Tail {
         let last_count: usize = last_extents.map(|extent| usize::from(extent.leaf_count)).sum();
         let is_ending = top > (self.forecast.get_leaf_count() - last_count) as f64;
         let age = now.max(self.forecast_read_at) - self.forecast_read_at;
+        let max_age = MAX_FORECAST_AGE / if margin > MAX_STEADY_MARGIN { 8 } else { 1 };
         let may_be_linked = excess > -doubt;
         let leaf = may_be_linked.then(|| self.create_route(index as usize)).flatten();
-        let low = self.forecast.get_leaf(base as usize).filter(|_| margin < 0.5);
+        let low = self.forecast.get_leaf(base as usize).filter(|_| margin < MAX_STEADY_MARGIN);
         TailEstimate {
             geometry,
-            needs_forecast: age > if is_ending { MIN_FORECAST_AGE } else { MAX_FORECAST_AGE },
+            needs_forecast: age > if is_ending { MIN_FORECAST_AGE } else { max_age },
             leaf: leaf.map(|route| (route, (position - index) as f32)),
             may_be_linked,
             is_likely_linked: excess > 0.0,

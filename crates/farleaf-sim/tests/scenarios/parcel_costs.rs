@@ -1,0 +1,66 @@
+//! Bytes, round trips and memory of the parcel mix, once its tails have forecasts.
+//!
+//! The setups are parts of the reference networks, with the same rate per depot and per worker.
+//! journal/newest-keys.md has the counts of the whole ones.
+
+use std::time::Duration;
+
+use farleaf_fabric::Purpose;
+use farleaf_sim::{BenchmarkOptions, BenchmarkReport, NetworkProfile, run_benchmark};
+
+const READ_PURPOSES: [Purpose; 3] = [Purpose::Lookup, Purpose::Scan, Purpose::Misdirected];
+
+/// Keeps one in `divisor` of the depots and of the operations.
+fn reduce_load(options: &mut BenchmarkOptions, divisor: u64) {
+    let overrides = [("depot_count", 300), ("event_rate", 4_500_000)];
+    options.fleet.overrides =
+        overrides.map(|(key, value)| format!("{key} = {}", value / divisor)).into();
+    options.fleet.entry_count = 6_000_000 / divisor;
+    options.fleet.read_history_entries = Some(3_000_000_000 / divisor);
+    options.rate /= divisor as f64;
+}
+
+/// Runs a quarter of the fast network.
+fn run_fast(workload: &str) -> BenchmarkReport {
+    let mut options = BenchmarkOptions::new(workload, NetworkProfile::Fast);
+    reduce_load(&mut options, 4);
+    (options.fleet.worker_count, options.server_count) = (6, 3);
+    (options.warmup, options.duration) = (Duration::from_millis(1000), Duration::from_millis(200));
+    run_benchmark(&options).unwrap()
+}
+
+fn get_lookup_round_trips(report: &BenchmarkReport) -> f64 {
+    report.step.summary.operations["lookup"].round_trips
+}
+
+/// The goal is 400 bytes.
+#[test]
+fn an_operation_moves_at_most_450_bytes_and_an_entry_takes_at_most_70() {
+    let report = run_fast("parcel-mix");
+
+    assert!(report.step.get_wire_bytes(&Purpose::ALL) <= 450.0, "{report}");
+    assert!(get_lookup_round_trips(&report) <= 1.02, "{report}");
+    assert!(report.pool_bytes_per_entry <= 70.0, "{report}");
+}
+
+/// The goal is 450 bytes.
+#[test]
+fn an_operation_on_poisson_timestamps_moves_at_most_535_bytes() {
+    let report = run_fast("poisson-timestamps");
+
+    assert!(report.step.get_wire_bytes(&Purpose::ALL) <= 535.0, "{report}");
+    assert!(report.pool_bytes_per_entry <= 82.0, "{report}");
+}
+
+/// Each of 200 workers makes about one lookup per new leaf.
+#[test]
+fn a_lookup_on_the_slow_network_takes_at_most_1_05_round_trips() {
+    let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Slow);
+    reduce_load(&mut options, 10);
+    options.server_count = 3;
+    (options.warmup, options.duration) = (Duration::from_millis(2500), Duration::from_millis(400));
+    let report = run_benchmark(&options).unwrap();
+
+    assert!(get_lookup_round_trips(&report) <= 1.05, "{report}");
+    assert!(report.step.get_wire_bytes(&READ_PURPOSES) <= 480.0, "{report}");
+}
