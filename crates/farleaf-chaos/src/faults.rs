@@ -13,6 +13,8 @@ use crate::network::Direction;
 const LONG_HOLD_MS: std::ops::Range<u64> = 2500..3500;
 /// Otherwise it ends near the timeouts for eviction and fencing, where it races with them.
 const SHORT_HOLD_MS: std::ops::Range<u64> = 50..1300;
+/// A compute server abandons its session within this time, and its lease outlasts it.
+const DELAY_MS: std::ops::Range<u64> = 650..900;
 /// The second part of a combined fault starts within this time, during the first one's recovery.
 const MAX_COMBINED_DELAY_MS: u64 = 600;
 
@@ -28,6 +30,8 @@ pub enum FaultKind {
     ComputeCut,
     /// Cut a compute server off in one direction
     ComputeCutOneWay,
+    /// Hold the requests of a compute server until just before its lease ends
+    ComputeDelay,
     /// Cut the link between one compute server and one memory server
     LinkCut,
     /// SIGKILL a memory server, and restart it empty later
@@ -169,6 +173,10 @@ impl Schedule {
             ComputePause => vec![Inject(Pause(compute)), hold],
             ComputeCut => vec![Inject(Cut(compute, None)), hold],
             ComputeCutOneWay => vec![Inject(Cut(compute, one_way)), hold],
+            ComputeDelay => vec![
+                Inject(Cut(compute, Some(Direction::ToMemory))),
+                Sleep(Duration::from_millis(random.u64(DELAY_MS))),
+            ],
             LinkCut => {
                 let (compute, memory) = (compute_index, memory_index);
                 vec![Inject(CutLink { compute, memory, direction: any_way }), hold]
