@@ -24,6 +24,9 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Room for a second chunk, and for the messages besides answers.
 const ANSWER_SLACK_BYTES: u64 = 3 * CHUNK_HEADER_BYTES as u64;
 
+/// A poll reads no more than the traffic of this many polls suggests, so late answers cost no more.
+const RECENT_POLL_COUNT: usize = 4;
+
 /// The end of a peer, which has been fenced.
 pub struct PeerEnd {
     /// Its lease.
@@ -52,6 +55,8 @@ struct PeerState {
     doorbell_read: Option<Ticket>,
     /// The bytes that the outstanding answers probably take.
     expected_length: u64,
+    /// The bytes of the answers that were requested or received after each of the last polls.
+    recent_lengths: [u64; RECENT_POLL_COUNT],
     /// The peer is in [`Member::active_peers`].
     is_active: bool,
 }
@@ -109,6 +114,7 @@ impl Outbox {
             self.activate_peer(peer, state);
         }
         state.expected_length += answer_length;
+        state.recent_lengths[0] += answer_length;
         let offset = state.writer.get_end_offset();
         encode(&mut state.writer.unsent);
         offset
@@ -190,11 +196,10 @@ impl Outbox {
         // The requests of this frame cannot have an answer yet.
         if may_poll && state.expected_length > 0 && state.writer.written_position > 0 {
             if state.reader.has_ring() {
-                state.reader.post_read(
-                    session,
-                    answers,
-                    state.expected_length + ANSWER_SLACK_BYTES,
-                );
+                let length = state.expected_length.min(state.recent_lengths.iter().sum());
+                state.reader.post_read(session, answers, length + ANSWER_SLACK_BYTES);
+                state.recent_lengths.rotate_right(1);
+                state.recent_lengths[0] = 0;
             } else {
                 let address = answers.locate_doorbell(session);
                 state.doorbell_read = Some(answers.get_link(session).read(address, WORD_BYTES));
@@ -241,7 +246,9 @@ impl Outbox {
         }
         let initial_length = state.reader.unconsumed.len();
         state.reader.finish_read(&self.session, answers);
-        state.reader.unconsumed.len() > initial_length
+        let received_length = state.reader.unconsumed.len() - initial_length;
+        state.recent_lengths[0] += received_length as u64;
+        received_length > 0
     }
 
     /// Returns the next peer that has ended.

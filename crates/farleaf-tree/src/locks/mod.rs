@@ -17,7 +17,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Notify, Permit, ReplyData};
+use farleaf_fabric::{LeaseId, Link, Notify, Permit, ReplyData};
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use farleaf_pool::{Inbox, LockAttempt};
 use rustc_hash::FxHashMap;
@@ -50,6 +50,9 @@ const RETRY_ROUND_TRIPS: u32 = 4;
 pub(crate) enum LockClass {
     /// The node may be a leaf, and its lock needs a permit.
     Limited,
+    /// As `Limited`, for a leaf that another worker has probably locked. The attempt reads only the
+    /// header, so a success takes a second round trip.
+    Contended,
     /// The node should be an inner node. Leaves wait for those, so they use the reserve.
     Reserved,
 }
@@ -139,7 +142,7 @@ impl LockTable {
     ) -> LockOutcome {
         match self.acquire_latch(pointer, class).await {
             latch if latch.locked.is_some() => LockOutcome::Locked(Guard(latch)),
-            latch => Box::pin(self.lock_remotely(latch)).await,
+            latch => Box::pin(self.lock_remotely(latch, class)).await,
         }
     }
 
@@ -165,7 +168,7 @@ impl LockTable {
         let (mut permit, mut state) = (None, self.states.borrow().get(&pointer).cloned());
         loop {
             // The permit precedes the latch, which a task that needs no permit may be waiting for.
-            if class == LockClass::Limited && !state.take().is_some_and(|it| it.is_held_leaf()) {
+            if class != LockClass::Reserved && !state.take().is_some_and(|it| it.is_held_leaf()) {
                 permit = Some(self.admission.lock_permits.acquire(1).await);
             }
             let latch = self.wait_for_latch(self.get_state(pointer), permit.take()).await;
@@ -179,9 +182,15 @@ impl LockTable {
         self.fabric.sleep(state.yield_until.get() - self.fabric.get_time()).await;
     }
 
-    async fn lock_remotely(&self, latch: LocalLatch) -> LockOutcome {
+    async fn lock_remotely(&self, latch: LocalLatch, class: LockClass) -> LockOutcome {
         self.wait_for_yield(&latch.state).await;
-        match self.session.try_lock(latch.state.pointer.node, NODE_BYTES).await {
+        let node = latch.state.pointer.node;
+        let read_length = if class == LockClass::Contended { HEADER_BYTES } else { NODE_BYTES };
+        match self.session.try_lock(node, read_length).await {
+            LockAttempt { lock: Ok(lock), image } if image.len() < NODE_BYTES => {
+                self.session.get_replica_links(node).into_iter().for_each(Link::expedite);
+                latch.attach_image(lock, &self.session.read(node, 0, NODE_BYTES).wait().await)
+            }
             LockAttempt { lock: Ok(lock), image } => latch.attach_image(lock, &image),
             LockAttempt { lock: Err(holder), image } => LockOutcome::Busy { holder, image },
         }

@@ -70,6 +70,13 @@ impl BatchCommitter {
         let now = self.fabric.get_time();
         HotRange::record_inserts(guard, changes.insert_count, &changes.hint, now);
         let remote_count = operations.iter().filter(|operation| operation.is_remote()).count();
+        // A write that is parked or declined does not count, or a handoff would lead to the next one.
+        if let Some(range) = &*guard.get_state().hot_range.borrow() {
+            let local_count = operations.len() - remote_count;
+            range.operation_counts.update(|[local, remote]| {
+                [local + local_count as u32, remote + remote_count as u32]
+            });
+        }
         // The answers follow the commit on its connection if the mailbox is on its primary.
         let is_at_home = self.session.get_primary_index(guard.get_state().pointer.node)
             == self.session.directory.get_own_home();

@@ -32,6 +32,12 @@ const MAX_HANDOVERS: u32 = 8;
 const MAX_HANDOVER_BACKOFF: u32 = 4;
 /// The baselines ask for a lock only after this many attempts, which no baseline holder outlasts.
 const BASELINE_ATTEMPT_COUNT: u32 = 60;
+/// A first attempt on a lock expects to fail if this share of the recent ones have, and the pool has
+/// this many workers. At the start of a session they all try every hot leaf at once.
+const MIN_BUSY_SHARE: f32 = 0.25;
+const MIN_CONTENDING_WORKERS: usize = 8;
+const BUSY_SHARE_WEIGHT: f32 = 1.0 / 16.0;
+const MAX_HEADER_RETRIES: u8 = 4;
 const HELP_RETRY_COUNT: u8 = 8;
 const PREFETCHED_ENTRY_COUNT: usize = 20;
 
@@ -54,6 +60,8 @@ pub(super) struct Combiner {
     /// The leaves whose commits start with the next cycle.
     due_leaves: RefCell<Vec<Rc<NodeLockState>>>,
     cycle_count: Cell<u64>,
+    /// The moving share of the first attempts on a lock that have found it taken.
+    busy_share: Cell<f32>,
     misrouted: RefCell<VecDeque<(Vec<Operation>, Option<LeftLink>)>>,
     misrouted_added: Notify,
 }
@@ -70,6 +78,7 @@ impl Combiner {
             queues: RefCell::default(),
             due_leaves: RefCell::default(),
             cycle_count: Cell::default(),
+            busy_share: Cell::new(1.0),
             misrouted: RefCell::default(),
             misrouted_added: Notify::default(),
         })
@@ -82,11 +91,6 @@ impl Combiner {
         state: &Rc<NodeLockState>,
         operation: Operation,
     ) {
-        if let Some(range) = &*state.hot_range.borrow() {
-            let mut counts = range.operation_counts.get();
-            counts[usize::from(operation.is_remote())] += 1;
-            range.operation_counts.set(counts);
-        }
         let mut queues = self.queues.borrow_mut();
         let queue = queues.entry(state.pointer).or_insert_with(|| {
             self.structure.locks.set_reserved(state, true);
@@ -221,13 +225,10 @@ impl Combiner {
                 }
                 _ => None,
             });
+            let high = self.find_contended_fence(state, attempt);
             let outcome = match window {
                 Some(window) => Box::pin(self.write_block(state, window)).await,
-                None => Some(
-                    Purpose::Lock
-                        .instrument(structure.locks.try_lock(state.pointer, LockClass::Limited))
-                        .await,
-                ),
+                None => Some(self.try_lock_leaf(state, attempt, high.is_some()).await),
             };
             let Some(outcome) = outcome else { continue };
             match outcome {
@@ -249,7 +250,7 @@ impl Combiner {
                     return Some(guard);
                 }
                 LockOutcome::Busy { holder, image } => {
-                    let fences = read_fences(state.pointer, &image);
+                    let fences = read_fences(state.pointer, &image, high);
                     drop(image);
                     let wait = self.handle_busy_leaf(state, holder, fences, attempt);
                     if Box::pin(Purpose::Lock.instrument(wait)).await {
@@ -283,6 +284,42 @@ impl Combiner {
         };
         commit_block(self, guard, operation, edit).await;
         None
+    }
+
+    async fn try_lock_leaf(
+        &self,
+        state: &NodeLockState,
+        attempt: u32,
+        is_contended: bool,
+    ) -> LockOutcome {
+        let is_first = attempt == 0 && !state.is_held_leaf();
+        let class = if is_contended { LockClass::Contended } else { LockClass::Limited };
+        let outcome =
+            Purpose::Lock.instrument(self.structure.locks.try_lock(state.pointer, class)).await;
+        if is_first {
+            let sample = f32::from(matches!(outcome, LockOutcome::Busy { .. }));
+            self.busy_share.update(|share| share + (sample - share) * BUSY_SHARE_WEIGHT);
+        }
+        outcome
+    }
+
+    /// Returns the high fence of the leaf, if its lock is probably taken and its header is enough to
+    /// delegate its queue. An operation that keeps being declined may need the exact low fence.
+    fn find_contended_fence(&self, state: &NodeLockState, attempt: u32) -> Option<Bytes> {
+        if state.is_held_leaf()
+            || (attempt == 0 && self.busy_share.get() < MIN_BUSY_SHARE)
+            || self.session.directory.get_live_count() < MIN_CONTENDING_WORKERS
+        {
+            return None;
+        }
+        self.with_queue(state, |LeafQueue { operations, .. }| {
+            let operation = operations
+                .first()
+                .filter(|it| it.retry_count < MAX_HEADER_RETRIES && !it.is_remote())?;
+            let route =
+                self.worker.cache.borrow().find_unmarked_route(0, operation.action.get_probe())?;
+            (route.child.pointer == state.pointer).then_some(route.high)
+        })
     }
 
     /// Waits until the leaf is writable. A task that waited with its permit would block other shards.
@@ -490,8 +527,14 @@ impl Combiner {
 }
 
 /// Returns the range and the left link of a leaf, as far as its possibly torn `image` shows them.
-fn read_fences(pointer: Pointer, image: &[u8]) -> (Option<Span>, Option<LeftLink>) {
+/// `high` is its high fence, if that is known.
+fn read_fences(
+    pointer: Pointer,
+    image: &[u8],
+    high: Option<Bytes>,
+) -> (Option<Span>, Option<LeftLink>) {
     let view = View::from_start(pointer, image);
-    let span = view.get_low().zip(view.get_high()).map(|(low, high)| Span { low, high });
+    let span =
+        view.get_low().zip(high.or_else(|| view.get_high())).map(|(low, high)| Span { low, high });
     (span, view.get_low().zip(view.header.and_then(|header| header.left)))
 }
