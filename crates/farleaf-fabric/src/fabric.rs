@@ -10,6 +10,7 @@ use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 
 use crate::link::{Link, LinkShared};
+use crate::pace::PaceSuspension;
 use crate::purpose::{Purpose, PurposeTraffic};
 use crate::queueing::PathDelay;
 use crate::time::{Clock, Sleep, Timestamp};
@@ -138,6 +139,12 @@ impl Fabric {
     #[inline]
     pub fn get_pace(&self) -> Duration {
         self.shared.pacer.get_mean_pace()
+    }
+
+    /// Expedites every frame until the result is dropped. It is for a short chain of steps that all
+    /// workers wait for.
+    pub fn suspend_pace(&self) -> PaceSuspension {
+        self.shared.pacer.suspend_pace()
     }
 
     /// Sets what the pace follows: the operations that this worker runs, and the workers of the pool.

@@ -25,6 +25,7 @@ pub use control::{Epoch, Incarnation, LeaseId, StartId};
 pub use fabric::{Fabric, SeededBug, Traffic};
 pub use handshake::Token;
 pub use link::{Link, LinkError};
+pub use pace::PaceSuspension;
 pub use prefetch::{prefetch, prefetch_for_write};
 pub use purpose::{Purpose, PurposeGuard, PurposeTraffic};
 pub use semaphore::{Permit, Semaphore};

@@ -5,6 +5,7 @@
 //! An idle worker has no pace, and an expedited frame ignores it (journal/pace.md).
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use crate::queueing::PathDelay;
@@ -37,6 +38,14 @@ pub(crate) struct Pacer {
     turn_started_at: Cell<Timestamp>,
     /// The earliest later time at which a link has something to send.
     next_due_at: Cell<Option<Timestamp>>,
+    /// Each [`PaceSuspension`] owns a reference.
+    suspensions: Rc<()>,
+}
+
+/// No link of a fabric waits for its pace while this exists.
+#[must_use]
+pub struct PaceSuspension {
+    _reference: Rc<()>,
 }
 
 impl Pacer {
@@ -64,6 +73,10 @@ impl Pacer {
         Duration::from_nanos(self.mean_pace_ns.get())
     }
 
+    pub(crate) fn suspend_pace(&self) -> PaceSuspension {
+        PaceSuspension { _reference: self.suspensions.clone() }
+    }
+
     pub(crate) fn start_turn(&self, now: Timestamp) {
         self.turn_started_at.set(now);
         self.next_due_at.set(None);
@@ -72,7 +85,7 @@ impl Pacer {
     /// Returns whether `due_at` has come. If not, the driver starts a turn then.
     #[inline]
     pub(crate) fn check_due(&self, due_at: Timestamp) -> bool {
-        let is_due = due_at <= self.turn_started_at.get();
+        let is_due = due_at <= self.turn_started_at.get() || Rc::strong_count(&self.suspensions) > 1;
         if !is_due {
             self.next_due_at.update(|next| Some(next.map_or(due_at, |next| next.min(due_at))));
         }

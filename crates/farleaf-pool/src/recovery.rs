@@ -102,6 +102,7 @@ impl Session {
         release_at: Timestamp,
         repairer: Rc<dyn Repairer>,
     ) {
+        let suspension = self.fabric.suspend_pace();
         if !self.check_stage(id, RecoveryStage::RolledBack).await {
             let (slots, records) = self.read_lock_lists(id).await;
             let nodes = records.iter().filter_map(|record| match record {
@@ -119,6 +120,7 @@ impl Session {
                 "rolled back an ended lease"
             );
         }
+        drop(suspension);
         self.fabric.sleep(SETTLEMENT_TURN * turn as u32).await;
         if self.acquire_settlement(id).await {
             let (slots, records) = self.read_lock_lists(id).await;

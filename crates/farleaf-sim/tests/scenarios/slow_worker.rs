@@ -1,4 +1,4 @@
-//! The latency of the other workers while the requests of one are delayed.
+//! The latency of the other workers while one is slow.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,14 +12,15 @@ use crate::support::{create_options, create_value};
 const STEP: Duration = Duration::from_micros(500);
 const WORKER_COUNT: usize = 4;
 const TAIL_COUNT: u8 = 4;
-const DELAY: Duration = Duration::from_millis(600);
+/// The default period of a CPU quota on Linux.
+const QUOTA_PERIOD: Duration = Duration::from_millis(100);
 
 /// Submits one insert per step to each worker, at a random tail. Returns the p99 latency of the
 /// inserts that the workers other than `excluded` get within `duration` after `warmup`, and the
-/// number of those that failed.
+/// number of those that failed. If `is_throttled`, `excluded` runs for a fifth of the time.
 fn measure_inserts(
     cluster: &mut Cluster,
-    excluded: HostId,
+    (excluded, is_throttled): (HostId, bool),
     warmup: Duration,
     duration: Duration,
 ) -> (Duration, usize) {
@@ -35,6 +36,8 @@ fn measure_inserts(
                 start_times.insert(tag, now);
             }
         }
+        let phase = Duration::from_nanos(now.0 % QUOTA_PERIOD.as_nanos() as u64);
+        cluster.network.set_host_paused(excluded, is_throttled && phase >= QUOTA_PERIOD / 5);
         cluster.run_for(STEP);
         for completion in cluster.take_completions() {
             if let Some(started_at) = start_times.remove(&completion.tag) {
@@ -47,8 +50,7 @@ fn measure_inserts(
     (latencies[latencies.len() * 99 / 100], error_count)
 }
 
-#[test]
-fn a_worker_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_2_s() {
+fn check_p99_of_others(delay: Duration, is_throttled: bool) {
     // Each worker is the slow one in turn, so the holders of all tails are.
     for slow_index in 0..WORKER_COUNT {
         let mut options = create_options(None, 16);
@@ -58,17 +60,29 @@ fn a_worker_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_2_s
         let slow_worker = cluster.connect_workers(WORKER_COUNT)[slow_index];
         let [warmup, duration] = [200, 300].map(Duration::from_millis);
         let (normal_p99, error_count) =
-            measure_inserts(&mut cluster, slow_worker, warmup, duration);
+            measure_inserts(&mut cluster, (slow_worker, false), warmup, duration);
         assert_eq!(error_count, 0);
 
-        cluster.network.set_host_delay(slow_worker, DELAY);
+        cluster.network.set_host_delay(slow_worker, delay);
         let [warmup, duration] = [2, 2].map(Duration::from_secs);
-        let (p99, error_count) = measure_inserts(&mut cluster, slow_worker, warmup, duration);
+        let (p99, error_count) =
+            measure_inserts(&mut cluster, (slow_worker, is_throttled), warmup, duration);
         assert!(
             p99 <= 2 * normal_p99 && error_count == 0,
             "slow_index {slow_index}: p99 rose from {normal_p99:?} to {p99:?}, and {error_count} inserts failed"
         );
         cluster.network.set_host_delay(slow_worker, Duration::ZERO);
+        cluster.network.set_host_paused(slow_worker, false);
         cluster.finish();
     }
+}
+
+#[test]
+fn a_worker_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_2_s() {
+    check_p99_of_others(Duration::from_millis(600), false);
+}
+
+#[test]
+fn a_worker_that_runs_a_fifth_of_the_time_at_most_doubles_the_p99_of_the_others_after_2_s() {
+    check_p99_of_others(Duration::ZERO, true);
 }
