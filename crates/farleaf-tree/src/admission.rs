@@ -1,10 +1,10 @@
 //! Every limit on the work of a session.
 //!
 //! Work that exceeds a limit waits before it has cost anything, so an operation costs no more when
-//! it is late. The limits on bytes in flight are inversely proportional to the queueing delay of the
-//! slowest link. The more workers fill a link, the less each of them adds (journal/admission.md).
+//! it is late. The limits on bytes in flight follow the queueing delay of the slowest link. The more
+//! workers fill a link, the less each of them adds (journal/admission.md).
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,13 +13,11 @@ use farleaf_pool::layout::NODE_BYTES;
 
 use crate::context::Context;
 use crate::pending::Lane;
+use crate::read_window::{MAX_WINDOW, ReadWindow};
 
-/// The weight of the running reads times the queueing delay, in microseconds: 4,096 at 12 ms.
-const READ_WINDOW_MICROSECONDS: usize = 48 << 20;
-/// More reads would not fit the processor's cache, and fewer would not fill a frame.
-const READ_WINDOW_RANGE: [usize; 2] = [64, 4096];
 /// A lock attempt reads as much as this many lookups.
 const READS_PER_LOCK_ATTEMPT: usize = 8;
+const MIN_LOCK_PERMITS: usize = 8;
 /// Writes to hot leaves cost few bytes, and less each the more of them run.
 const MAX_RUNNING_WRITES: usize = 16_384;
 /// A contended leaf stays locked for this long after its last operation, or for the round trips and
@@ -79,7 +77,9 @@ pub(crate) struct Admission {
     pub(crate) lock_permits: Rc<Semaphore>,
     /// A commit takes one for each leaf or overflow node that it adds.
     pub(crate) node_permits: Rc<Semaphore>,
-    read_window: Cell<usize>,
+    window: RefCell<ReadWindow>,
+    /// The size of `window`.
+    read_limit: Cell<usize>,
 }
 
 impl Admission {
@@ -99,7 +99,8 @@ impl Admission {
             lock_permits: Semaphore::new(tuning.task_lock_count),
             node_permits: Semaphore::new(tuning.new_node_count),
             tuning,
-            read_window: Cell::new(READ_WINDOW_RANGE[1]),
+            window: RefCell::default(),
+            read_limit: Cell::new(MAX_WINDOW as usize),
         })
     }
 
@@ -107,21 +108,25 @@ impl Admission {
     pub(crate) fn update_limits(&self, remote_count: usize) {
         let Context { session, fabric, worker, .. } = &*self.context;
         let delay = session.list_queueing_delays().max().unwrap_or_default();
-        let window = (READ_WINDOW_MICROSECONDS / (delay.as_micros() as usize).max(1))
-            .clamp(READ_WINDOW_RANGE[0], READ_WINDOW_RANGE[1]);
-        if self.read_window.replace(window) != window {
-            let lock_count = window / READS_PER_LOCK_ATTEMPT;
+        let window = self.window.borrow_mut().update_size(delay, fabric.get_time());
+        if self.read_limit.replace(window) != window {
+            let lock_count = (window / READS_PER_LOCK_ATTEMPT).max(MIN_LOCK_PERMITS);
             self.lock_permits.set_limit(lock_count.min(self.tuning.task_lock_count));
         }
         let operation_count = worker.pending.get_running_count() + remote_count;
         fabric.set_load(operation_count, session.directory.get_live_count());
     }
 
+    /// Returns whether a link is so slow that optional work should wait.
+    pub(crate) fn is_congested(&self) -> bool {
+        self.window.borrow().is_congested()
+    }
+
     /// Returns whether a further request of `lane` may start.
     #[inline]
     pub(crate) fn admits_request(&self, lane: Lane) -> bool {
         let limit = match lane {
-            Lane::Read => self.read_window.get(),
+            Lane::Read => self.read_limit.get(),
             Lane::Write => MAX_RUNNING_WRITES,
         };
         self.context.worker.pending.get_running_weight(lane) < limit

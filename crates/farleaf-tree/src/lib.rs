@@ -25,6 +25,7 @@ mod pending;
 mod queues;
 mod range_map;
 mod read;
+mod read_window;
 mod request;
 mod routes;
 mod salvage;

@@ -22,6 +22,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Each step without work lengthens the shortest interval of one worker by this, up to the maximum.
 const SWEEP_BACKOFF_STEP: Duration = Duration::from_millis(50);
 const MAX_SWEEP_BACKOFF: Duration = Duration::from_millis(800);
+/// A congested worker takes only one in this many of its steps.
+const CONGESTED_SWEEP_DIVISOR: usize = 16;
 /// Bound on the children that one step of the sweep reads.
 const SWEEP_CHILD_COUNT: usize = 64;
 /// The allocation tables that one step of the sweep reads.
@@ -123,6 +125,11 @@ impl TreeRepairer {
             }
             // Workers that start together would otherwise all take their first step at once.
             if self.fabric.choose_index(self.session.directory.get_live_count()) >= lease_count {
+                continue;
+            }
+            if self.structure.admission.is_congested()
+                && self.fabric.choose_index(CONGESTED_SWEEP_DIVISOR) > 0
+            {
                 continue;
             }
             let settle = |index| self.session.settle_orphaned_claims(index, self.clone());
