@@ -85,7 +85,8 @@ impl Pacer {
     /// Returns whether `due_at` has come. If not, the driver starts a turn then.
     #[inline]
     pub(crate) fn check_due(&self, due_at: Timestamp) -> bool {
-        let is_due = due_at <= self.turn_started_at.get() || Rc::strong_count(&self.suspensions) > 1;
+        let is_due =
+            due_at <= self.turn_started_at.get() || Rc::strong_count(&self.suspensions) > 1;
         if !is_due {
             self.next_due_at.update(|next| Some(next.map_or(due_at, |next| next.min(due_at))));
         }
