@@ -13,6 +13,7 @@ mod mailbox;
 mod recovery;
 mod scratch;
 mod session;
+mod shared_reads;
 pub mod table;
 mod table_update;
 

@@ -20,6 +20,7 @@ use crate::lock::Lock;
 use crate::lock_list::LockLists;
 use crate::mailbox::MailboxSpace;
 use crate::scratch::ScratchLayout;
+use crate::shared_reads::{MIN_SHARED_BYTES, SharedReads};
 use crate::table_update::TableUpdates;
 
 const MAX_BACKOFF: Duration = Duration::from_millis(50);
@@ -40,6 +41,8 @@ pub struct Session {
     pub(crate) lock_lists: LockLists,
     pub(crate) mailbox_space: MailboxSpace,
     pub(crate) table_updates: TableUpdates,
+    /// By member.
+    shared_reads: Vec<SharedReads>,
     supervisor: Rc<Supervisor>,
 }
 
@@ -114,6 +117,7 @@ impl Session {
             directory: Directory::new(lease.clone()),
             lock_lists: LockLists::new(lease.links.len(), scratch.get_lock_list_capacity()),
             table_updates: TableUpdates::default(),
+            shared_reads: lease.links.iter().map(|_| SharedReads::default()).collect(),
             mailbox_space: MailboxSpace::new(scratch, lease.links.len()),
             lease,
             scratch,
@@ -170,13 +174,18 @@ impl Session {
         geometry.locate_image(replica.extent, node).add_offset(offset as u64)
     }
 
-    /// Posts a read of `length` bytes at `offset` of `node`. It may be torn by a concurrent write.
+    /// Posts a read of `length` bytes at `offset` of `node`. It may be torn by a concurrent write,
+    /// and may precede a write of this session that has no reply yet.
     #[inline]
     pub fn read(&self, node: NodeId, offset: usize, length: usize) -> PendingRead {
         debug_assert!(offset + length <= NODE_BYTES);
         let shard = self.get_shard(node);
         let address = self.locate_image(shard.primary, node, offset);
-        let data = self.get_link(shard.primary).read(address, length);
+        let (link, member) = (self.get_link(shard.primary), usize::from(shard.primary.member));
+        let data = match length < MIN_SHARED_BYTES {
+            true => link.read(address, length),
+            false => self.shared_reads[member].post_read(link, address, length),
+        };
         let confirmation = if self.fabric.has_bug(SeededBug("read-without-backup")) {
             data.clone()
         } else {

@@ -50,15 +50,19 @@ impl ReadWindow {
     #[inline]
     pub(crate) fn update_size(&mut self, delay: Duration, now: Timestamp) -> usize {
         self.delay = delay;
+        let max_size =
+            (MAX_WINDOW_MICROSECONDS / (delay.as_micros() as u64).max(1) as f32).max(SMALL_WINDOW);
         if now - self.updated_at >= UPDATE_INTERVAL {
             self.update_base_delay(now);
             let step = (now - self.updated_at).div_duration_f32(RESPONSE_TIME).min(MAX_STEP);
             let excess = (delay - self.base_delay).div_duration_f32(TARGET_DELAY) - 1.0;
+            if excess > 0.0 {
+                self.size = self.size.min(max_size);
+            }
             self.size += (ADDITIVE_INCREASE - self.size * excess.min(MAX_EXCESS)) * step;
             (self.size, self.updated_at) = (self.size.clamp(MIN_WINDOW, MAX_WINDOW), now);
         }
-        let max_size = MAX_WINDOW_MICROSECONDS / (delay.as_micros() as u64).max(1) as f32;
-        self.size.min(max_size.max(SMALL_WINDOW)) as usize
+        self.size.min(max_size) as usize
     }
 
     fn update_base_delay(&mut self, now: Timestamp) {
