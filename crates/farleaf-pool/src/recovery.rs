@@ -30,7 +30,8 @@ const MAX_ROLLBACK_TURN: Duration = Duration::from_millis(160);
 const SETTLEMENT_TURN: Duration = Duration::from_millis(500);
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
 const FIRST_LIST_READ_WORDS: usize = 128;
-const ROLLBACK_CONCURRENCY: usize = 256;
+/// Large lock lists allow more.
+const MIN_ROLLBACK_CONCURRENCY: usize = 256;
 /// Bound on the nodes of one lease that are repaired at a time. Each repair takes locks.
 const REPAIR_CONCURRENCY: usize = 64;
 
@@ -109,8 +110,9 @@ impl Session {
                 Record::Lock(node) => Some(*node),
                 Record::Intent(_) => None,
             });
+            let concurrency = MIN_ROLLBACK_CONCURRENCY.max(self.get_lock_budget() / 4);
             stream::iter(nodes)
-                .for_each_concurrent(ROLLBACK_CONCURRENCY, |node| self.free_lock(node, id))
+                .for_each_concurrent(concurrency, |node| self.free_lock(node, id))
                 .await;
             self.complete_stage(id, &slots, RecoveryStage::RolledBack).await;
             self.fabric.count_event("lease_rolled_back");

@@ -18,6 +18,8 @@ use crate::read_window::{MAX_WINDOW, ReadWindow};
 /// A lock attempt reads as much as this many lookups.
 const READS_PER_LOCK_ATTEMPT: usize = 8;
 const MIN_LOCK_PERMITS: usize = 8;
+/// Fewer workers than this waste little when they all contend for a lock.
+pub(crate) const MIN_CONTENDING_WORKERS: usize = 8;
 /// Writes to hot leaves cost few bytes, and less each the more of them run.
 const MAX_RUNNING_WRITES: usize = 16_384;
 /// A contended leaf stays locked for this long after its last operation, or for the round trips and

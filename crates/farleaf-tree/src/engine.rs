@@ -29,7 +29,7 @@ use crate::statistics::Statistics;
 
 const TIMEOUT_CHECKS_PER_TIMEOUT: u32 = 32;
 /// A graceful end that takes longer than this becomes an abrupt one.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What an [`Engine`] is doing.
 #[derive(Clone, Debug)]

@@ -20,7 +20,7 @@ use std::time::Duration;
 use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_pool::{Allocator, Inbox, Outbox, Session};
 
-use crate::admission::Admission;
+use crate::admission::{Admission, MIN_CONTENDING_WORKERS};
 use crate::context::{Context, WorkerState, deref_to_context};
 use crate::delegation::{Balancer, Delegator, Responder};
 use crate::locks::{LockTable, LockWaiter};
@@ -34,6 +34,10 @@ use crate::write::Writer;
 
 /// A closing session waits this long for the merges that its deletes have called for.
 const COMPACTION_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// It serves the other workers on its contended leaves for up to this long. Short-lived workers would
+/// otherwise take such a lock one at a time, for one write each.
+const SERVING_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Layers {
     pub(crate) context: Rc<Context>,
@@ -179,6 +183,14 @@ impl Layers {
         self.fabric
             .run_with_timeout(COMPACTION_TIMEOUT, self.locks.compactions.wait_until_idle())
             .await;
+        let deadline = self.fabric.get_time() + SERVING_TIMEOUT;
+        while self.session.directory.get_live_count() >= MIN_CONTENDING_WORKERS
+            && self.locks.get_held_leaf_count() > 0
+            && self.fabric.get_time() < deadline
+        {
+            self.inbox.expect_requests();
+            self.fabric.sleep(self.admission.get_lock_cache_time().min(SERVING_TIMEOUT) / 8).await;
+        }
         self.is_closing.set(true);
         while !self.locks.release_unused_nodes() || self.responder.get_unanswered_count() > 0 {
             self.session.back_off(0).await;

@@ -22,6 +22,8 @@ use crate::locks::{LockTable, NodeLockState};
 use crate::message::WorkerStatus;
 
 const INTERVAL: Duration = Duration::from_millis(150);
+/// The interval after a sample that suggests that this worker is slow.
+const SLOW_INTERVAL: Duration = Duration::from_millis(100);
 /// An unused hint expires after this many times the time for which a holder caches a lock.
 const HINT_LIFETIME_FACTOR: u32 = 8;
 /// A range with fewer delegated operations in an interval does not move.
@@ -94,7 +96,11 @@ impl Balancer {
         loop {
             let (start, cache_time) =
                 (self.fabric.get_time(), self.admission.get_lock_cache_time());
-            self.session.sleep_coarsely(INTERVAL.max(self.fabric.get_pace() * 8)).await;
+            let interval = match previous_sample > self.responder.max_delay.get() {
+                true => SLOW_INTERVAL,
+                false => INTERVAL.max(self.fabric.get_pace() * 8),
+            };
+            self.session.sleep_coarsely(interval).await;
             let (now, sample) = (self.fabric.get_time(), self.sample_delay());
             // A single pause does not count.
             let delay = sample.min(std::mem::replace(&mut previous_sample, sample));

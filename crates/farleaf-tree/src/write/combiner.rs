@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::batch::{BatchCommitter, BatchError, PostedBatch};
 use super::block::{commit_block, edit_block, find_window};
+use crate::admission::MIN_CONTENDING_WORKERS;
 use crate::context::{Context, deref_to_context};
 use crate::delegation::{Delegator, Destination};
 use crate::format::node::Child;
@@ -32,10 +33,9 @@ const MAX_HANDOVERS: u32 = 8;
 const MAX_HANDOVER_BACKOFF: u32 = 4;
 /// The baselines ask for a lock only after this many attempts, which no baseline holder outlasts.
 const BASELINE_ATTEMPT_COUNT: u32 = 60;
-/// A first attempt on a lock expects to fail if this share of the recent ones have, and the pool has
-/// this many workers. At the start of a session they all try every hot leaf at once.
+/// A first attempt on a lock expects to fail if this share of the recent ones have. At the start of a
+/// session all workers try every hot leaf at once.
 const MIN_BUSY_SHARE: f32 = 0.25;
-const MIN_CONTENDING_WORKERS: usize = 8;
 const BUSY_SHARE_WEIGHT: f32 = 1.0 / 16.0;
 const MAX_HEADER_RETRIES: u8 = 4;
 const HELP_RETRY_COUNT: u8 = 8;
