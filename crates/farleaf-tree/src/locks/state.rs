@@ -65,15 +65,17 @@ impl NodeLockState {
         }
     }
 
-    /// Makes a node that has been split off `source` continue its state.
-    pub(crate) fn inherit_state(&self, source: &Self) {
+    /// Makes a node that has been split off `source` continue its state. A leaf can become a tail and
+    /// split in turn, so the time for late writes counts from `now`.
+    pub(crate) fn inherit_state(&self, source: &Self, now: Timestamp) {
         let has_senders = source.is_tail()
             && source
                 .hot_range
                 .borrow()
                 .as_ref()
                 .is_some_and(|it| it.operation_counts.get()[1] > 0);
-        self.cached_until.set(source.cached_until.get() + LATE_WRITE_TIME * u32::from(has_senders));
+        let deadline = if has_senders { now + LATE_WRITE_TIME } else { Timestamp(0) };
+        self.cached_until.set(source.cached_until.get().max(deadline));
         self.hot_range.replace(source.hot_range.borrow().clone());
         self.history.set(source.history.get());
     }

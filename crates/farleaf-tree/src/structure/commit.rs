@@ -242,7 +242,7 @@ impl Structure {
         for NewNode { spare, node, image, permit } in new_nodes {
             let locked = LockedNode { lock: spare.lock, node, image };
             let guard = self.locks.add_new_node(spare.pointer, locked).await;
-            guard.get_state().inherit_state(source.get_state());
+            guard.get_state().inherit_state(source.get_state(), self.fabric.get_time());
             guards.push((guard, permit));
         }
         let images: Vec<_> =
