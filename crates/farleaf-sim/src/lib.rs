@@ -37,7 +37,7 @@ pub use benchmark::{
 pub use campaign::{Campaign, Failure, Summary};
 pub use cluster::{Cluster, ClusterOptions, OutcomeCounts};
 pub use cost::{Counters, StepCost};
-pub use farleaf_bench::simulation::FleetOptions;
+pub use farleaf_bench::simulation::{CommandSummary, FleetOptions};
 pub use health::LOCK_RECOVERY_TIME;
 pub use load::Load;
 pub use network::{

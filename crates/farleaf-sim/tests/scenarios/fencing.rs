@@ -5,9 +5,9 @@ use std::time::Duration;
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, LOCK_RECOVERY_TIME, RequiredEvent};
-use farleaf_tree::{Error, Response};
+use farleaf_tree::{Condition, Error, Request, Response, Write};
 
-use crate::support::{create_key, create_options, execute_all, get_value};
+use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
 
 #[test]
 fn the_delayed_writes_of_a_fenced_worker_are_rejected() {
@@ -120,6 +120,46 @@ fn a_deposed_primary_never_answers_a_stale_worker() {
 #[test]
 fn a_read_that_the_backup_does_not_confirm_is_caught() {
     assert!(read_from_deposed_primaries(true, Some(SeededBug("read-without-backup"))) > 0);
+}
+
+/// A single write locks its leaf on the deposed primary, and finds the old value there.
+#[test]
+fn a_condition_never_fails_on_a_deposed_primary() {
+    for seeded_bug in [None, Some(SeededBug("read-without-backup"))] {
+        let mut options = create_options(None, 8);
+        options.network.seeded_bug = seeded_bug;
+        let mut cluster = Cluster::new(1, options);
+        let (workers, servers) = (cluster.connect_workers(3), cluster.get_servers());
+        let (stale, writer, deposed) = (workers[0], workers[1], servers[0]);
+        load_entries(&mut cluster, writer, 0..40_000);
+        cluster.run_for(Duration::from_secs(1));
+        let keys = || (100..40_000).step_by(1000).map(create_key);
+        execute_all(&mut cluster, stale, keys().map(|key| create_get(&key)));
+
+        cluster.network.set_host_clock_speed(stale, 1);
+        cluster.network.set_server_clock_speed(deposed, 1);
+        let cuts = Cut::isolate_pair(stale, deposed, &workers, &servers);
+        cuts.iter().for_each(|&cut| cluster.network.add_cut(cut));
+        cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
+        execute_all(&mut cluster, writer, keys().map(|key| create_put(&key, b"new")));
+        let create_swap = |key| {
+            let (value, condition) =
+                (Some(b"newer"[..].into()), Condition::Equals(b"new"[..].into()));
+            Request::Write(Write { key, value, condition, return_previous: false })
+        };
+        let tags: Vec<_> = keys().map(|key| cluster.submit(stale, create_swap(key))).collect();
+        cluster.run_for(Duration::from_secs(1));
+        cuts.iter().for_each(|&cut| cluster.network.heal_cut(cut));
+        cluster.network.set_host_clock_speed(stale, 100);
+        cluster.network.set_server_clock_speed(deposed, 100);
+        let is_stale = tags.into_iter().any(|tag| {
+            matches!(
+                cluster.wait_for_completion(tag).result,
+                Ok(Response::Written { applied: false, .. })
+            )
+        });
+        assert_eq!(is_stale, seeded_bug.is_some());
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod delegation;
 mod failover;
 mod fencing;
 mod forecasts;
+mod large_fleet;
 mod large_value_tail;
 mod late_writes;
 mod limits;
