@@ -12,7 +12,7 @@ for one benchmark. Together they capped scattered writes at 4 commits per slice,
 
 | Limit | Value | Reason |
 | --- | --- | --- |
-| Running reads | 48 s divided by the delay, from 64 to 4,096; a scan counts by its limit | All running reads end up at the slowest server. With 200 workers and a link of 0.15 GB/s, the delay settles at about 150 ms, by calculation. |
+| Running reads | 48 s divided by the delay, at most 4,096, and less [above 30 ms](overload-control.md); a scan counts by its limit | All running reads end up at the slowest server. With 200 workers and a link of 0.15 GB/s, the first bound alone settles at about 150 ms, by calculation. |
 | Lock attempts | An eighth of that | Each reads a node. |
 | Running writes | 16,384 | A write to a hot leaf costs less the more of them run, and more when it is late. |
 

@@ -1,0 +1,34 @@
+# A slow compute server
+
+## Problem
+
+A worker with 600 ms of delay stalled the writers of its leaves for seconds. It already declined requests once it knew that it was
+slow. But a split in progress needs 5 to 8 further steps. Afterwards its own inserts arrived below the leaves that holders keep, so it
+locked those itself, and then their parents.
+
+## Decision
+
+1. A holder that is slow in two successive checks, with a delay above 250 ms, ends its session. That takes one step, and the others
+   recover its locks. The writes that it had read and not answered have an unknown outcome.
+2. A holder locks leaves on behalf of a slow sender. The holder decides this from the delay in the sender's status, so no flag has to
+   outlive a session, and a worker that has no senders to compare itself with is covered too.
+3. The write of a slow sender is not parked, which would block its key. It is declined with a request for an echo, and the leaf stays
+   locked for four of its delays.
+
+An absolute threshold alone was rejected: in an overload every worker would give up its leaves. Skipping locked allocation tables and
+the turns of recovery proved unnecessary for the tests.
+
+## Results
+
+| Simulation | p99 of the others |
+| --- | --- |
+| 4 workers, 600 ms, inserts that start from 2 s on | Within twice the normal |
+| 4 workers, paused for 80 of every 100 ms | Within twice the normal |
+| 200 workers on the slow network, 600 ms, operations that end in the third second | 2.0 s against 0.2 to 0.3 s: the backlog ends there |
+| The same, in the fourth second | Within twice the normal |
+| 200 workers, paused for 80 of every 100 ms | 418 ms against 205 ms, which misses the target |
+
+In the last row 80 ms is below eight times the median delay, so the worker stays a holder. A factor of 3 would catch it, but also a
+holder whose processor is saturated by its own range, which no other worker would serve faster. That was not tried.
+
+A slow worker cannot overwrite a key that others write more often than once per round trip of its own. Its write times out.
