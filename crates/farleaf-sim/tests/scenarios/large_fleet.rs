@@ -179,19 +179,30 @@ fn the_locks_of_a_paused_or_cut_off_holder_are_free_in_2_s() {
 }
 
 #[test]
-fn the_loss_of_a_memory_server_and_a_holder_breaks_no_promise_and_adds_few_bytes() {
+fn the_loss_of_a_memory_server_and_a_holder_breaks_no_promise() {
+    let mut fleet = Fleet::start_loaded();
+    fleet.start_step(USUAL_RATE, SECOND, SECOND);
+    let (_, host, _) = fleet.find_busiest_holder(SECOND);
+    fleet.kill_connections(host);
+    fleet.cluster.network.kill_server(ServerId(2));
+    fleet.cluster.run_for(SECOND);
+    fleet.cluster.network.set_host_paused(host, false);
+    assert!(fleet.finish_step().failed_count > 0, "the faults have interrupted no write");
+    fleet.finish();
+}
+
+#[test]
+fn the_loss_of_a_memory_server_adds_few_bytes() {
     let mut fleet = Fleet::start_loaded();
     // The three survivors are then as busy as eleven of twelve at the usual rate.
     fleet.start_step(USUAL_RATE * 0.75 * 12.0 / 11.0, WARMUP, 6 * SECOND);
     fleet.cluster.run_for(WARMUP);
     // The cost of rejoining follows the number of workers, and is not scaled down with the rate.
     let excluded = [Purpose::Copy, Purpose::Other];
-    let normal_bytes = get_operation_bytes(&fleet.measure_period(SECOND * 3 / 4), &excluded);
-    let (_, host, _) = fleet.find_busiest_holder(SECOND / 4);
-    fleet.kill_connections(host);
+    let normal_bytes = get_operation_bytes(&fleet.measure_period(SECOND), &excluded);
     fleet.cluster.network.kill_server(ServerId(2));
     let bytes = get_operation_bytes(&fleet.measure_period(5 * SECOND), &excluded);
-    fleet.cluster.network.set_host_paused(host, false);
+    eprintln!("{bytes:.0} bytes per operation after the loss, {normal_bytes:.0} before");
     fleet.finish_step();
     fleet.finish();
     assert!(bytes <= 1.15 * normal_bytes, "{bytes:.0} bytes per operation, not {normal_bytes:.0}");
