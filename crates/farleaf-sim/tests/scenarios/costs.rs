@@ -61,7 +61,30 @@ pub fn assert_cost(cost: Cost, max_round_trips: f64, max_wire_bytes: f64) {
 
 #[test]
 fn a_lookup_reads_one_block() {
-    assert_cost(measure_cost(128, |index| create_get(&create_key(index))), 1.05, 300.0);
+    assert_cost(measure_cost(128, |index| create_get(&create_key(index))), 1.05, 200.0);
+}
+
+/// A worker that has just joined a large tree lacks nearly every parent, as this one does.
+#[test]
+fn a_lookup_without_a_cached_parent_reads_two_blocks_of_it() {
+    const COUNT: u64 = 2_000_000;
+    let mut options = create_options(None, 128);
+    options.engine.cache_bytes = 8 << 10;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    (0..COUNT).step_by(50_000).for_each(|it| load_entries(&mut cluster, worker, it..it + 50_000));
+    cluster.run_for(Duration::from_secs(1));
+    let (mut random, initial_bytes) = (Rng::with_seed(1), count_wire_bytes(&cluster, worker));
+
+    let mut completions = Vec::new();
+    for _ in 0..125 {
+        let requests = (0..8).map(|_| create_get(&create_key(random.u64(..COUNT))));
+        completions.extend(execute_all(&mut cluster, worker, requests));
+    }
+
+    let round_trips = completions.iter().map(|it| f64::from(it.round_trips)).sum::<f64>() / 1000.0;
+    let wire_bytes = (count_wire_bytes(&cluster, worker) - initial_bytes) as f64 / 1000.0;
+    assert_cost(Cost { round_trips, wire_bytes }, 2.05, 800.0);
 }
 
 #[test]
@@ -71,7 +94,7 @@ fn a_page_of_fifty_entries_reads_little_more_than_its_bytes() {
             let range = create_range(if reverse { 0..index } else { index..ENTRY_COUNT });
             Request::Scan { range, reverse, limit: 50 }
         };
-        assert_cost(measure_cost(128, create_scan), 1.1, 2300.0);
+        assert_cost(measure_cost(128, create_scan), 1.15, 2050.0);
     }
 }
 

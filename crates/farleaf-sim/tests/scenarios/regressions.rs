@@ -4,13 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_pool::layout::NodeId;
-use farleaf_sim::requests::{create_delete, create_get, create_put};
+use farleaf_sim::requests::{create_delete, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load, RequiredEvent};
 use farleaf_tree::{Entries, Request};
 
 use crate::support::{
-    crash_after_mark, create_key, create_options, execute_all, load_entries, replace_every_server,
-    visit_lock_words,
+    create_key, create_options, execute_all, load_entries, replace_every_server, visit_lock_words,
 };
 
 fn insert_keys(cluster: &mut Cluster, worker: HostId, indexes: std::ops::Range<u64>) {
@@ -138,36 +137,6 @@ fn a_chain_of_unposted_leaves_does_not_cost_a_descent_per_leaf() {
         // A descent takes at least 6 round trips.
         assert!(round_trips <= 4 * unposted_count, "{round_trips} for {unposted_count} leaves");
     }
-}
-
-#[test]
-fn a_leaf_that_its_freeze_splits_is_frozen_before_it_is_absorbed() {
-    // Each group of six keys shares a long prefix, so a leaf holds them only in its smallest blocks.
-    let create_grouped_key = |index: u8| [&[index / 6][..], &[0; 60], &[index]].concat();
-    let store_keys = |cluster: &mut Cluster, worker, key_count, value: &[u8]| {
-        for key in (0..key_count).map(create_grouped_key) {
-            execute_all(cluster, worker, [create_put(&key, value)]);
-        }
-    };
-    let mut options = create_options(None, 4);
-    // The stores must end before the sweep of `writer` finds the mark.
-    options.network.round_trip = Duration::from_micros(10);
-    let mut cluster = Cluster::new(1, options);
-    let [writer, reader, merger] = cluster.connect_workers(3)[..] else { unreachable!() };
-    store_keys(&mut cluster, writer, 120, &[1; 8]);
-    cluster.scan_all(reader);
-    // While it is paused, its cache keeps naming the leaf that is merged away.
-    cluster.network.set_host_paused(reader, true);
-    let deletes = (0..120).map(|index| create_delete(&create_grouped_key(index)));
-    crash_after_mark(&mut cluster, merger, deletes);
-    store_keys(&mut cluster, writer, 72, &[2; 8]);
-    // Splices keep the block size, although a new layout would choose larger blocks for these values.
-    store_keys(&mut cluster, writer, 72, &[3; 16]);
-    cluster.run_for(Duration::from_secs(2));
-    store_keys(&mut cluster, writer, 72, &[4; 16]);
-    cluster.network.set_host_paused(reader, false);
-    execute_all(&mut cluster, reader, (0..72).map(|index| create_get(&create_grouped_key(index))));
-    cluster.finish();
 }
 
 #[test]

@@ -48,6 +48,26 @@ impl Image {
         Some((node, Self { bytes: bytes[..length].to_vec(), has_retired_block, layout, forecast }))
     }
 
+    /// Returns the layout of this image if it holds `node`. Splices can fill a leaf beyond what a new
+    /// layout holds, and a change that adds nothing must not split it.
+    pub(crate) fn reuse_layout(&self, node: &Node) -> Option<Layout> {
+        let Layout { geometry, is_reversed, is_irregular, ref boundaries } = self.layout;
+        let last = boundaries.len() - 1;
+        (node.level == 0 && boundaries[0].fence == node.low && boundaries[last].fence == node.high)
+            .then_some(())?;
+        let create_boundary = |(number, Boundary { fence, .. }): (usize, &Boundary)| {
+            let index = if number == 0 { 0 } else { node.entries.count_below_fence(fence) };
+            Boundary { fence: copy_bytes(fence), index }
+        };
+        let boundaries = boundaries.iter().enumerate().map(create_boundary).collect();
+        let layout = Layout { geometry, is_reversed, is_irregular, boundaries };
+        let fits = |index: usize| {
+            let indexes = [index, index + 1].map(|index| layout.boundaries[index].index);
+            layout.plan_block(node, index, indexes).is_some()
+        };
+        (0..last).all(fits).then_some(layout)
+    }
+
     /// Returns the reference to this node.
     pub(crate) fn create_child(&self, pointer: Pointer) -> Child {
         self.layout.create_child(pointer)

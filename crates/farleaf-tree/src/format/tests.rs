@@ -307,6 +307,10 @@ fn splices_of_a_growing_run_keep_the_image_whole() {
                 difference =
                     std::mem::replace(&mut image, new_image).compute_difference(POINTER, &image);
             }
+            let frozen = Node { is_frozen: true, ..leaf.clone() };
+            let frozen_image =
+                Image::encode(POINTER, &frozen, image.reuse_layout(&frozen).unwrap());
+            assert_eq!(decode_node(POINTER, &frozen_image.bytes), Some(frozen));
             if let Some(difference) = difference {
                 apply_difference(&mut memory, &difference, &image, [&old, &leaf], &mut random);
             }

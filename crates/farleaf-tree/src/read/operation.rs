@@ -16,7 +16,7 @@ use super::Reader;
 use super::correction::{Miss, Progress};
 use super::lookup::Lookup;
 use super::plan::Demand;
-use super::scan::{Continuation, Scan};
+use super::scan::{Continuation, LONG_PAGE_ENTRIES, Scan};
 use crate::format::forecast::{FORECAST_OFFSET, Forecast};
 use crate::format::node::{Child, Route};
 use crate::format::view::View;
@@ -381,7 +381,16 @@ impl Reader {
 
     async fn route_by_parent(self: Rc<Self>, mut operation: Box<ReadOperation>) {
         let ReadOperation { job, progress, .. } = &mut *operation;
-        let route = self.routes.refresh_route(job.get_probe(), &mut progress.round_trips).await;
+        let (probe, round_trips) = (job.get_probe(), &mut progress.round_trips);
+        // A long page needs more leaves than a few blocks of their parent name.
+        let route = match job.get_demand().entry_count > LONG_PAGE_ENTRIES {
+            true => self
+                .routes
+                .descend(0, probe, true, round_trips)
+                .await
+                .expect("the root is not a leaf"),
+            false => self.routes.refresh_route(probe, round_trips).await,
+        };
         operation.fresh_route = Some(Box::new(route));
         let is_first = operation.progress.is_on_course();
         let purpose = if is_first { operation.job.get_purpose() } else { Purpose::Misdirected };

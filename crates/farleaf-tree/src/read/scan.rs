@@ -25,7 +25,7 @@ use crate::routes::window::Window;
 const PAGES_PER_TIMEOUT: u32 = 4;
 /// Left links yield one leaf per round trip, so a scan that needs more entries than this reads an
 /// uncached parent instead.
-const MAX_LINKED_ENTRIES: f32 = 256.0;
+pub(super) const LONG_PAGE_ENTRIES: f32 = 256.0;
 
 pub(super) struct Scan {
     pub(super) id: RequestId,
@@ -135,7 +135,7 @@ impl Reader {
             return Step::Resume;
         }
         let location = self.find_cached_route(probe).map(|it| self.locate_probe(it, probe, false));
-        if location.is_none() && slot.is_none() && demand.entry_count > MAX_LINKED_ENTRIES {
+        if location.is_none() && slot.is_none() && demand.entry_count > LONG_PAGE_ENTRIES {
             return Step::ReadParent;
         }
         let mut plan = ReadPlan::new(self, demand, 0);

@@ -209,7 +209,10 @@ impl Structure {
         let mut layout = Layout::plan(&guard.node, self.worker.options.max_node_entries);
         if layout.is_none() && !has_grown {
             // A node that has not grown is split only if no block size holds it.
-            layout = Layout::plan_any_size(&guard.node);
+            layout = guard
+                .image
+                .reuse_layout(&guard.node)
+                .or_else(|| Layout::plan_any_size(&guard.node));
         }
         let mut split = None;
         if layout.is_none() {

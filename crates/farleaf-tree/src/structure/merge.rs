@@ -120,16 +120,11 @@ impl Structure {
         if self.fabric.has_bug(SeededBug("absorb-without-freeze")) {
             return Ok(Some((pointer, guard.node.clone())));
         }
-        loop {
-            guard.node.is_frozen = true;
-            guard.update_index();
-            self.commit_shrunk(&mut guard).await?;
-            if guard.node.is_frozen {
-                return Ok(Some((pointer, guard.node.clone())));
-            }
-            // Splices can fill a leaf beyond what a new layout holds. The commit has then split
-            // it, and no part of a split is frozen.
-        }
+        guard.node.is_frozen = true;
+        guard.update_index();
+        self.commit_shrunk(&mut guard).await?;
+        assert!(guard.node.is_frozen, "a freeze adds no bytes, so it does not split its node");
+        Ok(Some((pointer, guard.node.clone())))
     }
 
     /// Finishes the split that created the node at `pointer`, its own merge, and the merges of its
