@@ -228,3 +228,28 @@ fn a_benchmark_fails_on_a_wrong_answer() {
 
     assert!(message.contains("wrong lookup answer"), "{message}");
 }
+
+#[test]
+fn a_long_page_reads_its_leaves_in_parallel() {
+    const COUNT: u64 = 500_000;
+    const LIMIT: usize = 10_000;
+    let mut cluster = Cluster::new(1, create_options(None, 32));
+    let [loader, worker] = cluster.connect_workers(2)[..] else { unreachable!() };
+    (0..COUNT).step_by(50_000).for_each(|it| load_entries(&mut cluster, loader, it..it + 50_000));
+    cluster.run_for(Duration::from_secs(1));
+    for reverse in [false, true] {
+        let (initial_bytes, mut round_trips) = (count_wire_bytes(&cluster, worker), 0);
+        for start in (0..COUNT).step_by(LIMIT) {
+            let range = create_range(if reverse { 0..start + LIMIT as u64 } else { start..COUNT });
+            let scan = Request::Scan { range, reverse, limit: LIMIT };
+            round_trips += execute_all(&mut cluster, worker, [scan])[0].round_trips;
+        }
+        let page_count = (COUNT / LIMIT as u64) as f64;
+        let wire_bytes = (count_wire_bytes(&cluster, worker) - initial_bytes) as f64 / page_count;
+        assert_cost(
+            Cost { round_trips: f64::from(round_trips) / page_count, wire_bytes },
+            2.7,
+            350_000.0,
+        );
+    }
+}
