@@ -1,5 +1,7 @@
 # Nodes of self-validating blocks
 
+The first half describes format 1, and the [second](#format-2-small-blocks-on-a-grid) the present one.
+
 ## Problem
 
 The transport moves 34 to 47 million 256-byte reads per second on 32 cores, but only 4 to 5 million
@@ -48,3 +50,63 @@ rewrite the node from its first block, so we removed the field. Gaps between blo
 Lookups cost 264 bytes each, of which 34 are the entry. The target of 400 bytes per operation needs
 blocks of 128 bytes, whose headers would take a quarter of the pool, and newest-first scans that read
 exactly their 50 entries.
+
+# Format 2: small blocks on a grid
+
+## Problem
+
+The section above ends with the problem: a lookup moved 264 bytes for 34, a commit wrote whole blocks, and under Poisson timestamps
+interpolation missed so often that lookups read two or three blocks.
+
+## Design
+
+| Change | Effect for 18-byte keys and 16-byte values |
+| --- | --- |
+| A node has its own number of slots | 26 of 152 bytes instead of 16 of 256. Four entries in 128 would need 34 bytes of the pool per entry when full. |
+| The prefix of a leaf block is in its checksum only | 20 bytes of header instead of 36. A reader that is in the wrong block may not learn the direction. |
+| Fences are on a grid of equal key spans, and full blocks pass entries to either side by an isotonic regression | A late insert changes one block and no fence. |
+| The link and the geometry are in a header of 48 bytes | A reader follows a link for 56 bytes. |
+| A write covers the used bytes of each changed block | No write spans the blocks between two scattered changes. |
+| Random keys get emptier leaves | See below. |
+
+We kept 64-bit checksums. With 48 bits a header would take one word.
+
+## Counts
+
+Bytes per operation in the simulator on the fast network, one seed each, mostly at 1 to 4 million operations per second. The write path and
+the [forecasts](newest-keys.md) changed too, so the reads are the format's own gain only where the tails do not matter.
+
+| Workload | Reads, 0.4.1 | Now | Lookup RT, 0.4.1 | Now | Pool bytes per entry, 0.4.1 | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| `parcel-mix` | 434 | 336 | 1.03 | 1.02 | 70 | 69 |
+| `poisson-timestamps` | 543 | 410 | 1.12 | 1.17 | 70 | 80 |
+| `clustered-timestamps` | 1,603 | 797 | 1.21 | 1.28 | 72 | 72 |
+| `late-arrivals` | 659 | 709 | 1.14 | 1.12 | 71 | 69 |
+| `many-depots` | 2,299 | 446 | 1.12 | 1.06 | 72 | 82 |
+| `small-depots` | 1,591 | 1,555 | 1.27 | 1.35 | 72 | 86 |
+| `long-keys` | 2,850 | 2,609 | 1.12 | 1.31 | 395 | 446 |
+| `large-values` | 3,843 | 3,720 | 1.10 | 1.14 | 1,709 | 1,504 |
+| `ycsb-c`, hashed keys | 1,163 | 734 | 1.07 | 1.26 | 257 | 270 |
+| `ycsb-e` | 7,495 | 7,117 | | | 257 | 269 |
+
+Uneven keys pay in memory and in second round trips for their fewer bytes. The gain of `many-depots` is from cutting loads at the end of each
+run: its lookups fell from 1,594 bytes to 187 by that alone, and its pool grew from 74 bytes to 82. A leaf that holds several runs is still read whole.
+
+| Fill, on a quarter of the fast network | Bytes | Lookup RT | Pool bytes per entry |
+| --- | --- | --- | --- |
+| Even keys, **0.93** | 440 | 1.013 | 69.2 |
+| 0.96 | 429 | 1.023 | 66.7 |
+| 0.98 | 438 | 1.031 | 66.5 |
+| Poisson, 0.70 | 541 | 1.087 | 91.6 |
+| 0.76 | 525 | 1.126 | 84.3 |
+| 0.82 | 527 | 1.178 | 78.1 |
+| 0.88 | 540 | 1.242 | 74.3 |
+
+Even keys stay at 0.93, since at 0.95 the lookups of the slow network exceeded 1.05 round trips. Random keys get 0.80, and 0.88 in leaves of
+fewer than 64 entries: at 0.76 `ycsb-c` took 305 bytes per entry.
+
+## What is left
+
+- No fill reaches 450 bytes for Poisson timestamps. That needs quantiles in each downlink, which computed addresses do not have.
+- A block that spans a carry of its keys has a shorter prefix and holds one entry less. For cells of 8 to 60 ms that is a large share of them.
+- Keys of decimal digits interpolate badly in base 256, and we expect their leaves to be read whole. That was not counted.

@@ -1,5 +1,7 @@
 # The read path
 
+This is the reader of 0.4.1. Its tail hints have been replaced by [forecasts](newest-keys.md).
+
 ## Problem
 
 Routing, lookups and scans took about 40% of the CPU time of the parcel mix. Each scan and each second read
