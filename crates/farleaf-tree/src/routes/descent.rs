@@ -103,7 +103,7 @@ impl Routes {
         let slots =
             geometry.clamp_slot(start)..geometry.clamp_slot(start + GUESSED_SLOTS - 1.0) + 1;
         let is_plausible =
-            position >= OPEN_RANGE_POSITION && !probe.is_infinite() && !child.is_marked;
+            position >= OPEN_RANGE_POSITION && !probe.is_below && !child.is_marked;
         is_plausible.then(|| Window::for_slots(child, slots))
     }
 
