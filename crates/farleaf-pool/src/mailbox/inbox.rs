@@ -171,7 +171,9 @@ impl Inbox {
         let address = session.scratch.locate_doorbell(own_slot, Channel::Requests, 0);
         let doorbells = self.get_link().read(address, self.senders.borrow().len() * WORD_BYTES);
         let allowance = READ_AHEAD_ALLOWANCE / session.directory.get_lease_count() as u64;
-        self.read_rings(|read_ahead| read_ahead.get_length(now, next_poll_at, allowance)).await;
+        let delay = self.get_link().get_queueing_delay();
+        self.read_rings(|read_ahead| read_ahead.get_length(now, next_poll_at, allowance, delay))
+            .await;
         let doorbells = wait_for_reply(doorbells).await;
         for (slot, sender) in self.senders.borrow_mut().iter_mut().enumerate() {
             if let Some(Sender { requests, reader, read_ahead, .. }) = sender

@@ -13,7 +13,9 @@ const MEAN_WEIGHT: f32 = 1.0 / 8.0;
 /// The length is the mean and this many mean deviations.
 const DEVIATION_FACTOR: f32 = 2.0;
 /// Beyond its allowance, a ring is read ahead only if the length is at most this many times the mean.
-const MAX_WASTE_FACTOR: f32 = 1.75;
+/// The first factor holds while frames queue for less than `MAX_SPARE_DELAY`, and bytes are cheap.
+const MAX_WASTE_FACTORS: [f32; 2] = [2.5, 1.75];
+const MAX_SPARE_DELAY: Duration = Duration::from_micros(500);
 /// A ring is not read ahead after this many mean intervals without a chunk.
 const MAX_IDLE_INTERVALS: f32 = 4.0;
 
@@ -47,6 +49,7 @@ impl ReadAhead {
         now: Timestamp,
         next_poll_at: Timestamp,
         allowance: u64,
+        queueing_delay: Duration,
     ) -> u64 {
         let get_age_ns = |time: Timestamp| time.0.saturating_sub(self.arrived_at.0) as f32;
         if get_age_ns(now) > self.mean_interval_ns * MAX_IDLE_INTERVALS {
@@ -54,7 +57,9 @@ impl ReadAhead {
         }
         let length = self.mean_length + DEVIATION_FACTOR * self.mean_deviation;
         let is_worthwhile = get_age_ns(next_poll_at) > self.mean_interval_ns
-            && length <= MAX_WASTE_FACTOR * self.mean_length;
+            && length
+                <= MAX_WASTE_FACTORS[usize::from(queueing_delay >= MAX_SPARE_DELAY)]
+                    * self.mean_length;
         if is_worthwhile || length as u64 <= allowance { length as u64 } else { 0 }
     }
 }
@@ -70,7 +75,7 @@ mod tests {
         for poll in 0..10_000 {
             let [now, next_poll_at] = [poll, poll + 1].map(|poll| Timestamp(poll * 1_000_000));
             let (length, byte_count) =
-                (read_ahead.get_length(now, next_poll_at, 0), draw_bytes(poll));
+                (read_ahead.get_length(now, next_poll_at, 0, MAX_SPARE_DELAY), draw_bytes(poll));
             miss_count += u64::from(byte_count > length);
             (read_bytes, sent_bytes) = (read_bytes + length, sent_bytes + byte_count);
             if byte_count > 0 {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::Purpose;
-use farleaf_sim::{BenchmarkOptions, BenchmarkReport, NetworkProfile, run_benchmark};
+use farleaf_sim::{BenchmarkOptions, BenchmarkReport, Counters, NetworkProfile, run_benchmark};
 
 const READ_PURPOSES: [Purpose; 3] = [Purpose::Lookup, Purpose::Scan, Purpose::Misdirected];
 
@@ -33,6 +33,21 @@ fn get_lookup_round_trips(report: &BenchmarkReport) -> f64 {
     report.step.summary.operations["lookup"].round_trips
 }
 
+/// Asserts that a delegated insert depends on at most 6 frames on average, splits and retries included.
+/// Only two of them wait for a pace, as the frame of a lookup does, so it takes less than 4.5 lookups.
+#[track_caller]
+fn assert_insert_frames(report: &BenchmarkReport) {
+    let Counters { statistics, events, .. } = &report.step.counters;
+    let served_count = statistics["delegated_served"];
+    let insert_count = served_count - events.get("operation_retried").unwrap_or(&0);
+    let frame_count =
+        (2 * served_count + statistics["delegated_frames"]) as f64 / insert_count as f64;
+    let [insert, lookup] =
+        ["insert", "lookup"].map(|it| report.step.summary.operations[it].latencies[0]);
+    assert!(frame_count <= 6.0, "{frame_count} frames: {report}");
+    assert!(2 * insert < 9 * lookup, "{report}");
+}
+
 /// The goal is 400 bytes.
 #[test]
 fn an_operation_moves_at_most_450_bytes_and_an_entry_takes_at_most_70() {
@@ -41,6 +56,7 @@ fn an_operation_moves_at_most_450_bytes_and_an_entry_takes_at_most_70() {
     assert!(report.step.get_wire_bytes(&Purpose::ALL) <= 450.0, "{report}");
     assert!(get_lookup_round_trips(&report) <= 1.02, "{report}");
     assert!(report.pool_bytes_per_entry <= 70.0, "{report}");
+    assert_insert_frames(&report);
 }
 
 /// The goal is 450 bytes.
@@ -63,4 +79,5 @@ fn a_lookup_on_the_slow_network_takes_at_most_1_05_round_trips() {
 
     assert!(get_lookup_round_trips(&report) <= 1.05, "{report}");
     assert!(report.step.get_wire_bytes(&READ_PURPOSES) <= 480.0, "{report}");
+    assert_insert_frames(&report);
 }
