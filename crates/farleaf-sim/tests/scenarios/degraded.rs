@@ -228,7 +228,8 @@ fn a_write_that_joins_the_commit_task_of_a_read_keeps_no_leaf_locked() {
 
 #[test]
 fn random_workloads_keep_no_lock_without_backups_and_recover_with_them() {
-    for seed in 0..60 {
+    // In the further seeds, two leaves seem to fit in one node and do not.
+    for seed in (0..60).chain([122, 255, 345, 381, 609]) {
         let mut random = Rng::with_seed(seed);
         let mut options = create_options([Some(4), Some(16), None][random.usize(..3)], 16);
         options.server_count = 4;

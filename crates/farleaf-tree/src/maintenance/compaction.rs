@@ -8,6 +8,7 @@ use futures::future::join_all;
 
 use crate::compaction_queue::UNDERFULL;
 use crate::context::{Context, deref_to_context};
+use crate::format::image::Layout;
 use crate::format::node::Node;
 use crate::key::Probe;
 use crate::request::Bytes;
@@ -70,32 +71,30 @@ impl Compactor {
     ) -> bool {
         let inspect = async |index: usize| match is_emptied(index) {
             _ if !self.session.has_backup(parent.get_child(index).pointer.node) => (index, None),
-            true => (index, Some(0.0)),
-            false => (index, self.measure_child(parent, index).await),
+            true => {
+                let [low, high] = [parent.entries.get_key(index), parent.get_child_high(index)]
+                    .map(Bytes::from_slice);
+                (index, Some(Node { low, high, ..Node::default() }))
+            }
+            false => (index, self.read_child(parent, index).await),
         };
-        let fills = join_all(indexes.into_iter().map(inspect)).await;
+        let children = join_all(indexes.into_iter().map(inspect)).await;
         let mut merged = Vec::<Separator>::new();
         let mut group_ends = Vec::new();
-        // The index and the total fill of the group of children that would become one node.
-        let mut group = None::<(usize, f32)>;
-        for (index, fill) in fills {
-            let previous = group.filter(|&(last_index, _)| last_index + 1 == index);
-            group = fill.map(|fill| match previous {
-                Some((last_index, total))
-                    if total == 0.0
-                        || (total.min(fill) < UNDERFULL && total + fill <= MAX_MERGED_FILL) =>
-                {
-                    merged.push((
-                        parent.get_child(last_index).pointer,
-                        Bytes::from_slice(parent.get_child_high(last_index)),
-                    ));
-                    if total + fill < UNDERFULL {
-                        group_ends.push(index);
-                    }
-                    (index, total + fill)
-                }
-                _ => (index, fill),
-            });
+        // The last index of the group of children that would become one node, and that node.
+        let mut group = None::<(usize, Node)>;
+        for (index, child) in children {
+            let previous = group.take().filter(|(last_index, _)| last_index + 1 == index);
+            let Some(child) = child else { continue };
+            let joined = previous.and_then(|(_, left)| self.join_nodes(left, &child));
+            if let Some(joined) = &joined {
+                merged.push((
+                    parent.get_child(index - 1).pointer,
+                    Bytes::from_slice(parent.get_child_high(index - 1)),
+                ));
+                group_ends.extend((self.estimate_fill(joined) < UNDERFULL).then_some(index));
+            }
+            group = Some((index, joined.unwrap_or(child)));
         }
         let level = parent.level - 1;
         let mut has_merged = false;
@@ -115,8 +114,26 @@ impl Compactor {
         has_merged
     }
 
-    /// Returns the fill of a child, or `None` if it is in use or is not next to the previous child.
-    async fn measure_child(self: &Rc<Self>, parent: &Node, index: usize) -> Option<f32> {
+    fn estimate_fill(&self, node: &Node) -> f32 {
+        node.estimate_fill(self.worker.options.max_node_entries)
+    }
+
+    /// Returns the node that `left` and `right` would become, if they should be merged. One that would be
+    /// split again at once would be merged and split for ever, and the fill is only an estimate.
+    fn join_nodes(&self, left: Node, right: &Node) -> Option<Node> {
+        let fills = [&left, right].map(|node| self.estimate_fill(node));
+        let is_empty = left.entries.is_empty();
+        let is_worthwhile =
+            fills[0].min(fills[1]) < UNDERFULL && fills[0] + fills[1] <= MAX_MERGED_FILL;
+        (is_empty || is_worthwhile).then_some(())?;
+        let mut joined =
+            Node { low: left.low, left: left.left, entries: left.entries, ..right.clone() };
+        joined.entries.extend_from(&right.entries, 0..right.entries.len());
+        (is_empty || Layout::plan_any_size(&joined).is_some()).then_some(joined)
+    }
+
+    /// Returns a child, or `None` if it is in use or is not next to the previous child.
+    async fn read_child(self: &Rc<Self>, parent: &Node, index: usize) -> Option<Node> {
         let child = Some(parent.get_child(index)).filter(|child| !child.is_marked)?;
         let lock_word = self.session.read_lock_word(child.pointer.node);
         let node =
@@ -133,6 +150,6 @@ impl Compactor {
             }
             return None;
         }
-        Some(node.estimate_fill(self.worker.options.max_node_entries))
+        Some(node)
     }
 }
