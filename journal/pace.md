@@ -1,0 +1,68 @@
+# A pace for each link, and a holder that skips it
+
+## Problem
+
+In 0.4.1 the frames of all links left in [rounds](rounds.md), and an insert waited for 6.2 rounds on the fast network
+and 8.3 on the slow one. The latency limit therefore forced short rounds: 430,000 frames/s at 7M ops/s, with half of the
+CPU time in the kernel. A model of the traffic carried 15M ops/s with 144,000 frames/s when links were paced at 3 ms and
+only the steps of a holder left at once.
+
+## The pace
+
+The model had a fixed pace. A real one must be zero on an idle pool, and must not slow callers that wait for their results.
+
+| Signal | Verdict |
+| --- | --- |
+| A multiple of the queueing delay alone | On one machine the wake-up of a server is 40 µs of "queueing", which would make a closed loop five times slower. Rejected by calculation. |
+| The idle time of the worker | The simulator has no processor time, so no test could count it. |
+| The outstanding operations, at 2 µs each, up to 3 ms | Chosen for the worker. A closed loop of n operations then waits no longer than they take to process. In an open loop the pace grows by itself as the rate nears one operation per 2 µs. |
+| 8 times the queueing delay beyond 200 µs, up to about 175 µs per worker | Chosen for the server, and also bounded by the outstanding operations, so a lone request is never paced. |
+
+A link takes the longer of the two. Frames of 64 KiB and control calls skip it.
+
+## The chain of an insert
+
+| Frame | From | Paced |
+| --- | --- | --- |
+| The request and its doorbell | Sender | Yes |
+| The doorbells, and the rings that are due | Holder, every half pace | No |
+| The rest of the rings, if over a fifth was missed | Holder | No |
+| New leaves, if the commit splits | Holder | No |
+| The backup | Holder | No |
+| The primary, and the answers if it is the holder's home | Holder | No |
+| The answers otherwise | Holder | No |
+| The read of the answers | Sender | Yes |
+
+Answers need no doorbell: their sender knows whom it awaits, and a chunk validates itself.
+
+A late insert goes to a leaf on another primary, and a punctual one often splits its tail. So the mean is below 6 only if most
+requests are read in the frame of their doorbell, which costs bytes. A ring is read ahead if the likely length of its next chunk
+is at most a factor times the mean. Parcel mix in the simulator, one seed each:
+
+| Factor | Fast, 24 workers, 15M ops/s: frames | Mailbox bytes per operation | Insert p50, ms | Slow, 200 workers, a tenth of the load: frames | Mailbox bytes |
+| --- | --- | --- | --- | --- | --- |
+| Never | 6.59 | 30.2 | 6.7 | 6.65 | 115 |
+| 1.75 | 6.31 | 37.7 | 6.5 | 5.84 | 149 |
+| 2.5 | 5.63 | 39.7 | 5.7 | | |
+| 3 | 5.61 | 39.8 | 5.8 | 5.80 | 147 |
+
+The factor is 2.5, and 1.75 once frames queue for 0.5 ms. With 2.5 there, the test of 200 workers at their peak missed its p99.
+
+| Steps of the holder | Fast, a quarter: insert p50, ms | Frames/s | Slow, a tenth: insert p50, ms | Frames/s |
+| --- | --- | --- | --- | --- |
+| Paced | 10.0 | 8,700 | 126 | 49,300 |
+| Expedited | 4.4 | 23,800 | 89 | 49,500 |
+
+## What is left
+
+The whole fast network sends 239,000 frames/s at 15M ops/s, where the model needs 144,000. A holder has about 12 tails, whose
+backups, new leaves and parents are on most of the 12 servers, and each cycle expedites them all.
+
+## What went wrong
+
+- The length in a chunk header tells a reader of answers how much more to read. Old bytes of the ring match the 7-bit tag of a header
+  once in 128 reads. A false length above the capacity of the ring was never withdrawn, so every later poll read the whole ring: 1,931
+  bytes per insert, against under 800. The read now grows toward that length in steps.
+- Senders no longer poll a home of their own, so some links carry only heartbeats. Those saw a stall of 400 ms as one of 136 ms, their
+  silence timeout did not grow, and a server that answered ever later cost a worker its session. A late frame now counts the idle time before it.
+- After a pause, a holder unlocked its idle leaves before it had read the requests that would have renewed them. A lock now expires by the time of the last completed poll.
