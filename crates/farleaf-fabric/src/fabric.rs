@@ -141,6 +141,11 @@ impl Fabric {
         self.shared.pacer.get_mean_pace()
     }
 
+    /// Returns the longest time by which a timer has fired late since the last call.
+    pub fn take_longest_lateness(&self) -> Duration {
+        self.shared.clock.longest_lateness.take()
+    }
+
     /// Expedites every frame until the result is dropped. It is for a short chain of steps that all
     /// workers wait for.
     pub fn suspend_pace(&self) -> PaceSuspension {

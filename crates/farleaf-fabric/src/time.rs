@@ -36,6 +36,7 @@ pub(crate) struct Clock {
     pub(crate) now: Cell<Timestamp>,
     timers: RefCell<BTreeMap<(Timestamp, u64), Waker>>,
     next_timer_id: Cell<u64>,
+    pub(crate) longest_lateness: Cell<Duration>,
 }
 
 impl Clock {
@@ -43,6 +44,7 @@ impl Clock {
         self.now.set(now.max(self.now.get()));
         let mut timers = self.timers.borrow_mut();
         while let Some(timer) = timers.first_entry().filter(|timer| timer.key().0 <= now) {
+            self.longest_lateness.update(|longest| longest.max(now - timer.key().0));
             timer.remove().wake();
         }
     }

@@ -35,7 +35,7 @@ const LONG_STEP: u8 = 7;
 pub(crate) struct WorkerStatus {
     /// The delegated operations per second on its hot ranges.
     pub(crate) served_rate: u32,
-    /// The round trip that most of its links have recently reached, and that is therefore its own.
+    /// The round trip that most of its links have recently reached, or the lateness of its timers.
     pub(crate) delay: Duration,
 }
 

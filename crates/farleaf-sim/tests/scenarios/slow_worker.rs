@@ -83,6 +83,18 @@ fn a_worker_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_2_s
 }
 
 #[test]
+fn a_throttled_holder_notices_that_while_most_of_its_links_are_idle() {
+    let mut options = create_options(None, 16);
+    (options.server_count, options.network.round_trip) = (5, Duration::from_micros(20));
+    let mut cluster = Cluster::new(1, options);
+    let first_worker = cluster.connect_workers(WORKER_COUNT)[0];
+    measure_inserts(&mut cluster, (first_worker, false), Duration::ZERO, 2 * QUOTA_PERIOD);
+    let holder = cluster.find_busiest_holder();
+    measure_inserts(&mut cluster, (holder, true), Duration::ZERO, 5 * QUOTA_PERIOD);
+    assert!(cluster.network.get_fabric(holder).get_event_counts().contains_key("worker_slow"));
+}
+
+#[test]
 fn a_worker_that_runs_a_fifth_of_the_time_at_most_doubles_the_p99_of_the_others_after_2_s() {
     check_p99_of_others(Duration::ZERO, true);
 }

@@ -22,7 +22,8 @@ use crate::locks::{LockTable, NodeLockState};
 use crate::message::WorkerStatus;
 
 const INTERVAL: Duration = Duration::from_millis(150);
-/// The interval after a sample that suggests that this worker is slow.
+/// The interval after a sample that suggests that this worker is slow. It spans the default period
+/// of a CPU quota.
 const SLOW_INTERVAL: Duration = Duration::from_millis(100);
 /// An unused hint expires after this many times the time for which a holder caches a lock.
 const HINT_LIFETIME_FACTOR: u32 = 8;
@@ -96,11 +97,12 @@ impl Balancer {
         loop {
             let (start, cache_time) =
                 (self.fabric.get_time(), self.admission.get_lock_cache_time());
-            let interval = match previous_sample > self.responder.max_delay.get() {
-                true => SLOW_INTERVAL,
-                false => INTERVAL.max(self.fabric.get_pace() * 8),
-            };
-            self.session.sleep_coarsely(interval).await;
+            match previous_sample > self.responder.max_delay.get() {
+                true => self.fabric.sleep(SLOW_INTERVAL).await,
+                false => {
+                    self.session.sleep_coarsely(INTERVAL.max(self.fabric.get_pace() * 8)).await
+                }
+            }
             let (now, sample) = (self.fabric.get_time(), self.sample_delay());
             // A single pause does not count.
             let delay = sample.min(std::mem::replace(&mut previous_sample, sample));
@@ -131,9 +133,11 @@ impl Balancer {
         }
     }
 
+    /// On a fast network most links are idle when a worker is descheduled, so only its timers show that.
     fn sample_delay(&self) -> Duration {
         let links = (0..self.session.get_member_count()).map(|it| self.session.get_member_link(it));
         find_median(links.filter_map(Link::take_longest_round_trip).collect())
+            .max(self.fabric.take_longest_lateness())
     }
 
     /// Returns the delay above which a worker is slow.
