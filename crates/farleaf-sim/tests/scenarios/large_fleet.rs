@@ -8,7 +8,7 @@ use std::time::Duration;
 use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_sim::{
     BenchmarkOptions, Cluster, CommandSummary, Counters, Cut, HostId, LOCK_RECOVERY_TIME,
-    NetworkProfile, ServerId, WorkloadRunner,
+    NetworkProfile, RequiredEvent, ServerId, WorkloadRunner,
 };
 use farleaf_tree::EngineState;
 
@@ -248,6 +248,7 @@ fn a_holder_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_3_s
     fleet.cluster.network.set_host_delay(host, 600 * MILLISECOND);
     fleet.cluster.run_for(4 * SECOND);
     fleet.cluster.network.set_host_delay(host, Duration::ZERO);
+    RequiredEvent::new("slow_holder_ended_session").observe_network(&fleet.cluster.network);
     let summary = fleet.finish_step();
     assert!(get_p99(&summary) <= 2 * normal_p99, "the normal p99 is {normal_p99:?}: {summary:?}");
     fleet.runner.get_fleet().set_timed(index, true);
