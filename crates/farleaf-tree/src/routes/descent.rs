@@ -102,8 +102,7 @@ impl Routes {
         let start = position * geometry.get_slot_count() as f32 - (GUESSED_SLOTS - 1.0) / 2.0;
         let slots =
             geometry.clamp_slot(start)..geometry.clamp_slot(start + GUESSED_SLOTS - 1.0) + 1;
-        let is_plausible =
-            position >= OPEN_RANGE_POSITION && !probe.is_below && !child.is_marked;
+        let is_plausible = position >= OPEN_RANGE_POSITION && !probe.is_below && !child.is_marked;
         is_plausible.then(|| Window::for_slots(child, slots))
     }
 
