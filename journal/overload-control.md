@@ -44,6 +44,10 @@ A poll for answers is also bounded by the traffic of the last four polls. Its ga
 
 An empty pool still has a p99 of 1.8 s in its third second at 80% of the peak, since its first leaves are on one or two servers.
 
+On real processes (24 compute servers on 12 cores, an empty pool, 900,000 operations per second) one run failed no operation and had a
+p99 of 20 to 27 ms from its second second on. Five runs of a later commit, on a host that was 80% busy, reached 0.9 to 6.8 s, and three of
+them failed 450 to 44,000 operations. Whether the host or the commits in between caused that is not known.
+
 ## Short-lived workers
 
 2,000 processes of `farleaf put`, 100 at a time on two cores, all on a few leaves: 281 timed out, in 61 s. Each took the lock for one
