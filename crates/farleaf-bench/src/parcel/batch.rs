@@ -39,7 +39,9 @@ fn round_to_lanes(length: usize) -> usize {
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+movbe", "x86_64+avx2+bmi2+movbe"))]
 fn identify_heads(batch: &mut Batch, depot: &Depot, page: &Entries, positions: Range<usize>) {
     let length = positions.len().min(BATCH_LENGTH);
-    for (position, (key, value)) in (0..length).zip(page.iter().skip(positions.start)) {
+    // `skip` would visit every earlier entry, for each batch of a long page.
+    for (position, index) in (0..length).zip(positions) {
+        let (key, value) = (page.get_key(index), page.get_value(index));
         batch.set_words(position, depot.load_head_words(key, value).unwrap_or_default());
     }
     // A vector loop evaluates both sides of a branch, and so would divide by a resolution of 1.
