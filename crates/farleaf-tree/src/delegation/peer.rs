@@ -1,6 +1,7 @@
 //! The operations that await the answers of one holder.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
 use farleaf_pool::Session;
@@ -32,8 +33,9 @@ pub(super) struct Peer {
     last_answered: u64,
     /// The operations before this sequence number have been withdrawn.
     withdrawn_end: u64,
-    /// The first of `sent` is not late before this time, given the latency of its predecessor.
-    expected_at: Timestamp,
+    /// When the predecessor of the first of `sent` was answered, and how long that had taken.
+    answered_at: Timestamp,
+    latency: Duration,
     unanswered_count: u64,
     /// A moving average of the bytes per answer.
     answer_length: f32,
@@ -70,7 +72,7 @@ impl Peer {
         let SentOperation { sent, sent_at, .. } = self.sent.get_mut(index)?.take()?;
         self.unanswered_count -= 1;
         if index == 0 {
-            self.expected_at = Timestamp(2 * now.0 - sent_at.0);
+            (self.answered_at, self.latency) = (now, now - sent_at);
             while self.sent.pop_front_if(|sent| sent.is_none()).is_some() {
                 self.first_sequence += 1;
             }
@@ -126,7 +128,8 @@ impl Peer {
     /// are spread over the same leaves, and so with one commit per key.
     #[inline]
     pub(super) fn is_stalled(&self, session: &Session) -> bool {
-        session.is_overdue(self.expected_at)
+        session.is_overdue(self.answered_at)
+            && session.fabric.get_time() > self.answered_at + self.latency
             && matches!(self.sent.front(), Some(Some(oldest)) if session.is_overdue(oldest.sent_at))
     }
 }
