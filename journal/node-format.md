@@ -110,3 +110,18 @@ fewer than 64 entries: at 0.76 `ycsb-c` took 305 bytes per entry.
 - No fill reaches 450 bytes for Poisson timestamps. That needs quantiles in each downlink, which computed addresses do not have.
 - A block that spans a carry of its keys has a shorter prefix and holds one entry less. For cells of 8 to 60 ms that is a large share of them.
 - Keys of decimal digits interpolate badly in base 256, and we expect their leaves to be read whole. That was not counted.
+
+## Loads and large scans
+
+`farleaf bench --entries 40M --memory-servers 4 --compute-servers 6`, in alternating runs on 24 shared cores with a load average of 16 to 59. The new builds
+had thin LTO, and 0.4.1 had fat LTO.
+
+| Million entries per second | 0.4.1 | Format 2 |
+| --- | --- | --- |
+| Full scan, with the write path of 0.4.1 | 51, 52, 118, 104 | 51, 42, 124, 106 |
+| Full scan, final | 92, 69, 36 | 114, 44, 65 |
+| Load, final | 17, 17, 15 | 22, 11, 15 |
+| One ascending scan (`bench idle --entries 10M`) | 20, 10, 20 | 30, 17, 32 |
+
+The noise exceeds the differences. In between the full scan fell to 40 million. We suspected partial reads of parents and then the pace, and the cause was a
+quadratic loop in the benchmark's own check of a page.

@@ -328,7 +328,8 @@ impl Reader {
             }
             Outcome::Missed(miss) => {
                 let miss = miss.combine(operation.miss.take());
-                if read.has_alternative {
+                // A scan on a long chain drops its last reads.
+                if read.has_alternative && !operation.reads.is_empty() {
                     operation.miss = Some(miss);
                     return Some(Step::Resume);
                 }
