@@ -75,6 +75,8 @@ first child, and the reader ends at the holder. The longest lookup of the test f
 | Bytes, Poisson timestamps | 744 | 530 | 450 |
 | Bytes, slow | 713 | 659 | 400 |
 | Lookup RT, slow | 1.25 | 1.062; 1.043 on slow / 5 | 1.05 |
+| Pool bytes per entry, fast | 70.1 | 68.8 | 70 |
+| The same for the entries that the run added, its first second included | 80.2 | 73.6 | 70 |
 
 Of the 449 bytes, lookups are 100, scans 216, misdirected reads 21, mailboxes 43, commits 62, and downlinks and claims 7. A first page costs
 about 2,600 bytes where 1,700 would do, because commits move the top of a tail in steps whose phase a reader does not know. Margins of 1.3 and
