@@ -284,6 +284,8 @@ impl Outbox {
         peer.is_ending.set(true);
         session.directory.revoke_everywhere(peer.lease).await;
         let mut state = peer.state.take();
+        // Requests that are added from now on must not seem to be consumed.
+        peer.state.borrow_mut().writer = StreamWriter::from_offset(state.writer.get_end_offset());
         let mut position = state.writer.written_position;
         if let Some([requests, answers]) = state.streams.filter(|_| position > 0) {
             let link = requests.get_link(session);

@@ -52,6 +52,10 @@ pub(super) struct StreamWriter {
 }
 
 impl StreamWriter {
+    pub(super) fn from_offset(unsent_offset: u64) -> Self {
+        Self { unsent_offset, ..Self::default() }
+    }
+
     /// Returns the stream offset of the next byte that is added to `unsent`.
     #[inline]
     pub(super) fn get_end_offset(&self) -> u64 {

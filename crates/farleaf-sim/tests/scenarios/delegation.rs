@@ -195,3 +195,22 @@ fn reads_at_the_moving_end_terminate_under_heavy_inserts() {
         cluster.finish();
     }
 }
+
+/// Writes keep arriving while their sender finds out how far the holder has read.
+#[test]
+fn a_holder_that_closes_leaves_no_outcome_unknown() {
+    let (mut cluster, holder, sender) = create_hot_leaf(1, |_| {});
+    let tags: Vec<_> = (0..2000_u32)
+        .map(|index| {
+            if index == 100 {
+                cluster.close_worker(holder);
+            }
+            cluster.run_for(Duration::from_micros(100));
+            cluster.submit(sender, create_put(&[[0xff; 4], index.to_be_bytes()].concat(), b""))
+        })
+        .collect();
+    for tag in tags {
+        cluster.wait_for_completion(tag).result.unwrap();
+    }
+    cluster.finish();
+}
