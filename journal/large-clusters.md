@@ -136,6 +136,97 @@ To separate the code from the machines, both commits ran alternately on 64 compu
 
 The ranges overlap, although the medians of 0.4.1 are higher. These rates did not saturate the cluster, and no fault was injected, so a regression there is not ruled out.
 
+## Paces, forecasts and the eviction of slow members
+
+**The goal of 15M ops/s at p99 150 ms was missed: one step of 8 s met the limit at 5M, and no run held that rate for 60 s. After
+the pool had evicted a slow member by itself, one paused server stopped it.** Every figure is from one run of the parcel mix. The *probe* is a model that sends the frames
+and bytes of the intended schedule, without a tree.
+
+### 64 compute and 8 memory machines
+
+The memory machines had 4 cores. The pool had 300 million entries, the commit was `2e8e417`, and steps had 2 s of warm-up and 6 s.
+
+| Code | Offered, ops/s | Result |
+| --- | --- | --- |
+| `2e8e417` | 2M | p99 89 ms, 517 bytes per operation |
+| 0.4.1 | 2M | p99 120 ms, 623 bytes |
+| `2e8e417` | 3.5M and 5M | Neither recovered from the cold start of its step. The backlog of a few workers drained at 20,000 ops/s. |
+| Probe | 5M | p99 104 ms |
+
+### 200 compute and 24 memory machines
+
+A is `82b96dd`. In B, a holder also locks the old leaves of a backlog for its senders. C is B with the pace at its upper bound, about
+35 ms, and a target of 120 ms instead of 30 for the queueing delay. Steps had 5 s of warm-up and no ramp, and were 3 s apart.
+
+Loading 3 billion entries took 101 s. The preloads of 200 workers took about 30 s at 3 GB/s. The load evicted two members, so all runs on
+that pool had 23 members, of which 22 had primaries. The probe used all 24 machines.
+
+| Run | Offered | Completed per second under load | Lookup p50 / p99, ms | Insert | Scan | Bytes per operation | Frames/s | Failed attempts |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Probe, 8 s | 8M | All | 22 / 70 | 56 / 132 | 19 / 58 | 319 | 172,000 | |
+| | 15M | All | 22 / 60 | 56 / 112 | 20 / 44 | 314 | 172,000 | |
+| A, 8 s | 5M | 5.0M | 24 / 77 | 53 / 145 | 25 / 83 | 586 | 300,000 | 0, but 37,000 writes took over 3 s |
+| | 8M | 5.5M | 3,211 / 23,855 | 2,294 / 33,292 | 1,786 / 19,661 | 1,076 | 138,000 | 5.0 million |
+| | 11M | 5.6M | 5,112 / 17,039 | 4,391 / 22,020 | 3,768 / 15,204 | 833 | 208,000 | 1.9 million |
+| B, 8 s, with changes of membership | 5M | 5.0M for 9 s, then 0.7M to 2.6M | 39 / 4,915 | 254 / 18,874 | 38 / 4,784 | 1,098 | 288,000 | 5.5 million |
+| | 8M | 3.3M to 5.3M, 16 s late | 20,185 / 28,312 | 21,758 / 36,700 | 18,350 / 28,049 | 1,206 | 233,000 | 5.3 million |
+| B again, preloads unfinished | 5M | 0.1M, rising to 4.1M | 6,816 / 29,622 | 7,274 / 41,419 | 5,374 / 28,312 | 1,716 | 167,000 | 12 million |
+| C, 6 s, 100 million entries | 5M | 4.9M | 29 / 721 | 60 / 13,894 | 29 / 590 | 733 | 152,000 | 1.1 million |
+| | 8M, with an eviction | 1.9M to 5.3M | 5,964 / 9,568 | 10,093 / 13,763 | 5,439 / 9,437 | 1,407 | 281,000 | 4.5 million |
+| A, 60 s, 500 million entries | 5M | About 4.5M for 42 s, then 1.4M | 909 / 29,622 | 215 / 35,652 | 516 / 28,049 | 1,062 | 187,000 | 104 million, with the outage below |
+
+Frames of an overloaded step are averaged over its drain too. B never reached its step at 11M. The second run of B also failed at 8M, and a run
+of C on the large pool began 10 s before the end of its preloads and is void.
+
+| Run | Lookup bytes | Scan | Mailbox | Commit | Lock | Misdirected | Delegated writes per commit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A at 5M | 160 | 232 | 97 | 58 | 0 | 23 | 25 |
+| A at 8M | 99 | 287 | 90 | 270 | 168 | 136 | 2.1 |
+| A at 11M | 101 | 250 | 62 | 160 | 116 | 127 | 1.6 |
+| B at 5M | 168 | 291 | 134 | 88 | 146 | 161 | 9.8 |
+| B at 8M | 111 | 241 | 90 | 179 | 254 | 258 | 2.5 |
+| C at 5M | 167 | 272 | 106 | 77 | 39 | 47 | 15 |
+| A for 60 s | 148 | 291 | 87 | 136 | 190 | 152 | 3.4 |
+
+No judged answer was wrong, but up to 19 million answers of an overloaded step could not be judged. The full scan of the large pool after all its runs
+passed, with 3.22 billion entries in 42 s and 69.4 bytes per entry. It required no unfinished write, and none of three processes in the last run.
+
+**A against B is undecided.** A change of membership or unfinished preloads disturbed both runs of B. Before that, the p99 of all operations per second was
+115 to 131 ms with B and 115 to 147 with A. The last workers of a backlog completed 0.1M to 0.4M ops/s for 24 s with A, and at most 0.45M for 16 s with B, both with timeouts.
+
+### Evictions that no fault caused
+
+The three pools [evicted a slow member](../docs/membership.md) at least seven times, on five different machines. Three evictions were in bulk loads and one in a preload.
+One machine was evicted three times, since it is prompt while it has no load. The probe met its latency on all of them.
+
+- With 23 members the pool has no room to re-replicate another. A readmitted member held only backups.
+- In the first run of B, throughput fell from 5.0M in second 9, and the member that had been readmitted in that step was evicted again in second 13. The
+  time of its readmission was not logged. The three changes cost 600 sessions, and so every holder its leaves.
+
+The run of 60 s was to be followed by a paused server at 4M. Its backlog was still there at the pause, so this is no measurement of a failover:
+
+| Second | Event |
+| --- | --- |
+| Before 0 | The load evicts a member. |
+| 0 to 42 | 3.1M to 5.6M ops/s. The backlog of the cold start grows, and p99 with it, from 0.7 to 25 s. |
+| 43 | Throughput falls to about 1.4M, probably at the readmission of that member. |
+| 71 | Another member is evicted as slow. It is running, and has its data. |
+| 78 | 175 of 3,668 shards have one copy. |
+| 81 | A third member is paused for good. |
+| 83 | 9 shards have no copy, and the service is stopped. No operation completes until the end of the test, and the scan does not finish. |
+
+**So an eviction for slowness turns one fault into two.** The pool stopped rather than answer wrongly. Resuming the paused server was not tried.
+
+### The probable limit
+
+This is a reading of the counters, not a trace.
+
+- **The links are not the limit at 5M.** The memory machines sent 2.5 GB/s, the busiest 1.8 times the mean. They sent 4 GB/s for the probe, at half the CPU time.
+- **The write path does not recover from falling behind.** Each step completed about 4M operations in its first second, whatever was offered. Workers then lag
+  unequally and write to different old leaves, so a commit has 2 writes instead of 25, and locks, commits and misdirected reads take 400 to 570 bytes per operation instead of 80.
+- **Fewer frames and a larger read window did not help.** C did not recover at 5M either. Its busiest holder served 54 times the mean.
+- **The rate of a warm pool is unknown,** because `bench process` has no ramp. It should get one before the next run of this size.
+
 ## Faults of the benchmark
 
 These reported wrong answers that were none:
