@@ -37,6 +37,8 @@ pub(crate) struct WorkerStatus {
     pub(crate) served_rate: u32,
     /// The round trip that most of its links have recently reached, or the lateness of its timers.
     pub(crate) delay: Duration,
+    /// Its own requests wait for admission.
+    pub(crate) has_backlog: bool,
 }
 
 /// A message to a holder.
@@ -117,8 +119,12 @@ impl RequestMessage {
             }
             Self::Echo(step) => push_numbers(stream, ECHO, &[step]),
             Self::Withdrawal(sequence) => push_numbers(stream, WITHDRAWAL, &[sequence]),
-            Self::Status(WorkerStatus { served_rate, delay }) => {
-                push_numbers(stream, STATUS, &[served_rate.into(), delay.as_micros() as u64]);
+            Self::Status(WorkerStatus { served_rate, delay, has_backlog }) => {
+                push_numbers(
+                    stream,
+                    STATUS | u8::from(has_backlog) << 3,
+                    &[served_rate.into(), delay.as_micros() as u64],
+                );
             }
         }
     }
@@ -154,6 +160,7 @@ impl RequestMessage {
             ECHO => Self::Echo(take_number(stream)?),
             WITHDRAWAL => Self::Withdrawal(take_number(stream)?),
             _ => Self::Status(WorkerStatus {
+                has_backlog: has_bit(3),
                 served_rate: take_number(stream)? as u32,
                 delay: Duration::from_micros(take_number(stream)?),
             }),

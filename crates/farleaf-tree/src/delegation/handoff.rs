@@ -34,6 +34,10 @@ const LOAD_INTERVAL_COUNT: u32 = 8;
 /// A move must save this many operations per second, and a share of the loads that noise can explain.
 const MIN_GAIN: f32 = 5_000.0;
 const NOISE_SHARE: f32 = 0.125;
+/// A candidate with a backlog costs this share of the holder's load more. In an overload the loads follow the
+/// backlogs, and each move adds to those, so only a gross imbalance is corrected.
+const BACKLOG_SHARE: f32 = 0.75;
+const MIN_BACKLOG_COUNT: usize = 1024;
 /// A worker is slow if its delay exceeds this many times the median one, and `MIN_SLOW_DELAY`.
 const SLOW_FACTOR: u32 = 8;
 const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
@@ -50,6 +54,7 @@ struct Candidate {
     home: Option<usize>,
     /// Delegated operations per second.
     load: f32,
+    has_backlog: bool,
 }
 
 /// Returns the index of the candidate that should take a range with `load` whose tail is on `primary`.
@@ -66,7 +71,7 @@ fn choose_successor(
         |it: &Candidate| it.load + if it.home == Some(primary) { 0.0 } else { remote_cost };
     let (index, cost) = candidates
         .iter()
-        .map(get_cost)
+        .map(|it| get_cost(it) + if it.has_backlog { holder.load * BACKLOG_SHARE } else { 0.0 })
         .enumerate()
         .min_by(|left, right| left.1.total_cmp(&right.1))?;
     (cost + MIN_GAIN + holder.load * NOISE_SHARE < get_cost(&holder) - load).then_some(index)
@@ -129,7 +134,10 @@ impl Balancer {
                 status.delay <= slow_delay && self.delegator.can_delegate_to(lease)
             });
             let served_rate = self.hand_off_ranges(&senders, now - start) as u32;
-            self.delegator.status.set(WorkerStatus { served_rate, delay });
+            let pending = &self.worker.pending;
+            let has_backlog =
+                pending.get_request_count() > pending.get_running_count() + MIN_BACKLOG_COUNT;
+            self.delegator.status.set(WorkerStatus { served_rate, delay, has_backlog });
         }
     }
 
@@ -151,11 +159,17 @@ impl Balancer {
     fn hand_off_ranges(&self, senders: &[(LeaseId, WorkerStatus)], elapsed: Duration) -> f32 {
         let (directory, ranges) = (&self.session.directory, self.take_range_loads(elapsed));
         let (lease, home) = (self.session.get_lease_id(), Some(directory.get_own_home()));
-        let mut holder = Candidate { lease, home, load: ranges.iter().map(|range| range.1).sum() };
+        let mut holder = Candidate {
+            lease,
+            home,
+            load: ranges.iter().map(|range| range.1).sum(),
+            has_backlog: false,
+        };
         let create_candidate = |&(lease, status): &(LeaseId, WorkerStatus)| Candidate {
             lease,
             home: directory.get_home(lease),
             load: status.served_rate as f32,
+            has_backlog: status.has_backlog,
         };
         let mut candidates: Vec<_> = senders.iter().map(create_candidate).collect();
         // Holders that decide at the same time should not all prefer the same candidate.
@@ -222,7 +236,12 @@ mod tests {
 
     #[test]
     fn a_range_moves_to_the_home_of_its_tail_unless_that_is_overloaded() {
-        let create = |home, load| Candidate { lease: LeaseId(1), home: Some(home), load };
+        let create = |home, load| Candidate {
+            lease: LeaseId(1),
+            home: Some(home),
+            load,
+            has_backlog: false,
+        };
         let holder = create(0, 150e3);
         assert_eq!(
             choose_successor(holder, &[create(1, 140e3), create(2, 150e3)], 20e3, 2),
@@ -235,5 +254,8 @@ mod tests {
             Some(0)
         );
         assert_eq!(choose_successor(holder, &[create(1, 0.0)], 150e3, 0), None);
+        let backlogged = [Candidate { has_backlog: true, ..create(0, 60e3) }];
+        assert_eq!(choose_successor(holder, &backlogged, 20e3, 0), None);
+        assert_eq!(choose_successor(create(0, 900e3), &backlogged, 20e3, 0), Some(0));
     }
 }
