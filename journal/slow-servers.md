@@ -11,7 +11,7 @@ commit for both in turn, so with 12 servers a sixth of all operations met it.
 | --- | --- |
 | Move its primaries away | Reads still wait for it as the backup. |
 | Drain it | It keeps two copies, but the server stays on the path of requests until its last shard has moved: minutes at full size, through the slow link. |
-| **Evict it** (chosen) | Relief takes one epoch. Its shards have one copy for up to 30 s, as after a pause of 500 ms. |
+| Evict it (built, then removed) | Relief takes one epoch. Its shards have one copy for up to 30 s, as after a pause of 500 ms. |
 
 The eviction is refused unless the pool gets its redundancy back without that server, and only one server is out for slowness at a time.
 
@@ -31,6 +31,15 @@ bytes than a member that is not late.
   is now enough for a member with clearly less load.
 - **The same factor of three for a readmission** let 100 ms pass while the members had queues of 40 ms. A candidate is idle, so it now gets a margin of 20 ms.
 
+## The eviction was removed
+
+On [200 + 24 machines](large-clusters.md#paces-forecasts-and-the-eviction-of-slow-members), the rule above evicted running members at least
+7 times in 3 pools, three times during bulk loads. About 10 s after one such eviction a single server was paused, and 9 of 3,668 shards had no
+copy: one fault stopped the pool. The simulated pools re-replicated too quickly to show this.
+
+The pool now only names a slow member. The second half of F7, normal latency after 10 s, is missed. It needs a way to take a member off the
+path of requests that keeps two copies throughout.
+
 ## Open
 
-A delay on the busiest member is not told from an overload, so that member is not evicted. `status` still names it, by its own pings.
+A delay on the busiest member is not told from an overload, so the workers do not report that member. `status` still names it, by its own pings.

@@ -101,9 +101,7 @@ impl Display for StatusText<'_> {
             )?;
         }
         for address in &status.evicted_servers {
-            let state =
-                if status.slow_servers.contains(address) { "evicted: slow" } else { "evicted" };
-            write!(formatter, "\n{:width$}  {state}", address.escape_debug().to_string())?;
+            write!(formatter, "\n{:width$}  evicted", address.escape_debug().to_string())?;
         }
         Ok(())
     }

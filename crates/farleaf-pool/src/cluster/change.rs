@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::recovery::{MAX_SUCCESSORS, Successor};
 use super::configuration::{
     Configuration, LossRecord, MAX_ADDRESS_BYTES, MAX_EVICTED_ADDRESSES, MAX_MEMBERS, MAX_SHARDS,
-    MIN_MEMBERS, Member, Purpose, Replica, Role, Shard, SlowServer, Transfer,
+    MIN_MEMBERS, Member, Purpose, Replica, Role, Shard, Transfer,
 };
 use super::error::ChangeError;
 use super::metadata::MAX_SCRATCH_SLOTS;
@@ -30,8 +30,6 @@ const MAX_STAGED_SHARDS: usize = 2048;
 pub(super) enum Change {
     /// Removes a member. Its proposer has seen a complete backup for each of its primaries.
     Evict { address: String },
-    /// Removes a member that answers. Its proposer has seen every transfer complete.
-    EvictSlow { address: String },
     /// Adds an empty server. With `adds_shards`, its capacity becomes new shards.
     Admit { address: String, info: ServerInfo, adds_shards: bool },
     /// Starts to empty the member at `address`, or forgets that evicted address.
@@ -70,7 +68,6 @@ impl Configuration {
             transfers: Vec::new(),
             staged_shards: Vec::new(),
             evicted_addresses: Vec::new(),
-            slow_server: None,
             is_rebalancing: false,
             is_growing: false,
         };
@@ -88,7 +85,6 @@ impl Configuration {
         next.epoch = self.get_next_epoch();
         match change {
             Change::Evict { address } => next.evict_member(address)?,
-            Change::EvictSlow { address } => next.evict_slow_member(address)?,
             Change::Admit { address, info, adds_shards } => {
                 next.finish_transfers();
                 next.transfers.clear();
@@ -127,9 +123,6 @@ impl Configuration {
             &Change::ContinueRecovery { loss_record, is_finished } => {
                 next.continue_recovery(loss_record, is_finished);
             }
-        }
-        if let Some(server) = &mut next.slow_server {
-            server.is_evicted &= next.evicted_addresses.contains(&server.address);
         }
         next.assign_backups();
         let is_planned =
@@ -202,25 +195,6 @@ impl Configuration {
         }
         self.evicted_addresses.retain(|evicted| evicted != address);
         Ok(())
-    }
-
-    /// This trades redundancy for latency, so it needs a pool that gets all of it back.
-    fn evict_slow_member(&mut self, address: &str) -> Result<(), ChangeError> {
-        let member = self.find_address(address).expect("only a member is reported");
-        if self.members.len() <= MIN_MEMBERS {
-            return Err(ChangeError::TooFewMembers { member_count: self.members.len() - 1 });
-        }
-        if let Some(SlowServer { address, .. }) = self.get_slow_server() {
-            return Err(ChangeError::SlowServerEvicted { address: address.clone() });
-        }
-        if !self.shards.iter().all(Shard::has_backup) || !Load::new(self).can_replace(member) {
-            return Err(ChangeError::NoRoom { address: address.to_owned() });
-        }
-        let previous = self.slow_server.take().filter(|server| server.address == address);
-        let eviction_count = previous.map_or(1, |server| server.eviction_count.saturating_add(1));
-        self.slow_server =
-            Some(SlowServer { address: address.to_owned(), eviction_count, is_evicted: true });
-        self.evict_member(address)
     }
 
     /// Promotes the backups of a lost member, and cancels every move and drain.

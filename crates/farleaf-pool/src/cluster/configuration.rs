@@ -163,16 +163,6 @@ impl Transfer {
     }
 }
 
-/// The server that was last evicted because it was slow.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct SlowServer {
-    pub(super) address: String,
-    /// The number of consecutive such evictions of this address.
-    pub(super) eviction_count: u8,
-    /// Whether it has not been admitted since.
-    pub(super) is_evicted: bool,
-}
-
 /// An unfinished recovery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RecoveryState {
@@ -216,7 +206,6 @@ pub struct Configuration {
     pub(super) staged_shards: Vec<Shard>,
     /// Servers at these addresses are admitted again when they answer.
     pub(super) evicted_addresses: Vec<String>,
-    pub(super) slow_server: Option<SlowServer>,
     /// Whether replicas are moved until the members are equally full.
     pub(super) is_rebalancing: bool,
     /// Whether shards are staged after rebalancing, to use the capacity of an added server.
@@ -257,11 +246,6 @@ impl Configuration {
 
     pub(super) fn find_address(&self, address: &str) -> Option<usize> {
         self.members.iter().position(|member| member.address == address)
-    }
-
-    /// Returns the server that is evicted because it was slow.
-    pub(super) fn get_slow_server(&self) -> Option<&SlowServer> {
-        self.slow_server.as_ref().filter(|server| server.is_evicted)
     }
 
     pub(super) fn get_next_epoch(&self) -> Epoch {

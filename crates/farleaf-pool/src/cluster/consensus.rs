@@ -160,7 +160,6 @@ fn swap_word(
 fn get_event_name(change: &Change) -> &'static str {
     match change {
         Change::Evict { .. } => "eviction_chosen",
-        Change::EvictSlow { .. } => "slow_eviction_chosen",
         Change::Admit { .. } => "admission_chosen",
         Change::Drain { .. } => "drain_chosen",
         Change::Advance | Change::StartMoves { .. } => "advance_chosen",

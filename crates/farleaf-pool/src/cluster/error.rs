@@ -148,8 +148,6 @@ pub enum ChangeError {
     OnlyCopy { address: String },
     #[error("memory server {address} is one of two members, and has not restarted")]
     NoMajority { address: String },
-    #[error("memory server {address} is already evicted because it was slow")]
-    SlowServerEvicted { address: String },
     #[error("the surviving memory servers have no room for the lost shards: restart the others")]
     NoRoomForLostShards,
 }

@@ -31,10 +31,7 @@ const MIN_BUSY_VERB_COUNT: u64 = 16;
 const SLOW_SCORE: u32 = 30;
 /// A measurement on a new connection takes this many samples.
 const SAMPLE_COUNT: usize = 3;
-/// A server that was evicted as slow returns only if it transfers this in less than
-/// [`MAX_TRANSFER_FACTOR`] times the median time of [`REFERENCE_COUNT`] members.
-const TRANSFER_BYTES: usize = 1 << 20;
-const MAX_TRANSFER_FACTOR: u32 = 2;
+/// A candidate is compared with this many members.
 const REFERENCE_COUNT: usize = 3;
 
 /// Pings `links`, and returns for each whether its reply is late.
@@ -66,45 +63,29 @@ async fn find_distant_link(fabric: &Fabric, links: &[&Link]) -> Option<usize> {
     Some(index)
 }
 
-/// Returns the shortest round trip of `link`, and what a read of `length` bytes adds to it.
-async fn measure_link(
-    fabric: &Fabric,
-    link: &Link,
-    length: usize,
-) -> Result<[Duration; 2], JoinError> {
-    let mut shortest = [Duration::MAX; 2];
+/// Returns the shortest of a few round trips of `link`.
+async fn measure_round_trip(fabric: &Fabric, link: &Link) -> Result<Duration, JoinError> {
+    let mut shortest = Duration::MAX;
     for _ in 0..SAMPLE_COUNT {
-        for (length, shortest) in [0, length].into_iter().zip(&mut shortest) {
-            let started_at = fabric.get_time();
-            wait_for_verb(link, link.read(CLAIM_WORD, length)).await?;
-            *shortest = (fabric.get_time() - started_at).min(*shortest);
-        }
+        let started_at = fabric.get_time();
+        wait_for_verb(link, link.read(CLAIM_WORD, 0)).await?;
+        shortest = shortest.min(fabric.get_time() - started_at);
     }
-    Ok([shortest[0], shortest[1].saturating_sub(shortest[0])])
+    Ok(shortest)
 }
 
 /// Returns whether the server at `address`, which is idle, is slower than the members under their load.
-/// Its bandwidth counts too if `was_slow`.
-pub(super) async fn check_slow_candidate(
-    lease: &Lease,
-    address: &str,
-    was_slow: bool,
-) -> Result<bool, JoinError> {
-    let (fabric, length) = (&*lease.fabric, if was_slow { TRANSFER_BYTES } else { 0 });
+pub(super) async fn check_slow_candidate(lease: &Lease, address: &str) -> Result<bool, JoinError> {
+    let fabric = &*lease.fabric;
     let candidate = Contact::connect(fabric, address).await?;
-    let measurement =
-        candidate.run_with_lease(fabric, measure_link(fabric, &candidate.link, length));
+    let measurement = candidate.run_with_lease(fabric, measure_round_trip(fabric, &candidate.link));
     // A very slow link outlasts the request timeout or the lease.
-    let Ok([round_trip, transfer_time]) = measurement.await else { return Ok(true) };
+    let Ok(round_trip) = measurement.await else { return Ok(true) };
     let first = fabric.choose_index(lease.links.len());
     let references = lease.links.iter().cycle().skip(first).take(REFERENCE_COUNT);
-    let mut times = try_join_all(references.map(|link| measure_link(fabric, link, length))).await?;
-    let mut get_median = |index: usize| {
-        times.sort_unstable_by_key(|pair| pair[index]);
-        times[REFERENCE_COUNT / 2][index]
-    };
-    Ok(round_trip > get_median(0) + MIN_LATE_TIME
-        || was_slow && transfer_time > get_median(1) * MAX_TRANSFER_FACTOR)
+    let mut times = try_join_all(references.map(|link| measure_round_trip(fabric, link))).await?;
+    times.sort_unstable();
+    Ok(round_trip > times[REFERENCE_COUNT / 2] + MIN_LATE_TIME)
 }
 
 impl PartialLease {
@@ -139,12 +120,11 @@ impl PartialLease {
     }
 }
 
-/// Probes the members while this worker is busy, and reports one that stays slow. It calls
-/// `evict_member` whenever it finds that most processes report the same.
-pub(super) async fn watch_for_slow_member(
-    lease: &Lease,
-    evict_member: impl Fn(usize),
-) -> Result<Infallible, JoinError> {
+/// Probes the members while this worker is busy, and reports one that stays slow.
+///
+/// The report only informs the operator. An eviction would leave shards with one copy although nothing
+/// has failed, so that a single failure could stop the pool.
+pub(super) async fn watch_for_slow_member(lease: &Lease) -> Result<Infallible, JoinError> {
     let (fabric, partial) = (&*lease.fabric, lease.to_partial());
     let Some(witness) = partial.get_slowness_witness() else { return std::future::pending().await };
     let links: Vec<_> = lease.links.iter().map(|link| &**link).collect();
@@ -168,7 +148,7 @@ pub(super) async fn watch_for_slow_member(
         // their shards. A slow member is late with no more load than one that is not.
         let prompt_loads = loads.iter().zip(&is_late).filter(|(_, is_late)| !**is_late);
         let max_load = prompt_loads.map(|(load, _)| *load).max().unwrap_or(0);
-        let ignores_load = fabric.has_bug(SeededBug("evict-busiest"));
+        let ignores_load = fabric.has_bug(SeededBug("report-busiest"));
         for (member, score) in scores.iter_mut().enumerate() {
             // Near saturation, members with equal loads are late in turn. So one of them must be late
             // in two thirds of the samples, and one with clearly less load in a third.
@@ -183,8 +163,12 @@ pub(super) async fn watch_for_slow_member(
         if std::mem::replace(&mut reported, slow) != slow {
             slow.map_or(Report::None, |it| partial.create_slow_report(it)).post(lease.id, witness);
             // The worker whose report completes the majority counts it.
-            if slow.is_some() && partial.find_reported_member().await? == slow {
-                slow.inspect(|&member| evict_member(member));
+            if let Some(member) = slow
+                && partial.find_reported_member().await? == slow
+            {
+                let address = &lease.configuration.members[member].address;
+                fabric.count_event("slow_member_reported");
+                tracing::warn!(address, "a memory server answers much later than the others");
             }
         }
     }

@@ -65,7 +65,7 @@ pub struct Status {
     pub memory_servers: Vec<MemberStatus>,
     /// Addresses at which a server is admitted again when it answers.
     pub evicted_servers: Vec<String>,
-    /// The member whose state is [`MemberState::Slow`], and the server that is evicted for that.
+    /// The member whose state is [`MemberState::Slow`], if any.
     pub slow_servers: Vec<String>,
     /// Live leases, without the one that read this status.
     pub live_leases: u64,
@@ -210,12 +210,9 @@ async fn read_status(
         epoch: configuration.epoch.0,
         memory_servers: (0..configuration.members.len()).map(describe_member).collect(),
         evicted_servers: configuration.evicted_addresses.clone(),
-        slow_servers: (slow_member
-            .map(|member| &configuration.members[member].address)
-            .into_iter())
-        .chain(configuration.get_slow_server().map(|server| &server.address))
-        .cloned()
-        .collect(),
+        slow_servers: Vec::from_iter(
+            slow_member.map(|member| configuration.members[member].address.clone()),
+        ),
         live_leases: count_live_leases(&table).saturating_sub(1) as u64,
         shards: shards.len() as u64,
         shard_bytes,

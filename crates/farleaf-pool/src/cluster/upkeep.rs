@@ -38,11 +38,6 @@ const MIN_BUSY_VERB_COUNT: u64 = 16;
 /// A readmission stops the writes again. Unless some shard needs the server, it starts no sooner than
 /// this after the re-replication.
 const READMISSION_DELAY: Duration = Duration::from_millis(1500);
-/// A server that was evicted as slow is not probed for this long. It may be slow only under load, so the
-/// time doubles whenever it is evicted again. Its probe is large, so it gets one in this many.
-const QUARANTINE: Duration = Duration::from_secs(10);
-const MAX_QUARANTINE_DOUBLINGS: u8 = 8;
-const PROBES_PER_SLOW_PROBE: usize = 20;
 /// A readmission and a batch of moves wait at most this long for the workers to clear their backlogs,
 /// so that they also happen under a lasting overload. The backlog of an eviction is the longer one.
 const MAX_READMISSION_WAIT: Duration = Duration::from_secs(40);
@@ -94,7 +89,7 @@ impl Upkeep {
                 self.transfers.run_urgent_copies(),
                 self.maintain_pool(joiner),
                 self.report_readiness(),
-                self.relieve_slow_member(),
+                self.report_slow_member(),
             );
             let has_failed = match select(pin!(self.watch_changes(joiner)), pin!(upkeep)).await {
                 Either::Left((result, _)) => result.is_err(),
@@ -251,22 +246,12 @@ impl Upkeep {
         // A slow member is better than a pool that would not survive another loss.
         let accepts_slow =
             !tolerates_loss(configuration) || fabric.has_bug(SeededBug("readmit-slow-server"));
-        let started_at = fabric.get_time();
         let probe = async |address: &String| {
-            let slow_server = configuration.get_slow_server().filter(|it| it.address == *address);
-            let is_due = slow_server.is_none_or(|server| {
-                let doubling_count = (server.eviction_count - 1).min(MAX_QUARANTINE_DOUBLINGS);
-                fabric.get_time() - started_at >= QUARANTINE * (1 << doubling_count)
-                    && fabric.choose_index(PROBES_PER_SLOW_PROBE) == 0
-            });
-            if accepts_slow
-                || is_due
-                    && !check_slow_candidate(&self.lease, address, slow_server.is_some()).await?
-            {
+            if accepts_slow || !check_slow_candidate(&self.lease, address).await? {
                 self.propose_unless_proposing(
                     prepare_admission(&self.lease, address, false).await?,
                 );
-            } else if is_due {
+            } else {
                 fabric.count_event("slow_server_refused");
                 tracing::debug!(address, "an evicted server is too slow to be admitted");
             }
@@ -286,20 +271,10 @@ impl Upkeep {
         Ok(())
     }
 
-    /// Evicts a member that most processes report as slow, if the pool can replace it.
-    async fn relieve_slow_member(&self) -> Result<Infallible, JoinError> {
-        let configuration = &self.lease.configuration;
-        let evict_member = |member: usize| {
-            let address = configuration.members[member].address.clone();
-            tracing::warn!(address, "a memory server answers much later than the others");
-            let change = Change::EvictSlow { address };
-            match configuration.apply(&change) {
-                Ok(_) => self.propose_change(change),
-                Err(error) => tracing::warn!("the slow memory server stays a member: {error}"),
-            }
-        };
+    /// Reports a slow member, once copies no longer load the links.
+    async fn report_slow_member(&self) -> Result<Infallible, JoinError> {
         self.wait_for_transfers().await;
-        watch_for_slow_member(&self.lease, evict_member).await
+        watch_for_slow_member(&self.lease).await
     }
 
     /// Declares the members ready once the pool can lose any one of them.

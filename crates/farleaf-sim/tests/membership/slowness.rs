@@ -22,37 +22,22 @@ fn create_pool(server_count: usize, seeded_bug: Option<SeededBug>) -> Pool {
 }
 
 #[test]
-fn a_slow_server_is_evicted_and_returns_only_when_it_is_fast_again() {
+fn a_slow_member_is_named_and_keeps_its_replicas() {
     for fault in [ServerFault::Delay, ServerFault::Throttle] {
         let mut pool = create_pool(5, None);
         fault.inject(&mut pool.network, SLOW);
         pool.network.run_for(6 * SECOND);
-        RequiredEvent::new("slow_eviction_chosen").observe_network(&pool.network);
-        pool.network.run_for(40 * SECOND);
-        RequiredEvent::new("slow_server_refused").observe_network(&pool.network);
+        RequiredEvent::new("slow_member_reported").observe_network(&pool.network);
         let status = pool.get_status();
-        assert_eq!((status.epoch, status.slow_servers), (2, vec![SLOW.get_address()]));
+        assert_eq!((status.epoch, status.slow_servers), (1, vec![SLOW.get_address()]));
 
+        // The pool still survives the loss of any other member.
+        pool.network.kill_server(ServerId(1));
+        pool.wait_for_members(4);
         pool.network.set_slowdown(SLOW, Slowdown::default());
-        assert_eq!(pool.wait_until_stable(5).slow_servers, [""; 0]);
+        assert_eq!(pool.wait_until_stable(4).slow_servers, [""; 0]);
         pool.check_writes();
     }
-}
-
-#[test]
-fn only_one_slow_server_is_evicted_and_it_returns_when_another_is_lost() {
-    let mut pool = create_pool(5, None);
-    ServerFault::Delay.inject(&mut pool.network, SLOW);
-    pool.wait_until_stable(4);
-    ServerFault::Delay.inject(&mut pool.network, ServerId(1));
-    pool.network.run_for(10 * SECOND);
-    let status = pool.get_status();
-    assert_eq!((status.epoch, status.memory_servers[1].state), (2, MemberState::Slow));
-
-    pool.network.kill_server(ServerId(1));
-    pool.wait_for_members(3);
-    assert!(pool.wait_until_stable(4).memory_servers.iter().any(|it| it.address == "memory-2"));
-    pool.check_writes();
 }
 
 /// Restarts a server with a long delay, and returns how often it is admitted.
@@ -71,7 +56,7 @@ fn a_restarted_server_with_a_long_delay_is_not_readmitted() {
 }
 
 #[test]
-fn a_slow_member_of_three_is_only_named() {
+fn a_slow_member_of_three_is_named() {
     let mut pool = create_pool(3, None);
     ServerFault::Delay.inject(&mut pool.network, SLOW);
     pool.network.run_for(6 * SECOND);
@@ -79,16 +64,16 @@ fn a_slow_member_of_three_is_only_named() {
     assert_eq!((status.epoch, status.memory_servers[SLOW.0].state), (1, MemberState::Slow));
 }
 
-/// Saturates the link of the first member, and returns the number of evictions.
+/// Saturates the link of the first member, and returns the number of times that a member is named.
 fn overload_one_server(seeded_bug: Option<SeededBug>) -> u64 {
     let mut pool = create_pool(5, seeded_bug);
     pool.workers.iter().for_each(|(_, worker)| worker.extra_read_bytes.set(128 << 10));
     pool.network.run_for(10 * SECOND);
-    pool.get_event_count("slow_eviction_chosen")
+    pool.get_event_count("slow_member_reported")
 }
 
 #[test]
-fn a_server_that_is_late_because_it_is_the_busiest_is_not_evicted() {
+fn a_server_that_is_late_because_it_is_the_busiest_is_not_reported() {
     assert_eq!(overload_one_server(None), 0);
-    assert!(overload_one_server(Some(SeededBug("evict-busiest"))) > 0);
+    assert!(overload_one_server(Some(SeededBug("report-busiest"))) > 0);
 }

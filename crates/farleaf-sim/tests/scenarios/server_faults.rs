@@ -92,13 +92,13 @@ fn a_readmission_finishes_under_load() {
 }
 
 #[test]
-fn a_slow_server_is_named_and_relieved_within_10_s() {
+fn a_slow_server_is_named_within_10_s() {
     let scenario = Scenario::calibrate();
     for fault in [ServerFault::Delay, ServerFault::Throttle] {
         let report = scenario.run_fault(Some(fault), 10, 2);
         let address = ServerId(scenario.options.server_count / 2).get_address();
         assert_eq!(report.status.slow_servers, [address]);
-        assert!(get_latencies(&report)[0] < 2 * scenario.normal_p99);
+        assert_eq!((report.status.epoch, report.status.degraded_shards), (1, 0));
     }
 }
 
