@@ -130,6 +130,11 @@ workers on a busy host, offered 2.5M inserts/s, completed 0.94M with 1,260 hando
 loads that are averaged over 8 intervals, and a handoff of the tail alone, they completed 1.96M of 2M with no handoff and 1,100
 retries. The offered rates differ and these changes were not measured apart.
 
+**A worker with a backlog is an expensive successor.** In an overload the reported loads follow the backlogs, so ranges moved
+all the time. With 11M ops/s offered on a busy host, 3,670 handoffs and 4.3 million retries became 229 and 37 handoffs, and 1.1 and
+0.5 million retries. The completed rate did not clearly change: 3.6M before, 4.1M and 3.4M after, and 5.2M for 0.4.1. A holder that
+locks old leaves for a sender's backlog made no difference in the simulator, was undecided on 200 machines, and was not kept.
+
 **A worker delegates only to a holder that keeps the lock for three more round trips.** A holder of a single commit is often gone
 before a request reaches it, and its senders then wait for its lease to end.
 
