@@ -1,7 +1,7 @@
 //! `farleaf serve` stays within its memory and its descriptors, and drops abandoned commands.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::thread;
 
 use farleaf_launcher::{Launcher, Node, list_addresses};
@@ -80,6 +80,8 @@ fn commands_that_clients_abandon_during_a_pause_are_not_run() {
     });
     for (index, mut connection) in connections.into_iter().enumerate() {
         connection.send(&format!("SET abandoned:{index} value\r\n"));
+        // A child process of another test holds this descriptor until its `exec`, which delays a close.
+        connection.0.get_ref().shutdown(Shutdown::Both).unwrap();
     }
     server.resume();
     wait_until("a write succeeds", || remaining.run_command("SET key value") == "+OK");
