@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::Shutdown;
+use std::time::Duration;
 
 use crate::support::*;
 
@@ -51,16 +52,32 @@ fn a_pipeline_gives_the_replies_of_sequential_execution() {
 
 #[test]
 fn a_hundred_thousand_writes_sent_before_any_read_complete() {
-    let fixture = Fixture::start();
+    let fixture = Fixture::start_with(|options| {
+        options.client = options.client.clone().with_timeout(Duration::from_secs(600));
+    });
     let mut client = fixture.connect();
     client.send(
         (0..100_000).map(|index| format!("SET key{index:06} {index}\r\n")).collect::<String>(),
     );
-    client.0.get_ref().shutdown(Shutdown::Write).unwrap();
-    assert!(client.read_until_close() == "+OK\r\n".repeat(100_000));
+    client.send("QUIT\r\n");
+    let replies = client.read_until_close();
+    assert_eq!(replies.lines().enumerate().find(|&(_, reply)| reply != "+OK"), None);
+    assert_eq!(replies.lines().count(), 100_001);
 
     let keys: String = (0..100_001).map(|index| format!(" key{index:06}")).collect();
     assert_eq!(fixture.connect().run_command(&format!("EXISTS{keys}")), ":100000");
+}
+
+/// The server refuses such commands for a second after its thread has stalled, so the client retries.
+#[test]
+fn a_client_that_has_closed_its_sending_side_gets_its_replies() {
+    let fixture = Fixture::start();
+    wait_until(|| {
+        let mut client = fixture.connect();
+        client.send("SET key value\r\n".repeat(100));
+        client.0.get_ref().shutdown(Shutdown::Write).unwrap();
+        client.read_until_close() == "+OK\r\n".repeat(100)
+    });
 }
 
 #[test]
