@@ -21,7 +21,7 @@ const BUCKET_COUNT: usize = 8192;
 pub(crate) struct LeafHistory {
     /// Covers the writes that have no stamp: those of earlier holders, loads and range deletes.
     floor: u64,
-    /// Covers the deletes, so that an insert need not look at the stamp of its key.
+    /// Covers the writes to keys that are absent, so that an insert need not look at the stamp of its key.
     deleted_at: u64,
 }
 
@@ -85,9 +85,38 @@ impl WriteOrder {
         is_delete: bool,
         stamp: u64,
     ) {
-        self.get_stamps()[bucket].update(|latest| latest.max(stamp));
+        let latest = &self.get_stamps()[bucket];
+        latest.update(|latest| latest.max(stamp));
         if is_delete {
-            history.update(|it| LeafHistory { deleted_at: it.deleted_at.max(stamp), ..it });
+            // A delete that has waited can remove the value of a write with a later stamp.
+            history.update(|it| LeafHistory { deleted_at: it.deleted_at.max(latest.get()), ..it });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Writes that have waited are applied in any order of their stamps.
+    #[test]
+    fn an_echo_is_current_only_if_it_is_later_than_every_write_to_its_key() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..1000 {
+            let floor = random.u64(..4);
+            let order = WriteOrder { tick: Cell::new(floor), ..WriteOrder::default() };
+            let history = Cell::new(order.start_history());
+            let (mut latest_stamps, mut is_present) = ([floor; 3], [false; 3]);
+            for _ in 0..random.usize(..8) {
+                let (key, is_delete, stamp) = (random.usize(..3), random.bool(), random.u64(..8));
+                order.record_write(&history, key, is_delete, stamp);
+                (latest_stamps[key], is_present[key]) = (latest_stamps[key].max(stamp), !is_delete);
+            }
+            for key in 0..3 {
+                let is_current =
+                    |&echo: &u64| order.is_current(history.get(), key, is_present[key], echo);
+                assert_eq!((0..9).find(is_current), Some(latest_stamps[key] + 1));
+            }
         }
     }
 }
