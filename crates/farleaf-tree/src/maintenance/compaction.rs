@@ -80,19 +80,19 @@ impl Compactor {
         };
         let children = join_all(indexes.into_iter().map(inspect)).await;
         let mut merged = Vec::<Separator>::new();
-        let mut group_ends = Vec::new();
+        let (mut group_ends, max_entries) = (Vec::new(), self.worker.options.max_node_entries);
         // The last index of the group of children that would become one node, and that node.
         let mut group = None::<(usize, Node)>;
         for (index, child) in children {
             let previous = group.take().filter(|(last_index, _)| last_index + 1 == index);
             let Some(child) = child else { continue };
-            let joined = previous.and_then(|(_, left)| self.join_nodes(left, &child));
+            let joined = previous.and_then(|(_, left)| join_nodes(left, &child, max_entries));
             if let Some(joined) = &joined {
                 merged.push((
                     parent.get_child(index - 1).pointer,
                     Bytes::from_slice(parent.get_child_high(index - 1)),
                 ));
-                group_ends.extend((self.estimate_fill(joined) < UNDERFULL).then_some(index));
+                group_ends.extend((joined.estimate_fill(max_entries) < UNDERFULL).then_some(index));
             }
             group = Some((index, joined.unwrap_or(child)));
         }
@@ -114,24 +114,6 @@ impl Compactor {
         has_merged
     }
 
-    fn estimate_fill(&self, node: &Node) -> f32 {
-        node.estimate_fill(self.worker.options.max_node_entries)
-    }
-
-    /// Returns the node that `left` and `right` would become, if they should be merged. One that would be
-    /// split again at once would be merged and split for ever, and the fill is only an estimate.
-    fn join_nodes(&self, left: Node, right: &Node) -> Option<Node> {
-        let fills = [&left, right].map(|node| self.estimate_fill(node));
-        let is_empty = left.entries.is_empty();
-        let is_worthwhile =
-            fills[0].min(fills[1]) < UNDERFULL && fills[0] + fills[1] <= MAX_MERGED_FILL;
-        (is_empty || is_worthwhile).then_some(())?;
-        let mut joined =
-            Node { low: left.low, left: left.left, entries: left.entries, ..right.clone() };
-        joined.entries.extend_from(&right.entries, 0..right.entries.len());
-        (is_empty || Layout::plan_any_size(&joined).is_some()).then_some(joined)
-    }
-
     /// Returns a child, or `None` if it is in use or is not next to the previous child.
     async fn read_child(self: &Rc<Self>, parent: &Node, index: usize) -> Option<Node> {
         let child = Some(parent.get_child(index)).filter(|child| !child.is_marked)?;
@@ -151,5 +133,41 @@ impl Compactor {
             return None;
         }
         Some(node)
+    }
+}
+
+/// Returns the node that `left` and `right` would become, if they should be merged. One that would be
+/// split again at once would be merged and split for ever, and the fill is only an estimate.
+fn join_nodes(left: Node, right: &Node, max_entries: Option<usize>) -> Option<Node> {
+    // They were read at different times, so `right` may have absorbed `left` already.
+    (left.high == right.low).then_some(())?;
+    let fills = [&left, right].map(|node| node.estimate_fill(max_entries));
+    let is_empty = left.entries.is_empty();
+    let is_worthwhile =
+        fills[0].min(fills[1]) < UNDERFULL && fills[0] + fills[1] <= MAX_MERGED_FILL;
+    (is_empty || is_worthwhile).then_some(())?;
+    let mut joined =
+        Node { low: left.low, left: left.left, entries: left.entries, ..right.clone() };
+    joined.entries.extend_from(&right.entries, 0..right.entries.len());
+    (is_empty || Layout::plan_any_size(&joined).is_some()).then_some(joined)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_leaf(low: &[u8], high: &[u8], keys: &[&[u8]]) -> Node {
+        let mut leaf = Node { low: low.into(), high: high.into(), ..Node::default() };
+        keys.iter().for_each(|key| leaf.entries.push(key, b"value"));
+        leaf
+    }
+
+    #[test]
+    fn a_node_is_not_joined_with_the_sibling_that_has_absorbed_it() {
+        let left = create_leaf(b"a", b"c", &[b"b"]);
+        let absorbed = create_leaf(b"a", b"e", &[b"b", b"d"]);
+        let joined = join_nodes(left.clone(), &create_leaf(b"c", b"e", &[b"d"]), None);
+        assert_eq!(joined.unwrap().entries, absorbed.entries);
+        assert!(join_nodes(left, &absorbed, None).is_none());
     }
 }
