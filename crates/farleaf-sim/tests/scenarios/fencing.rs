@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, LOCK_RECOVERY_TIME, RequiredEvent};
+use farleaf_sim::{
+    Cluster, ClusterOptions, Cut, Direction, HostId, LOCK_RECOVERY_TIME, RequiredEvent, ServerId,
+};
 use farleaf_tree::{Condition, Error, Request, Response, Write};
 
 use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
@@ -68,6 +70,40 @@ fn a_worker_that_loses_its_replies_after_a_stall_frees_its_locks() {
     }
 }
 
+/// Separates one worker and one memory server from all others.
+struct Partition {
+    stale: HostId,
+    deposed: ServerId,
+    cuts: Vec<Cut>,
+}
+
+impl Partition {
+    /// Returns once the others have evicted `deposed`. With `keeps_lease`, the clocks of the pair are
+    /// too slow to notice that.
+    fn depose_server(
+        cluster: &mut Cluster,
+        stale: HostId,
+        deposed: ServerId,
+        keeps_lease: bool,
+    ) -> Self {
+        if keeps_lease {
+            cluster.network.set_host_clock_speed(stale, 1);
+            cluster.network.set_server_clock_speed(deposed, 1);
+        }
+        let cuts =
+            Cut::isolate_pair(stale, deposed, &cluster.get_workers(), &cluster.get_servers());
+        cuts.iter().for_each(|&cut| cluster.network.add_cut(cut));
+        cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
+        Self { stale, deposed, cuts }
+    }
+
+    fn heal_cuts(self, cluster: &mut Cluster) {
+        self.cuts.into_iter().for_each(|cut| cluster.network.heal_cut(cut));
+        cluster.network.set_host_clock_speed(self.stale, 100);
+        cluster.network.set_server_clock_speed(self.deposed, 100);
+    }
+}
+
 /// Returns the number of lookups that a stale worker answered from a deposed primary. With
 /// `keeps_lease` the worker notices nothing. Without, it tries to join again all the time.
 fn read_from_deposed_primaries(keeps_lease: bool, seeded_bug: Option<SeededBug>) -> usize {
@@ -83,24 +119,16 @@ fn read_from_deposed_primaries(keeps_lease: bool, seeded_bug: Option<SeededBug>)
         cluster.run_for(Duration::from_secs(1));
         cluster.scan_all(stale);
 
-        if keeps_lease {
-            cluster.network.set_host_clock_speed(stale, 1);
-            cluster.network.set_server_clock_speed(deposed, 1);
-        }
-        let cuts = Cut::isolate_pair(stale, deposed, &workers, &servers);
-        cuts.iter().for_each(|&cut| cluster.network.add_cut(cut));
-        cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
+        let partition = Partition::depose_server(&mut cluster, stale, deposed, keeps_lease);
         execute_all(&mut cluster, writer, keys().map(|key| create_put(&key, b"new")));
         let tags: Vec<_> = keys().map(|key| cluster.submit(stale, create_get(&key))).collect();
         cluster.run_for(Duration::from_secs(1));
         // The worker now reaches every server, and nobody else reaches the deposed one.
-        let own_cuts = cuts.iter().filter(|cut| cut.host == Some(stale));
+        let own_cuts = partition.cuts.iter().filter(|cut| cut.host == Some(stale));
         own_cuts.for_each(|&cut| cluster.network.heal_cut(cut));
         cluster.run_for(Duration::from_secs(1));
 
-        cuts.iter().for_each(|&cut| cluster.network.heal_cut(cut));
-        cluster.network.set_host_clock_speed(stale, 100);
-        cluster.network.set_server_clock_speed(deposed, 100);
+        partition.heal_cuts(&mut cluster);
         let expected = Ok(Response::Value(Some(b"new"[..].into())));
         stale_count +=
             tags.iter().filter(|&&tag| cluster.wait_for_completion(tag).result != expected).count();
@@ -136,11 +164,7 @@ fn a_condition_never_fails_on_a_deposed_primary() {
         let keys = || (100..40_000).step_by(1000).map(create_key);
         execute_all(&mut cluster, stale, keys().map(|key| create_get(&key)));
 
-        cluster.network.set_host_clock_speed(stale, 1);
-        cluster.network.set_server_clock_speed(deposed, 1);
-        let cuts = Cut::isolate_pair(stale, deposed, &workers, &servers);
-        cuts.iter().for_each(|&cut| cluster.network.add_cut(cut));
-        cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
+        let partition = Partition::depose_server(&mut cluster, stale, deposed, true);
         execute_all(&mut cluster, writer, keys().map(|key| create_put(&key, b"new")));
         let create_swap = |key| {
             let (value, condition) =
@@ -149,9 +173,7 @@ fn a_condition_never_fails_on_a_deposed_primary() {
         };
         let tags: Vec<_> = keys().map(|key| cluster.submit(stale, create_swap(key))).collect();
         cluster.run_for(Duration::from_secs(1));
-        cuts.iter().for_each(|&cut| cluster.network.heal_cut(cut));
-        cluster.network.set_host_clock_speed(stale, 100);
-        cluster.network.set_server_clock_speed(deposed, 100);
+        partition.heal_cuts(&mut cluster);
         let is_stale = tags.into_iter().any(|tag| {
             matches!(
                 cluster.wait_for_completion(tag).result,
