@@ -214,3 +214,24 @@ fn a_holder_that_closes_leaves_no_outcome_unknown() {
     }
     cluster.finish();
 }
+
+/// The sender still has its hint, and adds to the stream while it reads how far the holder had got.
+#[test]
+fn a_write_to_a_holder_that_has_already_ended_has_a_known_outcome() {
+    let mut event = RequiredEvent::new("holder_failed_before_reading");
+    for delay_ms in (0..150).step_by(5) {
+        let (mut cluster, holder, sender) = create_hot_leaf(1, |_| {});
+        cluster.kill_host(holder, Crash::Process);
+        cluster.run_for(Duration::from_millis(delay_ms));
+        let submit_write = |index: u32| {
+            cluster.run_for(cluster.network.options.round_trip);
+            cluster.submit(sender, create_put(&[[0xff; 4], index.to_be_bytes()].concat(), b""))
+        };
+        for tag in (0..100).map(submit_write).collect::<Vec<_>>() {
+            let result = cluster.wait_for_completion(tag).result;
+            assert!(result.is_ok(), "delay_ms is {delay_ms}: {result:?}");
+        }
+        event.observe_network(&cluster.network);
+        cluster.finish();
+    }
+}
