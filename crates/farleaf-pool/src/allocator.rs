@@ -32,9 +32,9 @@ const STOCK_ROUND_TRIPS: u32 = 24;
 /// After a search of all tables has failed, allocations fail without one for this long.
 const FULL_DURATION: Duration = Duration::from_millis(100);
 
-/// No node is free.
+/// A change needs a node in a shard without a backup, or a free node that the other shards lack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PoolFull;
+pub struct NoWritableNode;
 
 /// Whether an allocation may use the reserve.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,7 +101,7 @@ impl Allocator {
         self: &Rc<Self>,
         count: usize,
         priority: Priority,
-    ) -> Result<Vec<SpareNode>, PoolFull> {
+    ) -> Result<Vec<SpareNode>, NoWritableNode> {
         let mut nodes = Vec::with_capacity(count);
         self.shortage.set(self.shortage.get() + count);
         while self.stock.borrow().len() < count && (self.is_refilling.get() || !self.is_full()) {
@@ -124,7 +124,7 @@ impl Allocator {
             let Some(claimed) = claimed else {
                 self.session.fabric.count_event("pool_full");
                 self.return_unused(nodes);
-                return Err(PoolFull);
+                return Err(NoWritableNode);
             };
             nodes.extend(claimed);
         }

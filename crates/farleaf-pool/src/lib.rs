@@ -17,7 +17,7 @@ mod shared_reads;
 pub mod table;
 mod table_update;
 
-pub use allocator::{Allocator, PoolFull, Priority, SpareNode};
+pub use allocator::{Allocator, NoWritableNode, Priority, SpareNode};
 pub use directory::Directory;
 pub use lock::{Lock, LockAttempt, get_lock_holder};
 pub use lock_list::Intent;

@@ -45,6 +45,8 @@ pub struct OutcomeCounts {
     pub acknowledged: u64,
     /// Requests that failed because the pool was full.
     pub pool_full: u64,
+    /// Requests that failed at once because a shard had no backup.
+    pub no_backup: u64,
     /// Other requests that failed as not applied.
     pub not_applied: u64,
     /// Requests of live workers that failed with an unknown outcome.
@@ -362,6 +364,9 @@ impl Cluster {
         match &completion.result {
             Ok(_) => self.counts.acknowledged += 1,
             Err(Error::PoolFull | Error::Incomplete(Cause::PoolFull)) => self.counts.pool_full += 1,
+            Err(Error::NotApplied(Cause::NoBackup) | Error::Incomplete(Cause::NoBackup)) => {
+                self.counts.no_backup += 1
+            }
             Err(error) if error.may_have_applied() => self.counts.unknown += 1,
             Err(_) => self.counts.not_applied += 1,
         }

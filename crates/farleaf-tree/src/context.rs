@@ -11,6 +11,7 @@ use crate::cache::Cache;
 use crate::lost_ranges::RecordCache;
 use crate::options::EngineOptions;
 use crate::pending::PendingTable;
+use crate::request::Cause;
 use crate::statistics::Statistics;
 
 /// What a worker keeps from one session to the next.
@@ -54,6 +55,12 @@ impl Context {
     #[inline]
     pub(crate) fn may_hold_leaves(&self) -> bool {
         !self.is_closing.get() && !self.is_slow.get()
+    }
+
+    /// Returns why a change has failed with [`farleaf_pool::NoWritableNode`]. The allocator skips the
+    /// shards without a backup, so only a pool that has none of those is known to be full.
+    pub(crate) fn get_unwritable_cause(&self) -> Cause {
+        if self.session.has_all_backups() { Cause::PoolFull } else { Cause::NoBackup }
     }
 
     #[inline]

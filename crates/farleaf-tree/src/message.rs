@@ -23,7 +23,7 @@ const STATUS: u8 = 5;
 
 /// The kinds of an answer. The four before these are the flags of a write.
 const BLOCK: u8 = 4;
-const POOL_FULL: u8 = 5;
+const NO_WRITABLE_NODE: u8 = 5;
 const DECLINED: u8 = 6;
 const TICK: u8 = 7;
 const NAMES_HOLDER: u8 = 8;
@@ -183,7 +183,7 @@ impl AnswerMessage {
                 (u8::from(*applied) | u8::from(*existed) << 1, previous.as_deref())
             }
             OperationResult::Block(block) => (BLOCK, Some(&block[..])),
-            OperationResult::PoolFull => (POOL_FULL, None),
+            OperationResult::NoWritableNode => (NO_WRITABLE_NODE, None),
             OperationResult::Declined(Redirect::Lock) => (DECLINED, None),
             OperationResult::Declined(Redirect::LockBelow(key)) => (DECLINED, Some(&key[..])),
             OperationResult::Declined(Redirect::Retry) => (DECLINED | NAMES_HOLDER, None),
@@ -219,7 +219,7 @@ impl AnswerMessage {
         let payload = if has_bit(4) { Some(take_string(stream)?) } else { None };
         let result = match tag & KIND_MASK {
             BLOCK => OperationResult::Block(payload.unwrap_or_default().to_vec()),
-            POOL_FULL => OperationResult::PoolFull,
+            NO_WRITABLE_NODE => OperationResult::NoWritableNode,
             DECLINED => OperationResult::Declined(match payload {
                 Some(mut bytes) if tag & NAMES_HOLDER != 0 => {
                     let lease = LeaseId(take_word(&mut bytes)?);

@@ -84,7 +84,7 @@ pub(crate) enum OperationResult {
         previous: Option<Bytes>,
     },
     Block(Vec<u8>),
-    PoolFull,
+    NoWritableNode,
     /// Not applied.
     Declined(Redirect),
 }
@@ -182,8 +182,12 @@ impl Origin {
             (Self::Request(id), OperationResult::Written { applied, existed, previous }) => {
                 pending.complete(id, Ok(Response::Written { applied, existed, previous }), None);
             }
-            (Self::Request(id), OperationResult::PoolFull) => {
-                pending.complete(id, Err(Error::PoolFull), None);
+            (Self::Request(id), OperationResult::NoWritableNode) => {
+                pending.complete(
+                    id,
+                    Err(Error::from_unapplied(context.get_unwritable_cause())),
+                    None,
+                );
             }
             (Self::Reader(reader), OperationResult::Block(block)) => _ = reader.send(block),
             (_, result) => debug_assert!(false, "{result:?} does not complete this operation"),

@@ -297,11 +297,7 @@ impl PendingTable {
         self.flush_results();
         let error = match self.state.borrow_mut().find_mut(id) {
             None => return,
-            Some(PendingRequest { may_have_applied: false, .. }) => match cause {
-                Cause::PoolFull => Error::PoolFull,
-                Cause::PoolLost => Error::PoolLost,
-                _ => Error::NotApplied(cause),
-            },
+            Some(PendingRequest { may_have_applied: false, .. }) => Error::from_unapplied(cause),
             Some(PendingRequest { request: Request::Write(_), .. }) => Error::OutcomeUnknown(cause),
             Some(_) => Error::Incomplete(cause),
         };

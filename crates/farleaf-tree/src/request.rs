@@ -222,6 +222,15 @@ pub enum Error {
 }
 
 impl Error {
+    /// Returns the error of an operation that `cause` has stopped before it changed anything.
+    pub(crate) fn from_unapplied(cause: Cause) -> Self {
+        match cause {
+            Cause::PoolFull => Self::PoolFull,
+            Cause::PoolLost => Self::PoolLost,
+            _ => Self::NotApplied(cause),
+        }
+    }
+
     /// Returns whether the failed operation may have changed the index.
     pub fn may_have_applied(&self) -> bool {
         matches!(self, Self::OutcomeUnknown(_) | Self::Incomplete(_))
@@ -243,6 +252,8 @@ pub enum Cause {
     HolderFailed,
     #[error("the pool is full")]
     PoolFull,
+    #[error("the write needs a shard that has no backup until a memory server returns or is added")]
+    NoBackup,
     #[error("the pool no longer exists, since all of its memory servers have lost their data")]
     PoolLost,
     #[error("the key range is lost: `farleaf recover` lists such ranges")]

@@ -90,6 +90,12 @@ fn count_successes(
     cluster.get_counts().acknowledged - initial_count
 }
 
+#[track_caller]
+fn assert_no_backup_is_reported(cluster: &Cluster) {
+    let counts = cluster.get_counts();
+    assert!(counts.no_backup > 0 && counts.pool_full == 0, "{counts:?}");
+}
+
 #[test]
 fn splits_below_a_parent_without_a_backup_block_no_other_write() {
     let (mut cluster, worker) = create_degraded_cluster();
@@ -102,6 +108,7 @@ fn splits_below_a_parent_without_a_backup_block_no_other_write() {
     }
     assert!(overwrite_each_leaf(&mut cluster, worker).0 >= overwrite_count);
     RequiredEvent::new("commit_refused_without_backup").observe_network(&cluster.network);
+    assert_no_backup_is_reported(&cluster);
     RequiredEvent::new("split_refused").observe_network(&cluster.network);
     cluster.check_history();
 }
@@ -148,7 +155,7 @@ fn large_values_in_a_shard_without_a_backup_keep_no_leaf_locked() {
     assert_eq!(count_successes(&mut cluster, worker, create_puts(1)), 100);
     remove_backups(&mut cluster);
     count_successes(&mut cluster, worker, create_puts(2));
-    assert!(cluster.get_counts().pool_full > 0);
+    assert_no_backup_is_reported(&cluster);
     cluster.run_for(Duration::from_secs(1));
     assert_eq!(cluster.list_lock_holders(), []);
     cluster.check_history();

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use farleaf_pool::{PoolFull, Priority};
+use farleaf_pool::{NoWritableNode, Priority};
 use futures::future::join_all;
 
 use crate::entries::{Entries, StoredValue};
@@ -17,7 +17,7 @@ use crate::format::split::SplitHint;
 use crate::key::{Probe, compare_keys};
 use crate::locks::Guard;
 use crate::pending::RequestId;
-use crate::request::{Bytes, Cause, Request, Response};
+use crate::request::{Bytes, Request, Response};
 use crate::structure::{OverflowChanges, Structure};
 
 /// The leaves that one load commits concurrently.
@@ -27,7 +27,7 @@ const MAX_PARALLEL_LEAVES: usize = 64;
 enum Interruption {
     /// The request has timed out.
     Expired,
-    PoolFull,
+    NoWritableNode,
 }
 
 struct Load {
@@ -50,9 +50,9 @@ pub(crate) async fn load_entries(structure: Rc<Structure>, id: RequestId) {
     match load.store_all().await {
         Ok(()) => pending.complete(id, Ok(Response::Loaded), None),
         Err(Interruption::Expired) => {}
-        Err(Interruption::PoolFull) => {
+        Err(Interruption::NoWritableNode) => {
             _ = pending.set_may_have_applied(id, load.has_committed.get());
-            pending.fail(id, Cause::PoolFull);
+            pending.fail(id, load.structure.get_unwritable_cause());
         }
     }
 }
@@ -135,8 +135,10 @@ impl Load {
     async fn store_in_leaf(&self, indexes: Range<usize>) -> Result<(usize, bool), Interruption> {
         let (structure, key) = (&self.structure, self.copy_key(indexes.start)?);
 
-        let mut guard =
-            structure.acquire_node(0, Probe::at(&key)).await.map_err(|_| Interruption::PoolFull)?;
+        let mut guard = structure
+            .acquire_node(0, Probe::at(&key))
+            .await
+            .map_err(|_| Interruption::NoWritableNode)?;
         let node = guard.get_state().pointer.node;
         if !structure.session.is_writable(node) {
             structure
@@ -168,7 +170,7 @@ impl Load {
         let references = join_all(writes).await;
         if references.iter().any(Result::is_err) {
             references.iter().flatten().for_each(|(_, reference)| store.discard_value(reference));
-            return Err(Interruption::PoolFull);
+            return Err(Interruption::NoWritableNode);
         }
         for (index, bytes) in references.iter().flatten() {
             entries.replace_value(*index, StoredValue { bytes, is_reference: true });
@@ -176,7 +178,7 @@ impl Load {
         }
         guard.node.entries = entries;
         let commit = self.structure.commit_node(guard, &hint, Priority::Growth, changes);
-        commit.await.map_err(|PoolFull| Interruption::PoolFull)
+        commit.await.map_err(|NoWritableNode| Interruption::NoWritableNode)
     }
 }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_pool::layout::Pointer;
-use farleaf_pool::{PoolFull, Priority};
+use farleaf_pool::{NoWritableNode, Priority};
 
 use super::RangeDeleter;
 use super::range_queue::Pass;
@@ -63,7 +63,7 @@ impl RangeDeleter {
         high: &[u8],
         mut first: Option<Guard>,
         try_defer: impl Fn(&Span) -> bool,
-    ) -> Result<Deletion, PoolFull> {
+    ) -> Result<Deletion, NoWritableNode> {
         let mut rest = Span { low: Bytes::from_slice(low), high: Bytes::from_slice(high) };
         let mut leaf_count = 0;
         while self.is_pass_needed(pass) {
@@ -140,7 +140,7 @@ impl RangeDeleter {
         pass: &Pass,
         guard: &mut Guard,
         mut indexes: Range<usize>,
-    ) -> Result<(), PoolFull> {
+    ) -> Result<(), NoWritableNode> {
         if !indexes.is_empty() {
             self.session.wait_until_writable(guard.get_state().pointer.node).await;
         }

@@ -9,13 +9,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Purpose, Timestamp};
-use farleaf_pool::PoolFull;
+use farleaf_pool::NoWritableNode;
 
 use super::Compactor;
 use crate::context::{Context, deref_to_context};
 use crate::key::Probe;
 use crate::pending::RequestId;
-use crate::request::{Bytes, Cause, Response, Span};
+use crate::request::{Bytes, Response, Span};
 use crate::structure::Structure;
 use crate::write::Writer;
 
@@ -192,7 +192,7 @@ impl RangeDeleter {
         for RangeDelete { id, key_count, .. } in &pass.requests {
             match result {
                 Ok(()) => pending.complete(*id, Ok(Response::Deleted(key_count.get())), None),
-                Err(PoolFull) => pending.fail(*id, Cause::PoolFull),
+                Err(NoWritableNode) => pending.fail(*id, self.get_unwritable_cause()),
             }
         }
     }

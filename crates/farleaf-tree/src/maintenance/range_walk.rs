@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use farleaf_fabric::Notify;
-use farleaf_pool::PoolFull;
+use farleaf_pool::NoWritableNode;
 use farleaf_pool::layout::Pointer;
 use futures::{StreamExt, stream};
 
@@ -108,7 +108,7 @@ enum NextParent {
 impl RangeDeleter {
     /// Another worker that holds leaves inside the range probably deletes them too. So the first walks
     /// skip busy leaves, and only later ones wait for them.
-    pub(super) async fn delete_pass(self: &Rc<Self>, pass: &Pass) -> Result<(), PoolFull> {
+    pub(super) async fn delete_pass(self: &Rc<Self>, pass: &Pass) -> Result<(), NoWritableNode> {
         let mut spans = vec![pass.span.clone()];
         for attempt in 0.. {
             let walk = Walk::new(pass, attempt < SKIPPING_WALK_COUNT);
@@ -127,7 +127,7 @@ impl RangeDeleter {
         self: &Rc<Self>,
         walk: &Walk<'_>,
         spans: Vec<Span>,
-    ) -> Result<(), PoolFull> {
+    ) -> Result<(), NoWritableNode> {
         let pass = walk.pass;
         let next_parent = async |state: Option<(Span, NextParent)>| {
             let (span, next) = state.filter(|_| self.is_pass_needed(pass))?;
@@ -172,7 +172,7 @@ impl RangeDeleter {
         walk: &Walk<'_>,
         parent: &Node,
         span: Span,
-    ) -> Result<(), PoolFull> {
+    ) -> Result<(), NoWritableNode> {
         let indexes = parent.find_child(Probe::at(&span.low))
             ..parent.find_child(Probe::below(&span.high)) + 1;
         let delete_child = async |index: usize| {

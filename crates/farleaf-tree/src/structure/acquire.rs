@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use farleaf_pool::PoolFull;
+use farleaf_pool::NoWritableNode;
 use farleaf_pool::layout::Pointer;
 
 use super::Structure;
@@ -20,7 +20,7 @@ pub(crate) struct BlockedMerge {
     pub(crate) frozen: Box<Node>,
 }
 
-impl From<BlockedMerge> for PoolFull {
+impl From<BlockedMerge> for NoWritableNode {
     fn from(_: BlockedMerge) -> Self {
         Self
     }

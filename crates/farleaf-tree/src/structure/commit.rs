@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use farleaf_fabric::{Link, Permit, SeededBug, Ticket};
 use farleaf_pool::table::NodeState;
-use farleaf_pool::{PoolFull, Priority, wait_for_reply};
+use farleaf_pool::{NoWritableNode, Priority, wait_for_reply};
 
 use super::Structure;
 use super::merge::Adoption;
@@ -68,7 +68,7 @@ impl Structure {
         hint: &SplitHint,
         priority: Priority,
         overflow: OverflowChanges,
-    ) -> Result<(), PoolFull> {
+    ) -> Result<(), NoWritableNode> {
         // The keys of this change have no stamps.
         if !self.fabric.has_bug(SeededBug("bulk-change-keeps-history")) {
             guard.get_state().history.set(self.locks.order.start_history());
@@ -81,7 +81,10 @@ impl Structure {
     }
 
     /// Commits a change that adds no entry to the tree, and so may use the reserve of the pool.
-    pub(crate) async fn commit_shrunk(self: &Rc<Self>, guard: &mut Guard) -> Result<(), PoolFull> {
+    pub(crate) async fn commit_shrunk(
+        self: &Rc<Self>,
+        guard: &mut Guard,
+    ) -> Result<(), NoWritableNode> {
         self.commit_node(guard, &SplitHint::default(), Priority::Structure, Default::default())
             .await
     }
@@ -92,7 +95,7 @@ impl Structure {
         self: &Rc<Self>,
         guard: &mut Guard,
         mut change: Change<'_>,
-    ) -> Result<Option<PostedCommit>, PoolFull> {
+    ) -> Result<Option<PostedCommit>, NoWritableNode> {
         let mut commit = PostedCommit::default();
         let spliced =
             change.keys.filter(|_| change.overflow.is_empty() && !(change.should_cancel)());
@@ -164,7 +167,7 @@ impl Structure {
         guard: &mut Guard,
         change: &mut Change<'_>,
         commit: &mut PostedCommit,
-    ) -> Result<Option<Option<Difference>>, PoolFull> {
+    ) -> Result<Option<Option<Difference>>, NoWritableNode> {
         let pointer = guard.get_state().pointer;
         if !change.overflow.is_empty() {
             self.overflow.claim_unlinked(&mut change.overflow).await?;
@@ -194,14 +197,14 @@ impl Structure {
         guard: &mut Guard,
         change: &Change<'_>,
         commit: &mut PostedCommit,
-    ) -> Result<Option<(Option<Layout>, Vec<NewNode>)>, PoolFull> {
+    ) -> Result<Option<(Option<Layout>, Vec<NewNode>)>, NoWritableNode> {
         // A wait for the shard would keep the lock for the rest of the session.
         if !self.session.has_backup(guard.get_state().pointer.node) {
             if guard.restore_node() == guard.node {
                 return Ok(Some((None, Vec::new())));
             }
             self.fabric.count_event("commit_refused_without_backup");
-            return Err(PoolFull);
+            return Err(NoWritableNode);
         }
         guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
         farleaf_fabric::prefetch(&guard.image.bytes[..]);
@@ -218,7 +221,7 @@ impl Structure {
         if layout.is_none() {
             if has_grown && self.downlinks.is_blocked(&guard.node) {
                 self.fabric.count_event("split_refused");
-                return Err(PoolFull);
+                return Err(NoWritableNode);
             }
             split = Some(self.splitter.prepare_split(guard, change.hint, change.priority).await?);
         }

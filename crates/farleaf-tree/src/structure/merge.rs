@@ -15,7 +15,7 @@ use std::rc::Rc;
 
 use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::Pointer;
-use farleaf_pool::{Intent, PoolFull};
+use farleaf_pool::{Intent, NoWritableNode};
 use futures::future::join_all;
 
 use crate::entries::Entries;
@@ -86,7 +86,7 @@ impl Structure {
         self: &Rc<Self>,
         level: u8,
         marked: &[Separator],
-    ) -> Result<(), PoolFull> {
+    ) -> Result<(), NoWritableNode> {
         let frozen = join_all(marked.iter().map(|&(pointer, _)| self.freeze_node(pointer))).await;
         let frozen = frozen.into_iter().collect::<Result<Vec<_>, _>>()?;
         self.absorb_nodes(frozen.into_iter().flatten().collect()).await?;
@@ -115,7 +115,7 @@ impl Structure {
     async fn freeze_node(
         self: &Rc<Self>,
         pointer: Pointer,
-    ) -> Result<Option<(Pointer, Node)>, PoolFull> {
+    ) -> Result<Option<(Pointer, Node)>, NoWritableNode> {
         let Some(mut guard) = self.lock_node(pointer).await else { return Ok(None) };
         if self.fabric.has_bug(SeededBug("absorb-without-freeze")) {
             return Ok(Some((pointer, guard.node.clone())));
@@ -163,7 +163,7 @@ impl Structure {
     }
 
     /// Runs step 3 for a frozen node that is in the way. The rest is left to its merger or the sweep.
-    pub(crate) async fn help_merge(self: &Rc<Self>, guard: Guard) -> Result<(), PoolFull> {
+    pub(crate) async fn help_merge(self: &Rc<Self>, guard: Guard) -> Result<(), NoWritableNode> {
         self.fabric.count_event("merge_helped");
         let frozen = (guard.get_state().pointer, guard.node.clone());
         guard.unlock();
@@ -178,7 +178,7 @@ impl Structure {
     async fn absorb_nodes(
         self: &Rc<Self>,
         mut frozen: Vec<(Pointer, Node)>,
-    ) -> Result<(), PoolFull> {
+    ) -> Result<(), NoWritableNode> {
         while let Some((pointer, last)) = frozen.last() {
             let mut right = self.lock_covering_node(last.level, Probe::at(&last.high)).await;
             if right.node.is_frozen {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use farleaf_fabric::Semaphore;
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::table::NodeState;
-use farleaf_pool::{Allocator, PoolFull, Priority};
+use farleaf_pool::{Allocator, NoWritableNode, Priority};
 
 use crate::context::Context;
 use crate::entries::StoredValue;
@@ -56,7 +56,11 @@ impl OverflowStore {
     }
 
     /// Writes `value` to new nodes and returns the reference to them. The caller links or discards it.
-    pub(crate) async fn write_value(&self, key: &[u8], value: &[u8]) -> Result<Vec<u8>, PoolFull> {
+    pub(crate) async fn write_value(
+        &self,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<Vec<u8>, NoWritableNode> {
         let chunks = value.chunks(get_chunk_capacity(key));
         let _permit = self.node_permits.acquire(chunks.len()).await;
         let spares = self.allocator.allocate(chunks.len(), Priority::Growth).await?;
@@ -83,7 +87,7 @@ impl OverflowStore {
     pub(super) async fn claim_unlinked(
         &self,
         changes: &mut OverflowChanges,
-    ) -> Result<(), PoolFull> {
+    ) -> Result<(), NoWritableNode> {
         let OverflowChanges { linked, unlinked } = changes;
         // A value that the same commit replaces is never linked.
         let transient: Vec<_> = unlinked.extract_if(.., |it| linked.contains(it)).collect();
@@ -92,7 +96,7 @@ impl OverflowStore {
         // The claim of such a node would wait for its table, under the lock of the leaf.
         if !unlinked.iter().all(|pointer| self.context.session.has_backup(pointer.node)) {
             self.finalize_all(std::mem::take(linked), NodeState::Free);
-            return Err(PoolFull);
+            return Err(NoWritableNode);
         }
         self.allocator.claim_linked(unlinked).await;
         Ok(())

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use farleaf_fabric::{Permit, Semaphore};
-use farleaf_pool::{Allocator, PoolFull, Priority, SpareNode};
+use farleaf_pool::{Allocator, NoWritableNode, Priority, SpareNode};
 
 use super::forecaster::{Forecaster, PlannedSplit};
 use crate::admission::Admission;
@@ -60,7 +60,7 @@ impl Splitter {
         guard: &Guard,
         hint: &SplitHint,
         priority: Priority,
-    ) -> Result<Split, PoolFull> {
+    ) -> Result<Split, NoWritableNode> {
         let (mut new_nodes, mut forecast) = (Vec::new(), None);
         let result = match guard.get_state().pointer {
             ROOT => self.grow_root(&guard.node, hint, &mut new_nodes).await,
@@ -73,7 +73,7 @@ impl Splitter {
         let Ok((node, layout)) = result else {
             self.discard_nodes(new_nodes);
             self.forecaster.end_all_plans();
-            return Err(PoolFull);
+            return Err(NoWritableNode);
         };
         Ok(Split { node, layout, new_nodes, forecast })
     }
@@ -104,7 +104,7 @@ impl Splitter {
         PlannedSplit { mut parts, nodes, .. }: PlannedSplit,
         priority: Priority,
         new_nodes: &mut Vec<NewNode>,
-    ) -> Result<(Node, Layout), PoolFull> {
+    ) -> Result<(Node, Layout), NoWritableNode> {
         let (mut upper, layout) = parts.pop().expect("a split has a part");
         upper.left = self.place_parts(parts, nodes, left, priority, new_nodes).await?;
         // The link of a node takes the same space whether or not it is set.
@@ -117,7 +117,7 @@ impl Splitter {
         root: &Node,
         hint: &SplitHint,
         new_nodes: &mut Vec<NewNode>,
-    ) -> Result<(Node, Layout), PoolFull> {
+    ) -> Result<(Node, Layout), NoWritableNode> {
         let max_entries = self.worker.options.max_node_entries;
         let (mut root, mut hint) = (root.clone(), hint.clone());
         loop {
@@ -144,7 +144,7 @@ impl Splitter {
         mut left: Option<Child>,
         priority: Priority,
         new_nodes: &mut Vec<NewNode>,
-    ) -> Result<Option<Child>, PoolFull> {
+    ) -> Result<Option<Child>, NoWritableNode> {
         let mut permit = None;
         if parts.first().is_some_and(|(node, _)| node.level == 0) {
             permit = Some(self.node_permits.acquire(parts.len()).await);
@@ -157,7 +157,7 @@ impl Splitter {
         };
         let Ok(mut allocated) = allocated.map(Vec::into_iter) else {
             self.allocator.return_unused(planned.into_iter().flatten());
-            return Err(PoolFull);
+            return Err(NoWritableNode);
         };
         let spares = planned.into_iter().filter_map(|spare| spare.or_else(|| allocated.next()));
         for ((mut node, layout), spare) in parts.into_iter().zip(spares) {

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use farleaf_fabric::{SeededBug, Ticket, Timestamp};
-use farleaf_pool::{Inbox, PoolFull, Priority};
+use farleaf_pool::{Inbox, NoWritableNode, Priority};
 use futures::future::join_all;
 use smallvec::SmallVec;
 
@@ -37,13 +37,13 @@ pub(super) struct PostedBatch {
 
 /// The reason why a batch was not committed. It keeps its operations, and the leaf is unchanged.
 pub(super) enum BatchError {
-    PoolFull(Vec<Operation>),
+    NoWritableNode(Vec<Operation>),
     /// An operation has expired while the commit waited.
     Cancelled(Vec<Operation>),
 }
 
 /// The reference to the new value of a write, if that is large.
-type Reference = Option<Result<Vec<u8>, PoolFull>>;
+type Reference = Option<Result<Vec<u8>, NoWritableNode>>;
 
 pub(super) struct BatchCommitter {
     pub(super) context: Rc<Context>,
@@ -103,7 +103,7 @@ impl BatchCommitter {
             operations.retain(|operation| operation.set_may_apply(self, false));
             return Err(match commit {
                 Ok(_) => BatchError::Cancelled(operations),
-                Err(PoolFull) => BatchError::PoolFull(operations),
+                Err(NoWritableNode) => BatchError::NoWritableNode(operations),
             });
         };
         if changes.has_shrunk {
@@ -166,7 +166,7 @@ impl BatchCommitter {
         }
         let (stamp, mut parked) = (self.structure.locks.order.get_stamp(), Vec::new());
         // The loop replaces each of these results.
-        let mut results = vec![OperationResult::PoolFull; operations.len()];
+        let mut results = vec![OperationResult::NoWritableNode; operations.len()];
         for (_, index) in order_by_key(operations) {
             let operation = &operations[index];
             let Action::Write(write) = &operation.action else {
@@ -236,7 +236,7 @@ impl BatchCommitter {
         let value = match &reference {
             None => write.value.as_deref().map(StoredValue::from_inline),
             Some(Ok(bytes)) => Some(StoredValue { bytes, is_reference: true }),
-            Some(Err(PoolFull)) => return Outcome::Result(OperationResult::PoolFull),
+            Some(Err(NoWritableNode)) => return Outcome::Result(OperationResult::NoWritableNode),
         };
         order.record_write(history, bucket, value.is_none(), operation.stamp);
         changes.store_value(&mut guard.node, position, &write.key, value);

@@ -488,7 +488,7 @@ impl Combiner {
         match self.committer.post_batch(guard, operations, now).await {
             Ok(batch) => return (Some(batch), is_complete),
             Err(BatchError::Cancelled(operations)) => self.requeue_operations(&state, operations),
-            Err(BatchError::PoolFull(operations)) => {
+            Err(BatchError::NoWritableNode(operations)) => {
                 Box::pin(self.commit_singly(guard, operations)).await
             }
         }
@@ -506,11 +506,13 @@ impl Combiner {
                 Err(BatchError::Cancelled(single)) => {
                     self.requeue_operations(guard.get_state(), single)
                 }
-                Err(BatchError::PoolFull(single)) => single.into_iter().for_each(|operation| {
-                    self.committer
-                        .responder
-                        .deliver_result(operation.origin, OperationResult::PoolFull);
-                }),
+                Err(BatchError::NoWritableNode(single)) => {
+                    single.into_iter().for_each(|operation| {
+                        self.committer
+                            .responder
+                            .deliver_result(operation.origin, OperationResult::NoWritableNode);
+                    })
+                }
             }
         }
     }
