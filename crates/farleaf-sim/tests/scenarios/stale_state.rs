@@ -147,30 +147,35 @@ fn a_post_that_waited_for_its_parent_does_not_revive_a_merged_leaf() {
     }
 }
 
-/// No member knows the lease that has claimed the leaves, so the sweep of each worker recovers them.
+/// Returns a tree of 8 entries, and leaves that were written and never linked. No member knows the
+/// lease that has claimed them, so the sweep of each worker recovers them.
+fn create_orphaned_leaves(seed: u64, capacity_mib: u64) -> Cluster {
+    let mut options = create_options(Some(4), capacity_mib);
+    options.network.memory.lease_timeout = LONG_LEASE_TIMEOUT;
+    let mut cluster = Cluster::new(seed, options);
+    let victim = cluster.connect_worker();
+    load_entries(&mut cluster, victim, 0..8);
+    cluster.run_for(Duration::from_secs(1));
+    let initial = cluster.get_statistics(victim);
+    for index in 8..100 {
+        cluster.submit(victim, create_put(&create_key(index), b""));
+    }
+    cluster.wait_until(|cluster| cluster.get_statistics(victim).splits > initial.splits);
+    // The frames with the new leaves arrive, and the commit that links them is never sent.
+    cluster.run_for(cluster.network.options.round_trip / 2);
+    cluster.network.set_host_paused(victim, true);
+    cluster.run_for(Duration::from_millis(10));
+    assert_eq!(cluster.get_statistics(victim).commits, initial.commits);
+    cluster.kill_host(victim, Crash::Immediate);
+    replace_every_server(&mut cluster);
+    cluster
+}
+
 #[test]
 fn two_recoverers_never_post_a_leaf_that_was_not_linked() {
     let mut contended_count = 0;
     for seed in 0..20 {
-        let mut options = create_options(Some(4), 4);
-        options.network.memory.lease_timeout = LONG_LEASE_TIMEOUT;
-        let mut cluster = Cluster::new(seed, options);
-        let victim = cluster.connect_worker();
-        load_entries(&mut cluster, victim, 0..8);
-        cluster.run_for(Duration::from_secs(1));
-        let initial = cluster.get_statistics(victim);
-        for index in 8..100 {
-            cluster.submit(victim, create_put(&create_key(index), b""));
-        }
-        cluster.wait_until(|cluster| cluster.get_statistics(victim).splits > initial.splits);
-        // The frames with the new leaves arrive, and the commit that links them is never sent.
-        cluster.run_for(cluster.network.options.round_trip / 2);
-        cluster.network.set_host_paused(victim, true);
-        cluster.run_for(Duration::from_millis(10));
-        assert_eq!(cluster.get_statistics(victim).commits, initial.commits);
-        cluster.kill_host(victim, Crash::Immediate);
-        replace_every_server(&mut cluster);
-
+        let mut cluster = create_orphaned_leaves(seed, 4);
         let workers = cluster.connect_workers(3);
         workers[1..].iter().for_each(|&worker| cluster.network.set_host_paused(worker, true));
         let lease = cluster.get_lease(workers[0]).unwrap();
@@ -190,4 +195,18 @@ fn two_recoverers_never_post_a_leaf_that_was_not_linked() {
         assert_eq!(cluster.finish().entries, 8, "seed {seed}");
     }
     assert!(contended_count > 0, "no two recoverers needed the same leaf");
+}
+
+/// This pool has fewer allocation tables than one step of the sweep settles. So one worker repairs
+/// each leaf twice at once, and the second repair waits for the latch of the first.
+#[test]
+fn two_repairs_in_one_worker_never_post_a_leaf_that_was_not_linked() {
+    let mut cluster = create_orphaned_leaves(1, 3);
+    let leaked_count = cluster.check_pool().leaked_nodes;
+    cluster.connect_worker();
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.network.get_event_count("linked_node_repaired"), 0);
+    let decision_count = cluster.network.get_event_count("unlinked_node_freed");
+    assert!(leaked_count > 0 && decision_count > leaked_count, "{decision_count}, {leaked_count}");
+    assert_eq!(cluster.finish().entries, 8);
 }

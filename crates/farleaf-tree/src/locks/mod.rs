@@ -32,6 +32,7 @@ use crate::admission::Admission;
 use crate::compaction_queue::CompactionQueue;
 use crate::context::{Context, deref_to_context};
 use crate::format::geometry::HEADER_BYTES;
+use crate::format::image::Image;
 use crate::format::node::Node;
 use crate::key::Probe;
 use crate::options::WriteMode;
@@ -144,6 +145,21 @@ impl LockTable {
             latch if latch.locked.is_some() => LockOutcome::Locked(Guard(latch)),
             latch => Box::pin(self.lock_remotely(latch, class)).await,
         }
+    }
+
+    /// Tries once to read a node under its lock. Returns `None` if it has been reused, and the holder if
+    /// it is busy. The node may be unlinked, so it gets no guard: every held leaf is in the tree.
+    pub(crate) async fn try_read_locked(
+        self: &Rc<Self>,
+        pointer: Pointer,
+    ) -> Result<Option<Node>, LeaseId> {
+        let latch = self.acquire_latch(pointer, LockClass::Limited).await;
+        if let Some(locked) = &latch.locked {
+            return Ok(Some(locked.node.clone()));
+        }
+        self.wait_for_yield(&latch.state).await;
+        let LockAttempt { lock, image } = self.session.try_lock(pointer.node, NODE_BYTES).await;
+        lock.map(|_| Image::decode_locked(pointer, &image).map(|(node, _)| node))
     }
 
     /// Tries once to lock a leaf, and reads only its header and `window`. Returns the guard instead if

@@ -42,7 +42,20 @@ impl Structure {
         self.fabric.count_event("shard_wait_timed_out");
     }
 
-    /// Locks the node at `pointer`, unless it has been freed. It may be frozen.
+    /// Reads the node at `pointer` under its lock, unless it has been freed. It may be unlinked.
+    pub(super) async fn read_locked_node(&self, pointer: Pointer) -> Option<Node> {
+        for attempt in 0.. {
+            match self.locks.try_read_locked(pointer).await {
+                Ok(node) => return node,
+                Err(holder) => {
+                    self.waiter.wait_for_holder(pointer, holder, attempt).await.then_some(())?
+                }
+            }
+        }
+        None
+    }
+
+    /// Locks the node at `pointer`, unless it has been freed. It must have been linked, and may be frozen.
     pub(crate) async fn lock_node(self: &Rc<Self>, pointer: Pointer) -> Option<Guard> {
         self.lock_node_unless(pointer, LockClass::Limited, |_| false).await
     }

@@ -133,12 +133,10 @@ impl Structure {
         self: &Rc<Self>,
         pointer: Pointer,
     ) -> Result<bool, BlockedMerge> {
-        let Some(guard) = self.lock_node(pointer).await else { return Ok(false) };
-        let (level, high) = (guard.node.level, guard.node.high.clone());
+        let Some(Node { level, high, .. }) = self.read_locked_node(pointer).await else {
+            return Ok(false);
+        };
         let probe = Probe::below(&high);
-        // The node may be unlinked, so neither the search below nor a write may find it among the
-        // held leaves.
-        guard.unlock();
         // A node that the growth of the root never linked may be above the root.
         if self.routes.descend(level, probe, true, &mut 0).await.is_none() {
             return Ok(false);
