@@ -73,7 +73,9 @@ pub async fn replace_server(
         }
     };
     run_steps(&joiner, plan_step).await?;
-    drain_member(&joiner, old_address, true).await
+    drain_member(&joiner, old_address, true).await?;
+    // An evicted server leaves nothing to drain, and the new one gets its share by rebalancing.
+    run_steps(&joiner, async |lease| Ok(wait_for_plan(lease))).await
 }
 
 /// Returns whether the new server is a member, and `old_address` is not another name of a member.
@@ -90,13 +92,17 @@ fn is_known(lease: &Lease, address: &str) -> bool {
         || lease.configuration.evicted_addresses.iter().any(|evicted| evicted == address)
 }
 
+fn wait_for_plan(lease: &Lease) -> Step {
+    if lease.configuration.has_unfinished_plan() { Step::Wait } else { Step::Done }
+}
+
 async fn plan_addition(
     lease: &Lease,
     address: &str,
     adds_shards: bool,
 ) -> Result<Step, AdminError> {
     if lease.configuration.find_address(address).is_some() {
-        return Ok(if lease.configuration.has_unfinished_plan() { Step::Wait } else { Step::Done });
+        return Ok(wait_for_plan(lease));
     }
     match prepare_admission(lease, address, adds_shards).await {
         // Another worker is admitting or resetting the same server.

@@ -13,6 +13,8 @@ const PREFERRED_SHARD_SHIFT: u32 = 12;
 const PREFERRED_MIN_EXTENTS: u64 = 64;
 /// Shards are larger than preferred until a new pool has at most this many.
 const MAX_INITIAL_SHARDS: u64 = 8192;
+/// A smaller imbalance of primaries is not worth another round of moves, which pause the writes.
+const MIN_PRIMARY_PERCENT: u64 = 80;
 
 /// Returns the geometry of a new pool whose servers have `capacities`, in bytes.
 pub(super) fn choose_geometry(capacities: &[u64]) -> Geometry {
@@ -248,69 +250,124 @@ impl Load {
             .collect()
     }
 
-    /// Chooses up to `limit` moves from the fullest members to the emptiest. Each lowers the sum
-    /// of `replica_count² / extent_count`, so rebalancing terminates.
-    pub(super) fn plan_rebalancing(mut self, shards: &[Shard], limit: usize) -> Vec<PlannedMove> {
-        // A source extent stays assigned until the next configuration, so it is no destination.
-        let mut free_counts: Vec<_> = self.list_members().map(|m| self.get_free_count(m)).collect();
-        let mut moves = Vec::new();
-        while moves.len() < limit
-            && let Some(planned) = self.choose_move(shards, &moves, &free_counts)
-        {
-            let shard = &shards[planned.shard];
-            let mut members = [shard.primary, shard.backup].map(Replica::get_member_index);
-            self.count_shard(members[0], members[1], -1);
-            members[usize::from(planned.role == Role::Backup)] = planned.destination;
-            self.count_shard(members[0], members[1], 1);
-            free_counts[planned.destination] -= 1;
-            moves.push(planned);
-        }
-        moves
+    /// Returns whether a member has less than [`MIN_PRIMARY_PERCENT`] of its share of the primaries.
+    fn lacks_primaries(&self) -> bool {
+        let [primary_total, extent_total] =
+            [&self.primary_counts, &self.extent_counts].map(|counts| counts.iter().sum::<u64>());
+        self.list_members().any(|member| {
+            let share = primary_total * self.extent_counts[member] / extent_total;
+            self.primary_counts[member] < share * MIN_PRIMARY_PERCENT / 100
+        })
     }
 
-    fn choose_move(
-        &self,
-        shards: &[Shard],
-        moves: &[PlannedMove],
-        free_counts: &[u64],
-    ) -> Option<PlannedMove> {
-        let get_saving = |member| self.get_cost(member, self.replica_counts[member].max(1) - 1);
-        let mut pairs: Vec<_> = (self.list_members())
-            .flat_map(|source| self.list_members().map(move |destination| (source, destination)))
+    /// Chooses up to `limit` moves from the fullest members to the emptiest. Each lowers the sum of
+    /// `replica_count² / extent_count`. If none does, it chooses exchanges, which keep that sum and
+    /// lower the one of `primary_count`. So rebalancing terminates.
+    pub(super) fn plan_rebalancing(self, shards: &[Shard], limit: usize) -> Vec<PlannedMove> {
+        let free_counts = self.list_members().map(|member| self.get_free_count(member)).collect();
+        let mut plan = Rebalancing { load: self, shards, free_counts, moves: Vec::new() };
+        while plan.moves.len() < limit
+            && let Some(planned) = plan.choose_move()
+        {
+            plan.add_move(planned);
+        }
+        // A plan is cut short while a backup is missing, and half of an exchange would be reversed.
+        if plan.moves.is_empty()
+            && shards.iter().all(Shard::has_backup)
+            && plan.load.lacks_primaries()
+        {
+            while plan.moves.len() + 2 <= limit
+                && let Some(exchange) = plan.choose_exchange()
+            {
+                exchange.into_iter().for_each(|planned| plan.add_move(planned));
+            }
+        }
+        plan.moves
+    }
+}
+
+/// The moves that are chosen so far, and the load after them.
+struct Rebalancing<'a> {
+    load: Load,
+    shards: &'a [Shard],
+    /// A source extent stays assigned until the next configuration, so it is no destination.
+    free_counts: Vec<u64>,
+    moves: Vec<PlannedMove>,
+}
+
+impl Rebalancing<'_> {
+    fn add_move(&mut self, planned: PlannedMove) {
+        let shard = &self.shards[planned.shard];
+        let mut members = [shard.primary, shard.backup].map(Replica::get_member_index);
+        self.load.count_shard(members[0], members[1], -1);
+        members[usize::from(planned.role == Role::Backup)] = planned.destination;
+        self.load.count_shard(members[0], members[1], 1);
+        self.free_counts[planned.destination] -= 1;
+        self.moves.push(planned);
+    }
+
+    /// Returns each source and destination for which a move evens out `counts`, best first.
+    fn list_uneven_pairs(&self, counts: &[u64]) -> Vec<(usize, usize)> {
+        let load = &self.load;
+        let get_saving = |member: usize| load.get_cost(member, counts[member].max(1) - 1);
+        let get_cost = |member: usize| load.get_cost(member, counts[member]);
+        let mut pairs: Vec<_> = (load.list_members())
+            .flat_map(|source| load.list_members().map(move |destination| (source, destination)))
             .filter(|&(source, destination)| {
-                free_counts[destination] > 0
-                    && get_saving(source) > self.get_replica_cost(destination)
+                self.free_counts[destination] > 0 && get_saving(source) > get_cost(destination)
             })
             .collect();
         pairs.sort_by_key(|&(source, destination)| {
-            (self.get_replica_cost(destination), Reverse(get_saving(source)))
+            (get_cost(destination), Reverse(get_saving(source)))
         });
-        pairs.into_iter().find_map(|(source, destination)| {
-            let get_primary_excess = |member: usize| {
-                2 * self.primary_counts[member] as i64 - self.replica_counts[member] as i64
-            };
-            let prefers_primary = get_primary_excess(source) >= get_primary_excess(destination);
-            let is_movable = |&shard: &usize| {
-                shards[shard].has_backup()
-                    && shards[shard].get_role(destination).is_none()
-                    && moves.iter().all(|planned| planned.shard != shard)
-            };
-            (0..shards.len())
-                .filter(is_movable)
-                .filter_map(|shard| {
-                    Some(PlannedMove { shard, role: shards[shard].get_role(source)?, destination })
-                })
-                .min_by_key(|planned| {
-                    let partner =
-                        shards[planned.shard].get_partner(planned.role).get_member_index();
-                    (
-                        (planned.role == Role::Primary) != prefers_primary,
-                        self.get_shared_count(partner, destination) as i64
-                            - self.get_shared_count(partner, source) as i64,
-                        // Samples the whole address space, whose use may be uneven.
-                        (planned.shard as u16).reverse_bits(),
-                    )
-                })
+        pairs
+    }
+
+    fn choose_move(&self) -> Option<PlannedMove> {
+        let Load { primary_counts, replica_counts, .. } = &self.load;
+        let get_primary_excess =
+            |member: usize| 2 * primary_counts[member] as i64 - replica_counts[member] as i64;
+        self.list_uneven_pairs(replica_counts).into_iter().find_map(|(source, destination)| {
+            let mut roles = [Role::Primary, Role::Backup];
+            if get_primary_excess(source) < get_primary_excess(destination) {
+                roles.reverse();
+            }
+            roles.into_iter().find_map(|role| self.choose_replica(source, role, destination))
         })
+    }
+
+    /// Chooses a primary for a member that has too few, and a backup that it gives in return. A member
+    /// that has received the missing backups of a degraded pool has no primary at all.
+    fn choose_exchange(&self) -> Option<[PlannedMove; 2]> {
+        let pairs = self.list_uneven_pairs(&self.load.primary_counts).into_iter();
+        pairs.filter(|&(source, _)| self.free_counts[source] > 0).find_map(
+            |(source, destination)| {
+                Some([
+                    self.choose_replica(source, Role::Primary, destination)?,
+                    self.choose_replica(destination, Role::Backup, source)?,
+                ])
+            },
+        )
+    }
+
+    /// Chooses a replica on `source` that has `role` and can move to `destination`.
+    fn choose_replica(&self, source: usize, role: Role, destination: usize) -> Option<PlannedMove> {
+        let is_movable = |&(index, shard): &(usize, &Shard)| {
+            shard.has_backup()
+                && shard.get_role(source) == Some(role)
+                && shard.get_role(destination).is_none()
+                && self.moves.iter().all(|planned| planned.shard != index)
+        };
+        let candidates = self.shards.iter().enumerate().filter(is_movable);
+        let (shard, _) = candidates.min_by_key(|&(index, shard)| {
+            let partner = shard.get_partner(role).get_member_index();
+            (
+                self.load.get_shared_count(partner, destination) as i64
+                    - self.load.get_shared_count(partner, source) as i64,
+                // Samples the whole address space, whose use may be uneven.
+                (index as u16).reverse_bits(),
+            )
+        })?;
+        Some(PlannedMove { shard, role, destination })
     }
 }

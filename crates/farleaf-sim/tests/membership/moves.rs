@@ -124,6 +124,19 @@ fn replacing_a_server_keeps_the_reserve() {
 }
 
 #[test]
+fn the_replacement_of_a_lost_server_gets_its_share_without_a_compute_server() {
+    let mut pool = Pool::new(1, 4, Default::default());
+    pool.network.kill_server(pool.servers[0]);
+    let (addresses, new_address) = (pool.get_addresses(), pool.network.add_server().get_address());
+    let replace =
+        async move |fabric| replace_server(&fabric, &addresses, "memory-0", &new_address).await;
+    pool.network.run_task(replace).unwrap();
+    let status = pool.get_status();
+    assert!(status.memory_servers.iter().all(|member| member.primary_shards > 0), "{status:?}");
+    assert!(!status.is_reconfiguring);
+}
+
+#[test]
 fn a_finished_replacement_can_be_repeated() {
     let mut pool = Pool::with_workers(5, 3, 2);
     let (addresses, new_address) = (pool.get_addresses(), pool.network.add_server().get_address());

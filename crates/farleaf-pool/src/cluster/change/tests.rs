@@ -164,6 +164,25 @@ fn equal_servers_regain_balance_and_reserve_after_each_restart() {
 }
 
 #[test]
+fn a_server_that_takes_the_missing_backups_gets_its_share_of_primaries() {
+    for server_count in [4, 5, 12] {
+        let mut pool = create_pool(&vec![64 << 20; server_count]);
+        for _ in 0..2 {
+            pool = finish_plan(apply_checked(&pool, &create_eviction(&pool, 0)).unwrap());
+        }
+        assert!(!pool.shards.iter().all(Shard::has_backup));
+        for index in server_count..server_count + 2 {
+            let admission = create_admission(index, 64 << 20, false);
+            pool = finish_plan(apply_checked(&pool, &admission).unwrap());
+        }
+        let (load, share) = (Load::new(&pool), (pool.shards.len() / server_count) as u64);
+        let counts: Vec<_> = (0..server_count).map(|it| load.get_primary_count(it)).collect();
+        assert!(counts.iter().all(|&count| count >= share * 4 / 5), "{counts:?}");
+        assert!(get_imbalance(&pool).0 <= 1 && load.has_reserve());
+    }
+}
+
+#[test]
 fn random_changes_of_unequal_servers_keep_two_copies() {
     for seed in 0..300 {
         let mut random = Rng::with_seed(seed);
