@@ -65,3 +65,7 @@ A client that stops exactly between two commands of a pipeline until the first o
 
 redis_exporter 1.45 reports 0 keys for every database below the `databases` setting that `INFO` omits, and takes a missing setting or 0 as 16. Counting
 needs a scan. A setting of -1 made the exporter panic, so `INFO` gives the count as `NaN`.
+
+`valkey-cli --stat` never sends `DBSIZE`. It adds up `strtol` of what follows the first `dbN:keys` in `INFO`, so `NaN` and a missing
+field both print as 0, and an error reply ends it. One value for both tools would make the exporter report -1 keys. So an earlier field,
+which the exporter skips, gives `--stat` a -1. A count by a scan in the background was rejected: ioredis sends `INFO` on every connection.

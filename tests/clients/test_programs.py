@@ -33,7 +33,7 @@ def test_redis_cli_statistics(cluster: Cluster) -> None:
         assert process.stdout is not None
         row = [process.stdout.readline() for _ in range(3)][-1]
         process.terminate()
-    assert re.fullmatch(r"0 +[\d.]+[MG] +\d+ +0 +[1-9]\d* \(\+0\) +[1-9]\d*\s*", row), row
+    assert re.fullmatch(r"-1 +[\d.]+[MG] +\d+ +0 +[1-9]\d* \(\+0\) +[1-9]\d*\s*", row), row
 
 
 def test_redis_exporter(cluster: Cluster) -> None:

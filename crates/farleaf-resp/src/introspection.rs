@@ -13,7 +13,10 @@ use crate::server::Shared;
 pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
 
 /// Writes every section, whichever were requested. It has each field that `redis-cli --stat` prints.
-/// Only a scan can count the keys, and redis_exporter takes a missing count as 0, so it is `NaN`.
+///
+/// Only a scan can count the keys, and both tools take a missing count as 0. redis_exporter reads the
+/// field `db0`, and passes `NaN` on. `--stat` always prints an integer, from the first occurrence of the
+/// text `db0:keys`. That is -1, which is what `INFO` of Redis has for a figure without a value.
 pub(crate) fn write_info(shared: &Shared, encoder: &mut Encoder<'_>) {
     let snapshots = shared.copy_snapshots();
     let sum_threads =
@@ -28,7 +31,7 @@ pub(crate) fn write_info(shared: &Shared, encoder: &mut Encoder<'_>) {
          # Stats\ntotal_connections_received:{}\ntotal_commands_processed:{}\n\n\
          # Replication\nrole:master\n\n\
          # Cluster\ncluster_enabled:0\n\n\
-         # Keyspace\ndb0:keys=NaN,expires=0,avg_ttl=0\n",
+         # Keyspace\nuncounted_db0:keys=-1\ndb0:keys=NaN,expires=0,avg_ttl=0\n",
         env!("CARGO_PKG_VERSION"),
         shared.started_at.elapsed().as_secs(),
         sum_threads(|snapshot| snapshot.connection_count as u64),
