@@ -64,3 +64,18 @@ which 56 were of the four new kinds, and 10.7 million operations, had no violati
   but in `chaos` writes stalled for up to 5 s, and some failed with `PoolFull` while shards had no room for a backup.
 - An evicted server's image is exact for each shard whose new backup never completed. If the other copy is then killed,
   `recover` does not use that image: the server may have been evicted because the image was old.
+
+## A panic saves too
+
+All servers get the same control calls and run on the same kernel, so one bug or one refused system call can make all of them panic within a
+millisecond. With `panic = "abort"` that lost the pool. It was reproduced by restarting three servers under a seccomp filter that fails
+`MADV_DONTNEED`: each loaded and removed its image, and panicked at the first `Open`.
+
+| Option | Result |
+| --- | --- |
+| Handle each `expect` | Covers the known system calls, and no future bug. |
+| Keep `abort`, and save from the panic hook | The panicking thread keeps its locks. In a control call that is the lock that the save needs. |
+| Keep the regions in a `memfd` of a supervising process | Would also survive `SIGSEGV` and a failed allocation. It needs a second process, and shared memory often has no huge pages. Not built. |
+| Unwind, raise `SIGTERM`, and clear the poisoned locks for the save | Chosen. Every other command aborts in its panic hook, as before. |
+
+`SIGKILL`, a failed allocation and a stack overflow still end a server without an image.

@@ -1,8 +1,6 @@
 //! Structured logs on standard error.
 
-use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal};
-use std::panic::{self, PanicHookInfo};
 
 use clap::{Args, ValueEnum};
 use tracing::level_filters::LevelFilter;
@@ -30,7 +28,6 @@ pub(crate) struct LogArguments {
 impl LogArguments {
     pub(crate) fn install_subscriber(&self, default_level: LevelFilter) {
         let queue = *STANDARD_ERROR;
-        panic::set_hook(Box::new(report_panic));
         let subscriber = tracing_subscriber::fmt()
             .with_writer(move || queue)
             .with_max_level(self.log_level.unwrap_or(default_level));
@@ -39,15 +36,4 @@ impl LogArguments {
             LogFormat::Json => subscriber.json().flatten_event(true).init(),
         }
     }
-}
-
-/// Replaces the default hook, in which a blocked standard error would keep the process from ending.
-fn report_panic(info: &PanicHookInfo<'_>) {
-    let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
-    STANDARD_ERROR
-        .push_line(format_args!("thread {} {info}", thread.name().unwrap_or("<unnamed>")));
-    if backtrace.status() == BacktraceStatus::Captured {
-        STANDARD_ERROR.push_line(backtrace);
-    }
-    STANDARD_ERROR.wait_until_written();
 }

@@ -8,6 +8,7 @@ mod encoding;
 mod logging;
 mod output;
 mod output_queue;
+mod panics;
 mod pool;
 mod secrets;
 mod signals;
@@ -35,6 +36,7 @@ struct Arguments {
 fn main() -> ExitCode {
     allocator::keep_huge_pages();
     let Arguments { command, log } = Arguments::parse();
+    panics::abort_on_panic();
     log.install_subscriber(command.get_default_log_level());
     let exit_code = match command.run() {
         Ok(exit_code) => exit_code,

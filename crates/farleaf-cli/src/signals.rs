@@ -1,10 +1,13 @@
-//! The signals that ask a server to stop, and those that must not stop it.
+//! The signals that ask a process to stop, and those that must not stop it.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGTTOU, SIGUSR1, SIGUSR2, SIGXCPU, SIGXFSZ};
 use signal_hook::iterator::Signals;
+use signal_hook::{flag, low_level};
 
 /// By default each of these ends or suspends a process, and one cause sends it to many servers: a
 /// closed terminal, log rotation, a log write to a terminal from the background, and a log file at
@@ -50,5 +53,31 @@ impl StopSignals {
     pub(crate) fn wait_for_signal(&mut self) {
         let signal = self.0.forever().next();
         tracing::info!(signal, "stopping");
+    }
+}
+
+/// Runs `action` with a flag that `SIGHUP`, `SIGINT` and `SIGTERM` set. Such a signal ends the process
+/// when `action` returns.
+pub(crate) fn defer_termination<T>(action: impl FnOnce(&AtomicBool) -> T) -> io::Result<T> {
+    let (is_signalled, last_signal) = (Arc::<AtomicBool>::default(), Arc::<AtomicUsize>::default());
+    for signal in [SIGHUP, SIGINT, SIGTERM].into_iter().filter(|&signal| !is_ignored(signal)) {
+        flag::register_usize(signal, last_signal.clone(), signal as usize)?;
+        flag::register(signal, is_signalled.clone())?;
+    }
+    let result = action(&is_signalled);
+    if is_signalled.load(Ordering::SeqCst) {
+        low_level::emulate_default_handler(last_signal.load(Ordering::SeqCst) as i32)?;
+    }
+    Ok(result)
+}
+
+/// Returns whether the parent process, such as `nohup`, has made this one ignore `signal`.
+#[expect(unsafe_code, reason = "only `sigaction` reads the disposition of a signal")]
+fn is_ignored(signal: i32) -> bool {
+    // SAFETY: All zeros are a valid `sigaction`, and a call without a new action changes nothing.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &mut action);
+        action.sa_sigaction == libc::SIG_IGN
     }
 }

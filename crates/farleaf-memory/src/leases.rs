@@ -34,6 +34,10 @@ impl Lease {
         Arc::new(Self { id, slot, access })
     }
 
+    pub(crate) fn clear_poison(&self) {
+        self.access.clear_poison();
+    }
+
     pub(crate) fn lock_access(&self) -> MutexGuard<'_, Access> {
         self.access.lock().expect("no thread panics while it executes verbs")
     }

@@ -121,6 +121,13 @@ impl Memory {
         write_image(file, &self.regions, slots.chain(whole_regions), saved, thread_count)
     }
 
+    /// Allows a save after a panic, once no connection runs. An interrupted frame is one whose connection
+    /// was lost, the save ends every lease, and an interrupted `Reset` has left the server unformatted.
+    pub(crate) fn clear_poison(&self) {
+        self.control.clear_poison();
+        self.lock_control().leases.iter_mut().for_each(|row| row.lease.clear_poison());
+    }
+
     /// Gives this new server the state that [`Memory::save_image`] wrote to `file`, under the id of
     /// its own start. After an error it is empty.
     pub fn load_image(&self, file: &File, thread_count: usize) -> Result<(), ImageError> {
@@ -329,10 +336,10 @@ impl Memory {
 
     fn reset(&self, control: &mut Control, now: Timestamp) {
         control.leases.iter_mut().for_each(|row| self.end_row(row, now));
-        self.regions.iter().for_each(|words| words.zero(0..words.len() * WORD_BYTES));
         // Two starts from one image must not reach the same incarnation.
         let seed = control.incarnation.0 ^ self.start.0.rotate_left(1);
         *control = Control::new(Incarnation(fastrand::Rng::with_seed(seed).u64(1..)));
+        self.regions.iter().for_each(|words| words.zero(0..words.len() * WORD_BYTES));
         self.increment_version();
         self.was_reset.store(true, Relaxed);
     }

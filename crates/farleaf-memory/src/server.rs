@@ -158,10 +158,12 @@ impl Server {
     }
 
     /// Closes every connection, and then saves the image if there is a data directory and the server
-    /// is formatted. After an error the memory is intact, and the call can be repeated.
+    /// is formatted. This also works after a panic of an event loop.
+    /// After an error the memory is intact, and the call can be repeated.
     pub fn stop_and_save(&mut self) -> io::Result<()> {
         self.directory.iter_mut().for_each(ImageDirectory::release_serving_lock);
         self.stop_serving();
+        self.memory.clear_poison();
         let directory = self.directory.as_ref().filter(|_| self.memory.is_formatted());
         directory.map_or(Ok(()), |directory| directory.save_image(&self.memory))
     }

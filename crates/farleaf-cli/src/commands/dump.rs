@@ -11,6 +11,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::output::print_line;
 use crate::pool::PoolArguments;
+use crate::signals::defer_termination;
 
 #[derive(Debug, Args)]
 pub(crate) struct DumpArguments {
@@ -27,8 +28,11 @@ impl DumpArguments {
     pub(crate) fn run(self) -> Result<()> {
         let options = self.pool.create_options()?.with_threads(self.threads.get());
         let bar = create_bar("{spinner} dumping: {bytes}, {bytes_per_sec}, {elapsed}");
-        let size =
-            admin::dump(&options, &self.file, move |size| bar.set_position(size.byte_count))?;
+        // Without `O_TMPFILE` the unfinished file has a name, and must be removed.
+        let size = defer_termination(|is_cancelled| {
+            let report_progress = move |size: DumpSize| bar.set_position(size.byte_count);
+            admin::dump_cancellable(&options, &self.file, is_cancelled, report_progress)
+        })??;
         print_summary("dumped", size)
     }
 }

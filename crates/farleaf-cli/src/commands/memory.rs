@@ -3,13 +3,14 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use farleaf_memory::{Server, ServerOptions};
 
 use crate::arguments::{parse_address, parse_capacity, parse_duration};
 use crate::data_directory::DataDirectoryArguments;
 use crate::output::announce_addresses;
+use crate::panics;
 use crate::secrets::TokenArguments;
 use crate::signals::StopSignals;
 
@@ -50,6 +51,8 @@ impl Arguments {
         let defaults = ServerOptions::new(self.listen, self.capacity);
         // A signal that arrives while the image is loaded must not end the process.
         let mut signals = StopSignals::register()?;
+        // Every server gets the same calls and runs on the same kernel, so all may panic together.
+        panics::terminate_on_panic();
         let mut server = Server::start(ServerOptions {
             metrics_listen: self.metrics,
             data_directory: self.data_directory.get_path(),
@@ -66,9 +69,11 @@ impl Arguments {
         while let Err(error) = server.stop_and_save() {
             tracing::error!(%error, "trying again in {SAVE_RETRY_DELAY:?}; a second signal discards the memory");
             if signals.wait_with_timeout(SAVE_RETRY_DELAY) {
-                return Ok(server.stop_and_save()?);
+                server.stop_and_save()?;
+                break;
             }
         }
+        ensure!(!panics::has_panicked(), "stopped after a panic");
         Ok(())
     }
 }

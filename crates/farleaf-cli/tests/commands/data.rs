@@ -2,12 +2,15 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use farleaf::keys;
 use farleaf_launcher::Process;
+use rustix::process::{Signal, kill_process};
 
+use crate::sandbox::refuse_unnamed_files;
 use crate::support::*;
 
 fn load_entries(pool: &Pool, entry_count: u32) {
@@ -112,6 +115,33 @@ fn a_dump_restores_into_another_pool_unless_it_is_truncated() {
     assert_eq!(target.run(&["scan", "--count"]), "0\n");
     assert!(target.run(&["restore", whole]).starts_with("restored 100000 entries"));
     assert!(target.run(&["scan"]) == source.run(&["scan"]));
+}
+
+#[test]
+fn a_signal_during_a_dump_leaves_no_file_without_o_tmpfile() {
+    let pool = Pool::start(3);
+    load_entries(&pool, 500_000);
+    // Returns whether the signal has arrived before the last page.
+    let interrupt_dump = |signal: Signal| {
+        let directory = tempfile::tempdir().unwrap();
+        let list_files = || fs::read_dir(&directory).unwrap().map(|it| it.unwrap().file_name());
+        let mut command = pool.create_command(&["dump", "index.dump"]);
+        refuse_unnamed_files(command.current_dir(&directory));
+        let mut process = Process::spawn(command).unwrap();
+        while list_files().next().is_none() {
+            assert!(process.get_exit_status().is_none_or(|status| status.success()));
+        }
+        if process.get_exit_status().is_none() {
+            kill_process(get_pid(&process), signal).unwrap();
+        }
+        let status = process.wait_for_exit().unwrap();
+        let names: Vec<_> = list_files().collect();
+        assert!(names.iter().all(|name| name == "index.dump"), "{signal:?}: {names:?}");
+        names.is_empty() && status.signal() == Some(signal.as_raw())
+    };
+    for signal in [Signal::INT, Signal::TERM] {
+        wait_until("a dump is interrupted", || interrupt_dump(signal));
+    }
 }
 
 #[test]

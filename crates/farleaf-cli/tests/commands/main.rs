@@ -9,5 +9,6 @@ mod maintenance;
 mod overload;
 mod refusals;
 mod restarts;
+mod sandbox;
 mod support;
 mod survival;

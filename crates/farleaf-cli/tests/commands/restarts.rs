@@ -9,10 +9,11 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farleaf::blocking;
-use farleaf_launcher::{MemorySettings, Process};
+use farleaf_launcher::{MemorySettings, Node, Process};
 use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 use tempfile::TempDir;
 
+use crate::sandbox::refuse_page_release;
 use crate::support::*;
 
 const KEY_COUNT: usize = 20_000;
@@ -224,6 +225,29 @@ fn a_server_keeps_its_memory_until_a_failed_save_can_be_repeated() {
     assert!(!pool.locate_image(0).exists());
     limit_file_size(None);
     pool.pool.nodes.iter_mut().for_each(|node| assert!(node.wait_for_exit().unwrap().success()));
+    pool.start_servers(&[0, 1, 2]);
+    pool.assert_entries("first");
+}
+
+/// The servers have removed their images by the time of the panic.
+#[test]
+fn servers_that_all_panic_save_their_memory() {
+    let mut pool = SavingPool::start(3);
+    pool.stop_servers(&[0, 1, 2]);
+    let start_server = |node: &Node| {
+        let mut command =
+            create_command(&["memory", "--capacity=64MiB", "--listen", node.get_address()]);
+        refuse_page_release(command.env("FARLEAF_DATA_DIR", pool.directory.path()));
+        let process = Process::spawn(command).unwrap();
+        wait_until("the server listens", || TcpStream::connect(node.get_address()).is_ok());
+        process
+    };
+    let processes: Vec<_> = pool.pool.nodes.iter().map(start_server).collect();
+    pool.pool.create_command(&["get", "key:000000", "--timeout=1s"]).expect_failure(1, "");
+    for mut process in processes {
+        wait_until("the server exits", || process.get_exit_status().is_some());
+        assert_eq!(process.wait_for_exit().unwrap().code(), Some(1));
+    }
     pool.start_servers(&[0, 1, 2]);
     pool.assert_entries("first");
 }

@@ -69,6 +69,17 @@ pub enum RestoreProgress {
 pub fn dump(
     options: &Options,
     path: &Path,
+    report_progress: impl FnMut(DumpSize),
+) -> Result<DumpSize, AdminError> {
+    dump_cancellable(options, path, &AtomicBool::new(false), report_progress)
+}
+
+/// As [`dump`], and fails with [`AdminError::Cancelled`] after the current page once `is_cancelled`
+/// is set. With that, a signal handler removes the unfinished file on every file system.
+pub fn dump_cancellable(
+    options: &Options,
+    path: &Path,
+    is_cancelled: &AtomicBool,
     mut report_progress: impl FnMut(DumpSize),
 ) -> Result<DumpSize, AdminError> {
     let describe_failure = |error: io::Error| describe_file_error(path, error);
@@ -87,6 +98,9 @@ pub fn dump(
         let written = page.iter().try_for_each(|(key, value)| writer.write_entry(key, value));
         written.map_err(describe_failure)?;
         report_progress(writer.position.into());
+        if is_cancelled.load(Ordering::Relaxed) {
+            return Err(AdminError::Cancelled);
+        }
     }
     let size = writer.finish().map_err(describe_failure)?.into();
     file.commit().map_err(describe_failure)?;

@@ -29,7 +29,7 @@ pub use farleaf_pool::cluster::{
 use farleaf_tree::CheckOptions;
 pub use farleaf_tree::{CheckReport, Problem, ProblemKind, RecoveryOptions, RecoveryReport};
 
-pub use self::dump::{DumpSize, RestoreProgress, dump, restore};
+pub use self::dump::{DumpSize, RestoreProgress, dump, dump_cancellable, restore};
 pub use self::dump_format::DumpFileError;
 use crate::options::validate_address;
 use crate::transport::Driver;
@@ -66,6 +66,9 @@ pub enum AdminError {
     /// A dump could not read the pool.
     #[error("no dump was written, because the scan failed: {0}")]
     Scan(Error),
+    /// The caller has cancelled a dump.
+    #[error("no dump was written, because it was cancelled")]
+    Cancelled,
     /// A restore stopped. Some entries may be stored, and repeating it is safe.
     #[error("the restore is incomplete, and safe to repeat: {0}")]
     Load(Error),

@@ -1,0 +1,37 @@
+//! Makes system calls of a child process fail, as another file system or a stricter sandbox would.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+    SeccompRule,
+};
+
+/// Makes every file system of `command` lack `O_TMPFILE`, as NFS does.
+pub fn refuse_unnamed_files(command: &mut Command) {
+    let flag = libc::O_TMPFILE as u64;
+    refuse_call(command, libc::SYS_openat, SeccompCmpOp::MaskedEq(flag), flag);
+}
+
+/// Makes `MADV_DONTNEED` fail, on which a memory server panics when a lease opens.
+pub fn refuse_page_release(command: &mut Command) {
+    refuse_call(command, libc::SYS_madvise, SeccompCmpOp::Eq, libc::MADV_DONTNEED as u64);
+}
+
+/// Makes `system_call` fail with `EOPNOTSUPP` if its third argument matches `value`.
+fn refuse_call(command: &mut Command, system_call: i64, operator: SeccompCmpOp, value: u64) {
+    let condition = SeccompCondition::new(2, SeccompCmpArgLen::Dword, operator, value).unwrap();
+    let rules = [(system_call, vec![SeccompRule::new(vec![condition]).unwrap()])].into();
+    let (refusal, architecture) =
+        (SeccompAction::Errno(libc::EOPNOTSUPP as u32), std::env::consts::ARCH.try_into().unwrap());
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, refusal, architecture).unwrap();
+    let program = BpfProgram::try_from(filter).unwrap();
+    let apply_filter =
+        move || seccompiler::apply_filter(&program).map_err(|_| std::io::Error::last_os_error());
+    #[expect(unsafe_code, reason = "only `pre_exec` filters the child and not this process")]
+    // SAFETY: The closure makes two system calls and does not allocate.
+    unsafe {
+        command.pre_exec(apply_filter)
+    };
+}
