@@ -62,9 +62,10 @@ class Cluster:
         return self.run_program(*self.create_redis_command(name), *arguments, stdin=stdin)
 
     @contextmanager
-    def pause_memory_servers(self) -> Iterator[None]:
+    def pause_memory_servers(self, count: int | None = None) -> Iterator[None]:
+        """Pause the first `count` memory servers, or all."""
         children = psutil.Process(self.process_id).children()
-        servers = [child for child in children if child.cmdline()[1] == "memory"]
+        servers = [child for child in children if child.cmdline()[1] == "memory"][:count]
         assert servers
         for server in servers:
             server.suspend()
