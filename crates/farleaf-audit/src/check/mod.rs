@@ -45,6 +45,9 @@ pub enum Promise {
     ValidReply,
     /// No process crashes, and after each fault the pool regains all members and a valid structure.
     Recovery,
+    /// After the loss of two memory servers, only the keys of the ranges that `recover` lists are lost.
+    /// They are errors until the loss is accepted, and absent afterwards.
+    ReportedLoss,
     /// The history has acknowledged writes, and the search finished.
     Conclusive,
 }
@@ -70,7 +73,8 @@ impl Report {
         self.violations.entry(promise).or_default().push(description);
     }
 
-    fn add_count(&mut self, name: &'static str, count: usize) {
+    /// Adds `count` to the evidence called `name`.
+    pub fn add_count(&mut self, name: &'static str, count: usize) {
         *self.counts.entry(name).or_default() += count;
     }
 }

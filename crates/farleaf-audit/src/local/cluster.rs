@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::net::{self, AddressFamily, SocketType, sockopt};
+use rustix::process::Signal;
 use serde_json::Value;
 
 use super::Options;
@@ -77,7 +78,7 @@ impl Cluster {
         Ok(cluster)
     }
 
-    fn make_command(&self, arguments: &[&str]) -> Result<Command> {
+    pub fn make_command(&self, arguments: &[&str]) -> Result<Command> {
         let mut command = Command::new(self.options.get_farleaf_path()?);
         command.args(arguments).env("FARLEAF_MEMORY", &self.pool_addresses);
         command.stderr(File::options().create(true).append(true).open(&self.log_path)?);
@@ -93,6 +94,24 @@ impl Cluster {
         let address = node.read_address()?;
         self.network.update_routes(|routes| routes.memory_addresses[index] = Some(address));
         Ok(node)
+    }
+
+    pub fn get_image_path(&self, index: usize) -> PathBuf {
+        self.data_directory.join(self.memory_ports[index].0.to_string()).join("image")
+    }
+
+    /// Stops all memory servers gracefully, calls `while_stopped`, and starts them again.
+    pub fn restart_pool(
+        &mut self,
+        while_stopped: impl FnOnce() -> std::io::Result<()>,
+    ) -> Result<()> {
+        self.memory_nodes.iter_mut().try_for_each(|node| node.send_signal(Signal::TERM))?;
+        self.memory_nodes.iter_mut().try_for_each(Node::wait_for_exit)?;
+        while_stopped()?;
+        for index in 0..MEMORY_SERVER_COUNT {
+            self.memory_nodes[index] = self.start_memory_server(index)?;
+        }
+        Ok(())
     }
 
     pub fn start_compute_server(&mut self, index: usize) -> Result<Node> {

@@ -1,7 +1,7 @@
 //! The schedule of faults.
 
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -15,7 +15,7 @@ use crate::workload::Recorder;
 
 /// Long enough for a write that waits more than 2 s, or applies that late, to be observed.
 const LONG_FAULT: Duration = Duration::from_millis(3500);
-/// Long enough for operations to fail at the 5 s timeout of their server.
+/// Long enough for operations to fail at the timeout of their server.
 const BEYOND_TIMEOUT: Duration = Duration::from_millis(5500);
 /// Long enough for writes that are on their way, which wait for twice the timeout, to fail too.
 const BEYOND_WRITE_TIMEOUT: Duration = Duration::from_millis(10_500);
@@ -25,6 +25,8 @@ const WITHIN_LEASE: Duration = Duration::from_millis(800);
 const WITHIN_SESSION: Duration = Duration::from_millis(300);
 /// The time in which writes are sent to a delayed compute server before the reset of their sender.
 const RESET_DELAY: Duration = Duration::from_millis(15);
+/// A slow server delays its traffic by up to this in each direction, which stays below the timeouts.
+const MAX_DELAY_MS: u64 = 200;
 const FAULT_GAP: Duration = Duration::from_millis(400);
 /// A dump starts this long before its fault, so that the fault interrupts its scan.
 const DUMP_LEAD_TIME: Duration = Duration::from_millis(100);
@@ -51,6 +53,10 @@ enum Fault {
     Memory(usize, Action),
     /// `SIGTERM` to a memory server, and the same command line when the fault ends.
     Stop(usize),
+    /// Every memory server stops gracefully, and this one resumes from its image of an earlier stop.
+    OldImage(usize),
+    SlowCompute(usize, Duration),
+    SlowMemory(usize, Duration),
     Link {
         compute: usize,
         memory: usize,
@@ -110,6 +116,10 @@ fn generate_round(rng: &mut Rng) -> Vec<(Vec<Fault>, Duration)> {
         rng.shuffle(&mut stops);
         round.push((stops[..stop_count].to_vec(), Duration::from_millis(rng.u64(..1800))));
     }
+    round.push((vec![Fault::OldImage(memory)], Duration::ZERO));
+    let delay = Duration::from_millis(rng.u64(1..=MAX_DELAY_MS));
+    round.push((vec![Fault::SlowCompute(compute, delay)], LONG_FAULT));
+    round.push((vec![Fault::SlowMemory(memory, delay)], LONG_FAULT));
     round.extend(generate_late_write_round(rng));
     rng.shuffle(&mut round);
     round
@@ -161,7 +171,9 @@ impl Injector<'_> {
                 let interval_ns = start_ns..clock.get_time_ns();
                 self.compute_faults.push(ComputeFault { server, interval_ns });
             }
-            self.cluster.network.update_routes(|routes| routes.cuts.clear());
+            self.cluster
+                .network
+                .update_routes(|routes| (routes.cuts, routes.delays) = Default::default());
             for &fault in &faults {
                 self.end_fault(fault)?;
             }
@@ -190,19 +202,36 @@ impl Injector<'_> {
             Fault::Memory(index, Action::Pause) => {
                 return memory_nodes[index].send_signal(Signal::STOP);
             }
+            Fault::OldImage(index) => return self.resume_from_old_image(index),
+            Fault::SlowCompute(index, _) => (Some(index), None, None),
+            Fault::SlowMemory(index, _) => (None, Some(index), None),
             Fault::Compute(index, Action::Cut(direction)) => (Some(index), None, direction),
             Fault::Memory(index, Action::Cut(direction)) => (None, Some(index), direction),
             Fault::Link { compute, memory } => (Some(compute), Some(memory), None),
             Fault::Reset { holder, .. } => (Some(holder), None, Some(Direction::Replies)),
         };
         let compute_pid = compute.map(|index| compute_nodes[index].get_pid());
-        network
-            .update_routes(|routes| routes.cuts.push(Cut { compute_pid, memory_index, direction }));
+        let cut = Cut { compute_pid, memory_index, direction };
+        network.update_routes(|routes| match fault {
+            Fault::SlowCompute(_, delay) | Fault::SlowMemory(_, delay) => {
+                routes.delays.push((cut, delay))
+            }
+            _ => routes.cuts.push(cut),
+        });
         if let Fault::Reset { sender, memory, .. } = fault {
             thread::sleep(RESET_DELAY);
             network.reset_connections(compute_nodes[sender].get_pid(), memory);
         }
         Ok(())
+    }
+
+    /// A server that restarts alone is evicted, and its image is then not used at all.
+    fn resume_from_old_image(&mut self, index: usize) -> Result<()> {
+        let (path, mut image) = (self.cluster.get_image_path(index), Vec::new());
+        self.cluster.restart_pool(|| fs::read(&path).map(|bytes| image = bytes))?;
+        self.cluster.wait_until_redundant()?;
+        thread::sleep(FAULT_GAP);
+        self.cluster.restart_pool(|| fs::write(&path, image))
     }
 
     fn end_fault(&mut self, fault: Fault) -> Result<()> {

@@ -3,6 +3,7 @@
 mod cluster;
 mod dump;
 mod faults;
+mod loss;
 mod node;
 mod peer;
 mod proxy;
@@ -71,8 +72,13 @@ pub fn run_audit(options: &Options, directory: &Path) -> Result<(History, Report
         .and_then(|()| read_back::append_scans(&mut history, &cluster.compute_addresses))
         .and_then(|()| append_dump(&mut history, &cluster))
         .and_then(|()| wait_until_settled(&cluster));
+    let mut loss_report = Report::default();
+    let result =
+        result.and_then(|()| loss::check_double_loss(&mut cluster, &history, &mut loss_report));
     drop(cluster);
     let mut report = check_history(&history);
+    report.violations.extend(loss_report.violations);
+    report.counts.extend(loss_report.counts);
     if let Err(error) = result {
         report.add_violation(Promise::Recovery, format!("{error:#}"));
     }

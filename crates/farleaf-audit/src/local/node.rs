@@ -49,6 +49,11 @@ impl Node {
         Ok(())
     }
 
+    /// Waits until a process that was killed has released its port and its data directory.
+    pub fn wait_for_kill(&mut self) -> Result<()> {
+        Ok(self.child.wait().map(drop)?)
+    }
+
     pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
         self.check_running()?;
         Ok(kill_process(Pid::from_child(&self.child), signal)?)

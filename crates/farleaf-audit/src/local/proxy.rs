@@ -7,6 +7,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Condvar, Mutex, Weak};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
 
@@ -27,12 +28,22 @@ pub struct Cut {
     pub direction: Option<Direction>,
 }
 
+impl Cut {
+    fn matches_traffic(&self, link: Link, direction: Direction) -> bool {
+        self.compute_pid.is_none_or(|pid| link.compute_pid == Some(pid))
+            && self.memory_index.is_none_or(|index| index == link.memory_index)
+            && self.direction.is_none_or(|cut_direction| cut_direction == direction)
+    }
+}
+
 #[derive(Default)]
 pub struct Routes {
     /// The address of each memory server, or `None` while it is dead.
     pub memory_addresses: Vec<Option<String>>,
     pub compute_pids: Vec<u32>,
     pub cuts: Vec<Cut>,
+    /// Traffic that is held for this long after each read of its socket.
+    pub delays: Vec<(Cut, Duration)>,
 }
 
 #[derive(Default)]
@@ -117,12 +128,12 @@ impl Network {
 
     fn wait_until_open(&self, link: Link, direction: Direction) {
         let is_cut = |routes: &mut Routes| {
-            routes.cuts.iter().any(|cut| {
-                cut.compute_pid.is_none_or(|pid| link.compute_pid == Some(pid))
-                    && cut.memory_index.is_none_or(|index| index == link.memory_index)
-                    && cut.direction.is_none_or(|cut_direction| cut_direction == direction)
-            })
+            routes.cuts.iter().any(|cut| cut.matches_traffic(link, direction))
         };
-        drop(self.routes_changed.wait_while(self.routes.lock().unwrap(), is_cut));
+        let routes = self.routes_changed.wait_while(self.routes.lock().unwrap(), is_cut).unwrap();
+        let delays = routes.delays.iter().filter(|(cut, _)| cut.matches_traffic(link, direction));
+        let delay = delays.map(|(_, delay)| delay).sum();
+        drop(routes);
+        thread::sleep(delay);
     }
 }
