@@ -39,6 +39,27 @@ impl Drop for Lock {
     }
 }
 
+/// The attempt of [`Session::post_lock`]. It must be finished while its session lives.
+#[must_use]
+pub struct PostedLock {
+    node: NodeId,
+    record: ListedRecord,
+    swap: Ticket,
+}
+
+impl PostedLock {
+    /// Returns the lock, or the lease that has it, which may have ended. A later verb on the primary
+    /// must have succeeded.
+    #[inline]
+    pub fn finish_attempt(self) -> Result<Lock, LeaseId> {
+        let reply = self.swap.get_data().expect("replies come in order");
+        match get_lock_holder(u64::from_le_bytes(reply.as_chunks().0[0])) {
+            None => Ok(Lock { node: self.node, record: self.record }),
+            Some(holder) => Err(holder),
+        }
+    }
+}
+
 /// The outcome of [`Session::try_lock`].
 pub struct LockAttempt {
     /// The lock, or the live lease that has it, which may be this one.
@@ -65,42 +86,7 @@ impl Session {
     /// Tries to lock `node` and reads its first `read_length` bytes, in one round trip. A lock of
     /// an ended lease is taken over, after that lease is fenced and its commit rolled back.
     pub async fn try_lock(self: &Rc<Self>, node: NodeId, read_length: usize) -> LockAttempt {
-        self.try_lock_with(node, read_length, || ()).await.0
-    }
-
-    /// As [`Session::try_lock`], and also reads `length` bytes at `offset`.
-    pub async fn try_lock_part(
-        self: &Rc<Self>,
-        node: NodeId,
-        read_length: usize,
-        (offset, length): (usize, usize),
-    ) -> (LockAttempt, ReplyData) {
-        let (attempt, part) =
-            self.try_lock_with(node, read_length, || self.read_primary(node, offset, length)).await;
-        (attempt, wait_for_reply(part).await)
-    }
-
-    /// Posts a read of a locked node.
-    pub fn read_locked(&self, lock: &Lock, offset: usize, length: usize) -> Ticket {
-        self.read_primary(lock.node, offset, length)
-    }
-
-    fn read_primary(&self, node: NodeId, offset: usize, length: usize) -> Ticket {
-        let primary = self.get_shard(node).primary;
-        self.get_link(primary).read(self.locate_image(primary, node, offset), length)
-    }
-
-    /// Calls `post_more` behind each `CAS`, and returns its last result too.
-    async fn try_lock_with<T>(
-        self: &Rc<Self>,
-        node: NodeId,
-        read_length: usize,
-        post_more: impl Fn() -> T,
-    ) -> (LockAttempt, T) {
-        let shard = self.get_shard(node);
-        let is_unlisted = self.fabric.has_bug(SeededBug("lock-without-list"));
-        let listed_node = if is_unlisted { NodeId(0) } else { node };
-        let record = self.list_record(shard.primary, Record::Lock(listed_node)).await;
+        let record = self.list_record(self.get_shard(node).primary, self.create_record(node)).await;
         let own_word = self.lease.id.0;
         let mut expected_word = 0;
         loop {
@@ -109,18 +95,17 @@ impl Session {
                 _ => (own_word | ROLLBACK_BIT, NODE_BYTES),
             };
             let swap = self.swap_lock_word(node, expected_word, new_word);
-            let more = post_more();
             let image = wait_for_reply(self.read_primary(node, 0, length)).await;
             let previous_word = wait_for_reply(swap).await.get_word(0);
             if previous_word == expected_word {
                 if expected_word != 0 {
                     self.roll_back(node, &image).await;
                 }
-                return (LockAttempt { lock: Ok(Lock { node, record }), image }, more);
+                return LockAttempt { lock: Ok(Lock { node, record }), image };
             }
             if let Some(holder) = get_lock_holder(previous_word) {
                 if self.directory.check_live(holder).await {
-                    return (LockAttempt { lock: Err(holder), image }, more);
+                    return LockAttempt { lock: Err(holder), image };
                 }
                 if !self.fabric.has_bug(SeededBug("steal-without-revoke")) {
                     self.directory.revoke_everywhere(holder).await;
@@ -128,6 +113,29 @@ impl Session {
             }
             expected_word = previous_word;
         }
+    }
+
+    /// Posts one attempt to lock `node`, which never takes a lock over. Returns `None` if the lock list
+    /// is half full, so the holder of such a lock must not wait for anything but replies.
+    #[inline]
+    pub fn post_lock(self: &Rc<Self>, node: NodeId) -> Option<PostedLock> {
+        let reserved_count = self.get_lock_budget();
+        let primary = self.get_shard(node).primary;
+        let record = self.try_list_record(primary, self.create_record(node), reserved_count)?;
+        Some(PostedLock { node, record, swap: self.swap_lock_word(node, 0, self.lease.id.0) })
+    }
+
+    #[inline]
+    fn create_record(&self, node: NodeId) -> Record {
+        let is_unlisted = self.fabric.has_bug(SeededBug("lock-without-list"));
+        Record::Lock(if is_unlisted { NodeId(0) } else { node })
+    }
+
+    /// Posts a read that is exact if it follows the `CAS` that has locked `node`.
+    #[inline]
+    pub fn read_primary(&self, node: NodeId, offset: usize, length: usize) -> Ticket {
+        let primary = self.get_shard(node).primary;
+        self.get_link(primary).read(self.locate_image(primary, node, offset), length)
     }
 
     /// Locks a node that nobody holds for long, and reads its first `read_length` bytes.

@@ -101,21 +101,31 @@ impl Session {
         replica: Replica,
         record: Record,
     ) -> ListedRecord {
-        let member = usize::from(replica.member);
-        let index = loop {
-            let lists = &self.lock_lists;
-            if !lists.is_closed.get()
-                && let Some(index) = lists.free_indexes.borrow_mut()[member].pop()
-            {
-                lists.used_count.set(lists.used_count.get() + 1);
-                lists.was_used.set(true);
-                break index;
+        loop {
+            if let Some(listed) = self.try_list_record(replica, record, 0) {
+                return listed;
             }
             self.lock_lists.released.wait().await;
-        };
+        }
+    }
+
+    /// As [`Session::list_record`], if that leaves `reserved_count` positions of the list free.
+    #[inline]
+    pub(crate) fn try_list_record(
+        self: &Rc<Self>,
+        replica: Replica,
+        record: Record,
+        reserved_count: usize,
+    ) -> Option<ListedRecord> {
+        let (lists, member) = (&self.lock_lists, usize::from(replica.member));
+        let free_indexes = &mut lists.free_indexes.borrow_mut()[member];
+        let has_room = !lists.is_closed.get() && free_indexes.len() > reserved_count;
+        let index = free_indexes.pop_if(|_| has_room)?;
+        lists.used_count.set(lists.used_count.get() + 1);
+        lists.was_used.set(true);
         let address = self.scratch.locate_lock_list(self.lease.slots[member], index.into());
         self.get_link(replica).write_word(address, record.encode());
-        ListedRecord { session: self.clone(), member: replica.member, index }
+        Some(ListedRecord { session: self.clone(), member: replica.member, index })
     }
 
     /// Records that the next commit of `pointer` starts work that a later commit finishes.

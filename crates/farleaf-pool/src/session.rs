@@ -144,6 +144,12 @@ impl Session {
         self.get_shard(node).primary.member.into()
     }
 
+    /// Returns the index of the member that holds the backup replica of `node`.
+    #[inline]
+    pub fn get_backup_index(&self, node: NodeId) -> usize {
+        self.get_shard(node).backup.member.into()
+    }
+
     /// Returns the links to the backup and to the primary of `node`.
     #[inline]
     pub fn get_replica_links(&self, node: NodeId) -> [&Link; 2] {
@@ -261,6 +267,13 @@ impl Session {
     /// Returns whether some member is overdue or disconnected.
     pub fn has_overdue_member(&self) -> bool {
         self.lease.links.iter().any(|link| self.is_link_stalled(link))
+    }
+
+    /// Returns whether [`Session::wait_until_writable`] would return at once.
+    #[inline]
+    pub fn can_commit(&self, node: NodeId) -> bool {
+        self.is_writable(node)
+            && !self.get_replica_links(node).into_iter().any(|link| self.is_link_stalled(link))
     }
 
     /// Waits until the group of `node` is on two replicas and is not being moved, and for

@@ -134,6 +134,12 @@ impl Admission {
         self.context.worker.pending.get_running_weight(lane) < limit
     }
 
+    /// Returns whether a further write to a cold leaf may start, if the running ones read `byte_count`.
+    #[inline]
+    pub(crate) fn admits_block_write(&self, byte_count: usize) -> bool {
+        byte_count < self.read_limit.get() * (NODE_BYTES / READS_PER_LOCK_ATTEMPT)
+    }
+
     /// Returns the time between two polls of the mailbox, each of which starts the commits of the
     /// contended leaves. It is zero if both are as frequent as the round trip allows.
     #[inline]

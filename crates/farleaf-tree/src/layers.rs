@@ -129,6 +129,7 @@ impl Layers {
     pub(crate) fn receive_replies(&self, context: &mut task::Context<'_>) {
         self.reader.poll_reads(context);
         self.writer.receive_answers();
+        self.writer.poll_block_writes(context);
     }
 
     /// Adds the messages of the mailbox to the frames that are about to leave. It follows everything else.
@@ -144,6 +145,7 @@ impl Layers {
         pending.prefetch_requests(ids);
         ids.iter().filter(|&&id| pending.mark_running(id)).for_each(|&id| self.start_request(id));
         self.reader.route_reads();
+        self.writer.start_block_writes();
     }
 
     #[inline]

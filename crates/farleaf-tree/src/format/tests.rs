@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use farleaf_pool::Patch;
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use fastrand::Rng;
 
@@ -9,7 +10,7 @@ use super::block::{Block, encode_excerpt};
 use super::checksum::{CHECKSUM_BYTES, compute_checksum, hash_prefix};
 use super::forecast::{Forecast, LeafExtent};
 use super::geometry::{HEADER_BYTES, SlotGeometry};
-use super::image::{Difference, Image, Layout, decode_node};
+use super::image::{Image, Layout, decode_node};
 use super::leaf_part::LeafPart;
 use super::node::{Child, Node};
 use super::overflow;
@@ -17,7 +18,7 @@ use super::split::{SplitHint, split_node};
 use super::view::View;
 use crate::entries::{Entries, StoredValue};
 use crate::key::{Probe, interpolate};
-use crate::request::Bytes;
+use crate::request::{Bytes, MAX_KEY_BYTES};
 
 const POINTER: Pointer = Pointer { node: NodeId(7), generation: 3 };
 
@@ -131,27 +132,43 @@ fn an_excerpt_covers_its_probe_and_has_the_entries_of_its_range() {
 }
 
 #[test]
-fn a_block_is_changed_without_the_rest_of_its_leaf() {
-    let mut changed_count = 0;
-    for seed in 0..300 {
+fn blocks_are_changed_without_the_rest_of_their_leaf() {
+    let (mut single_count, mut pair_count, mut appended_count) = (0, 0, 0);
+    for seed in 0..100 {
         let mut random = Rng::with_seed(seed);
-        let (mut leaf, layout) = split_if_needed(generate_leaf(&mut random)).remove(0);
-        let Some(index) = random.choice(0..leaf.entries.len()) else { continue };
-        let (mut memory, key) = (
-            store_image(&Image::encode(POINTER, &leaf, layout)),
-            leaf.entries.get_key(index).to_vec(),
-        );
-        let mut part =
-            LeafPart::decode(&memory, &View::from_start(POINTER, &memory), &key).unwrap();
-        let value = StoredValue::from_inline(&[5; 64][..random.usize(..64)]);
-        leaf.entries.replace_value(index, value);
-        part.node.entries.replace_value(part.node.entries.search_key(&key).unwrap(), value);
-        let Some((offset, bytes)) = part.encode() else { continue };
-        memory[offset..][..bytes.len()].copy_from_slice(&bytes);
-        assert_eq!(decode_node(POINTER, &memory), Some(leaf), "seed {seed}");
-        changed_count += 1;
+        let is_tail = seed % 4 == 0;
+        let node = if is_tail { generate_run(20, || 1.0) } else { generate_leaf(&mut random) };
+        let (mut leaf, layout) = split_if_needed(node).remove(0);
+        let mut memory = store_image(&Image::encode(POINTER, &leaf, layout));
+        for _ in 0..12 {
+            let Some(index) = random.choice(0..leaf.entries.len()) else { break };
+            let index = if is_tail { leaf.entries.len() - 1 } else { index };
+            let mut key = leaf.entries.get_key(index).to_vec();
+            key.extend((is_tail || random.bool() && key.len() < MAX_KEY_BYTES).then_some(0));
+            let view = View::from_start(POINTER, &memory);
+            let Some(mut part) = LeafPart::decode(&memory, &view, &key) else { continue };
+            let (mut changed, value) = (leaf.clone(), &[5; 64][..random.usize(..32)]);
+            for entries in [&mut changed.entries, &mut part.node.entries] {
+                match entries.search_key(&key) {
+                    Ok(index) => entries.replace_value(index, StoredValue::from_inline(value)),
+                    Err(index) => entries.insert(index, &key, StoredValue::from_inline(value)),
+                }
+            }
+            let Some(difference) = part.encode().or_else(|| part.encode_with_neighbor(&view))
+            else {
+                continue;
+            };
+            *match difference.list_patches().count() {
+                1 => &mut single_count,
+                2 => &mut appended_count,
+                _ => &mut pair_count,
+            } += 1;
+            apply_patches(&mut memory, difference.list_patches(), [&leaf, &changed], &mut random);
+            leaf = changed;
+        }
     }
-    assert!((150..300).contains(&changed_count), "changed_count is {changed_count}");
+    let counts = [single_count, pair_count, appended_count];
+    assert!(counts.iter().all(|&count| count > 20), "counts is {counts:?}");
 }
 
 #[test]
@@ -228,16 +245,15 @@ fn at_most_one_valid_block_covers_a_key_during_a_commit() {
 
 /// Applies each write of a commit in random pieces, and checks every state that a reader or, after a
 /// crash, the next holder of the lock can see.
-fn apply_difference(
+fn apply_patches<'a>(
     memory: &mut [u8],
-    difference: &Difference,
-    image: &Image,
+    patches: impl Iterator<Item = Patch<'a>>,
     [old, new]: [&Node; 2],
     random: &mut Rng,
 ) {
     let keys = old.entries.iter().chain(new.entries.iter()).map(|(key, _)| key);
     let changed: Vec<_> = keys.filter(|key| find_value(old, key) != find_value(new, key)).collect();
-    for patch in difference.list_patches(image) {
+    for patch in patches {
         let (survivor, _) = Image::decode_locked(POINTER, memory).unwrap();
         let is_unchanged = |(key, _): &(&[u8], &[u8])| !changed.contains(key);
         assert!(
@@ -312,7 +328,12 @@ fn splices_of_a_growing_run_keep_the_image_whole() {
                 Image::encode(POINTER, &frozen, image.reuse_layout(&frozen).unwrap());
             assert_eq!(decode_node(POINTER, &frozen_image.bytes), Some(frozen));
             if let Some(difference) = difference {
-                apply_difference(&mut memory, &difference, &image, [&old, &leaf], &mut random);
+                apply_patches(
+                    &mut memory,
+                    difference.list_patches(&image),
+                    [&old, &leaf],
+                    &mut random,
+                );
             }
         }
     }

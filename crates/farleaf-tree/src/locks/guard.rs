@@ -12,16 +12,16 @@ use crate::format::image::Image;
 use crate::format::node::Node;
 
 /// The exclusive right of one task to use a node.
-pub(super) struct LocalLatch {
+pub(crate) struct LocalLatch {
     pub(super) table: Rc<LockTable>,
-    pub(super) state: Rc<NodeLockState>,
+    pub(crate) state: Rc<NodeLockState>,
     pub(super) locked: Option<Box<LockedNode>>,
     pub(super) permit: Option<Permit>,
 }
 
 impl LocalLatch {
     /// Attaches a lock that has just been taken, with the whole `image` of its node.
-    pub(super) fn attach_image(self, lock: Lock, image: &[u8]) -> LockOutcome {
+    pub(crate) fn attach_image(self, lock: Lock, image: &[u8]) -> LockOutcome {
         let Some((node, image)) = Image::decode_locked(self.state.pointer, image) else {
             return LockOutcome::Gone;
         };

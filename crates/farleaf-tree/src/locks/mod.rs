@@ -9,11 +9,11 @@
 
 mod guard;
 mod hot_range;
-mod part;
 mod state;
 mod wait;
 
 use std::cell::{Cell, RefCell};
+use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -22,12 +22,10 @@ use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use farleaf_pool::{Inbox, LockAttempt};
 use rustc_hash::FxHashMap;
 
-use self::guard::LocalLatch;
-pub(crate) use self::guard::{Guard, Pin};
+pub(crate) use self::guard::{Guard, LocalLatch, Pin};
 pub(crate) use self::hot_range::HotRange;
-pub(crate) use self::part::PartGuard;
 pub(crate) use self::state::{LockedNode, NodeLockState};
-pub(crate) use self::wait::LockWaiter;
+pub(crate) use self::wait::{COMMIT_ROUND_TRIPS, LockWaiter};
 use crate::admission::Admission;
 use crate::compaction_queue::CompactionQueue;
 use crate::context::{Context, deref_to_context};
@@ -38,7 +36,6 @@ use crate::key::Probe;
 use crate::options::WriteMode;
 use crate::range_map::RangeMap;
 use crate::request::{Bytes, Span};
-use crate::routes::window::Window;
 use crate::write_order::WriteOrder;
 
 /// After giving up a lock on request, a worker leaves it to the others for this long.
@@ -162,21 +159,14 @@ impl LockTable {
         lock.map(|_| Image::decode_locked(pointer, &image).map(|(node, _)| node))
     }
 
-    /// Tries once to lock a leaf, and reads only its header and `window`. Returns the guard instead if
-    /// the previous task has passed the lock on, and nothing if the leaf is busy.
-    pub(crate) async fn try_lock_part(
-        self: &Rc<Self>,
-        window: Window,
-    ) -> Result<PartGuard, Option<Guard>> {
-        let latch = self.acquire_latch(window.child.pointer, LockClass::Limited).await;
-        if latch.locked.is_some() {
-            return Err(Some(Guard(latch)));
-        }
-        self.wait_for_yield(&latch.state).await;
-        let attempt =
-            self.session.try_lock_part(window.child.pointer.node, HEADER_BYTES, window.get_bytes());
-        let (LockAttempt { lock, image: header }, blocks) = attempt.await;
-        Ok(PartGuard { lock: lock.map_err(|_| None)?, latch, window, header, blocks })
+    /// Returns the latch of a node that this worker neither has locked nor waits for.
+    #[inline]
+    pub(crate) fn try_latch(self: &Rc<Self>, pointer: Pointer) -> Option<LocalLatch> {
+        let mut states = self.states.borrow_mut();
+        let Entry::Vacant(entry) = states.entry(pointer) else { return None };
+        let state = entry.insert(Rc::new(NodeLockState::new(pointer))).clone();
+        state.next_ticket.set(1);
+        Some(LocalLatch { table: self.clone(), state, locked: None, permit: None })
     }
 
     /// Returns a latch that has the lock, or else the permit that locking needs.

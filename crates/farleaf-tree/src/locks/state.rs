@@ -33,7 +33,7 @@ pub(crate) struct NodeLockState {
     /// The node is not unlocked while it waits for its downlink.
     pub(super) pin_count: Cell<u32>,
     /// Operations are queued for the node, so it stays locked if there is room.
-    pub(super) is_reserved: Cell<bool>,
+    pub(crate) is_reserved: Cell<bool>,
     pub(super) cached_until: Cell<Timestamp>,
     pub(super) is_release_requested: Cell<bool>,
     /// After giving up the lock on request, this worker leaves it to the others until then.

@@ -18,7 +18,7 @@ const PROMPT_POLL_COUNT: u32 = 6;
 /// A waiter repeats its request after a time that doubles with each attempt, up to this.
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// A single commit keeps its lock for fewer round trips than this.
-const COMMIT_ROUND_TRIPS: u32 = 3;
+pub(crate) const COMMIT_ROUND_TRIPS: u32 = 3;
 
 pub(crate) struct LockWaiter {
     context: Rc<Context>,

@@ -1,89 +1,351 @@
-//! A single write to a leaf that this worker does not hold. It reads and writes one block, and not
-//! the whole leaf (journal/cold-writes.md).
+//! Single writes to leaves that nobody holds. Each changes one or two blocks, and not the whole leaf.
+//!
+//! They wait in one queue per memory server, in the order of their frames, and need no task. A write
+//! that needs more goes to the [`Combiner`], with its lock if it has one (journal/cold-writes.md).
 
-use farleaf_pool::layout::Pointer;
-use farleaf_pool::{Patch, wait_for_reply};
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::task;
+
+use farleaf_fabric::{LeaseId, Purpose, Ticket};
+use farleaf_pool::layout::NODE_BYTES;
+use farleaf_pool::{Lock, PostedLock};
+use smallvec::SmallVec;
 
 use super::apply::{LeafChanges, evaluate_write};
-use crate::context::Context;
+use super::combiner::Combiner;
+use crate::context::{Context, deref_to_context};
 use crate::entries::StoredValue;
+use crate::format::geometry::HEADER_BYTES;
+use crate::format::leaf_part::{LeafPart, PartDifference};
 use crate::format::overflow::MAX_INLINE_BYTES;
-use crate::key::Probe;
-use crate::locks::PartGuard;
-use crate::operation::{Operation, OperationResult};
+use crate::format::view::View;
+use crate::key::{OPEN_RANGE_POSITION, Probe};
+use crate::locks::{COMMIT_ROUND_TRIPS, LocalLatch, NodeLockState};
+use crate::operation::{Operation, OperationResult, Origin};
+use crate::pending::RequestId;
+use crate::range_map::PREFETCH_GROUP;
 use crate::request::Write;
 use crate::routes::window::Window;
+use crate::structure::Structure;
 
 /// A delete that leaves less of its slot used takes the whole leaf, which may have to be merged.
 const MIN_BLOCK_FILL: f32 = 0.6;
+const PREFETCH_DISTANCE: usize = 4;
 
-/// What a write does to its block.
-pub(super) struct BlockEdit {
-    result: OperationResult,
-    /// The offset and the new bytes of the block, unless the condition has failed.
-    patch: Option<(usize, Vec<u8>)>,
+/// A write that waits for a reply.
+struct BlockWrite {
+    id: RequestId,
+    /// The last verb of `step`.
+    ticket: Ticket,
+    step: Step,
 }
 
-fn is_small(write: &Write) -> bool {
-    write.value.as_ref().is_none_or(|value| value.len() <= MAX_INLINE_BYTES)
+enum Step {
+    /// The ticket reads `window`, behind the `CAS`.
+    Lock { latch: LocalLatch, lock: PostedLock, window: Window, header: Ticket, attempts: Attempts },
+    /// The ticket reads the whole leaf.
+    Load { latch: LocalLatch, lock: Lock, window: Window },
+    /// The ticket writes `difference` to the backup.
+    Replicate { latch: LocalLatch, lock: Lock, difference: PartDifference, result: OperationResult },
+    /// The ticket publishes the write, or confirms the epoch of one that has changed nothing.
+    Finish(OperationResult),
 }
 
-/// Returns the two slots of the leaf at `pointer` that are nearest to the key of `operation`, if that
-/// is a small write of this worker and the cache knows the range of the leaf.
-pub(super) fn find_window(
-    context: &Context,
-    pointer: Pointer,
-    operation: &Operation,
-) -> Option<Window> {
-    let write = operation.get_write().filter(|_| !operation.is_remote())?;
-    (is_small(write) && context.worker.options.max_node_entries.is_none()).then_some(())?;
-    let cache = context.worker.cache.borrow();
-    let leaf = cache.find_child(0, Probe::at(&write.key))?;
-    let (child, position) = (leaf.get_child(), leaf.get_position()?);
-    let geometry = child.geometry.filter(|_| child.pointer == pointer)?;
-    let slot = geometry.clamp_slot(position * geometry.get_slot_count() as f32 - 0.5);
-    Some(Window::for_slots(child, slot..slot + 2)).filter(|window| !window.is_whole_node())
+/// The failed attempts of a write on its lock.
+#[derive(Clone, Copy, Default)]
+struct Attempts {
+    count: u32,
+    /// The lease that has had the lock at all of them.
+    holder: Option<LeaseId>,
 }
 
-/// Returns the effect of `operation`, or `None` if it needs the whole leaf.
-pub(super) fn edit_block(guard: &PartGuard, operation: &Operation) -> Option<BlockEdit> {
-    let write = operation.get_write().filter(|write| is_small(write))?;
-    let mut block = guard.decode_block(&write.key)?;
-    let position = block.node.entries.search_key(&write.key);
-    let current = position.ok().map(|index| block.node.entries.get_stored(index));
+pub(super) struct BlockWriter {
+    context: Rc<Context>,
+    structure: Rc<Structure>,
+    combiner: Rc<Combiner>,
+    waiting_ids: RefCell<VecDeque<RequestId>>,
+    /// By member.
+    queues: Vec<RefCell<VecDeque<BlockWrite>>>,
+    /// The size of the reads in flight.
+    read_bytes: Cell<usize>,
+}
+
+deref_to_context!(BlockWriter);
+
+impl BlockWriter {
+    pub(super) fn new(
+        context: Rc<Context>,
+        structure: Rc<Structure>,
+        combiner: Rc<Combiner>,
+    ) -> Self {
+        let queues = (0..context.session.get_member_count()).map(|_| RefCell::default()).collect();
+        let (waiting_ids, read_bytes) = Default::default();
+        Self { context, structure, combiner, waiting_ids, queues, read_bytes }
+    }
+
+    #[inline]
+    pub(super) fn accepts_write(&self, write: &Write) -> bool {
+        write.value.as_ref().is_none_or(|value| value.len() <= MAX_INLINE_BYTES)
+            && self.worker.options.max_node_entries.is_none()
+    }
+
+    /// Queues a write for [`BlockWriter::start_writes`].
+    #[inline]
+    pub(super) fn enqueue_write(&self, id: RequestId) {
+        self.waiting_ids.borrow_mut().push_back(id);
+    }
+
+    /// Starts the queued writes for which there is room, and passes those that need another route to
+    /// `route_request`.
+    #[inline]
+    pub(super) fn start_writes(&self, route_request: impl Fn(RequestId)) {
+        let mut waiting_ids = self.waiting_ids.borrow_mut();
+        while !waiting_ids.is_empty()
+            && self.structure.admission.admits_block_write(self.read_bytes.get())
+        {
+            let count = waiting_ids.len().min(PREFETCH_GROUP);
+            let ids = waiting_ids.drain(..count).filter(|&id| self.worker.pending.is_pending(id));
+            let ids: SmallVec<[_; PREFETCH_GROUP]> = ids.collect();
+            for (&id, window) in ids.iter().zip(self.find_windows(&ids)) {
+                let post_lock = |window: Window| {
+                    let pointer = window.child.pointer;
+                    self.session.can_commit(pointer.node).then_some(())?;
+                    let latch = self.structure.locks.try_latch(pointer)?;
+                    self.post_lock(id, latch, window, Attempts::default()).ok()
+                };
+                window.and_then(post_lock).unwrap_or_else(|| route_request(id));
+            }
+        }
+    }
+
+    /// Returns what to read for each of the pending writes `ids`, if the cache names its leaf.
+    fn find_windows(&self, ids: &[RequestId]) -> [Option<Window>; PREFETCH_GROUP] {
+        let writes: SmallVec<[_; PREFETCH_GROUP]> = ids
+            .iter()
+            .map(|&id| self.worker.pending.get_write(id).expect("id is pending"))
+            .collect();
+        let probes: SmallVec<[_; PREFETCH_GROUP]> =
+            writes.iter().map(|write| Probe::at(&write.key)).collect();
+        let mut windows = [None; PREFETCH_GROUP];
+        self.worker.cache.borrow().visit_leaves(&probes, |index, leaf| {
+            let child = leaf.get_child();
+            windows[index] = match (child.geometry, leaf.get_position()) {
+                _ if child.is_marked => None,
+                (Some(geometry), Some(position @ OPEN_RANGE_POSITION..)) => {
+                    let slot =
+                        geometry.clamp_slot(position * geometry.get_slot_count() as f32 - 0.5);
+                    Some(Window::for_slots(child, slot..slot + 2))
+                }
+                // Any slot may be that of the key, as in a tail.
+                _ => (!self.combiner.expects_busy_lock()).then(|| Window::for_node(child)),
+            };
+        });
+        windows
+    }
+
+    /// Posts an attempt on the lock. Returns `latch` if the lock list has no room.
+    #[inline]
+    fn post_lock(
+        &self,
+        id: RequestId,
+        latch: LocalLatch,
+        window: Window,
+        attempts: Attempts,
+    ) -> Result<(), LocalLatch> {
+        let (_purpose, node) = (Purpose::Lock.enter(), window.child.pointer.node);
+        let Some(lock) = self.session.post_lock(node) else { return Err(latch) };
+        let header =
+            (!window.has_header()).then(|| self.session.read_primary(node, 0, HEADER_BYTES));
+        let ticket = self.post_read(window);
+        let header = header.unwrap_or_else(|| ticket.clone());
+        let step = Step::Lock { latch, lock, window, header, attempts };
+        self.add_write(self.session.get_primary_index(node), BlockWrite { id, ticket, step });
+        Ok(())
+    }
+
+    #[inline]
+    fn post_read(&self, window: Window) -> Ticket {
+        let (offset, length) = window.get_bytes();
+        self.read_bytes.update(|byte_count| byte_count + length);
+        self.session.read_primary(window.child.pointer.node, offset, length)
+    }
+
+    #[inline]
+    fn add_write(&self, member: usize, write: BlockWrite) {
+        self.queues[member].borrow_mut().push_back(write);
+    }
+
+    /// Advances the writes whose replies have arrived. After a link has failed, its writes stay.
+    pub(super) fn poll_writes(&self, context: &mut task::Context<'_>) {
+        for queue in &self.queues {
+            let mut pop_write = || {
+                let mut queue = queue.borrow_mut();
+                if let Some(later) = queue.get(PREFETCH_DISTANCE) {
+                    self.prefetch_write(later);
+                }
+                queue.pop_front_if(|write| {
+                    write.ticket.poll_completion(context) && write.ticket.get_data().is_some()
+                })
+            };
+            while let Some(write) = pop_write() {
+                self.advance_write(write);
+            }
+        }
+    }
+
+    #[inline]
+    fn prefetch_write(&self, BlockWrite { id, ticket, step }: &BlockWrite) {
+        match step {
+            Step::Lock { latch, .. } | Step::Load { latch, .. } => {
+                self.worker.pending.prefetch_requests(&[*id]);
+                farleaf_fabric::prefetch(&*latch.state);
+                ticket.get_data().map(farleaf_fabric::prefetch);
+            }
+            Step::Replicate { latch, difference, .. } => {
+                farleaf_fabric::prefetch(&*latch.state);
+                difference.list_patches().for_each(|patch| farleaf_fabric::prefetch(patch.bytes));
+            }
+            Step::Finish(_) => {}
+        }
+    }
+
+    #[inline]
+    fn advance_write(&self, BlockWrite { id, ticket, step }: BlockWrite) {
+        let bytes = ticket.get_data().expect("the reply has arrived");
+        self.read_bytes.update(|byte_count| byte_count - bytes.len());
+        match step {
+            Step::Lock { latch, lock, window, header, attempts } => {
+                let outcome = lock.finish_attempt();
+                if attempts.count == 0 {
+                    self.combiner.record_first_attempt(outcome.is_err());
+                }
+                let header = header.get_data().expect("replies come in order");
+                match outcome {
+                    Ok(lock) => self.apply_write(id, latch, lock, window, [header, bytes]),
+                    Err(holder) => self.retry_lock(id, latch, window, holder, attempts),
+                }
+            }
+            Step::Load { latch, lock, window } => {
+                self.apply_write(id, latch, lock, window, [bytes, bytes])
+            }
+            Step::Replicate { latch, lock, difference, result } => {
+                let _purpose = Purpose::Commit.enter();
+                let ticket = self.session.publish(&lock, difference.list_patches());
+                let member = self.session.get_primary_index(lock.get_node());
+                drop((lock, latch));
+                self.update_statistics(|statistics| statistics.commits += 1);
+                self.fabric.count_event("block_committed");
+                self.add_write(member, BlockWrite { id, ticket, step: Step::Finish(result) });
+            }
+            Step::Finish(result) => Origin::Request(id).complete_locally(self, result),
+        }
+    }
+
+    /// Tries again until a single commit of `holder` would have ended. Then the leaf is contended.
+    #[cold]
+    fn retry_lock(
+        &self,
+        id: RequestId,
+        mut latch: LocalLatch,
+        window: Window,
+        holder: LeaseId,
+        earlier: Attempts,
+    ) {
+        let is_same = earlier.count == 0 || earlier.holder == Some(holder);
+        let attempts = Attempts { count: earlier.count + 1, holder: is_same.then_some(holder) };
+        if attempts.count < COMMIT_ROUND_TRIPS && !latch.state.is_reserved.get() {
+            self.fabric.count_event("block_lock_retried");
+            let Err(unused) = self.post_lock(id, latch, window, attempts) else { return };
+            latch = unused;
+        }
+        if self.pass_to_combiner(id, &latch.state) {
+            let is_cached = is_same && attempts.count == COMMIT_ROUND_TRIPS;
+            self.combiner.record_holder(&latch.state, holder, is_cached);
+        }
+    }
+
+    /// Starts the commit of a write, whose `window` and header were read under `lock`.
+    #[inline]
+    fn apply_write(
+        &self,
+        id: RequestId,
+        latch: LocalLatch,
+        lock: Lock,
+        window: Window,
+        [header, bytes]: [&[u8]; 2],
+    ) {
+        let (session, node) = (&self.session, lock.get_node());
+        let Some(write) = self.worker.pending.get_write(id) else { return };
+        let is_alone = !latch.state.is_reserved.get() && session.can_commit(node);
+        let edit = is_alone.then(|| edit_blocks(header, &window.create_view(bytes), &write));
+        drop(write);
+        let Some((result, difference)) = edit.flatten() else {
+            return self.load_leaf(id, latch, lock, window, bytes);
+        };
+        if !self.worker.pending.set_may_have_applied(id, difference.is_some()) {
+            return;
+        }
+        let _purpose = Purpose::Commit.enter();
+        let (ticket, step) = match difference {
+            Some(difference) => (
+                session.replicate(&lock, difference.list_patches()),
+                Step::Replicate { latch, lock, difference, result },
+            ),
+            None => (session.get_replica_links(node)[0].ping(), Step::Finish(result)),
+        };
+        self.add_write(session.get_backup_index(node), BlockWrite { id, ticket, step });
+    }
+
+    /// Reads the whole leaf, or passes it on with its lock if `bytes` is that already.
+    fn load_leaf(
+        &self,
+        id: RequestId,
+        latch: LocalLatch,
+        lock: Lock,
+        window: Window,
+        bytes: &[u8],
+    ) {
+        if bytes.len() < NODE_BYTES {
+            let (_purpose, window) = (Purpose::Lock.enter(), Window::for_node(window.child));
+            let member = self.session.get_primary_index(lock.get_node());
+            let (ticket, step) = (self.post_read(window), Step::Load { latch, lock, window });
+            self.fabric.count_event("block_window_widened");
+            self.add_write(member, BlockWrite { id, ticket, step });
+        } else if self.pass_to_combiner(id, &latch.state) {
+            // The queue keeps the leaf locked for its task.
+            drop(latch.attach_image(lock, bytes));
+        }
+    }
+
+    /// Returns `false` if the write has timed out.
+    fn pass_to_combiner(&self, id: RequestId, state: &Rc<NodeLockState>) -> bool {
+        self.fabric.count_event("block_write_passed_on");
+        let operation = Operation::for_request(self, id, self.structure.locks.order.get_stamp());
+        operation.map(|operation| self.combiner.enqueue_operation(state, operation)).is_some()
+    }
+}
+
+/// Returns the result of `write` and what it changes, or `None` if that needs more than `view`.
+#[inline]
+fn edit_blocks(
+    header: &[u8],
+    view: &View<'_>,
+    write: &Write,
+) -> Option<(OperationResult, Option<PartDifference>)> {
+    let mut part = LeafPart::decode(header, view, &write.key)?;
+    let position = part.node.entries.search_key(&write.key);
+    let current = position.ok().map(|index| part.node.entries.get_stored(index));
     current.is_none_or(|value| !value.is_reference).then_some(())?;
     let (is_applied, result) = evaluate_write(write, current.map(|value| value.bytes));
     if !is_applied || (position.is_err() && write.value.is_none()) {
-        return Some(BlockEdit { result, patch: None });
+        return Some((result, None));
     }
     let value = write.value.as_deref().map(StoredValue::from_inline);
-    LeafChanges::default().store_value(&mut block.node, position, &write.key, value);
-    let patch = block.encode()?;
-    (value.is_some() || patch.1.len() as f32 >= block.max_bytes as f32 * MIN_BLOCK_FILL)
-        .then_some(BlockEdit { result, patch: Some(patch) })
-}
-
-/// Commits `edit` to a writable leaf, unlocks that and completes `operation`.
-pub(super) async fn commit_block(
-    context: &Context,
-    guard: PartGuard,
-    operation: Operation,
-    edit: BlockEdit,
-) {
-    let session = &context.session;
-    if !operation.set_may_apply(context, edit.patch.is_some()) {
-        return;
-    }
-    if let Some((offset, bytes)) = &edit.patch {
-        let patches = [Patch::new(*offset, bytes)];
-        wait_for_reply(session.replicate(&guard.lock, patches)).await;
-        let publication = session.publish(&guard.lock, patches);
-        drop(guard);
-        context.update_statistics(|statistics| statistics.commits += 1);
-        context.fabric.count_event("block_committed");
-        wait_for_reply(publication).await;
-    } else {
-        session.confirm_lock(&guard.lock).await;
-    }
-    operation.origin.complete_locally(context, edit.result);
+    LeafChanges::default().store_value(&mut part.node, position, &write.key, value);
+    let difference = part.encode().or_else(|| part.encode_with_neighbor(view))?;
+    let min_bytes = part.get_max_bytes() as f32 * MIN_BLOCK_FILL;
+    (value.is_some() || difference.get_byte_count() as f32 >= min_bytes)
+        .then_some((result, Some(difference)))
 }

@@ -14,7 +14,6 @@ use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
 use super::batch::{BatchCommitter, BatchError, PostedBatch};
-use super::block::{commit_block, edit_block, find_window};
 use crate::admission::MIN_CONTENDING_WORKERS;
 use crate::context::{Context, deref_to_context};
 use crate::delegation::{Delegator, Destination};
@@ -24,8 +23,6 @@ use crate::locks::{Guard, HotRange, LockClass, LockOutcome, NodeLockState};
 use crate::operation::{Operation, OperationResult, Origin, Redirect};
 use crate::options::WriteMode;
 use crate::request::{Bytes, Span};
-use crate::routes::window::Window;
-
 use crate::structure::Structure;
 
 /// In `handover` mode, the lock is released after this many commits, so that other workers get it.
@@ -49,6 +46,9 @@ pub(super) type LeftLink = (Bytes, Child);
 struct LeafQueue {
     operations: Vec<Operation>,
     commit_count: u32,
+    /// The lease that an earlier attempt found in the lock, and whether it kept that for longer than one
+    /// commit takes.
+    last_holder: Option<(LeaseId, bool)>,
 }
 
 pub(super) struct Combiner {
@@ -98,6 +98,22 @@ impl Combiner {
             LeafQueue::default()
         });
         queue.operations.push(operation);
+    }
+
+    /// Records that `holder` has the lock of a leaf with queued operations, and whether it `is_cached`.
+    pub(super) fn record_holder(&self, state: &NodeLockState, holder: LeaseId, is_cached: bool) {
+        self.with_queue(state, |queue| queue.last_holder = Some((holder, is_cached)));
+    }
+
+    #[inline]
+    pub(super) fn record_first_attempt(&self, is_busy: bool) {
+        self.busy_share.update(|share| share + (f32::from(is_busy) - share) * BUSY_SHARE_WEIGHT);
+    }
+
+    /// Returns whether a first attempt on a lock should expect to fail.
+    #[inline]
+    pub(super) fn expects_busy_lock(&self) -> bool {
+        self.busy_share.get() >= MIN_BUSY_SHARE
     }
 
     fn schedule_commit(self: &Rc<Self>, state: Rc<NodeLockState>, is_overdue: bool) {
@@ -197,7 +213,7 @@ impl Combiner {
     /// Returns the guard of the leaf, unless its queue has been emptied in another way.
     async fn lock_leaf(&self, state: &Rc<NodeLockState>) -> Option<Guard> {
         let (structure, node) = (&self.structure, state.pointer.node);
-        for attempt in 0.. {
+        for attempt in self.with_queue(state, |queue| u32::from(queue.last_holder.is_some())).. {
             if !self.session.is_fully_writable() {
                 Box::pin(self.wait_for_shards(state)).await;
             }
@@ -217,21 +233,8 @@ impl Combiner {
             if self.with_queue(state, |queue| queue.operations.is_empty()) {
                 break;
             }
-            let window = self.with_queue(state, |queue| match &queue.operations[..] {
-                [operation]
-                    if attempt == 0 && !state.is_held_leaf() && self.session.is_writable(node) =>
-                {
-                    find_window(self, state.pointer, operation)
-                }
-                _ => None,
-            });
             let high = self.find_contended_fence(state, attempt);
-            let outcome = match window {
-                Some(window) => Box::pin(self.write_block(state, window)).await,
-                None => Some(self.try_lock_leaf(state, attempt, high.is_some()).await),
-            };
-            let Some(outcome) = outcome else { continue };
-            match outcome {
+            match self.try_lock_leaf(state, attempt, high.is_some()).await {
                 LockOutcome::Locked(guard) if guard.node.is_frozen => {
                     Box::pin(self.handle_frozen_leaf(guard)).await
                 }
@@ -264,28 +267,6 @@ impl Combiner {
         None
     }
 
-    /// Tries to commit the only queued write by reading `window`. Returns the outcome of the lock if the
-    /// queue needs the whole leaf, and `None` if it is committed or the leaf is busy.
-    async fn write_block(&self, state: &NodeLockState, window: Window) -> Option<LockOutcome> {
-        let guard = match Purpose::Lock.instrument(self.structure.locks.try_lock_part(window)).await
-        {
-            Ok(guard) => guard,
-            Err(guard) => return guard.map(LockOutcome::Locked),
-        };
-        self.session.wait_until_writable(state.pointer.node).await;
-        let edit = self.with_queue(state, |LeafQueue { operations, .. }| match &operations[..] {
-            [operation] if !operation.is_remote() => {
-                Some((edit_block(&guard, operation)?, operations.pop()?))
-            }
-            _ => None,
-        });
-        let Some((edit, operation)) = edit else {
-            return Some(Purpose::Lock.instrument(guard.load_node()).await);
-        };
-        commit_block(self, guard, operation, edit).await;
-        None
-    }
-
     async fn try_lock_leaf(
         &self,
         state: &NodeLockState,
@@ -297,8 +278,7 @@ impl Combiner {
         let outcome =
             Purpose::Lock.instrument(self.structure.locks.try_lock(state.pointer, class)).await;
         if is_first {
-            let sample = f32::from(matches!(outcome, LockOutcome::Busy { .. }));
-            self.busy_share.update(|share| share + (sample - share) * BUSY_SHARE_WEIGHT);
+            self.record_first_attempt(matches!(outcome, LockOutcome::Busy { .. }));
         }
         outcome
     }
@@ -307,7 +287,7 @@ impl Combiner {
     /// delegate its queue. An operation that keeps being declined may need the exact low fence.
     fn find_contended_fence(&self, state: &NodeLockState, attempt: u32) -> Option<Bytes> {
         if state.is_held_leaf()
-            || (attempt == 0 && self.busy_share.get() < MIN_BUSY_SHARE)
+            || (attempt == 0 && !self.expects_busy_lock())
             || self.session.directory.get_live_count() < MIN_CONTENDING_WORKERS
         {
             return None;
@@ -383,9 +363,12 @@ impl Combiner {
         let (waiter, mode) = (&self.structure.waiter, self.worker.options.write_mode);
         let can_delegate = || mode == WriteMode::Delegate && self.delegator.can_delegate_to(holder);
         // A read has tried for long, and any receiver takes the lock for it.
-        let needs_check = self.with_queue(state, |LeafQueue { operations, .. }| {
-            operations.iter().all(Operation::is_write) && operations.iter().any(|it| !it.is_direct)
-        });
+        let needs_check =
+            self.with_queue(state, |LeafQueue { operations, last_holder, .. }| {
+                last_holder.take() != Some((holder, true))
+                    && operations.iter().all(Operation::is_write)
+                    && operations.iter().any(|it| !it.is_direct)
+            });
         if can_delegate() && needs_check && !waiter.check_lock_cached(state.pointer, holder).await {
             self.divert_queue(state, None, span, link);
             return true;
@@ -453,7 +436,8 @@ impl Combiner {
                 budget.admit_entry(&it.key, it.value.as_deref().unwrap_or_default())
             })
         };
-        self.with_queue(state, |LeafQueue { operations, commit_count }| {
+        self.with_queue(state, |LeafQueue { operations, commit_count, last_holder }| {
+            *last_holder = None;
             *commit_count += 1;
             let count = match self.worker.options.write_mode {
                 WriteMode::Spin => operations.len().min(1),

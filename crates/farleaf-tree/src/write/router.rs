@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::task;
 use std::time::Duration;
 
 use farleaf_fabric::{Notify, Purpose, SeededBug};
@@ -9,6 +10,7 @@ use farleaf_pool::Inbox;
 use futures::channel::oneshot;
 
 use super::batch::BatchCommitter;
+use super::block::BlockWriter;
 use super::combiner::{Combiner, LeftLink};
 use crate::context::{Context, deref_to_context};
 use crate::delegation::{Delegator, ParkedWrites, RemoteRequest, Responder};
@@ -37,6 +39,7 @@ pub(crate) struct Writer {
     delegator: Rc<Delegator>,
     responder: Rc<Responder>,
     combiner: Rc<Combiner>,
+    block_writer: BlockWriter,
     retries: RefCell<Vec<Operation>>,
     is_polling: Cell<bool>,
     is_stopped: Cell<bool>,
@@ -60,8 +63,10 @@ impl Writer {
             responder: responder.clone(),
             parked: ParkedWrites::new(responder.clone(), structure.locks.order.clone()),
         };
+        let combiner = Combiner::new(committer, delegator.clone());
         let writer = Rc::new(Self {
-            combiner: Combiner::new(committer, delegator.clone()),
+            block_writer: BlockWriter::new(context.clone(), structure.clone(), combiner.clone()),
+            combiner,
             locks: structure.locks.clone(),
             context,
             structure,
@@ -80,18 +85,42 @@ impl Writer {
         writer
     }
 
+    /// Starts a write. The caller follows it with [`Writer::start_block_writes`].
     #[inline]
     pub(crate) fn start_write(self: &Rc<Self>, id: RequestId) {
         let Some(write) = self.worker.pending.get_write(id) else { return };
         // If this worker holds the leaf after all, the answer corrects the hint.
         let holder = self.delegator.find_holder(Probe::at(&write.key));
+        if holder.is_none()
+            && self.block_writer.accepts_write(&write)
+            && self.locks.find_held_leaf(Probe::at(&write.key)).is_none()
+        {
+            return self.block_writer.enqueue_write(id);
+        }
         drop(write);
         if holder.is_some_and(|holder| self.delegator.send_request(holder, id)) {
             // The holder may make this worker its successor.
             self.inbox.expect_contention();
-        } else if let Some(operation) =
-            Operation::for_request(self, id, self.locks.order.get_stamp())
-        {
+        } else {
+            self.route_request(id);
+        }
+    }
+
+    /// Starts the writes to cold leaves for which there is room.
+    #[inline]
+    pub(crate) fn start_block_writes(self: &Rc<Self>) {
+        self.block_writer.start_writes(|id| self.route_request(id));
+    }
+
+    /// Advances the writes to cold leaves whose replies have arrived.
+    pub(crate) fn poll_block_writes(self: &Rc<Self>, context: &mut task::Context<'_>) {
+        self.block_writer.poll_writes(context);
+        self.start_block_writes();
+    }
+
+    #[inline]
+    fn route_request(self: &Rc<Self>, id: RequestId) {
+        if let Some(operation) = Operation::for_request(self, id, self.locks.order.get_stamp()) {
             self.route_operation(operation);
         }
     }
