@@ -152,12 +152,12 @@ fn an_uncontended_write_to_a_cold_leaf_moves_at_most_900_bytes() {
 /// More writes than the tasks of a worker may lock leaves for, each to another leaf.
 #[test]
 fn scattered_writes_run_together() {
-    const ENTRY_COUNT: u64 = 300_000;
+    const ENTRY_COUNT: u64 = 500_000;
     let mut cluster = Cluster::new(1, create_options(None, 64));
     let worker = cluster.connect_worker();
     load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
     let create_update = |index| create_put(&create_key(index), &create_value(index + 1));
-    let updates = (100..ENTRY_COUNT).step_by(200).map(create_update).collect();
+    let updates = (100..ENTRY_COUNT).step_by(200).map(create_update);
     let completions = execute_all(&mut cluster, worker, updates);
     let mut round_trips: Vec<_> = completions.iter().map(|it| it.round_trips).collect();
     round_trips.sort_unstable();

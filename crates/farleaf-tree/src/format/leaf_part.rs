@@ -1,4 +1,4 @@
-//! Changing one block of a locked leaf, and at most one of its neighbors, without the rest of it.
+//! Changing one block of a locked leaf, and if need be its neighbors, without the rest of it.
 
 use farleaf_pool::Patch;
 use farleaf_pool::layout::Pointer;
@@ -11,7 +11,7 @@ use super::header::Header;
 use super::node::Node;
 use super::view::View;
 use crate::entries::{Entries, SHORT_BYTES};
-use crate::key::Probe;
+use crate::key::{Probe, copy_bytes};
 
 /// One block of a live leaf, decoded.
 pub(crate) struct LeafPart {
@@ -102,62 +102,102 @@ impl LeafPart {
         Some(PartDifference { retired: SmallVec::new(), offset: offset as u16, bytes })
     }
 
-    /// Returns the writes that pass the excess entries on to an adjacent block in `view`, or to a new
-    /// block after the last one. Returns `None` if neither has room.
-    pub(crate) fn encode_with_neighbor(&self, view: &View<'_>) -> Option<PartDifference> {
-        let BlockPosition { is_first, is_last, is_reversed } = self.position;
-        (!is_reversed).then_some(())?;
-        let decode_neighbor = |slot: usize, fence: &[u8]| {
-            let block = view.get_block(slot, fence)?;
-            block.has_fence(slot < self.slot, fence).then_some(())?;
-            Self::decode_block(view, slot, block, fence)
-        };
-        let pass_to_previous = || {
-            let previous = decode_neighbor(self.slot.checked_sub(1)?, &self.node.low)?;
-            previous.encode_pair(Some(self), false)
-        };
-        let pass_to_next = || match is_last {
-            true if self.slot + 1 == self.geometry.get_slot_count() => None,
-            true => self.encode_pair(None, true),
-            false => {
-                self.encode_pair(Some(&decode_neighbor(self.slot + 1, &self.node.high)?), true)
-            }
-        };
-        (!is_first).then(pass_to_previous).flatten().or_else(pass_to_next)
+    /// Returns the writes that shift entries toward the nearest block in `view` with room, which may be a
+    /// new one after the last. Returns `None` if there is none.
+    pub(crate) fn encode_with_neighbors(&self, view: &View<'_>) -> Option<PartDifference> {
+        (!self.position.is_reversed).then_some(())?;
+        let mut targets = [-1, 1].map(|step| self.find_room(view, step));
+        targets.sort_by_key(|target| target.map(|slot| slot.abs_diff(self.slot)));
+        targets.into_iter().flatten().find_map(|target| self.shift_entries(view, target))
     }
 
-    /// Moves as few entries as possible between this block and the `next` one, which is `None` for an
-    /// unused slot. They leave this block if it `is_full`, and else the next one.
-    fn encode_pair(&self, next: Option<&Self>, is_full: bool) -> Option<PartDifference> {
-        let (last, own_count) = (next.unwrap_or(self), self.node.entries.len());
-        let mut node = Node { high: last.node.high.clone(), ..self.node.clone() };
-        if let Some(Self { node: Node { entries, .. }, .. }) = next {
-            node.entries.extend_from(entries, 0..entries.len());
+    /// Returns the first slot in the direction of `step` that probably has room for one more entry.
+    fn find_room(&self, view: &View<'_>, step: isize) -> Option<usize> {
+        let (mut slot, (_, mut block)) = (self.slot, view.parse_block(self.slot)?);
+        let entry_bytes = block.estimate_entry_bytes() - block.get_prefix_length();
+        loop {
+            slot = slot.checked_add_signed(step)?;
+            if step > 0 && block.is_last() {
+                return Some(slot).filter(|&slot| slot < self.geometry.get_slot_count());
+            }
+            (_, block) = view.parse_block(slot)?;
+            if block.len() + entry_bytes <= self.get_max_bytes() {
+                return Some(slot);
+            }
         }
-        let (count, max_bytes) = (node.entries.len(), self.get_max_bytes());
-        let plan_lower = |cut| {
-            let position = BlockPosition { is_last: false, ..self.position };
-            BlockPlan::new(&node, 0..cut, [&node.low, node.get_separator(cut)], position, max_bytes)
+    }
+
+    /// Returns the blocks from the one beside this to that in `target`, or to the last one, in key order.
+    fn decode_neighbors(&self, view: &View<'_>, target: usize) -> Option<Vec<Self>> {
+        let (mut parts, is_upward) = (Vec::<Self>::new(), target > self.slot);
+        while let part = parts.last().unwrap_or(self)
+            && part.slot != target
+            && !(is_upward && part.position.is_last)
+        {
+            let (slot, fence) = match is_upward {
+                true => (part.slot + 1, &part.node.high),
+                false => (part.slot - 1, &part.node.low),
+            };
+            let block = view.get_block(slot, fence).filter(|it| it.has_fence(!is_upward, fence))?;
+            parts.push(Self::decode_block(view, slot, block, fence)?);
+        }
+        parts.sort_by_key(|part| part.slot);
+        Some(parts)
+    }
+
+    /// Encodes the blocks from this one to the slot `target`. Each passes on as few entries as possible.
+    fn shift_entries(&self, view: &View<'_>, target: usize) -> Option<PartDifference> {
+        let (neighbors, is_upward) = (self.decode_neighbors(view, target)?, target > self.slot);
+        let mut parts: SmallVec<[&Self; 8]> = neighbors.iter().collect();
+        parts.insert(if is_upward { 0 } else { parts.len() }, self);
+        let (first, last) = (parts[0], parts[parts.len() - 1]);
+        let (block_count, max_bytes) = (target.abs_diff(self.slot) + 1, self.get_max_bytes());
+        let mut node = Node {
+            low: copy_bytes(&first.node.low),
+            high: copy_bytes(&last.node.high),
+            entries: Entries::with_capacity(8 * block_count, 2 * max_bytes * block_count),
+            ..Node::default()
         };
-        let plan_upper = |cut| {
-            let position = BlockPosition { is_first: false, ..last.position };
-            let fences = [node.get_separator(cut), &node.high];
-            BlockPlan::new(&node, cut..count, fences, position, max_bytes)
+        // The number of entries below each block, and below the high fence.
+        let mut cuts = SmallVec::<[usize; 8]>::from_slice(&[0]);
+        for Self { node: Node { entries, .. }, .. } in &parts {
+            node.entries.extend_from(entries, 0..entries.len());
+            cuts.push(node.entries.len());
+        }
+        let count = node.entries.len();
+        cuts.resize(block_count + 1, count);
+        let plan_block = |index: usize, [start, end]: [usize; 2]| {
+            let (is_first, is_last) = (index == 0, index + 1 == block_count);
+            let get_separator = |cut| (0 < cut && cut < count).then(|| node.get_separator(cut));
+            let low = if is_first { &node.low } else { get_separator(start)? };
+            let high = if is_last { &node.high } else { get_separator(end)? };
+            let position = BlockPosition {
+                is_first: is_first && first.position.is_first,
+                is_last: is_last && last.position.is_last,
+                is_reversed: false,
+            };
+            (start < end).then_some(())?;
+            BlockPlan::new(&node, start..end, [low, high], position, max_bytes)
         };
-        let cut = match is_full {
-            true => (1..own_count).rfind(|&cut| plan_lower(cut).is_some())?,
-            false => (own_count + 1..count).find(|&cut| plan_upper(cut).is_some())?,
-        };
-        let (lower, upper) = (plan_lower(cut)?, plan_upper(cut)?);
-        let offset = self.geometry.get_offset(self.slot);
-        let mut bytes = Vec::with_capacity(2 * (max_bytes + SHORT_BYTES));
-        lower.encode(self.pointer, offset, &mut bytes);
-        bytes.resize(max_bytes, 0);
-        upper.encode(self.pointer, offset + max_bytes, &mut bytes);
-        let retire = |part: &Self| {
+        for step in 1..block_count {
+            let index = if is_upward { step - 1 } else { block_count - step };
+            let (start, end) = (cuts[index], cuts[index + 1]);
+            let fits = |indexes| plan_block(index, indexes).is_some();
+            match is_upward {
+                true => cuts[index + 1] = (start..=end).rfind(|&end| fits([start, end]))?,
+                false => cuts[index] = (start..=end).find(|&start| fits([start, end]))?,
+            }
+        }
+        let offset = self.geometry.get_offset(first.slot);
+        let mut bytes = Vec::with_capacity(block_count * max_bytes + 2 * SHORT_BYTES);
+        for (index, &indexes) in cuts.array_windows().enumerate() {
+            bytes.resize(index * max_bytes, 0);
+            plan_block(index, indexes)?.encode(self.pointer, offset + bytes.len(), &mut bytes);
+        }
+        let retire = |part: &&Self| {
             (self.geometry.get_offset(part.slot) as u16, (!part.checksum).to_le_bytes())
         };
-        let retired = [self].into_iter().chain(next).map(retire).collect();
+        let retired = parts.iter().map(retire).collect();
         Some(PartDifference { retired, offset: offset as u16, bytes })
     }
 }

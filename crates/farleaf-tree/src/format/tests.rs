@@ -133,7 +133,7 @@ fn an_excerpt_covers_its_probe_and_has_the_entries_of_its_range() {
 
 #[test]
 fn blocks_are_changed_without_the_rest_of_their_leaf() {
-    let (mut single_count, mut pair_count, mut appended_count) = (0, 0, 0);
+    let (mut single_count, mut shifted_count, mut appended_count) = (0, 0, 0);
     for seed in 0..100 {
         let mut random = Rng::with_seed(seed);
         let is_tail = seed % 4 == 0;
@@ -154,20 +154,20 @@ fn blocks_are_changed_without_the_rest_of_their_leaf() {
                     Err(index) => entries.insert(index, &key, StoredValue::from_inline(value)),
                 }
             }
-            let Some(difference) = part.encode().or_else(|| part.encode_with_neighbor(&view))
+            let Some(difference) = part.encode().or_else(|| part.encode_with_neighbors(&view))
             else {
                 continue;
             };
             *match difference.list_patches().count() {
                 1 => &mut single_count,
                 2 => &mut appended_count,
-                _ => &mut pair_count,
+                _ => &mut shifted_count,
             } += 1;
             apply_patches(&mut memory, difference.list_patches(), [&leaf, &changed], &mut random);
             leaf = changed;
         }
     }
-    let counts = [single_count, pair_count, appended_count];
+    let counts = [single_count, shifted_count, appended_count];
     assert!(counts.iter().all(|&count| count > 20), "counts is {counts:?}");
 }
 
@@ -233,10 +233,9 @@ fn at_most_one_valid_block_covers_a_key_during_a_commit() {
         let old_image = Image::encode(POINTER, &old, old_layout);
         let new_image = Image::encode(POINTER, &new, Layout::plan_any_size(&new).unwrap());
         let Some(difference) = old_image.compute_difference(POINTER, &new_image) else { continue };
-        apply_difference(
+        apply_patches(
             &mut store_image(&old_image),
-            &difference,
-            &new_image,
+            difference.list_patches(&new_image),
             [&old, &new],
             &mut random,
         );

@@ -45,7 +45,7 @@ impl<'a> View<'a> {
 
     /// Returns the offset of `slot` and its block, which is not validated.
     #[inline(always)]
-    fn parse_block(&self, slot: usize) -> Option<(usize, Block<'a>)> {
+    pub(super) fn parse_block(&self, slot: usize) -> Option<(usize, Block<'a>)> {
         let offset = self.geometry.filter(|it| slot < it.get_slot_count())?.get_offset(slot);
         Some((offset, Block::parse(self.bytes.get(offset.checked_sub(self.offset)?..)?)?))
     }

@@ -1,4 +1,4 @@
-//! Single writes to leaves that nobody holds. Each changes one or two blocks, and not the whole leaf.
+//! Single writes to leaves that nobody holds. Each changes a few blocks, and not the whole leaf.
 //!
 //! They wait in one queue per memory server, in the order of their frames, and need no task. A write
 //! that needs more goes to the [`Combiner`], with its lock if it has one (journal/cold-writes.md).
@@ -344,7 +344,7 @@ fn edit_blocks(
     }
     let value = write.value.as_deref().map(StoredValue::from_inline);
     LeafChanges::default().store_value(&mut part.node, position, &write.key, value);
-    let difference = part.encode().or_else(|| part.encode_with_neighbor(view))?;
+    let difference = part.encode().or_else(|| part.encode_with_neighbors(view))?;
     let min_bytes = part.get_max_bytes() as f32 * MIN_BLOCK_FILL;
     (value.is_some() || difference.get_byte_count() as f32 >= min_bytes)
         .then_some((result, Some(difference)))
