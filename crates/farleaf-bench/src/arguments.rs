@@ -27,7 +27,7 @@ pub(crate) struct UsageError;
 pub(crate) enum DriverName {
     /// Each generator thread is a worker of the library
     Library,
-    /// Each generator uses the async client, which has a worker thread of its own
+    /// Each generator runs Tokio tasks on an async client of its own
     Client,
     /// Each generator pipelines commands to one `farleaf serve` process
     Resp,
@@ -66,9 +66,9 @@ pub(crate) struct RunArguments {
     /// Generators per process
     #[arg(long, value_name = "N", default_value = "1", value_parser = value_parser!(u64).range(1..=256))]
     pub(crate) threads: u64,
-    /// The cache bound of each compute server
-    #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = parse_size)]
-    cache: u64,
+    /// The cache bound of each compute server [default: that of the library]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    cache: Option<u64>,
     /// The event time at which the run begins [default: the length of the history]
     #[arg(long, value_name = "SECONDS", value_parser = parse_event_time)]
     start: Option<f64>,

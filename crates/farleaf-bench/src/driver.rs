@@ -75,8 +75,8 @@ impl dyn Driver + '_ {
 pub(crate) struct PoolSettings {
     pub(crate) addresses: Vec<String>,
     pub(crate) write_mode: WriteMode,
-    /// The cache bound of one process.
-    pub(crate) cache_bytes: u64,
+    /// The cache bound of one process, or `None` for the default of the library in each generator.
+    pub(crate) cache_bytes: Option<u64>,
     /// Whether to fill the cache while waiting for the start, as a running server has done.
     pub(crate) preload_cache: bool,
 }
@@ -86,7 +86,6 @@ impl PoolSettings {
         Options::new(&self.addresses)
             .with_token(token.unwrap_or_default())
             .with_write_mode(self.write_mode)
-            .with_cache_bytes(self.cache_bytes as usize)
             .with_cache_preload(self.preload_cache)
     }
 }
@@ -96,7 +95,7 @@ impl PoolSettings {
 pub(crate) enum Target {
     /// Each generator is a `Worker`.
     Library(PoolSettings),
-    /// Each generator has an async `Client` with one worker thread.
+    /// Each generator has an async `Client` and a Tokio runtime.
     Client(PoolSettings),
     /// The addresses of `farleaf serve` processes. Each generator uses one of them.
     Resp(Vec<String>),
@@ -113,13 +112,16 @@ impl Target {
         token: Option<&[u8]>,
     ) -> Result<Box<dyn Driver>> {
         let create_options = |pool: &PoolSettings| {
-            pool.create_options(token)
-                .with_cache_bytes((pool.cache_bytes / plan.thread_count) as usize)
-                .with_max_pending(2 * plan.max_outstanding.max(1 << 17))
+            let options =
+                pool.create_options(token).with_max_pending(2 * plan.max_outstanding.max(1 << 17));
+            match pool.cache_bytes {
+                Some(byte_count) => options.with_cache_bytes((byte_count / plan.thread_count) as usize),
+                None => options,
+            }
         };
         Ok(match self {
             Self::Library(pool) => Box::new(connect_worker(&create_options(pool))?),
-            Self::Client(pool) => Box::new(client::connect(&create_options(pool))?),
+            Self::Client(pool) => Box::new(client::connect(&create_options(pool), plan.batch_interval)?),
             Self::Resp(addresses) => {
                 Box::new(resp::connect(&addresses[index as usize % addresses.len()], plan)?)
             }

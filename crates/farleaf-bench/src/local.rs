@@ -174,11 +174,10 @@ impl LocalArguments {
             return Ok(());
         }
         let servers = ["memory", "valkey"].map(|role| deployment.list_process_ids(role)).concat();
-        let threads_per_generator = 1 + usize::from(self.run.driver == DriverName::Client);
         affinity::pin_processes(
             &fleet.list_process_ids(),
             &deployment.list_process_ids("resp"),
-            plan.thread_count as usize * threads_per_generator,
+            plan.thread_count as usize,
             &servers,
         )
     }

@@ -1,5 +1,6 @@
 //! The `farleaf` command.
 
+#[cfg(feature = "mimalloc")]
 mod allocator;
 mod arguments;
 mod commands;
@@ -34,6 +35,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    #[cfg(feature = "mimalloc")]
     allocator::keep_huge_pages();
     let Arguments { command, log } = Arguments::parse();
     panics::abort_on_panic();

@@ -1,150 +1,112 @@
-//! The async `Client`: every operation crosses to a worker thread and back.
+//! The async `Client` under Tokio: every operation crosses to a worker thread and back.
 //!
-//! The driver is a minimal executor. Each operation runs as a task with its own waker, and tasks are
+//! The thread of the generator has a runtime of its own. Each operation runs in a task, and tasks are
 //! reused, as those of an application outlive one operation.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::mem;
-use std::pin::Pin;
-use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, Wake, Waker};
-use std::thread::{self, Thread};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{Poll, Waker};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use farleaf::{Client, Completion, Error, Options, Request, Response};
-use farleaf_fabric::{prefetch, prefetch_for_write};
-use futures::executor::block_on;
+use farleaf::{Client, Completion, Options, Request};
+use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
+use tokio::task::yield_now;
 
 use super::Driver;
 use super::library::list_counters;
 use crate::record::Counters;
 
-/// Tasks are loaded into the cache this many ahead.
-const PREFETCH_DISTANCE: usize = 8;
-
-/// The indexes of the woken tasks.
-struct RunQueue {
-    indexes: Mutex<Vec<usize>>,
-    thread: Thread,
-}
-
-struct TaskWaker {
-    index: usize,
-    queue: Arc<RunQueue>,
-}
-
-impl Wake for TaskWaker {
-    fn wake(self: Arc<Self>) {
-        let mut indexes = self.queue.indexes.lock().expect("no thread panics with the lock");
-        indexes.push(self.index);
-        if indexes.len() == 1 {
-            drop(indexes);
-            self.queue.thread.unpark();
-        }
-    }
-}
-
-struct Task<F> {
-    tag: u64,
-    future: Option<F>,
-    waker: Waker,
-}
-
-struct ClientDriver<F, S> {
-    client: &'static Client,
-    /// Creates the future of a request, whose type has no name.
-    create_future: S,
-    tasks: Vec<Task<F>>,
-    idle_indexes: Vec<usize>,
-    queue: Arc<RunQueue>,
-    woken_indexes: Vec<usize>,
+/// What the generator shares with its tasks.
+#[derive(Default)]
+struct Queues {
+    requests: VecDeque<(u64, Request)>,
+    /// Of the tasks that wait for a request.
+    idle_wakers: Vec<Waker>,
     completions: VecDeque<Completion>,
 }
 
-pub(super) fn connect(options: &Options) -> Result<impl Driver + use<>> {
-    // The futures borrow the client. A process connects once per generator.
-    let client: &'static Client = Box::leak(Box::new(block_on(Client::connect(options))?));
-    Ok(ClientDriver {
-        client,
-        create_future: move |request| client.execute(request),
-        tasks: Vec::new(),
-        idle_indexes: Vec::new(),
-        queue: Arc::new(RunQueue { indexes: Mutex::default(), thread: thread::current() }),
-        woken_indexes: Vec::new(),
-        completions: VecDeque::new(),
-    })
+pub(super) struct ClientDriver {
+    runtime: LocalRuntime,
+    client: Client,
+    queues: Rc<RefCell<Queues>>,
+    /// The timers of Tokio resolve only milliseconds, so the thread sleeps for this long instead.
+    batch_interval: Duration,
 }
 
-impl<F: Future<Output = Result<Response, Error>> + Unpin, S> ClientDriver<F, S> {
-    fn poll_task(&mut self, index: usize) {
-        let Task { tag, future: Some(future), waker } = &mut self.tasks[index] else { return };
-        if let Poll::Ready(result) = Pin::new(future).poll(&mut Context::from_waker(waker)) {
-            self.completions.push_back(Completion { tag: *tag, result, round_trips: 0 });
-            self.tasks[index].future = None;
-            self.idle_indexes.push(index);
-        }
-    }
+pub(super) fn connect(options: &Options, batch_interval: Duration) -> Result<ClientDriver> {
+    // The runtime has no I/O or timers to look at between two tasks.
+    let runtime =
+        Builder::new_current_thread().event_interval(u32::MAX).build_local(LocalOptions::default())?;
+    let client = runtime.block_on(Client::connect(options))?;
+    Ok(ClientDriver { runtime, client, queues: Rc::default(), batch_interval })
+}
 
-    /// Polls woken tasks until there are none.
-    fn run_tasks(&mut self) {
-        let mut indexes = mem::take(&mut self.woken_indexes);
-        loop {
-            mem::swap(&mut indexes, &mut self.queue.indexes.lock().expect("no waker panics"));
-            if indexes.is_empty() {
-                self.woken_indexes = indexes;
-                return;
-            }
-            for (position, &index) in indexes.iter().enumerate() {
-                if let Some(&later) = indexes.get(position + PREFETCH_DISTANCE) {
-                    prefetch(&self.tasks[later]);
+async fn run_requests(client: Client, queues: Rc<RefCell<Queues>>) {
+    loop {
+        let (tag, request) = poll_fn(|context| {
+            let Queues { requests, idle_wakers, .. } = &mut *queues.borrow_mut();
+            let request = requests.pop_front();
+            idle_wakers.extend(request.is_none().then(|| context.waker().clone()));
+            request.map_or(Poll::Pending, Poll::Ready)
+        })
+        .await;
+        let result = client.execute(request).await;
+        queues.borrow_mut().completions.push_back(Completion { tag, result, round_trips: 0 });
+    }
+}
+
+impl ClientDriver {
+    /// Readies one task for each queued request.
+    fn assign_tasks(&self) {
+        let Queues { requests, idle_wakers, .. } = &mut *self.queues.borrow_mut();
+        for _ in 0..requests.len() {
+            match idle_wakers.pop() {
+                Some(waker) => waker.wake(),
+                None => {
+                    let task = run_requests(self.client.clone(), self.queues.clone());
+                    drop(self.runtime.spawn_local(task));
                 }
-                self.poll_task(index);
             }
-            indexes.clear();
         }
     }
 }
 
-impl<F, S> Driver for ClientDriver<F, S>
-where
-    F: Future<Output = Result<Response, Error>> + Unpin,
-    S: Fn(Request) -> F,
-{
+impl Driver for ClientDriver {
     fn submit(&mut self, tag: u64, request: Request) {
-        let index = self.idle_indexes.pop().unwrap_or_else(|| {
-            let (index, queue) = (self.tasks.len(), self.queue.clone());
-            let waker = Arc::new(TaskWaker { index, queue }).into();
-            self.tasks.push(Task { tag, future: None, waker });
-            index
-        });
-        if let [.., later, _, _, _, _, soon, _, _] = self.idle_indexes[..] {
-            prefetch(&self.tasks[later]);
-            prefetch_for_write(self.tasks[soon].waker.data().cast());
-        }
-        let task = &mut self.tasks[index];
-        (task.tag, task.future) = (tag, Some((self.create_future)(request)));
-        self.poll_task(index);
+        self.queues.borrow_mut().requests.push_back((tag, request));
     }
 
     fn poll(&mut self, timeout: Duration) -> Result<()> {
-        self.run_tasks();
-        if self.completions.is_empty() {
-            thread::park_timeout(timeout);
-            self.run_tasks();
+        // A task that finishes takes the next request, so only the other requests need a wake-up.
+        self.runtime.block_on(async {
+            yield_now().await;
+            self.assign_tasks();
+            yield_now().await;
+        });
+        if self.queues.borrow().completions.is_empty() {
+            thread::sleep(timeout.min(self.batch_interval));
         }
         Ok(())
     }
 
     fn pop_completion(&mut self) -> Option<Completion> {
-        self.completions.pop_front()
+        self.queues.borrow_mut().completions.pop_front()
     }
 
     fn get_counters(&self) -> Counters {
-        block_on(self.client.get_metrics()).iter().flatten().flat_map(list_counters).collect()
+        let mut totals = Counters::default();
+        let metrics = self.runtime.block_on(self.client.get_metrics());
+        for (name, count) in metrics.iter().flatten().flat_map(list_counters) {
+            *totals.entry(name).or_default() += count;
+        }
+        totals
     }
 
     fn close(self: Box<Self>) {
-        block_on(self.client.close());
+        self.runtime.block_on(self.client.close());
     }
 }

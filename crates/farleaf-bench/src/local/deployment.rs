@@ -174,8 +174,8 @@ impl Deployment {
         plan: &Plan,
         pool: &PoolSettings,
     ) -> Result<Vec<String>> {
-        let arguments =
-            [format!("--threads={}", plan.thread_count), format!("--cache={}", pool.cache_bytes)];
+        let mut arguments = vec![format!("--threads={}", plan.thread_count)];
+        arguments.extend(pool.cache_bytes.map(|byte_count| format!("--cache={byte_count}")));
         let count = plan.process_count as usize;
         self.resp_servers =
             self.launcher.start_compute_servers(count, &pool.addresses, &arguments, None)?;

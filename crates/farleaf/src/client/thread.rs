@@ -95,7 +95,9 @@ impl ThreadGroup {
         let serving = catch_unwind(AssertUnwindSafe(|| {
             while callers.submit_requests(&mut worker) {
                 let now = callers.complete_requests(&mut worker)?;
-                if monitor.take_if(|monitor| monitor.record_turn(now)).is_some() {
+                // The process may have lost cores since it connected.
+                let has_core = || index + 1 < self.options.get_max_thread_count();
+                if monitor.take_if(|monitor| monitor.record_turn(now) && has_core()).is_some() {
                     self.add_thread(index + 1, exit_sender.clone());
                 }
             }
