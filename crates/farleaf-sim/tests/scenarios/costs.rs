@@ -149,20 +149,25 @@ fn an_uncontended_write_to_a_cold_leaf_moves_at_most_900_bytes() {
     cluster.finish();
 }
 
-/// More writes than the tasks of a worker may lock leaves for, each to another leaf.
+/// Most blocks of a loaded leaf are full, and a tail has no slot that a writer could predict.
 #[test]
-fn scattered_writes_run_together() {
-    const ENTRY_COUNT: u64 = 500_000;
-    let mut cluster = Cluster::new(1, create_options(None, 64));
+fn inserts_into_cold_leaves_and_slow_tails_seldom_commit_a_whole_leaf() {
+    const ENTRY_COUNT: u64 = 100_000;
+    let mut cluster = Cluster::new(1, create_options(None, 32));
     let worker = cluster.connect_worker();
     load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
-    let create_update = |index| create_put(&create_key(index), &create_value(index + 1));
-    let updates = (100..ENTRY_COUNT).step_by(200).map(create_update);
-    let completions = execute_all(&mut cluster, worker, updates);
-    let mut round_trips: Vec<_> = completions.iter().map(|it| it.round_trips).collect();
-    round_trips.sort_unstable();
-    let p90 = round_trips[round_trips.len() * 9 / 10];
-    assert!(p90 <= 4, "p90 is {p90} round trips");
+    let mut random = fastrand::Rng::with_seed(1);
+    for is_tail in [false, true] {
+        let initial_count = cluster.network.get_event_count("block_committed");
+        for number in 0..1000 {
+            let index = if is_tail { ENTRY_COUNT + number } else { random.u64(..ENTRY_COUNT) };
+            let mut key = create_key(index);
+            key[17] ^= 1;
+            cluster.execute(worker, create_put(&key, &create_value(number))).unwrap();
+        }
+        let block_count = cluster.network.get_event_count("block_committed") - initial_count;
+        assert!(block_count >= 900, "block_count is {block_count}, is_tail is {is_tail}");
+    }
     cluster.finish();
 }
 

@@ -218,7 +218,7 @@ impl BlockWriter {
         match step {
             Step::Lock { latch, lock, window, header, attempts } => {
                 let outcome = lock.finish_attempt();
-                if attempts.count == 0 {
+                if attempts.count == 0 && window.is_whole_node() {
                     self.combiner.record_first_attempt(outcome.is_err());
                 }
                 let header = header.get_data().expect("replies come in order");
@@ -255,7 +255,8 @@ impl BlockWriter {
     ) {
         let is_same = earlier.count == 0 || earlier.holder == Some(holder);
         let attempts = Attempts { count: earlier.count + 1, holder: is_same.then_some(holder) };
-        if attempts.count < COMMIT_ROUND_TRIPS && !latch.state.is_reserved.get() {
+        let is_wasteful = window.is_whole_node() && self.combiner.expects_busy_lock();
+        if attempts.count < COMMIT_ROUND_TRIPS && !is_wasteful && !latch.state.is_reserved.get() {
             self.fabric.count_event("block_lock_retried");
             let Err(unused) = self.post_lock(id, latch, window, attempts) else { return };
             latch = unused;
