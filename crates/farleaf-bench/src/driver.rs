@@ -115,13 +115,17 @@ impl Target {
             let options =
                 pool.create_options(token).with_max_pending(2 * plan.max_outstanding.max(1 << 17));
             match pool.cache_bytes {
-                Some(byte_count) => options.with_cache_bytes((byte_count / plan.thread_count) as usize),
+                Some(byte_count) => {
+                    options.with_cache_bytes((byte_count / plan.thread_count) as usize)
+                }
                 None => options,
             }
         };
         Ok(match self {
             Self::Library(pool) => Box::new(connect_worker(&create_options(pool))?),
-            Self::Client(pool) => Box::new(client::connect(&create_options(pool), plan.batch_interval)?),
+            Self::Client(pool) => {
+                Box::new(client::connect(&create_options(pool), plan.batch_interval)?)
+            }
             Self::Resp(addresses) => {
                 Box::new(resp::connect(&addresses[index as usize % addresses.len()], plan)?)
             }

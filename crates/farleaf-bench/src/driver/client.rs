@@ -39,8 +39,9 @@ pub(super) struct ClientDriver {
 
 pub(super) fn connect(options: &Options, batch_interval: Duration) -> Result<ClientDriver> {
     // The runtime has no I/O or timers to look at between two tasks.
-    let runtime =
-        Builder::new_current_thread().event_interval(u32::MAX).build_local(LocalOptions::default())?;
+    let runtime = Builder::new_current_thread()
+        .event_interval(u32::MAX)
+        .build_local(LocalOptions::default())?;
     let client = runtime.block_on(Client::connect(options))?;
     Ok(ClientDriver { runtime, client, queues: Rc::default(), batch_interval })
 }

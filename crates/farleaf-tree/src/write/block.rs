@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::task;
 
 use farleaf_fabric::{LeaseId, Purpose, Ticket};
-use farleaf_pool::layout::NODE_BYTES;
+use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use farleaf_pool::{Lock, PostedLock};
 use smallvec::SmallVec;
 
@@ -34,9 +34,16 @@ use crate::structure::Structure;
 const MIN_BLOCK_FILL: f32 = 0.6;
 const PREFETCH_DISTANCE: usize = 4;
 
+/// What the router needs to take a write back.
+#[derive(Clone, Copy)]
+struct RoutedRequest {
+    id: RequestId,
+    retry_count: u8,
+}
+
 /// A write that waits for a reply.
 struct BlockWrite {
-    id: RequestId,
+    request: RoutedRequest,
     /// The last verb of `step`.
     ticket: Ticket,
     step: Step,
@@ -102,22 +109,49 @@ impl BlockWriter {
     #[inline]
     pub(super) fn start_writes(&self, route_request: impl Fn(RequestId)) {
         let mut waiting_ids = self.waiting_ids.borrow_mut();
-        while !waiting_ids.is_empty()
-            && self.structure.admission.admits_block_write(self.read_bytes.get())
-        {
+        while !waiting_ids.is_empty() && self.has_room() {
             let count = waiting_ids.len().min(PREFETCH_GROUP);
             let ids = waiting_ids.drain(..count).filter(|&id| self.worker.pending.is_pending(id));
             let ids: SmallVec<[_; PREFETCH_GROUP]> = ids.collect();
             for (&id, window) in ids.iter().zip(self.find_windows(&ids)) {
-                let post_lock = |window: Window| {
-                    let pointer = window.child.pointer;
-                    self.session.can_commit(pointer.node).then_some(())?;
-                    let latch = self.structure.locks.try_latch(pointer)?;
-                    self.post_lock(id, latch, window, Attempts::default()).ok()
-                };
-                window.and_then(post_lock).unwrap_or_else(|| route_request(id));
+                let request = RoutedRequest { id, retry_count: 0 };
+                if !window.is_some_and(|window| self.start_write(request, window)) {
+                    route_request(id);
+                }
             }
         }
+    }
+
+    /// Starts `operation` on the leaf `pointer` after its first detour, such as a cache miss or an outdated
+    /// hint. Returns `false` if it needs the combiner.
+    pub(super) fn start_rerouted(&self, operation: &Operation, pointer: Pointer) -> bool {
+        let (Origin::Request(id), Some(write)) = (&operation.origin, operation.get_write()) else {
+            return false;
+        };
+        let request = RoutedRequest { id: *id, retry_count: operation.retry_count };
+        request.retry_count == 1
+            && !operation.is_suspect
+            && self.accepts_write(write)
+            && self.has_room()
+            && self.worker.pending.is_pending(request.id)
+            && self.find_windows(&[request.id])[0].is_some_and(|window| {
+                window.child.pointer == pointer && self.start_write(request, window)
+            })
+    }
+
+    #[inline]
+    fn has_room(&self) -> bool {
+        self.structure.admission.admits_block_write(self.read_bytes.get())
+    }
+
+    /// Returns `false` if this worker already uses the leaf, or its commit would have to wait.
+    #[inline]
+    fn start_write(&self, request: RoutedRequest, window: Window) -> bool {
+        let pointer = window.child.pointer;
+        self.session.can_commit(pointer.node)
+            && (self.structure.locks.try_latch(pointer)).is_some_and(|latch| {
+                self.post_lock(request, latch, window, Attempts::default()).is_ok()
+            })
     }
 
     /// Returns what to read for each of the pending writes `ids`, if the cache names its leaf.
@@ -149,7 +183,7 @@ impl BlockWriter {
     #[inline]
     fn post_lock(
         &self,
-        id: RequestId,
+        request: RoutedRequest,
         latch: LocalLatch,
         window: Window,
         attempts: Attempts,
@@ -161,7 +195,7 @@ impl BlockWriter {
         let ticket = self.post_read(window);
         let header = header.unwrap_or_else(|| ticket.clone());
         let step = Step::Lock { latch, lock, window, header, attempts };
-        self.add_write(self.session.get_primary_index(node), BlockWrite { id, ticket, step });
+        self.add_write(self.session.get_primary_index(node), BlockWrite { request, ticket, step });
         Ok(())
     }
 
@@ -196,10 +230,10 @@ impl BlockWriter {
     }
 
     #[inline]
-    fn prefetch_write(&self, BlockWrite { id, ticket, step }: &BlockWrite) {
+    fn prefetch_write(&self, BlockWrite { request, ticket, step }: &BlockWrite) {
         match step {
             Step::Lock { latch, .. } | Step::Load { latch, .. } => {
-                self.worker.pending.prefetch_requests(&[*id]);
+                self.worker.pending.prefetch_requests(&[request.id]);
                 farleaf_fabric::prefetch(&*latch.state);
                 ticket.get_data().map(farleaf_fabric::prefetch);
             }
@@ -212,7 +246,7 @@ impl BlockWriter {
     }
 
     #[inline]
-    fn advance_write(&self, BlockWrite { id, ticket, step }: BlockWrite) {
+    fn advance_write(&self, BlockWrite { request, ticket, step }: BlockWrite) {
         let bytes = ticket.get_data().expect("the reply has arrived");
         self.read_bytes.update(|byte_count| byte_count - bytes.len());
         match step {
@@ -223,12 +257,12 @@ impl BlockWriter {
                 }
                 let header = header.get_data().expect("replies come in order");
                 match outcome {
-                    Ok(lock) => self.apply_write(id, latch, lock, window, [header, bytes]),
-                    Err(holder) => self.retry_lock(id, latch, window, holder, attempts),
+                    Ok(lock) => self.apply_write(request, latch, lock, window, [header, bytes]),
+                    Err(holder) => self.retry_lock(request, latch, window, holder, attempts),
                 }
             }
             Step::Load { latch, lock, window } => {
-                self.apply_write(id, latch, lock, window, [bytes, bytes])
+                self.apply_write(request, latch, lock, window, [bytes, bytes])
             }
             Step::Replicate { latch, lock, difference, result } => {
                 let _purpose = Purpose::Commit.enter();
@@ -237,9 +271,9 @@ impl BlockWriter {
                 drop((lock, latch));
                 self.update_statistics(|statistics| statistics.commits += 1);
                 self.fabric.count_event("block_committed");
-                self.add_write(member, BlockWrite { id, ticket, step: Step::Finish(result) });
+                self.add_write(member, BlockWrite { request, ticket, step: Step::Finish(result) });
             }
-            Step::Finish(result) => Origin::Request(id).complete_locally(self, result),
+            Step::Finish(result) => Origin::Request(request.id).complete_locally(self, result),
         }
     }
 
@@ -247,7 +281,7 @@ impl BlockWriter {
     #[cold]
     fn retry_lock(
         &self,
-        id: RequestId,
+        request: RoutedRequest,
         mut latch: LocalLatch,
         window: Window,
         holder: LeaseId,
@@ -258,10 +292,10 @@ impl BlockWriter {
         let is_wasteful = window.is_whole_node() && self.combiner.expects_busy_lock();
         if attempts.count < COMMIT_ROUND_TRIPS && !is_wasteful && !latch.state.is_reserved.get() {
             self.fabric.count_event("block_lock_retried");
-            let Err(unused) = self.post_lock(id, latch, window, attempts) else { return };
+            let Err(unused) = self.post_lock(request, latch, window, attempts) else { return };
             latch = unused;
         }
-        if self.pass_to_combiner(id, &latch.state) {
+        if self.pass_to_combiner(request, &latch.state) {
             let is_cached = is_same && attempts.count == COMMIT_ROUND_TRIPS;
             self.combiner.record_holder(&latch.state, holder, is_cached);
         }
@@ -271,21 +305,21 @@ impl BlockWriter {
     #[inline]
     fn apply_write(
         &self,
-        id: RequestId,
+        request: RoutedRequest,
         latch: LocalLatch,
         lock: Lock,
         window: Window,
         [header, bytes]: [&[u8]; 2],
     ) {
         let (session, node) = (&self.session, lock.get_node());
-        let Some(write) = self.worker.pending.get_write(id) else { return };
+        let Some(write) = self.worker.pending.get_write(request.id) else { return };
         let is_alone = !latch.state.is_reserved.get() && session.can_commit(node);
         let edit = is_alone.then(|| edit_blocks(header, &window.create_view(bytes), &write));
         drop(write);
         let Some((result, difference)) = edit.flatten() else {
-            return self.load_leaf(id, latch, lock, window, bytes);
+            return self.load_leaf(request, latch, lock, window, bytes);
         };
-        if !self.worker.pending.set_may_have_applied(id, difference.is_some()) {
+        if !self.worker.pending.set_may_have_applied(request.id, difference.is_some()) {
             return;
         }
         let _purpose = Purpose::Commit.enter();
@@ -296,13 +330,13 @@ impl BlockWriter {
             ),
             None => (session.get_replica_links(node)[0].ping(), Step::Finish(result)),
         };
-        self.add_write(session.get_backup_index(node), BlockWrite { id, ticket, step });
+        self.add_write(session.get_backup_index(node), BlockWrite { request, ticket, step });
     }
 
     /// Reads the whole leaf, or passes it on with its lock if `bytes` is that already.
     fn load_leaf(
         &self,
-        id: RequestId,
+        request: RoutedRequest,
         latch: LocalLatch,
         lock: Lock,
         window: Window,
@@ -313,18 +347,22 @@ impl BlockWriter {
             let member = self.session.get_primary_index(lock.get_node());
             let (ticket, step) = (self.post_read(window), Step::Load { latch, lock, window });
             self.fabric.count_event("block_window_widened");
-            self.add_write(member, BlockWrite { id, ticket, step });
-        } else if self.pass_to_combiner(id, &latch.state) {
+            self.add_write(member, BlockWrite { request, ticket, step });
+        } else if self.pass_to_combiner(request, &latch.state) {
             // The queue keeps the leaf locked for its task.
             drop(latch.attach_image(lock, bytes));
         }
     }
 
     /// Returns `false` if the write has timed out.
-    fn pass_to_combiner(&self, id: RequestId, state: &Rc<NodeLockState>) -> bool {
+    fn pass_to_combiner(&self, request: RoutedRequest, state: &Rc<NodeLockState>) -> bool {
         self.fabric.count_event("block_write_passed_on");
-        let operation = Operation::for_request(self, id, self.structure.locks.order.get_stamp());
-        operation.map(|operation| self.combiner.enqueue_operation(state, operation)).is_some()
+        let operation =
+            Operation::for_request(self, request.id, self.structure.locks.order.get_stamp());
+        let Some(operation) = operation else { return false };
+        let retry_count = request.retry_count;
+        self.combiner.enqueue_operation(state, Operation { retry_count, ..operation });
+        true
     }
 }
 

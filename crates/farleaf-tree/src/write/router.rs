@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use farleaf_fabric::{Notify, Purpose, SeededBug};
 use farleaf_pool::Inbox;
+use farleaf_pool::layout::Pointer;
 use futures::channel::oneshot;
 
 use super::batch::BatchCommitter;
@@ -232,9 +233,7 @@ impl Writer {
         let Some(operation) = self.route_to_known_holder(operation) else { return };
         let route = self.worker.cache.borrow().find_unmarked_route(0, operation.action.get_probe());
         match route {
-            Some(route) => {
-                self.route_to_leaf(&self.locks.get_state(route.child.pointer), operation)
-            }
+            Some(route) => self.route_to_pointer(route.child.pointer, operation),
             None => self.reroute_operations(vec![operation], None),
         }
     }
@@ -265,6 +264,12 @@ impl Writer {
         };
         self.responder.decline_operation(operation, redirect);
         None
+    }
+
+    fn route_to_pointer(self: &Rc<Self>, pointer: Pointer, operation: Operation) {
+        if !self.block_writer.start_rerouted(&operation, pointer) {
+            self.route_to_leaf(&self.locks.get_state(pointer), operation);
+        }
     }
 
     #[inline]
@@ -338,7 +343,7 @@ impl Writer {
                 }
             };
             if let Some(operation) = self.route_to_known_holder(operation) {
-                self.route_to_leaf(&self.locks.get_state(pointer), operation);
+                self.route_to_pointer(pointer, operation);
             }
         }
     }
