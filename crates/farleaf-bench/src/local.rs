@@ -23,6 +23,7 @@ use crate::pace::RAMP_SHARES;
 use crate::plan::Plan;
 use crate::recovery::BASELINE_PERIOD;
 use crate::report::Report;
+use crate::search::SearchArguments;
 use crate::units::parse_count;
 use coordinator::{Coordinator, RAMP_DURATION};
 use deployment::{ClusterArguments, Deployment};
@@ -57,6 +58,8 @@ pub(crate) struct LocalArguments {
     /// highest rate within --p99
     #[arg(long, value_name = "N|max", default_value = "max", value_parser = parse_rates)]
     rate: Rates,
+    #[command(flatten)]
+    search: SearchArguments,
     /// Before the first step, run 1 s each at 25%, 50% and 75% of its rate
     // A start at the highest rate with cold caches can overload the cluster for the whole step
     // (journal/rounds.md). It is off so that a run shows the cold start unless asked otherwise.
@@ -207,7 +210,7 @@ impl LocalArguments {
         let mut coordinator =
             Coordinator::new(&plan, &mut deployment, fleet, &mut report, self.output.timeline);
         match &self.rate {
-            Rates::Max => coordinator.run_search()?,
+            Rates::Max => coordinator.run_search(self.search)?,
             Rates::Steps(rates) => {
                 if self.ramp {
                     coordinator.run_ramp(rates[0])?;

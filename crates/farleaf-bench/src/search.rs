@@ -13,25 +13,35 @@ mod tests;
 use std::time::Duration;
 
 use anyhow::Result;
+use clap::{Args, value_parser};
 
 use crate::plan::Plan;
 use crate::record::Record;
+use crate::units::parse_count;
 
-const INITIAL_RATE: f64 = 4000.0;
 const MIN_RATE: f64 = 100.0;
 /// A rate is an overload if this many probes are, each twice as long as the one before.
 const OVERLOAD_PROBE_COUNT: u32 = 3;
 /// A median latency above this share of the length of a probe is due to a growing queue.
 const OVERLOAD_LATENCY_SHARE: f64 = 1.0 / 16.0;
 const MAX_BISECTION_COUNT: usize = 24;
-/// Bisection ends when the central 80% of the estimate are within this factor.
-const TARGET_SPREAD: f64 = 1.08;
 /// The ratio between neighboring candidates for the limit.
 const CANDIDATE_RATIO: f64 = 1.005;
 /// The assumed probabilities that a probe passes below the limit, and above it.
 const PASS_PROBABILITIES: [f64; 2] = [0.75, 0.02];
 /// The factor on the rate before each hold. A long run meets more outliers than a probe.
 const HOLD_FACTORS: [f64; 5] = [0.98, 0.97, 0.94, 0.85, 0.7];
+
+/// The options of `--rate max`.
+#[derive(Clone, Copy, Debug, Args)]
+pub(crate) struct SearchArguments {
+    /// The rate of the first probe of --rate max
+    #[arg(long, value_name = "N", default_value = "4000", value_parser = parse_count)]
+    initial_rate: u64,
+    /// --rate max ends when the central 80% of its estimate span at most this many percent
+    #[arg(long, value_name = "PERCENT", default_value = "8", value_parser = value_parser!(u8).range(1..=100))]
+    precision: u8,
+}
 
 /// The lengths of one trial.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -105,6 +115,7 @@ impl LimitEstimate {
 }
 
 struct Search<F> {
+    arguments: SearchArguments,
     hold: Timing,
     p99_limit: Duration,
     burst_period: Duration,
@@ -120,7 +131,8 @@ impl<F: FnMut(f64, Timing) -> Result<Measurement>> Search<F> {
     /// Returns the first rate that is an overload, or the highest that the pool has room for.
     fn find_upper_bound(&mut self) -> Result<f64> {
         let min_duration = (self.p99_limit * 5).max(Duration::from_millis(250));
-        let (mut rate, mut overload_count) = (INITIAL_RATE, 0);
+        let (mut rate, mut overload_count) =
+            ((self.arguments.initial_rate as f64).max(MIN_RATE), 0);
         loop {
             let timing = self.create_timing(min_duration * (1 << overload_count));
             let probe = (self.run_trial)(rate, timing)?;
@@ -141,7 +153,7 @@ impl<F: FnMut(f64, Timing) -> Result<Measurement>> Search<F> {
         for _ in 0..MAX_BISECTION_COUNT {
             let [low, median, high] =
                 [0.1, 0.5, 0.9].map(|quantile| estimate.get_quantile(quantile));
-            if high < low * TARGET_SPREAD {
+            if high < low * (1.0 + f64::from(self.arguments.precision) / 100.0) {
                 break;
             }
             let probe = (self.run_trial)(median, timing)?;
@@ -158,12 +170,13 @@ impl<F: FnMut(f64, Timing) -> Result<Measurement>> Search<F> {
 /// Runs trials until one with the timing `hold` passes or the attempts are used up. A probe must
 /// last for `burst_period` to be sure to time a burst.
 pub(crate) fn search_rate(
+    arguments: SearchArguments,
     hold: Timing,
     p99_limit: Duration,
     burst_period: Duration,
     run_trial: impl FnMut(f64, Timing) -> Result<Measurement>,
 ) -> Result<()> {
-    let mut search = Search { hold, p99_limit, burst_period, run_trial };
+    let mut search = Search { arguments, hold, p99_limit, burst_period, run_trial };
     let max_rate = search.find_upper_bound()?;
     let mut rate = search.bisect_rates(max_rate)?;
     for factor in HOLD_FACTORS {

@@ -38,6 +38,8 @@ pub(crate) const BUILT_IN: &[(&str, &str)] = &list_built_in![
     "long-scans",
     "many-depots",
     "small-depots",
+    "bursting-corrections",
+    "uniform-updates",
     "rolling-deletes",
     "late-uploads",
     "long-records",

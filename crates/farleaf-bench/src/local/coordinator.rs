@@ -16,7 +16,7 @@ use crate::plan::Plan;
 use crate::progress::Progress;
 use crate::record::Record;
 use crate::report::{Report, ServerSamples, StepReport, measure_faults};
-use crate::search::{Measurement, Timing, search_rate};
+use crate::search::{Measurement, SearchArguments, Timing, search_rate};
 use crate::units::format_count;
 use crate::workload::TimeLimit;
 
@@ -98,7 +98,7 @@ impl<'a> Coordinator<'a> {
         Ok(())
     }
 
-    pub(super) fn run_search(&mut self) -> Result<()> {
+    pub(super) fn run_search(&mut self, arguments: SearchArguments) -> Result<()> {
         let plan = self.plan;
         let max_lag = (plan.p99_limit * 10).max(Duration::from_millis(200));
         let max_lag =
@@ -107,7 +107,7 @@ impl<'a> Coordinator<'a> {
         let hold = Timing { warmup: plan.warmup, duration: plan.duration };
         let (burst_factor, period) = plan.workload.get_burst();
         let burst_period = Duration::from_secs_f64(if burst_factor > 1.0 { period } else { 0.0 });
-        search_rate(hold, plan.p99_limit, burst_period, |rate, timing| {
+        search_rate(arguments, hold, plan.p99_limit, burst_period, |rate, timing| {
             let limited_rate = self.make_room(rate, (hold.warmup + hold.duration).as_secs_f64())?;
             let trial = self.run_step(limited_rate, timing, max_lag)?;
             let measurement = Measurement::new(limited_rate, &trial.1, plan);

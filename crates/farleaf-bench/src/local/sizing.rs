@@ -15,8 +15,9 @@ const WORKER_BYTES: f64 = (8 << 20) as f64;
 const DEPOT_BYTES: f64 = (24 << 10) as f64;
 /// The pool of a rate search has room for this rate.
 const MAX_RATE_PER_CORE: f64 = 700_000.0;
-/// The probes of a search insert about as much as this many seconds at the final rate.
-const SEARCH_SECONDS: f64 = 25.0;
+/// The probes of a search insert about as much as this many at the final rate. Each lasts for at most 1 s,
+/// and no longer than the hold.
+const SEARCH_PROBE_COUNT: f64 = 25.0;
 /// A rate search takes at most this share of the available memory.
 const SEARCH_MEMORY_SHARE: f64 = 0.5;
 const DEFAULT_DATA_BYTES_PER_CORE: f64 = 34e6;
@@ -62,7 +63,8 @@ pub(crate) fn estimate_pool_bytes(plan: &Plan, rate: f64) -> f64 {
 
 /// Returns the pool size for a rate search.
 pub(super) fn estimate_search_bytes(plan: &Plan) -> f64 {
-    let seconds = (plan.warmup + plan.duration).as_secs_f64() + SEARCH_SECONDS;
+    let search_seconds = SEARCH_PROBE_COUNT * plan.duration.as_secs_f64().min(1.0);
+    let seconds = (plan.warmup + plan.duration).as_secs_f64() + search_seconds;
     let ample = estimate_bytes_after(plan, MAX_RATE_PER_CORE * count_cores() as f64 * seconds);
     let affordable = get_available_bytes() as f64 * SEARCH_MEMORY_SHARE;
     ample.min(affordable.max(1.25 * estimate_bytes_after(plan, 0.0)))

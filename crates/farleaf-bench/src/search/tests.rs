@@ -13,6 +13,7 @@ const SEED_COUNT: u64 = 400;
 /// A queue whose p99 is `idle_p99 / (1 - utilization) ^ 0.25`, and whose median is half of that.
 #[derive(Clone, Copy, Debug)]
 struct Model {
+    arguments: SearchArguments,
     capacity: f64,
     idle_p99: f64,
     /// The standard deviation of the logarithm of the latencies of a trial.
@@ -32,6 +33,7 @@ struct Model {
 }
 
 const QUIET: Model = Model {
+    arguments: SearchArguments { initial_rate: 4000, precision: 8 },
     capacity: 7e6,
     idle_p99: 0.005,
     latency_noise: 0.02,
@@ -86,7 +88,7 @@ impl Model {
             (last, highest_rate) = (Some((measurement, timing)), highest_rate.max(rate));
             Ok(measurement)
         };
-        search_rate(HOLD, P99_LIMIT, self.burst_period, run_trial).unwrap();
+        search_rate(self.arguments, HOLD, P99_LIMIT, self.burst_period, run_trial).unwrap();
         let (last_trial, timing) = last.unwrap();
         assert_eq!(timing, HOLD);
         Outcome { last_trial, highest_rate, seconds }
@@ -123,6 +125,17 @@ fn finds_the_limit_of_each_model_with_bounded_overshoot() {
         let (share, mean_seconds) = (shares[shares.len() / 20], total_seconds / SEED_COUNT as f64);
         assert!(share >= expected_share, "{share} of the limit of {model:?}");
         assert!(mean_seconds < 90.0, "{mean_seconds} s for {model:?}");
+    }
+}
+
+#[test]
+fn a_close_initial_rate_and_a_coarse_precision_each_shorten_the_search() {
+    let default_seconds = QUIET.run_search(0).seconds;
+    for (initial_rate, precision) in [(4_096_000, 8), (4000, 20)] {
+        let model = Model { arguments: SearchArguments { initial_rate, precision }, ..QUIET };
+        let Outcome { last_trial, seconds, .. } = model.run_search(0);
+        assert!(seconds < default_seconds - 1.0, "{seconds} s for {model:?}");
+        assert!(last_trial.rate > 0.85 * model.get_limit(), "{last_trial:?} for {model:?}");
     }
 }
 
