@@ -1,8 +1,11 @@
 //! The loss of several memory servers.
 
+use std::fs;
+use std::net::TcpStream;
 use std::ops::Range;
 
 use farleaf::Error;
+use redis::Commands;
 use serde_json::Value;
 
 use crate::support::*;
@@ -95,6 +98,33 @@ fn recover_returns_every_key_with_a_copy_and_lists_the_others() {
 }
 
 #[test]
+fn metrics_report_lost_shards_and_then_lost_ranges() {
+    let (mut pool, port) = (start_loaded_pool(4), find_free_ports(1));
+    let entries = (0..400).map(|index| (format!("large:{index}"), [7; 20_000]));
+    pool.connect_client().put_many(entries).unwrap();
+    let command = pool.create_command(&["serve", &format!("--metrics=127.0.0.1:{port}")]);
+    let _server = start_server(command, &tempfile::tempfile().unwrap());
+    let wait_for_metrics = |pool: &Pool, field: &str, is_stopped: bool| {
+        let count = run_with_json(pool, &["status"]).1[field].as_u64().unwrap();
+        assert!(count > 0, "{field} is 0");
+        let lines = [format!("{field} {count}"), format!("stopped {}", u8::from(is_stopped))];
+        wait_until("the metrics agree with status", || {
+            let page = fetch_page(port, "/metrics");
+            lines.iter().all(|line| page.contains(&format!("\nfarleaf_pool_{line}\n")))
+        });
+    };
+    wait_until("serve is ready", || {
+        TcpStream::connect(("127.0.0.1", port)).is_ok()
+            && fetch_page(port, "/ready").contains(" 200 OK")
+    });
+    kill_servers(&mut pool, 0..2);
+    wait_for_metrics(&pool, "lost_shards", true);
+    restart_servers(&mut pool, 0..2);
+    run_with_json(&pool, &["recover"]);
+    wait_for_metrics(&pool, "lost_ranges", false);
+}
+
+#[test]
 fn addresses_of_two_pools_are_refused() {
     let pools = [Pool::start(3), Pool::start(3)];
     let addresses = pools.each_ref().map(|pool| pool.nodes[0].get_address());
@@ -106,12 +136,17 @@ fn addresses_of_two_pools_are_refused() {
 #[test]
 fn clients_of_a_pool_that_was_formatted_again_fail_and_serve_exits() {
     let mut pool = Pool::start(3);
-    let (client, mut servers) = (pool.connect_client(), pool.start_resp_servers(1));
+    let (client, log) = (pool.connect_client(), tempfile::NamedTempFile::new().unwrap());
+    let (mut server, address) = start_server(pool.create_command(&["serve"]), log.as_file());
+    let mut resp_client = redis::Client::open(format!("redis://{address}")).unwrap();
+    wait_until("serve has joined", || resp_client.set("key", "value") == Ok(()));
     kill_servers(&mut pool, 0..3);
     restart_servers(&mut pool, 0..3);
     pool.run(&["init"]);
     assert_eq!(client.get("key"), Err(Error::PoolLost));
     assert_eq!(client.put("key", "value"), Err(Error::PoolLost));
-    wait_until("serve exits", || servers[0].get_exit_status().is_some());
-    assert_eq!(servers[0].get_exit_status().unwrap().code(), Some(1));
+    wait_until("serve exits", || server.get_exit_status().is_some());
+    assert_eq!(server.get_exit_status().unwrap().code(), Some(1));
+    let output = fs::read_to_string(log.path()).unwrap();
+    assert!(output.contains("error: the pool no longer exists"), "{output}");
 }

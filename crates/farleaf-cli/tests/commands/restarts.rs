@@ -1,7 +1,7 @@
 //! Graceful restarts of memory servers, and the images that they save.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -75,12 +75,7 @@ impl SavingPool {
     }
 
     fn fetch_page(&self, index: usize, path: &str) -> String {
-        let port = self.base_port + (self.pool.nodes.len() + index) as u16;
-        let mut stream = TcpStream::connect(("127.0.0.1", port)).unwrap();
-        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
-        let mut response = String::new();
-        stream.read_to_string(&mut response).unwrap();
-        response
+        fetch_page(self.base_port + (self.pool.nodes.len() + index) as u16, path)
     }
 
     fn is_ready(&self, index: usize) -> bool {

@@ -1,5 +1,8 @@
 //! Runs the `farleaf` executable as a user would.
 
+use std::fs::File;
+use std::io::{self, Write};
+use std::net::TcpStream;
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -83,6 +86,26 @@ pub fn find_free_ports(count: u16) -> u16 {
     let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
     let mut candidates = std::iter::repeat_with(|| fastrand::u16(10_000..32_000));
     candidates.find(|&first| (first..first + count).all(is_free)).unwrap()
+}
+
+/// Starts `command` with both outputs on `output`, and returns its address once it listens.
+pub fn start_server(mut command: Command, output: &File) -> (Process, String) {
+    let address = format!("127.0.0.1:{}", find_free_ports(1));
+    command.args(["--listen", &address, "--threads=1"]).env("FARLEAF_LOG", "info");
+    command.stdout(output.try_clone().unwrap()).stderr(output.try_clone().unwrap());
+    let mut process = Process::spawn(command).unwrap();
+    wait_until("the server listens", || {
+        assert_eq!(process.get_exit_status(), None);
+        TcpStream::connect(&address).is_ok()
+    });
+    (process, address)
+}
+
+/// Returns the whole HTTP response from a loopback port.
+pub fn fetch_page(port: u16, path: &str) -> String {
+    let mut stream = TcpStream::connect(("127.0.0.1", port)).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    io::read_to_string(stream).unwrap()
 }
 
 /// Runs `run_step` repeatedly on each of `thread_count` threads, for as long as `action` runs.

@@ -3,26 +3,13 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::net::{TcpListener, TcpStream};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use farleaf_launcher::{Process, list_addresses};
 use redis::Commands;
 use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 
 use crate::support::*;
-
-/// Starts `command` with both outputs on `output`, and returns its address once it listens.
-fn start_server(mut command: Command, output: &File) -> (Process, String) {
-    let address = format!("127.0.0.1:{}", find_free_ports(1));
-    command.args(["--listen", &address, "--threads=1"]).env("FARLEAF_LOG", "info");
-    command.stdout(output.try_clone().unwrap()).stderr(output.try_clone().unwrap());
-    let mut process = Process::spawn(command).unwrap();
-    wait_until("the server listens", || {
-        assert_eq!(process.get_exit_status(), None);
-        TcpStream::connect(&address).is_ok()
-    });
-    (process, address)
-}
 
 /// Makes every server log while `output` takes no bytes, and requires that they go on.
 fn assert_servers_survive(output: &File, prepare_process: fn(&Process)) {
