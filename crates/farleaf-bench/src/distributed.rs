@@ -29,6 +29,8 @@ use result::{Phase, PhaseResult, ProcessResult};
 pub(crate) use merge::MergeArguments;
 
 const DEFAULT_CLOCK_ERROR: Duration = Duration::from_millis(100);
+/// The share of the warm-up that `--ramp` takes.
+const RAMP_SHARE: f64 = 0.75;
 
 /// Parses seconds since 1970, or a time in RFC 3339 format.
 fn parse_wall_time(text: &str) -> Result<SystemTime, String> {
@@ -64,6 +66,10 @@ pub(crate) struct ProcessArguments {
     #[arg(long, value_name = "N,...", value_delimiter = ',', value_parser = parse_count)]
     #[arg(required_if_eq("phase", "run"))]
     rate: Vec<u64>,
+    /// Raise the rate linearly from 0 during the first three quarters of the warm-up of each step
+    // It is off so that a run shows the cold start unless asked otherwise (journal/large-clusters.md).
+    #[arg(long)]
+    ramp: bool,
     /// The common start of the first step, in seconds since 1970 or in RFC 3339 format
     #[arg(long, value_name = "TIME", value_parser = parse_wall_time, required_if_eq("phase", "run"))]
     start_at: Option<SystemTime>,
@@ -176,7 +182,8 @@ impl ProcessArguments {
             Some(steps) if self.phase == Phase::Verify => steps,
             _ => {
                 let wall_start = self.start_at.unwrap_or(SystemTime::UNIX_EPOCH);
-                plan.schedule_steps(&self.rate, wall_start, max_overrun)?
+                let ramp = if self.ramp { plan.warmup.mul_f64(RAMP_SHARE) } else { Duration::ZERO };
+                plan.schedule_steps(&self.rate, wall_start, max_overrun, ramp)?
             }
         };
         Ok((Setup { plan, target, process_index }, steps))

@@ -16,14 +16,25 @@ const MAX_HOLD: Duration = Duration::from_secs(3600);
 pub(crate) enum FaultKind {
     ComputeKill,
     ComputePause,
+    ComputeThrottle,
     MemoryKill,
     MemoryRestart,
     MemoryPause,
+    MemoryDelay,
 }
 
 impl FaultKind {
     pub(crate) fn is_compute_fault(self) -> bool {
-        matches!(self, Self::ComputeKill | Self::ComputePause)
+        matches!(self, Self::ComputeKill | Self::ComputePause | Self::ComputeThrottle)
+    }
+
+    /// Returns for how long a slow process is stopped, and for how long it then runs, in turn.
+    pub(crate) fn get_duty_cycle(self) -> Option<[Duration; 2]> {
+        match self {
+            Self::ComputeThrottle => Some([80, 20].map(Duration::from_millis)),
+            Self::MemoryDelay => Some([100, 5].map(Duration::from_millis)),
+            _ => None,
+        }
     }
 }
 
@@ -38,7 +49,7 @@ pub(crate) struct Fault {
     pub(crate) kind: FaultKind,
     /// From the end of the warm-up.
     pub(crate) start: Duration,
-    /// The time until a paused process continues or a killed one restarts.
+    /// The time until a paused or slow process continues, or a killed one restarts.
     pub(crate) hold: Duration,
 }
 
@@ -57,6 +68,7 @@ pub(crate) fn parse_fault(text: &str) -> Result<Fault, String> {
         }
         (Some((start, hold)), _) => (start, parse_time(hold)?),
         (None, FaultKind::ComputePause | FaultKind::MemoryPause) => (times, DEFAULT_PAUSE),
+        (None, FaultKind::ComputeThrottle | FaultKind::MemoryDelay) => (times, MAX_HOLD),
         (None, _) => (times, Duration::ZERO),
     };
     if hold > MAX_HOLD {

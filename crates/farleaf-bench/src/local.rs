@@ -66,7 +66,8 @@ pub(crate) struct LocalArguments {
     #[arg(long)]
     ramp: bool,
     /// Inject a fault START after the warm-up and measure the recovery. KIND is compute-kill,
-    /// compute-pause, memory-kill, memory-restart or memory-pause. Repeatable
+    /// compute-pause, compute-throttle, memory-kill, memory-restart, memory-pause or memory-delay.
+    /// Repeatable
     #[arg(long = "fault", value_name = "KIND@START[+HOLD]", value_parser = parse_fault)]
     faults: Vec<Fault>,
     /// The number of generator processes [default: half the cores, at least 2]
@@ -105,7 +106,7 @@ impl LocalArguments {
             self.plan_faults(&mut plan)?;
         }
         if let Rates::Steps(rates) = &self.rate {
-            plan.schedule_steps(rates, SystemTime::now(), Duration::ZERO)?;
+            plan.schedule_steps(rates, SystemTime::now(), Duration::ZERO, Duration::ZERO)?;
         }
         ensure!(
             self.run.driver != DriverName::Valkey

@@ -24,6 +24,8 @@ pub(crate) struct Step {
     pub(crate) max_lag: Option<Duration>,
     /// Set if later steps start without waiting for this one.
     pub(crate) schedule_end: Option<ScheduleEnd>,
+    /// The first part of the warm-up, in which the rate rises linearly from 0.
+    pub(crate) ramp: Duration,
 }
 
 /// The end of a list of steps that run without a coordinator.
@@ -50,6 +52,7 @@ pub(crate) struct Pace {
     speed: f64,
     burst_factor: f64,
     burst_period: f64,
+    ramp: f64,
     length: f64,
 }
 
@@ -64,6 +67,7 @@ impl Pace {
             speed: 1.0 / slowness,
             burst_factor,
             burst_period,
+            ramp: step.ramp.as_secs_f64(),
             length: step.get_length().as_secs_f64(),
         }
     }
@@ -76,6 +80,10 @@ impl Pace {
     #[inline]
     pub(crate) fn get_event_time(&self, wall_time: f64) -> f64 {
         let mut progress = wall_time.max(0.0).min(self.length);
+        progress = match progress < self.ramp {
+            true => progress * progress / (2.0 * self.ramp),
+            false => progress - self.ramp / 2.0,
+        };
         if self.burst_factor > 1.0 {
             let burst_length = BURST_SHARE * self.burst_period;
             let period_count = (progress / self.burst_period).floor();
@@ -89,6 +97,16 @@ impl Pace {
     /// Returns the wall-clock time at which `event_time` is due.
     #[inline]
     pub(crate) fn get_wall_time(&self, event_time: f64) -> f64 {
+        let time = self.get_time_without_ramp(event_time);
+        match (0.0..self.ramp / 2.0).contains(&time) {
+            true => (2.0 * self.ramp * time).sqrt(),
+            false if time < 0.0 => time,
+            false => time + self.ramp / 2.0,
+        }
+    }
+
+    #[inline]
+    fn get_time_without_ramp(&self, event_time: f64) -> f64 {
         let progress = (event_time - self.event_start) * self.slowness;
         if self.burst_factor == 1.0 {
             return progress;
@@ -134,6 +152,25 @@ mod tests {
     use crate::workload::tests::modify_workload;
 
     #[test]
+    fn the_rate_rises_linearly_during_a_ramp() {
+        let step = Step {
+            wall_start: SystemTime::UNIX_EPOCH,
+            event_start: 7.0,
+            rate: 15e6,
+            warmup: Duration::from_secs(5),
+            duration: Duration::from_secs(5),
+            max_lag: None,
+            schedule_end: None,
+            ramp: Duration::from_secs(4),
+        };
+        let pace = Pace::new(&modify_workload("parcel-mix", &[]).unwrap(), &step);
+        for (wall_time, event_time) in [(0.0, 7.0), (2.0, 7.5), (4.0, 9.0), (10.0, 15.0)] {
+            assert!((pace.get_event_time(wall_time) - event_time).abs() < 1e-9);
+            assert!((pace.get_wall_time(event_time) - wall_time).abs() < 1e-9);
+        }
+    }
+
+    #[test]
     fn bursts_keep_the_mean_rate() {
         let workload = modify_workload("parcel-mix", &["burst_factor = 11"]).unwrap();
         let step = Step {
@@ -144,6 +181,7 @@ mod tests {
             duration: Duration::from_secs(30),
             max_lag: None,
             schedule_end: None,
+            ramp: Duration::ZERO,
         };
         let pace = Pace::new(&workload, &step);
         for (wall_time, event_time) in [(0.0, 7.0), (1.0, 12.5), (2.0, 13.0), (20.5, 29.75)] {

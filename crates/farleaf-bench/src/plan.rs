@@ -96,6 +96,7 @@ impl Plan {
         rates: &[u64],
         wall_start: SystemTime,
         max_overrun: Duration,
+        ramp: Duration,
     ) -> Result<Vec<Step>> {
         let (warmup, duration) = (self.warmup, self.duration);
         let mut step = Step {
@@ -106,6 +107,7 @@ impl Plan {
             duration,
             max_lag: None,
             schedule_end: None,
+            ramp,
         };
         let mut steps = Vec::new();
         for &rate in rates {

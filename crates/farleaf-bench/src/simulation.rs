@@ -18,7 +18,7 @@ use crate::driver::Driver;
 use crate::generator::{Command, Generator};
 use crate::pace::Step;
 use crate::plan::Plan;
-use crate::record::{Counters, KindRecord, Record};
+use crate::record::{Counters, KindRecord, Record, SecondRecord};
 use crate::scenario::Kind;
 use crate::workload::{Mix, Workload};
 
@@ -77,11 +77,24 @@ pub struct OperationSummary {
     pub round_trips: f64,
 }
 
+/// The operations of all types that ended in one second of a step.
+#[derive(Clone, Copy, Debug)]
+pub struct SecondSummary {
+    /// The number of operations.
+    pub count: u64,
+    /// The 99th percentile of the latency, up to an eighth too high.
+    pub p99: Duration,
+    /// The longest latency, up to an eighth too high.
+    pub max_latency: Duration,
+}
+
 /// The result of one [`FleetCommand`] in which no answer was wrong.
 #[derive(Clone, Debug)]
 pub struct CommandSummary {
     /// By type, such as `lookup`, `insert` or `scan`. A type without operations is absent.
     pub operations: BTreeMap<String, OperationSummary>,
+    /// Each second of a step, warm-up included.
+    pub timeline: Vec<SecondSummary>,
     /// The entries that were loaded or scanned.
     pub entry_count: u64,
     /// Attempts that failed. Writes are repeated.
@@ -174,6 +187,7 @@ impl SimulatedFleet {
             Kind::COUNTED.map(|kind| (kind.to_string(), summarize_kind(record.get_kind(kind))));
         Ok(CommandSummary {
             operations: summaries.into_iter().filter(|(_, summary)| summary.count > 0).collect(),
+            timeline: record.timeline.iter().map(summarize_second).collect(),
             entry_count: record.entry_count,
             failed_count: findings.failed_operations,
             late_write_count: findings.late_writes,
@@ -204,6 +218,12 @@ impl SimulatedFleet {
 
 /// Virtual clocks agree, so this only covers rounding.
 const CLOCK_ERROR: Duration = Duration::from_micros(1);
+
+fn summarize_second(SecondRecord { latency_us, .. }: &SecondRecord) -> SecondSummary {
+    let [p99, max_latency] =
+        [0.99, 1.0].map(|quantile| Duration::from_micros(latency_us.get_quantile(quantile)));
+    SecondSummary { count: latency_us.get_count(), p99, max_latency }
+}
 
 fn summarize_kind(record: &KindRecord) -> OperationSummary {
     let get_latency = |quantile| Duration::from_micros(record.latency_us.get_quantile(quantile));
@@ -242,6 +262,7 @@ async fn run_generator(member: Rc<Member>, mut generator: Generator) {
                 duration,
                 max_lag: None,
                 schedule_end: None,
+                ramp: Duration::ZERO,
             }),
             FleetCommand::Verify => Command::Verify,
             FleetCommand::Close => break,

@@ -25,7 +25,7 @@ fn merged_phases_pass_unless_a_process_or_an_entry_is_missing() {
     let run_phase = |phase: &str| {
         let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_millis(300);
         let options = format!(
-            "--memory {} --entries 5k --rate 2k --warmup 100ms --duration 300ms --write-timeout 60s \
+            "--memory {} --entries 5k --rate 2k --ramp --warmup 100ms --duration 300ms --write-timeout 60s \
              --process-count 2 --threads 2 --start-at {} --phase {phase}",
             cluster.get_addresses().join(","),
             start_at.as_secs_f64(),

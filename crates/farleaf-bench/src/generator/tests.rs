@@ -55,6 +55,7 @@ fn create_step(event_start: f64) -> Step {
         duration: STEP_DURATION,
         max_lag: None,
         schedule_end: None,
+        ramp: Duration::ZERO,
     }
 }
 

@@ -169,6 +169,7 @@ impl<'a> Coordinator<'a> {
             duration,
             max_lag,
             schedule_end: None,
+            ramp: Duration::ZERO,
         };
         let progress = Progress::start_timed(
             format!("Running at {} ops/s", format_count(rate)),

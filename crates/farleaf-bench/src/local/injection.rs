@@ -62,13 +62,36 @@ impl Injector<'_> {
         sleep_until(self.step.wall_start + self.step.warmup + fault.start);
         let start = self.get_time();
         match fault.kind {
-            FaultKind::ComputePause | FaultKind::MemoryPause => process.pause(),
-            _ => process.kill(),
+            FaultKind::ComputeKill | FaultKind::MemoryKill | FaultKind::MemoryRestart => {
+                process.kill()
+            }
+            _ => process.pause(),
         }
         start
     }
 
+    /// Stops and continues `process` in turn, until the end of `fault` or of the step.
+    fn slow_down_process(
+        &self,
+        fault: Fault,
+        [stop_time, run_time]: [Duration; 2],
+        process: &mut Process,
+    ) -> Injection {
+        let start = self.disrupt_process(fault, process);
+        while self.get_time() < self.step.get_length().min(start + fault.hold) {
+            process.pause();
+            thread::sleep(stop_time);
+            process.resume();
+            thread::sleep(run_time);
+        }
+        process.resume();
+        Injection { kind: fault.kind, start, redundant_at: None, rebalanced_at: None }
+    }
+
     fn inject_compute_fault(&self, fault: Fault, process: &mut Process) -> Injection {
+        if let Some(cycle) = fault.kind.get_duty_cycle() {
+            return self.slow_down_process(fault, cycle, process);
+        }
         let start = self.disrupt_process(fault, process);
         sleep_until(self.step.wall_start + start + fault.hold);
         process.resume();
@@ -76,6 +99,9 @@ impl Injector<'_> {
     }
 
     fn inject_memory_fault(&self, fault: Fault, node: &mut Node) -> Result<Injection> {
+        if let Some(cycle) = fault.kind.get_duty_cycle() {
+            return Ok(self.slow_down_process(fault, cycle, node));
+        }
         let (address, restore_cores) = (node.get_address().to_owned(), preserve_cores(node)?);
         let start = self.disrupt_process(fault, node);
         thread::scope(|scope| {

@@ -42,6 +42,7 @@ pub(crate) struct FaultReport {
     pub(super) p999_before_ms: f64,
     pub(super) p99_across_ms: f64,
     pub(super) p999_across_ms: f64,
+    pub(super) p99_final_ms: f64,
     pub(super) failed_operations: u64,
     pub(super) redundancy_returns_ms: Option<f64>,
     pub(super) rebalancing_ends_ms: Option<f64>,
@@ -122,6 +123,9 @@ pub(crate) fn measure_faults(
         let [p99_before_ms, p999_before_ms] =
             intervals.get_quantiles(start.saturating_sub(PERIOD_BEFORE)..start);
         let [p99_across_ms, p999_across_ms] = intervals.get_quantiles(start..start + PERIOD_ACROSS);
+        let final_end = end.min(step.get_length());
+        let [p99_final_ms, _] =
+            intervals.get_quantiles(final_end.saturating_sub(PERIOD_BEFORE)..final_end);
         let failures = intervals.select_range(start..end).map(|(_, record)| record.failure_count);
         let measure_since_start = |time: Duration| convert_duration(time.saturating_sub(start));
         FaultReport {
@@ -139,6 +143,7 @@ pub(crate) fn measure_faults(
             p999_before_ms,
             p99_across_ms,
             p999_across_ms,
+            p99_final_ms,
             failed_operations: failures.sum(),
             redundancy_returns_ms: injection.redundant_at.map(measure_since_start),
             rebalancing_ends_ms: injection.rebalanced_at.map(measure_since_start),
@@ -172,12 +177,14 @@ mod tests {
             duration: Duration::from_secs(7),
             max_lag: None,
             schedule_end: None,
+            ramp: Duration::ZERO,
         };
         let start = Duration::from_secs(2);
         let (kind, redundant_at) = (FaultKind::MemoryPause, Some(start * 2));
         let injection = Injection { kind, start, redundant_at, rebalanced_at: None };
         let report = &measure_faults(&[injection], &step, &record.intervals)[0];
         assert_eq!(report.start_seconds, 1.0);
+        assert!(report.p99_across_ms > 400.0 && report.p99_final_ms < 1.0, "{report:?}");
         assert!((524.0..526.0).contains(&report.reads_resume_ms), "{report:?}");
         assert!((945.0..960.0).contains(&report.read_backlog_clears_ms), "{report:?}");
         assert_eq!(report.max_read_stall_ms.round(), 500.0);

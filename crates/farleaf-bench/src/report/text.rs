@@ -153,8 +153,8 @@ impl Display for FaultReport {
         let Self { p99_before_ms, p999_before_ms, p99_across_ms, p999_across_ms, .. } = self;
         let latencies = format_args!(
             "p99 / p99.9 {p99_before_ms:.1} / {p999_before_ms:.1} ms before, \
-             {p99_across_ms:.1} / {p999_across_ms:.1} ms across; {} failed attempts",
-            self.failed_operations
+             {p99_across_ms:.1} / {p999_across_ms:.1} ms across; p99 {:.1} ms at the end; {} failed attempts",
+            self.p99_final_ms, self.failed_operations
         );
         write_field(output, "  Latency", latencies)?;
         if self.kind.is_compute_fault() {
