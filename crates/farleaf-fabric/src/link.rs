@@ -289,6 +289,15 @@ impl Link {
         self.path.get_queueing_delay()
     }
 
+    /// Returns the moving average of the round trip, or the age of the oldest frame in flight if that
+    /// is longer.
+    pub fn get_recent_round_trip(&self) -> Duration {
+        let age = self.get_oldest_send_time().map(|sent_at| self.shared.clock.now.get() - sent_at);
+        let average =
+            self.replied_at.get().map(|_| self.path.get_distance() + self.get_queueing_delay());
+        age.max(average).unwrap_or_default()
+    }
+
     /// Returns the longest time that a frame has been in flight since the last call, if any has.
     pub fn take_longest_round_trip(&self) -> Option<Duration> {
         let age = self.get_oldest_send_time().map(|sent_at| self.shared.clock.now.get() - sent_at);

@@ -31,6 +31,8 @@ const STOCK_DURATION: Duration = Duration::from_millis(25);
 const STOCK_ROUND_TRIPS: u32 = 24;
 /// After a search of all tables has failed, allocations fail without one for this long.
 const FULL_DURATION: Duration = Duration::from_millis(100);
+/// The same for the tables that have no replica on an avoided member.
+const OTHERS_FULL_DURATION: Duration = Duration::from_secs(10);
 
 /// A change needs a node in a shard without a backup, or a free node that the other shards lack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +75,8 @@ pub struct Allocator {
     shortage: Cell<usize>,
     is_refilling: Cell<bool>,
     full_until: Cell<Timestamp>,
+    /// Until then, only the avoided members are expected to have room.
+    others_full_until: Cell<Timestamp>,
     changed: Notify,
 }
 
@@ -87,6 +91,7 @@ impl Allocator {
             shortage: Cell::default(),
             is_refilling: Cell::default(),
             full_until: Cell::default(),
+            others_full_until: Cell::default(),
             changed: Notify::default(),
         });
         allocator
@@ -103,6 +108,12 @@ impl Allocator {
         priority: Priority,
     ) -> Result<Vec<SpareNode>, NoWritableNode> {
         let mut nodes = Vec::with_capacity(count);
+        if self.session.avoidance.is_active() && !self.needs_avoided_members() {
+            let is_avoided = |spare: &SpareNode| self.session.is_node_avoided(spare.pointer.node);
+            let (avoided, others) = self.stock.take().into_iter().partition(is_avoided);
+            self.stock.replace(others);
+            self.return_unused(avoided);
+        }
         self.shortage.set(self.shortage.get() + count);
         while self.stock.borrow().len() < count && (self.is_refilling.get() || !self.is_full()) {
             self.start_refill();
@@ -184,6 +195,11 @@ impl Allocator {
             }
             self.changed.wait().await;
         }
+    }
+
+    /// Returns whether new nodes are allocated on avoided members, because the others were full.
+    pub fn needs_avoided_members(&self) -> bool {
+        self.session.fabric.get_time() < self.others_full_until.get()
     }
 
     fn is_full(&self) -> bool {
@@ -276,9 +292,25 @@ impl Allocator {
         None
     }
 
+    /// Returns a table with room, which is on an avoided member only if no other has any.
+    async fn find_table(&self, count: usize, reserve: u32) -> Option<NodeId> {
+        if self.session.avoidance.is_active() && !self.needs_avoided_members() {
+            if let Some(table) = self.search_tables(count, reserve, false).await {
+                return Some(table);
+            }
+            self.others_full_until.set(self.session.fabric.get_time() + OTHERS_FULL_DURATION);
+        }
+        self.search_tables(count, reserve, true).await
+    }
+
     /// Reads the used counts of ever more tables, from a random start, until one has room. A
     /// table whose shard is being copied or moved is the last choice, since a claim waits for it.
-    async fn find_table(&self, count: usize, reserve: u32) -> Option<NodeId> {
+    async fn search_tables(
+        &self,
+        count: usize,
+        reserve: u32,
+        includes_avoided: bool,
+    ) -> Option<NodeId> {
         let configuration = &self.session.lease.configuration;
         let groups_per_shard = (configuration.geometry.get_shard_nodes() / GROUP_NODES) as usize;
         let table_count = configuration.shards.len() * groups_per_shard;
@@ -293,8 +325,11 @@ impl Allocator {
             let end = (probed_count * 4 + PROBE_COUNT).min(table_count);
             let probe = |table| (table, self.session.read(table, 0, 8));
             let tables = (probed_count..end).map(get_table);
-            let probes: Vec<_> =
-                tables.filter(|&table| self.session.has_backup(table)).map(probe).collect();
+            let is_usable = |&table: &NodeId| {
+                self.session.has_backup(table)
+                    && (includes_avoided || !self.session.is_node_avoided(table))
+            };
+            let probes: Vec<_> = tables.filter(is_usable).map(probe).collect();
             for (table, read) in probes {
                 let used_count = read.wait().await.get_word(0) as u32;
                 let available = GROUP_CAPACITY.saturating_sub(used_count + reserve) as usize;

@@ -9,6 +9,7 @@ mod acceptor;
 mod admin;
 mod admission;
 mod attempt;
+mod avoidance;
 mod change;
 mod configuration;
 mod consensus;
@@ -38,6 +39,7 @@ mod upkeep;
 
 pub(crate) use self::contact::sleep_randomly;
 pub use admin::{add_server, drain_server, replace_server};
+pub use avoidance::Avoidance;
 pub use configuration::{Configuration, LossRecord, Member, Replica, Shard};
 pub use error::{AdminError, ChangeError, FormatError, JoinError, RecoveryError, SessionEnd};
 pub use format::format;

@@ -1,8 +1,8 @@
 //! Where nodes and lock words are in the data region of a memory server.
 //!
 //! The data region is an array of *extents*, each of which holds one replica of one shard: first
-//! the images of its nodes, then one lock word per node and one copy word per allocation group,
-//! padded to a page.
+//! the images of its nodes, then one lock word per node, one copy word per allocation group and one
+//! clean word per group, padded to a page.
 
 use farleaf_fabric::wire::PACKET_BYTES;
 use farleaf_fabric::{Address, Region};
@@ -67,7 +67,7 @@ impl Geometry {
     /// Returns the size of an extent.
     pub const fn get_extent_bytes(self) -> u64 {
         let node_count = self.get_shard_nodes() as u64;
-        let word_count = node_count + node_count / GROUP_NODES as u64;
+        let word_count = node_count + 2 * node_count / GROUP_NODES as u64;
         node_count * NODE_BYTES as u64 + (word_count * 8).next_multiple_of(NODE_BYTES as u64)
     }
 
@@ -98,6 +98,12 @@ impl Geometry {
     pub const fn locate_copy_word(self, extent: u32, node: NodeId) -> Address {
         let start = self.get_shard_nodes() as u64 * (NODE_BYTES as u64 + 8);
         self.locate(extent, start + self.get_index(node) / GROUP_NODES as u64 * 8)
+    }
+
+    /// Returns the address of the clean word of the group of `node` in a replica at `extent`.
+    pub const fn locate_clean_word(self, extent: u32, node: NodeId) -> Address {
+        let group_count = (self.get_shard_nodes() / GROUP_NODES) as u64;
+        self.locate_copy_word(extent, node).add_offset(group_count * 8)
     }
 
     const fn get_index(self, node: NodeId) -> u64 {

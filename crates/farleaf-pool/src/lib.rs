@@ -4,6 +4,7 @@
 //! [`Session`] then reads, locks and commits nodes under that lease until anything fails.
 
 mod allocator;
+mod backup_reads;
 pub mod cluster;
 mod directory;
 pub mod layout;

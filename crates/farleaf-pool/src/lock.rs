@@ -1,5 +1,6 @@
 //! Node locks. A lock word is on the primary only, and holds 0 or the id of a lease.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use farleaf_fabric::{Address, LeaseId, Purpose, ReplyData, SeededBug, Ticket};
@@ -22,9 +23,16 @@ pub fn get_lock_holder(word: u64) -> Option<LeaseId> {
 pub struct Lock {
     node: NodeId,
     record: ListedRecord,
+    /// Whether the clean word of its group has been zeroed. It gets no mark while the lock exists.
+    pub(crate) has_written: Cell<bool>,
 }
 
 impl Lock {
+    #[inline]
+    fn new(node: NodeId, record: ListedRecord) -> Self {
+        Self { node, record, has_written: Cell::new(false) }
+    }
+
     /// Returns the locked node.
     pub fn get_node(&self) -> NodeId {
         self.node
@@ -54,7 +62,7 @@ impl PostedLock {
     pub fn finish_attempt(self) -> Result<Lock, LeaseId> {
         let reply = self.swap.get_data().expect("replies come in order");
         match get_lock_holder(u64::from_le_bytes(reply.as_chunks().0[0])) {
-            None => Ok(Lock { node: self.node, record: self.record }),
+            None => Ok(Lock::new(self.node, self.record)),
             Some(holder) => Err(holder),
         }
     }
@@ -101,7 +109,7 @@ impl Session {
                 if expected_word != 0 {
                     self.roll_back(node, &image).await;
                 }
-                return LockAttempt { lock: Ok(Lock { node, record }), image };
+                return LockAttempt { lock: Ok(Lock::new(node, record)), image };
             }
             if let Some(holder) = get_lock_holder(previous_word) {
                 if self.directory.check_live(holder).await {

@@ -5,7 +5,7 @@
 //! exactly as after a crash.
 
 use std::future::poll_fn;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -13,7 +13,8 @@ use farleaf_fabric::{
     Address, Fabric, LeaseId, Link, ReplyData, SeededBug, Sleep, Spawner, Ticket, Timestamp,
 };
 
-use crate::cluster::{Lease, Replica, Shard, Supervisor, wait_for_tick_within};
+use crate::backup_reads::{BackupRead, GroupChecks};
+use crate::cluster::{Avoidance, Lease, Replica, Shard, Supervisor, wait_for_tick_within};
 use crate::directory::Directory;
 use crate::layout::{NODE_BYTES, NodeId};
 use crate::lock::Lock;
@@ -36,6 +37,10 @@ pub struct Session {
     pub spawner: Spawner,
     /// The other leases.
     pub directory: Directory,
+    /// The slow members that requests keep away from.
+    pub avoidance: Rc<Avoidance>,
+    pub(crate) own_reference: Weak<Self>,
+    pub(crate) group_checks: GroupChecks,
     pub(crate) lease: Rc<Lease>,
     pub(crate) scratch: ScratchLayout,
     pub(crate) lock_lists: LockLists,
@@ -67,10 +72,13 @@ impl<'a> Patch<'a> {
 /// A posted read of a node.
 #[derive(Clone)]
 pub struct PendingRead {
-    data: Ticket,
+    pub(crate) data: Ticket,
     /// A deposed primary may still answer. Its successor is the backup, whose epoch is raised
     /// before it takes a write, so a frame that the backup accepts proves the data current.
-    confirmation: Ticket,
+    /// See [`Avoidance::get_witness`] for the other members that can prove it.
+    pub(crate) confirmation: Ticket,
+    /// Set if `data` is from the backup.
+    pub(crate) backup_read: Option<Rc<BackupRead>>,
 }
 
 impl PendingRead {
@@ -78,10 +86,32 @@ impl PendingRead {
     /// is woken when that may have changed.
     #[inline]
     pub fn poll_data(&self, context: &mut Context<'_>) -> Option<&[u8]> {
+        match &self.backup_read {
+            None => self.poll_own_data(context),
+            Some(read) => read.poll_fallback(context)?.unwrap_or(self).poll_own_data(context),
+        }
+    }
+
+    #[inline]
+    fn poll_own_data(&self, context: &mut Context<'_>) -> Option<&[u8]> {
         if !self.data.poll_completion(context) || !self.confirmation.poll_completion(context) {
             return None;
         }
         self.confirmation.get_data().and(self.data.get_data())
+    }
+
+    /// Returns the member that the bytes are expected from, if that is the backup. It changes to `None`
+    /// when the read is repeated on the primary.
+    #[inline]
+    pub fn get_backup_index(&self) -> Option<usize> {
+        let read = self.backup_read.as_ref().filter(|read| read.get_fallback().is_none());
+        read.map(|read| read.get_backup_index())
+    }
+
+    /// Returns whether this read of a backup is being repeated on the primary.
+    #[inline]
+    pub fn is_repeated(&self) -> bool {
+        self.backup_read.as_ref().is_some_and(|read| read.get_fallback().is_some())
     }
 
     /// Starts loading the bytes into the processor's cache, if they have arrived.
@@ -95,7 +125,8 @@ impl PendingRead {
     /// Waits for the bytes.
     pub async fn wait(self) -> ReplyData {
         poll_fn(|context| self.poll_data(context).map_or(Poll::Pending, |_| Poll::Ready(()))).await;
-        wait_for_reply(self.data).await
+        let fallback = self.backup_read.as_ref().and_then(|read| read.get_fallback());
+        wait_for_reply(fallback.map_or(self.data, |read| read.data.clone())).await
     }
 }
 
@@ -111,7 +142,10 @@ impl Session {
     /// Starts a session. The caller runs [`Supervisor::run`] and ends the session when it returns.
     pub fn start(lease: Rc<Lease>, supervisor: Rc<Supervisor>, spawner: Spawner) -> Rc<Self> {
         let scratch = ScratchLayout::new(&lease);
-        let session = Rc::new(Self {
+        let session = Rc::new_cyclic(|own_reference| Self {
+            own_reference: own_reference.clone(),
+            group_checks: GroupChecks::default(),
+            avoidance: supervisor.get_avoidance(),
             fabric: lease.fabric.clone(),
             spawner,
             directory: Directory::new(lease.clone()),
@@ -181,10 +215,25 @@ impl Session {
     }
 
     /// Posts a read of `length` bytes at `offset` of `node`. It may be torn by a concurrent write,
-    /// and may precede a write of this session that has no reply yet.
+    /// and may precede a write of this session that has no reply yet. Reads execute in any order.
     #[inline]
     pub fn read(&self, node: NodeId, offset: usize, length: usize) -> PendingRead {
         debug_assert!(offset + length <= NODE_BYTES);
+        if self.avoidance.is_member_avoided(self.get_primary_index(node))
+            && let Some(read) = self.read_from_backup(node, offset, length)
+        {
+            return read;
+        }
+        self.read_from_primary(node, offset, length)
+    }
+
+    #[inline]
+    pub(crate) fn read_from_primary(
+        &self,
+        node: NodeId,
+        offset: usize,
+        length: usize,
+    ) -> PendingRead {
         let shard = self.get_shard(node);
         let address = self.locate_image(shard.primary, node, offset);
         let (link, member) = (self.get_link(shard.primary), usize::from(shard.primary.member));
@@ -194,16 +243,31 @@ impl Session {
         };
         let confirmation = if self.fabric.has_bug(SeededBug("read-without-backup")) {
             data.clone()
+        } else if self.avoidance.is_member_avoided(shard.backup.member.into())
+            && let Some(witness) = self.avoidance.get_witness(shard.primary.member)
+        {
+            self.get_member_link(witness.into()).ping()
         } else {
             self.get_link(shard.backup).ping()
         };
-        PendingRead { data, confirmation }
+        PendingRead { data, confirmation, backup_read: None }
     }
 
     /// Proves that `lock` was still held, on the current primary, at some moment after this call.
     /// An answer that writes nothing needs this.
     pub async fn confirm_lock(&self, lock: &Lock) {
-        self.read(lock.get_node(), 0, 0).wait().await;
+        self.read_from_primary(lock.get_node(), 0, 0).wait().await;
+    }
+
+    /// Returns whether a replica of `node` is on an avoided member.
+    #[inline]
+    pub fn is_node_avoided(&self, node: NodeId) -> bool {
+        self.avoidance.is_shard_avoided(self.get_shard(node))
+    }
+
+    /// Returns whether the mailbox of the lease `id` is on an avoided member.
+    pub fn is_home_avoided(&self, id: LeaseId) -> bool {
+        self.directory.get_home(id).is_some_and(|home| self.avoidance.is_member_avoided(home))
     }
 
     /// Returns whether the group of `node` is on two replicas and is not being moved. If so,
@@ -258,10 +322,12 @@ impl Session {
             || link.get_error().is_some()
     }
 
-    /// Returns the queueing delay of the link to each member.
+    /// Returns the queueing delay of the link to each member that is not avoided.
     #[inline]
     pub fn list_queueing_delays(&self) -> impl Iterator<Item = Duration> {
-        self.lease.links.iter().map(|link| link.get_queueing_delay())
+        let links = self.lease.links.iter().enumerate();
+        let links = links.filter(|(member, _)| !self.avoidance.is_member_avoided(*member));
+        links.map(|(_, link)| link.get_queueing_delay())
     }
 
     /// Returns whether some member is overdue or disconnected.
@@ -297,6 +363,9 @@ impl Session {
         patches: impl IntoIterator<Item = Patch<'a>>,
     ) -> Ticket {
         let shard = self.get_shard(lock.get_node());
+        if !lock.has_written.replace(true) {
+            self.zero_clean_word(lock.get_node());
+        }
         if self.fabric.has_bug(SeededBug("primary-first")) {
             return self.write_patches(shard.primary, lock.get_node(), patches);
         }

@@ -72,6 +72,8 @@ pub struct BenchmarkOptions {
     pub link_speed: LinkSpeed,
     /// Without one, every link has `link_speed`.
     pub link_variation: Option<LinkVariation>,
+    /// Whether the workers fill their caches before the first step.
+    pub preloads_cache: bool,
     /// Offered operations per second.
     pub rate: f64,
     /// Whether `warmup` is preceded by periods of its length at 25%, 50% and 75% of `rate`.
@@ -112,6 +114,7 @@ impl BenchmarkOptions {
             round_trip: Duration::from_micros(600),
             link_speed: create_speed(2, 3_000_000_000),
             link_variation: None,
+            preloads_cache: true,
             rate: 7e6,
             has_ramp: false,
             warmup: Duration::from_millis(100),
@@ -180,7 +183,7 @@ impl BenchmarkOptions {
         options.network.memory.capacity_bytes = (12 << 30) / self.server_count as u64;
         options.network.memory.scratch_slot_count = 2048;
         options.network.memory.scratch_slot_bytes = 2 << 20;
-        options.engine.preload_cache = true;
+        options.engine.preload_cache = self.preloads_cache;
         Cluster::new(self.seed, options)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use farleaf_bench::simulation::{CommandSummary, SimulatedFleet};
+use farleaf_bench::simulation::{CommandSummary, SecondSummary, SimulatedFleet};
 use farleaf_fabric::{Fabric, Purpose, PurposeTraffic};
 
 /// Sums over the workers of a fleet.
@@ -131,6 +131,16 @@ impl fmt::Display for StepCost {
                 write!(formatter, "{:9.2}", latency.as_secs_f64() * 1e3)?;
             }
             writeln!(formatter, "{:13.3}", summary.round_trips)?;
+        }
+
+        if self.summary.timeline.len() > 2 {
+            writeln!(formatter, "\nSecond      Count   p99 ms   max ms")?;
+            for (index, SecondSummary { count, p99, max_latency }) in
+                self.summary.timeline.iter().enumerate()
+            {
+                let [p99_ms, max_ms] = [p99, max_latency].map(Duration::as_millis);
+                writeln!(formatter, "{index:<8}{count:9}{p99_ms:9}{max_ms:9}")?;
+            }
         }
 
         for (title, counts) in

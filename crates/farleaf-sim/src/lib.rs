@@ -49,3 +49,7 @@ pub use run::{RunReport, run_seed};
 pub use runner::WorkloadRunner;
 pub use scale::{PhaseCost, run_at_scale};
 pub use workload::{KeyOrder, Workload, WorkloadShape};
+
+/// It is here so that the tests get it too (journal/simulated-costs.md).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -11,9 +11,6 @@ use farleaf_sim::{
     BenchmarkOptions, Campaign, NetworkProfile, ServerFault, run_at_scale, run_benchmark,
 };
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Runs Farleaf on a simulated network under random faults, and checks its promises.
 #[derive(Parser)]
 struct Arguments {
@@ -58,6 +55,15 @@ struct BenchmarkArguments {
     /// The number of memory servers.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..))]
     memory_servers: Option<u8>,
+    /// The bytes per second of the link of each memory server.
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    link_rate: Option<u64>,
+    /// The time that a request or a reply takes on that link.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    message_time: Option<Duration>,
+    /// The time for which a generator collects due operations.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    batch_interval: Option<Duration>,
     /// Operations per second.
     #[arg(long, value_name = "N", value_parser = parse_count)]
     rate: Option<u64>,
@@ -76,6 +82,9 @@ struct BenchmarkArguments {
     /// Begin with 25%, 50% and 75% of the rate, each for the time of the warm-up.
     #[arg(long)]
     ramp: bool,
+    /// Start with empty caches.
+    #[arg(long)]
+    cold: bool,
     /// What happens to one memory server after the warmup.
     #[arg(long)]
     fault: Option<ServerFault>,
@@ -92,11 +101,20 @@ impl BenchmarkArguments {
         options.fleet.worker_count = self.workers.unwrap_or(options.fleet.worker_count);
         options.fleet.entry_count = self.entries.unwrap_or(options.fleet.entry_count);
         options.server_count = self.memory_servers.map_or(options.server_count, usize::from);
+        let BenchmarkOptions { link_speed, fleet, .. } = &mut options;
+        link_speed.bytes_per_second = self.link_rate.unwrap_or(link_speed.bytes_per_second).max(1);
+        link_speed.message_time = self.message_time.unwrap_or(link_speed.message_time);
+        fleet.batch_interval = self.batch_interval.unwrap_or(fleet.batch_interval);
         options.rate = self.rate.map_or(options.rate, |rate| rate as f64);
         options.warmup = self.warmup.unwrap_or(options.warmup);
         options.duration = self.duration.unwrap_or(options.duration);
         options.settling_time = self.settling_time.unwrap_or_default();
-        BenchmarkOptions { has_ramp: self.ramp, fault: self.fault, ..options }
+        BenchmarkOptions {
+            has_ramp: self.ramp,
+            preloads_cache: !self.cold,
+            fault: self.fault,
+            ..options
+        }
     }
 }
 

@@ -88,6 +88,7 @@ impl Plan {
         let slow_link =
             LinkSpeed { message_time: Duration::from_micros(20), bytes_per_second: 5_000_000 };
         let server_link = (random.u8(..6) == 0).then_some(slow_link);
+        engine.avoids_random_members = random.u8(..3) == 0;
         Self {
             cluster: ClusterOptions {
                 network: NetworkOptions { server_link, ..network },

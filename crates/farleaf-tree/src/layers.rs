@@ -24,7 +24,7 @@ use crate::admission::{Admission, MIN_CONTENDING_WORKERS};
 use crate::context::{Context, WorkerState, deref_to_context};
 use crate::delegation::{Balancer, Delegator, Responder};
 use crate::locks::{LockTable, LockWaiter};
-use crate::maintenance::{Compactor, RangeDeleter, TreeRepairer, load_entries};
+use crate::maintenance::{Compactor, RangeDeleter, TreeRepairer, load_entries, relocate_leaves};
 use crate::pending::RequestId;
 use crate::read::Reader;
 use crate::request::Request;
@@ -104,6 +104,10 @@ impl Layers {
             reader.clone(),
             previous_lease,
         );
+        context.spawner.spawn(relocate_leaves(structure.clone(), allocator.clone()));
+        if context.worker.options.avoids_random_members {
+            context.spawner.spawn(context.session.avoidance.clone().avoid_random_members());
+        }
         let range_deleter =
             RangeDeleter::new(context.clone(), structure.clone(), compactor, writer.clone());
         if context.worker.options.preload_cache && !context.worker.is_preloaded.get() {

@@ -44,6 +44,9 @@ pub struct EngineOptions {
     /// Splits nodes above this many entries, at least 4, so that tests reach deep trees with few
     /// keys (journal/review.md). It wastes memory, so leave it `None` otherwise.
     pub max_node_entries: Option<usize>,
+    /// Avoids random memory servers as if they were slow, so that tests show that no verdict breaks a
+    /// promise (journal/slow-servers.md). It only costs time, so leave it off otherwise.
+    pub avoids_random_members: bool,
 }
 
 impl Default for EngineOptions {
@@ -57,6 +60,7 @@ impl Default for EngineOptions {
             outcome_timeout: None,
             max_pending: 1 << 18,
             max_node_entries: None,
+            avoids_random_members: false,
         }
     }
 }

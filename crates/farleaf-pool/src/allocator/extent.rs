@@ -83,7 +83,7 @@ impl Allocator {
                     geometry.get_first_node(indexes[session.fabric.choose_index(indexes.len())]);
                 let offset = session.fabric.choose_index(geometry.get_shard_nodes() as usize);
                 let table = NodeId(first.0 + offset as u32).get_table();
-                if session.is_writable(table) {
+                if session.is_writable(table) && !session.is_node_avoided(table) {
                     probes.push((table, session.read(table, 0, 8)));
                 }
             }

@@ -12,6 +12,7 @@ use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 
 use super::attempt::{Attempt, Mode};
+use super::avoidance::Verdicts;
 use super::configuration::Configuration;
 use super::contact::{Contact, generate_lease_id, limit_request, release_lease, sleep_randomly};
 use super::error::{JoinError, SessionEnd};
@@ -43,6 +44,7 @@ pub struct Joiner {
     configuration: RefCell<Option<Rc<Configuration>>>,
     installed_epoch: Cell<Epoch>,
     pub(super) known_starts: KnownStarts,
+    pub(super) verdicts: Verdicts,
     /// The address of the member whose failure ended the last lease.
     suspect: RefCell<Option<String>>,
     /// Own leases that took no node lock, to release through the next connections.
@@ -68,6 +70,7 @@ impl Joiner {
             configuration: RefCell::default(),
             installed_epoch: Cell::default(),
             known_starts: KnownStarts::default(),
+            verdicts: Verdicts::default(),
             suspect: RefCell::default(),
             abandoned_leases: RefCell::default(),
             spare_links: RefCell::default(),

@@ -1,6 +1,6 @@
 //! Finds a memory server that answers much later than the others.
 //!
-//! Every operation needs both replicas of a shard, so one slow member sets the latency of the pool.
+//! One slow member sets the latency of the pool until the workers avoid it.
 //! All measurements are relative to the median member: an overload of the pool, or of the measuring
 //! worker, delays all of them (journal/slow-servers.md).
 
@@ -12,6 +12,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 
+use super::avoidance::{Avoidance, Cause, Verdicts};
 use super::configuration::MIN_MEMBERS;
 use super::contact::Contact;
 use super::error::JoinError;
@@ -23,12 +24,18 @@ use super::report::{Report, Votes, read_reports};
 /// A reply is late after this time and this many times the median.
 const MIN_LATE_TIME: Duration = Duration::from_millis(20);
 const LATE_FACTOR: u32 = 3;
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// A worker that has posted fewer verbs in an interval sends no probe.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// A worker that has posted fewer verbs in an interval finds no member late.
 const MIN_BUSY_VERB_COUNT: u64 = 16;
-/// A late reply adds 2 to the score of a member. At this score, which takes at least 3 s, the worker
-/// reports the member.
-const SLOW_SCORE: u32 = 30;
+/// A late reply adds 2 to the score of a member. At this score, which takes at least 2 s, the worker
+/// avoids the member.
+const SLOW_SCORE: u32 = 20;
+/// A worker whose busiest member stays late reads the reports of the others once in this many samples.
+const SAMPLES_PER_INQUIRY: u32 = 3;
+/// Admission control keeps the round trip of an overloaded link below this. The busiest member is avoided
+/// too if it exceeds that in this many successive samples, and is reported if it stays late without its load.
+const MAX_OVERLOAD_ROUND_TRIP: Duration = Duration::from_millis(80);
+const DISTANT_SAMPLE_COUNT: u32 = 20;
 /// A measurement on a new connection takes this many samples.
 const SAMPLE_COUNT: usize = 3;
 /// A candidate is compared with this many members.
@@ -99,6 +106,21 @@ impl PartialLease {
         Report::Slow(self.configuration.members[member].incarnation)
     }
 
+    /// Replaces the report of this lease.
+    async fn report_slow_member(&self, slow: Option<usize>) -> Result<(), JoinError> {
+        let Some(witness) = self.get_slowness_witness() else { return Ok(()) };
+        slow.map_or(Report::None, |it| self.create_slow_report(it)).post(self.id, witness);
+        // The worker whose report completes the majority counts it.
+        if let Some(member) = slow
+            && self.find_reported_member().await? == slow
+        {
+            let address = &self.configuration.members[member].address;
+            self.fabric.count_event("slow_member_reported");
+            tracing::warn!(address, "a memory server answers much later than the others");
+        }
+        Ok(())
+    }
+
     /// Returns the member that most processes report as slow.
     async fn find_reported_member(&self) -> Result<Option<usize>, JoinError> {
         let Some(witness) = self.get_slowness_witness() else { return Ok(None) };
@@ -120,56 +142,117 @@ impl PartialLease {
     }
 }
 
-/// Probes the members while this worker is busy, and reports one that stays slow.
-///
-/// The report only informs the operator. An eviction would leave shards with one copy although nothing
-/// has failed, so that a single failure could stop the pool.
-pub(super) async fn watch_for_slow_member(lease: &Lease) -> Result<Infallible, JoinError> {
-    let (fabric, partial) = (&*lease.fabric, lease.to_partial());
-    let Some(witness) = partial.get_slowness_witness() else { return std::future::pending().await };
-    let links: Vec<_> = lease.links.iter().map(|link| &**link).collect();
-    let (mut scores, mut reported) = (vec![0_u32; links.len()], None);
-    // By member: the bytes of about the last two seconds.
-    let mut loads = vec![0; links.len()];
-    loop {
+/// How consistently each member has been late.
+struct Scores {
+    values: Vec<u32>,
+    /// By member: the successive samples in which it was late, whatever its load.
+    late_counts: Vec<u32>,
+    /// The same for samples above `MAX_OVERLOAD_ROUND_TRIP`.
+    distant_counts: Vec<u32>,
+    /// By member: the bytes of about the last two seconds.
+    loads: Vec<u64>,
+}
+
+impl Scores {
+    /// Waits for one interval, and updates the scores from the round trips of `links`.
+    async fn take_sample(&mut self, lease: &Lease, links: &[&Link]) {
+        let fabric = &*lease.fabric;
         let earlier_verb_count = fabric.get_traffic().verb_count;
         let earlier_bytes: Vec<_> = links.iter().map(|link| link.get_byte_count()).collect();
-        wait_for_tick_within(fabric, lease.id, PROBE_INTERVAL).await;
+        wait_for_tick_within(fabric, lease.id, SAMPLE_INTERVAL).await;
         let is_busy = fabric.get_traffic().verb_count - earlier_verb_count >= MIN_BUSY_VERB_COUNT;
         // A worker whose callers wait for a slow member is not busy for long.
-        let is_late = match is_busy || scores.iter().any(|&score| score > 0) {
-            true => find_late_links(fabric, &links).await,
-            false => vec![false; links.len()],
-        };
-        for ((load, link), earlier) in loads.iter_mut().zip(&links).zip(earlier_bytes) {
+        let is_active =
+            is_busy || self.values.iter().chain(&self.late_counts).any(|&score| score > 0);
+        let round_trips: Vec<_> = links.iter().map(|link| link.get_recent_round_trip()).collect();
+        let median = *round_trips.clone().select_nth_unstable(links.len() / 2).1;
+        let limit = MIN_LATE_TIME.max(median * LATE_FACTOR);
+        let is_late: Vec<_> = round_trips.iter().map(|&time| is_active && time > limit).collect();
+        for ((load, link), earlier) in self.loads.iter_mut().zip(links).zip(earlier_bytes) {
             *load = *load * 7 / 8 + link.get_byte_count() - earlier;
         }
-        // The busiest members are the first to queue in an overload, and their load would move with
-        // their shards. A slow member is late with no more load than one that is not.
-        let prompt_loads = loads.iter().zip(&is_late).filter(|(_, is_late)| !**is_late);
+        // The busiest members are the first to queue in an overload, and their load would overload the
+        // next ones. A slow member is late with no more load than one that is not.
+        let prompt_loads = self.loads.iter().zip(&is_late).filter(|(_, is_late)| !**is_late);
         let max_load = prompt_loads.map(|(load, _)| *load).max().unwrap_or(0);
+        for (member, &is_late) in is_late.iter().enumerate() {
+            let is_distant = is_late && round_trips[member] > MAX_OVERLOAD_ROUND_TRIP;
+            self.late_counts[member] = (self.late_counts[member] + 1) * u32::from(is_late);
+            self.distant_counts[member] = (self.distant_counts[member] + 1) * u32::from(is_distant);
+        }
         let ignores_load = fabric.has_bug(SeededBug("report-busiest"));
-        for (member, score) in scores.iter_mut().enumerate() {
+        for ((score, &load), is_late) in self.values.iter_mut().zip(&self.loads).zip(is_late) {
             // Near saturation, members with equal loads are late in turn. So one of them must be late
             // in two thirds of the samples, and one with clearly less load in a third.
-            let decay = if 4 * loads[member] <= 3 * max_load { 1 } else { 4 };
-            *score = match is_late[member] && (loads[member] <= max_load || ignores_load) {
+            let decay = if 4 * load <= 3 * max_load { 1 } else { 4 };
+            *score = match is_late && (load <= max_load || ignores_load) {
                 true => SLOW_SCORE.min(*score + 2),
                 false => score.saturating_sub(decay),
             };
         }
-        let slow = scores.iter().position(|&score| score == SLOW_SCORE);
-        let slow = slow.or(reported.filter(|&member| scores[member] > SLOW_SCORE / 2));
+    }
+}
+
+/// Samples the members while `is_measurable` holds, which it does not while copies load the links. It
+/// avoids those that stay slow, and reports the first that its load does not explain.
+///
+/// The report only informs the operator. An eviction would leave shards with one copy although nothing
+/// has failed, so that a single failure could stop the pool.
+pub(super) async fn watch_for_slow_members(
+    lease: &Lease,
+    verdicts: &Verdicts,
+    avoidance: &Avoidance,
+    is_measurable: impl Fn() -> bool,
+) -> Result<Infallible, JoinError> {
+    let (fabric, partial, members) =
+        (&*lease.fabric, lease.to_partial(), &lease.configuration.members);
+    let links: Vec<_> = lease.links.iter().map(|link| &**link).collect();
+    let zeros = vec![0; links.len()];
+    let mut scores = Scores {
+        values: zeros.clone(),
+        late_counts: zeros.clone(),
+        distant_counts: zeros,
+        loads: vec![0; links.len()],
+    };
+    let (mut avoided, mut reported) = (Vec::new(), None);
+    loop {
+        let get_cause =
+            |member: usize| verdicts.get_cause(members[member].incarnation, fabric.get_time());
+        let current: Vec<_> = (0..members.len()).filter(|&it| get_cause(it).is_some()).collect();
+        if current != avoided {
+            avoided = current;
+            avoidance.set_members(&avoided);
+        }
+        let slow = avoided.iter().copied().find(|&member| get_cause(member) == Some(Cause::Slow));
         if std::mem::replace(&mut reported, slow) != slow {
-            slow.map_or(Report::None, |it| partial.create_slow_report(it)).post(lease.id, witness);
-            // The worker whose report completes the majority counts it.
-            if let Some(member) = slow
-                && partial.find_reported_member().await? == slow
-            {
-                let address = &lease.configuration.members[member].address;
-                fabric.count_event("slow_member_reported");
-                tracing::warn!(address, "a memory server answers much later than the others");
-            }
+            partial.report_slow_member(slow).await?;
+        }
+        if !is_measurable() {
+            wait_for_tick_within(fabric, lease.id, SAMPLE_INTERVAL).await;
+            continue;
+        }
+        scores.take_sample(lease, &links).await;
+        // The busiest link of a holder leads to its own leaves, so it needs the verdict of the others.
+        let is_undecided = |member: usize| {
+            let count = scores.late_counts[member];
+            count > SLOW_SCORE / 2
+                && count.is_multiple_of(SAMPLES_PER_INQUIRY)
+                && scores.values[member] < SLOW_SCORE
+                && !avoided.contains(&member)
+        };
+        let adopted = match (0..links.len()).any(is_undecided) {
+            true => partial.find_reported_member().await?.filter(|&it| is_undecided(it)),
+            false => None,
+        };
+        for (index, member) in members.iter().enumerate() {
+            let cause = if scores.values[index] == SLOW_SCORE || adopted == Some(index) {
+                Cause::Slow
+            } else if scores.distant_counts[index] >= DISTANT_SAMPLE_COUNT {
+                Cause::SlowOrOverloaded
+            } else {
+                continue;
+            };
+            verdicts.record_verdict((member.incarnation, cause), members.len(), fabric.get_time());
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use super::avoidance::Avoidance;
 use super::error::SessionEnd;
 use super::joiner::Joiner;
 use super::lease::Lease;
@@ -24,6 +25,10 @@ impl Supervisor {
     /// until the session must end. It closes no link.
     pub async fn run(self: Rc<Self>) -> SessionEnd {
         self.upkeep.run(&self.joiner).await
+    }
+
+    pub(crate) fn get_avoidance(&self) -> Rc<Avoidance> {
+        self.upkeep.avoidance.clone()
     }
 
     /// Returns whether the allocation group of `node` is known to be on two replicas.

@@ -12,6 +12,7 @@ use futures::future::{Either, join_all, select, try_join4};
 
 use super::acceptor::AcceptorState;
 use super::admission::prepare_admission;
+use super::avoidance::Avoidance;
 use super::change::Change;
 use super::configuration::{Configuration, Shard, Transfer};
 use super::contact::{count_live_leases, sleep_randomly};
@@ -22,7 +23,7 @@ use super::lease::Lease;
 use super::metadata::ACCEPTOR_WORD;
 use super::readiness::tolerates_loss;
 use super::report::{Report, read_reports};
-use super::slowness::{check_slow_candidate, watch_for_slow_member};
+use super::slowness::{check_slow_candidate, watch_for_slow_members};
 use super::suspicion::monitor_members;
 use super::transfers::Transfers;
 
@@ -57,6 +58,7 @@ pub(super) struct Upkeep {
     is_session: bool,
     has_moves: bool,
     pub(super) transfers: Transfers,
+    pub(super) avoidance: Rc<Avoidance>,
     /// The planned change that this worker wants to propose.
     proposal: RefCell<Option<Change>>,
     proposal_added: Notify,
@@ -68,6 +70,7 @@ impl Upkeep {
     pub(super) fn new(lease: Rc<Lease>) -> Self {
         Self {
             transfers: Transfers::new(lease.clone()),
+            avoidance: Rc::new(Avoidance::new(lease.clone())),
             is_change_pending: Cell::new(lease.is_changing),
             has_moves: lease.configuration.has_moves(),
             lease,
@@ -89,7 +92,9 @@ impl Upkeep {
                 self.transfers.run_urgent_copies(),
                 self.maintain_pool(joiner),
                 self.report_readiness(),
-                self.report_slow_member(),
+                watch_for_slow_members(&self.lease, &joiner.verdicts, &self.avoidance, || {
+                    self.transfers.has_only_precopies_left()
+                }),
             );
             let has_failed = match select(pin!(self.watch_changes(joiner)), pin!(upkeep)).await {
                 Either::Left((result, _)) => result.is_err(),
@@ -269,12 +274,6 @@ impl Upkeep {
             }
         }
         Ok(())
-    }
-
-    /// Reports a slow member, once copies no longer load the links.
-    async fn report_slow_member(&self) -> Result<Infallible, JoinError> {
-        self.wait_for_transfers().await;
-        watch_for_slow_member(&self.lease).await
     }
 
     /// Declares the members ready once the pool can lose any one of them.

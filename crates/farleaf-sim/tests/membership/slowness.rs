@@ -35,6 +35,8 @@ fn a_slow_member_is_named_and_keeps_its_replicas() {
         pool.network.kill_server(ServerId(1));
         pool.wait_for_members(4);
         pool.network.set_slowdown(SLOW, Slowdown::default());
+        // A verdict lasts for 20 s after the last late sample.
+        pool.network.run_for(21 * SECOND);
         assert_eq!(pool.wait_until_stable(4).slow_servers, [""; 0]);
         pool.check_writes();
     }

@@ -1,14 +1,16 @@
 //! Faults and overload of the parcel mix with 200 workers on the slow network. Every answer is checked.
 //!
 //! The time of a simulation grows with its frames and operations. So the pool has 4 memory servers
-//! with an eighth of the reference bandwidth, and the workload has 16 depots.
+//! with an eighth of the reference bandwidth, and the workload has 16 depots. Where the others take the
+//! load of one memory server, the pool and its peak rate are twice as large.
 
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_sim::{
-    BenchmarkOptions, Cluster, CommandSummary, Counters, Cut, HostId, LOCK_RECOVERY_TIME,
-    NetworkProfile, RequiredEvent, ServerId, WorkloadRunner,
+    BenchmarkOptions, Cluster, CommandSummary, Counters, Cut, Direction, HostId,
+    LOCK_RECOVERY_TIME, Network, NetworkProfile, RequiredEvent, ServerFault, ServerId, Slowdown,
+    WorkloadRunner,
 };
 use farleaf_tree::EngineState;
 
@@ -20,6 +22,8 @@ const MAX_P99: Duration = Duration::from_millis(400);
 const USUAL_RATE: f64 = 0.8 * PEAK_RATE;
 /// The time after a start or a fault by which the latency must be normal.
 const WARMUP: Duration = Duration::from_secs(2);
+const LARGE_POOL_RATE: f64 = 2.0 * USUAL_RATE;
+const VICTIM: ServerId = ServerId(4);
 
 struct Fleet {
     cluster: Cluster,
@@ -27,22 +31,38 @@ struct Fleet {
 }
 
 impl Fleet {
-    fn start(entry_count: u64, preloads_cache: bool) -> Self {
+    fn start(server_count: usize, entry_count: u64, preloads_cache: bool) -> Self {
         let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Slow);
-        options.fleet.overrides = vec!["depot_count = 16".to_owned()];
+        options.fleet.overrides = vec![format!("depot_count = {}", 4 * server_count)];
         options.fleet.entry_count = entry_count;
         options.fleet.batch_interval = 8 * MILLISECOND;
         options.fleet.write_timeout = 5 * SECOND;
-        options.server_count = 4;
+        (options.server_count, options.preloads_cache) = (server_count, preloads_cache);
         options.link_speed.bytes_per_second /= 8;
         let (mut cluster, _) = options.load_cluster().unwrap();
-        cluster.engine_options.preload_cache = preloads_cache;
         let runner = options.start_workers(&mut cluster).unwrap();
         Self { cluster, runner }
     }
 
     fn start_loaded() -> Self {
-        Self::start(500_000, true)
+        Self::start(4, 500_000, true)
+    }
+
+    /// Returns the larger pool after its warm-up, and its normal p99.
+    fn start_large_pool() -> (Self, Duration) {
+        let mut fleet = Self::start(8, 1_000_000, true);
+        let normal_p99 = get_p99(&fleet.run_step(LARGE_POOL_RATE, 3 * SECOND, SECOND / 2));
+        assert!(normal_p99 <= MAX_P99, "the p99 is {normal_p99:?} without a fault");
+        (fleet, normal_p99)
+    }
+
+    /// Returns the number of workers with a session in `epoch`.
+    fn count_sessions(&self, epoch: u64) -> usize {
+        let states =
+            (0..self.runner.get_hosts().len()).map(|it| self.runner.get_fleet().get_state(it));
+        states
+            .filter(|state| matches!(state, EngineState::Ready { epoch: it, .. } if it.0 == epoch))
+            .count()
     }
 
     fn start_step(&mut self, rate: f64, warmup: Duration, duration: Duration) {
@@ -123,7 +143,7 @@ fn get_operation_bytes(counters: &Counters, excluded: &[Purpose]) -> f64 {
 /// The first leaves are on few servers, whose links delay the operations for several seconds.
 #[test]
 fn an_empty_pool_fails_no_operation() {
-    let mut fleet = Fleet::start(1, false);
+    let mut fleet = Fleet::start(4, 1, false);
     let summary = fleet.run_step(USUAL_RATE, WARMUP, SECOND);
     assert_eq!(summary.failed_count, 0, "{summary:?}");
     assert_eq!(fleet.cluster.network.get_event_count("session_failed"), 0);
@@ -132,7 +152,7 @@ fn an_empty_pool_fails_no_operation() {
 
 #[test]
 fn cold_caches_fail_no_operation_and_have_a_normal_p99_after_2_s() {
-    let mut fleet = Fleet::start(2_000_000, false);
+    let mut fleet = Fleet::start(4, 2_000_000, false);
     let summary = fleet.run_step(USUAL_RATE, WARMUP, SECOND);
     assert!(summary.failed_count == 0 && get_p99(&summary) <= MAX_P99, "{summary:?}");
     fleet.finish();
@@ -189,6 +209,89 @@ fn the_loss_of_a_memory_server_and_a_holder_breaks_no_promise() {
     fleet.cluster.network.set_host_paused(host, false);
     assert!(fleet.finish_step().failed_count > 0, "the faults have interrupted no write");
     fleet.finish();
+}
+
+/// Loses `VICTIM` under load, checks the time that this costs, and returns the fleet.
+fn check_loss(inject_fault: impl FnOnce(&mut Network)) -> Fleet {
+    const LEAD_TIME: Duration = Duration::from_millis(300);
+    let (mut fleet, normal_p99) = Fleet::start_large_pool();
+    fleet.start_step(LARGE_POOL_RATE, LEAD_TIME + 5 * SECOND, SECOND);
+    fleet.cluster.run_for(LEAD_TIME);
+    inject_fault(&mut fleet.cluster.network);
+    fleet.cluster.run_for(SECOND);
+    assert_eq!(fleet.count_sessions(2), 200);
+    let resumed = fleet.measure_period(SECOND / 5);
+    assert!(resumed.operation_count as f64 > LARGE_POOL_RATE / 10.0, "{resumed:?}");
+    assert!(resumed.statistics["commits"] > 0, "{resumed:?}");
+
+    fleet.cluster.run_for(4 * SECOND);
+    assert_eq!(fleet.cluster.get_status().unwrap().degraded_shards, 0);
+    let summary = fleet.finish_step();
+    let max_latency = summary.timeline.iter().map(|second| second.max_latency).max().unwrap();
+    eprintln!("slowest: {max_latency:?}, p99: {:?}, normal: {normal_p99:?}", get_p99(&summary));
+    assert!(max_latency < 3 * SECOND && get_p99(&summary) <= MAX_P99, "{summary:?}");
+    fleet
+}
+
+#[test]
+fn a_killed_memory_server_costs_seconds_and_is_readmitted_under_load() {
+    const LOAD_TIME: Duration = Duration::from_secs(10);
+    let mut fleet = check_loss(|network| network.kill_server(VICTIM));
+    let deadline = fleet.cluster.network.get_time() + LOAD_TIME;
+    fleet.start_step(LARGE_POOL_RATE, LOAD_TIME, Duration::ZERO);
+    fleet.cluster.network.restart_server(VICTIM);
+    let status = fleet.cluster.wait_for_recovery();
+    assert!(status.has_reserve && status.memory_servers.len() == 8, "{status:?}");
+    eprintln!(
+        "recovered with {:?} left, epoch {}",
+        deadline - fleet.cluster.network.get_time(),
+        status.epoch
+    );
+    // A lease is released once its splits are finished.
+    fleet.cluster.wait_for_released_leases();
+    eprintln!("released with {:?} left", deadline - fleet.cluster.network.get_time());
+    assert!(fleet.cluster.network.get_time() < deadline, "the repairs have outlasted the load");
+    let summary = fleet.finish_step();
+    eprintln!("{summary:?}");
+    assert!(summary.timeline.iter().all(|second| second.max_latency < 3 * SECOND), "{summary:?}");
+    fleet.finish();
+}
+
+#[test]
+fn a_paused_memory_server_costs_seconds() {
+    check_loss(|network| network.set_server_paused(VICTIM, true)).finish();
+}
+
+/// The server still executes the requests.
+#[test]
+fn a_memory_server_whose_replies_are_cut_off_costs_seconds() {
+    let cut = Cut { host: None, server: Some(VICTIM), direction: Some(Direction::Replies) };
+    check_loss(|network| network.add_cut(cut)).finish();
+}
+
+fn check_slow_server(fault: ServerFault) {
+    let (mut fleet, normal_p99) = Fleet::start_large_pool();
+    fault.inject(&mut fleet.cluster.network, VICTIM);
+    let summary = fleet.run_step(LARGE_POOL_RATE, 10 * SECOND, SECOND);
+    eprintln!("p99: {:?}, normal: {normal_p99:?} {summary:?}", get_p99(&summary));
+    assert!(get_p99(&summary) <= 2 * normal_p99, "the normal p99 is {normal_p99:?}: {summary:?}");
+    let status = fleet.cluster.get_status().unwrap();
+    assert_eq!(status.slow_servers, [VICTIM.get_address()]);
+    assert_eq!((status.epoch, status.degraded_shards), (1, 0));
+    assert_eq!(fleet.cluster.network.get_event_count("session_failed"), 0);
+    fleet.cluster.network.set_slowdown(VICTIM, Slowdown::default());
+    fleet.finish();
+}
+
+#[test]
+fn a_memory_server_with_100_ms_of_delay_is_named_and_at_most_doubles_the_p99_after_10_s() {
+    check_slow_server(ServerFault::Delay);
+}
+
+#[test]
+fn a_memory_server_with_a_quarter_of_the_bandwidth_is_named_and_at_most_doubles_the_p99_after_10_s()
+{
+    check_slow_server(ServerFault::Throttle);
 }
 
 #[test]

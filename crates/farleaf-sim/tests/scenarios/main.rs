@@ -1,6 +1,7 @@
 //! Scripted runs of workers on the simulated network. Each also checks its history and the pool.
 
 mod allocation;
+mod avoidance;
 mod concurrent_loads;
 mod congestion;
 mod costs;

@@ -1,9 +1,8 @@
-//! The cost of a lost or slow memory server, under a load that keeps the links busy.
+//! The cost of a lost memory server, under a load that keeps the links busy.
 
 use std::time::Duration;
 
 use farleaf_fabric::Purpose;
-use farleaf_pool::cluster::Status;
 use farleaf_sim::{
     BenchmarkOptions, BenchmarkReport, Cluster, Crash, Load, NetworkProfile, RequiredEvent,
     ServerFault, ServerId, WorkloadShape, run_benchmark,
@@ -80,25 +79,6 @@ fn a_lost_server_costs_seconds() {
         let report = scenario.run_fault(Some(fault), 5, 2);
         assert!(get_latencies(&report)[0] < 2 * scenario.normal_p99);
         assert_eq!(report.status.degraded_shards, 0);
-    }
-}
-
-#[test]
-fn a_readmission_finishes_under_load() {
-    let report = Scenario::calibrate().run_fault(Some(ServerFault::Restart), 0, 15);
-    let Status { evicted_servers, is_reconfiguring, has_reserve, .. } = &report.status;
-    assert!(evicted_servers.is_empty() && !is_reconfiguring && *has_reserve);
-    assert!(get_latencies(&report)[1] < 3 * SECOND);
-}
-
-#[test]
-fn a_slow_server_is_named_within_10_s() {
-    let scenario = Scenario::calibrate();
-    for fault in [ServerFault::Delay, ServerFault::Throttle] {
-        let report = scenario.run_fault(Some(fault), 10, 2);
-        let address = ServerId(scenario.options.server_count / 2).get_address();
-        assert_eq!(report.status.slow_servers, [address]);
-        assert_eq!((report.status.epoch, report.status.degraded_shards), (1, 0));
     }
 }
 

@@ -50,6 +50,12 @@ impl Delegator {
         Some(Redirect::Successor(Box::new(successor)))
     }
 
+    /// Returns whether this worker has just handed off the range of `probe`. Some senders may still take it
+    /// for the successor of the holder before it.
+    pub(crate) fn is_handed_off(&self, probe: Probe<'_>) -> bool {
+        self.hints.borrow_mut().is_handed_off(probe, self.fabric.get_time())
+    }
+
     /// Remembers that `holder` has the leaf of `span`, and probably the keys down to `probe`.
     pub(crate) fn add_hint(&self, holder: LeaseId, span: &Span, probe: Probe<'_>) {
         let low = Bytes::from_slice(if probe.is_before(&span.low) { probe.key } else { &span.low });

@@ -55,6 +55,7 @@ struct Candidate {
     /// Delegated operations per second.
     load: f32,
     has_backlog: bool,
+    has_slow_home: bool,
 }
 
 /// Returns the index of the candidate that should take a range with `load` whose tail is on `primary`.
@@ -74,7 +75,8 @@ fn choose_successor(
         .map(|it| get_cost(it) + if it.has_backlog { holder.load * BACKLOG_SHARE } else { 0.0 })
         .enumerate()
         .min_by(|left, right| left.1.total_cmp(&right.1))?;
-    (cost + MIN_GAIN + holder.load * NOISE_SHARE < get_cost(&holder) - load).then_some(index)
+    let has_gain = cost + MIN_GAIN + holder.load * NOISE_SHARE < get_cost(&holder) - load;
+    (has_gain || holder.has_slow_home).then_some(index)
 }
 
 /// Returns the lower median, or zero.
@@ -131,7 +133,9 @@ impl Balancer {
             }
             let mut senders = self.responder.list_senders(now - start);
             senders.retain(|&(lease, status)| {
-                status.delay <= slow_delay && self.delegator.can_delegate_to(lease)
+                status.delay <= slow_delay
+                    && !self.session.is_home_avoided(lease)
+                    && self.delegator.can_delegate_to(lease)
             });
             let served_rate = self.hand_off_ranges(&senders, now - start) as u32;
             let pending = &self.worker.pending;
@@ -164,19 +168,28 @@ impl Balancer {
             home,
             load: ranges.iter().map(|range| range.1).sum(),
             has_backlog: false,
+            // Every delegated write passes the home of its holder twice.
+            has_slow_home: self.session.is_home_avoided(lease),
         };
         let create_candidate = |&(lease, status): &(LeaseId, WorkerStatus)| Candidate {
             lease,
             home: directory.get_home(lease),
             load: status.served_rate as f32,
             has_backlog: status.has_backlog,
+            has_slow_home: false,
         };
         let mut candidates: Vec<_> = senders.iter().map(create_candidate).collect();
         // Holders that decide at the same time should not all prefer the same candidate.
         let rotation = self.fabric.choose_index(candidates.len().max(1));
         candidates.rotate_left(rotation);
 
-        for (tail, load, _) in ranges.into_iter().filter(|range| range.2) {
+        for (tail, load, may_move) in ranges {
+            // The holder of a tail on an avoided member is about to relocate it.
+            if self.session.is_node_avoided(tail.pointer.node)
+                || !(may_move || holder.has_slow_home)
+            {
+                continue;
+            }
             let primary = self.session.get_primary_index(tail.pointer.node);
             if let Some(index) = choose_successor(holder, &candidates, load, primary) {
                 self.hand_off_tail(&tail, candidates[index].lease);
@@ -225,7 +238,7 @@ impl Balancer {
         // The senders that have not heard of the successor yet must be told too.
         let now = self.fabric.get_time();
         let redirected_until = now + self.admission.get_lock_cache_time() * 2;
-        self.delegator.hints.borrow_mut().add_hint(&span, successor, now, redirected_until);
+        self.delegator.hints.borrow_mut().add_handoff(&span, successor, now, redirected_until);
         self.locks.release_if_unused(tail);
     }
 }
@@ -241,6 +254,7 @@ mod tests {
             home: Some(home),
             load,
             has_backlog: false,
+            has_slow_home: false,
         };
         let holder = create(0, 150e3);
         assert_eq!(

@@ -16,6 +16,8 @@ struct Hint {
     used_at: Timestamp,
     /// The holder is a successor that may not have taken the locks yet, until this time.
     redirected_until: Timestamp,
+    /// This worker has named that successor.
+    is_handoff: bool,
 }
 
 /// The worker to send an operation to.
@@ -39,8 +41,26 @@ impl Hints {
     ) {
         self.0.insert(
             &span.high,
-            Hint { span: span.clone(), holder, used_at: now, redirected_until },
+            Hint { span: span.clone(), holder, used_at: now, redirected_until, is_handoff: false },
         );
+    }
+
+    /// As [`Hints::add_hint`], for a range that this worker hands off.
+    pub(super) fn add_handoff(
+        &mut self,
+        span: &Span,
+        holder: LeaseId,
+        now: Timestamp,
+        redirected_until: Timestamp,
+    ) {
+        let hint =
+            Hint { span: span.clone(), holder, used_at: now, redirected_until, is_handoff: true };
+        self.0.insert(&span.high, hint);
+    }
+
+    /// Returns whether this worker has just handed off the range of `probe`.
+    pub(super) fn is_handed_off(&mut self, probe: Probe<'_>, now: Timestamp) -> bool {
+        self.find_hint(probe).is_some_and(|hint| hint.is_handoff && now < hint.redirected_until)
     }
 
     #[inline]

@@ -62,6 +62,8 @@ pub(crate) struct SplitHint {
     pub(crate) inserted: Option<RangeInclusive<usize>>,
     /// The new entries are sorted input that no later insert falls between.
     pub(crate) is_load: bool,
+    /// The node is a leaf that is split here, even if it fits.
+    pub(crate) fence: Option<Bytes>,
 }
 
 impl SplitHint {
@@ -144,7 +146,7 @@ fn append_parts(
                 .as_ref()
                 .filter(|range| is_gap && (start..end).contains(range.start()));
             let inserted = inserted.map(|range| range.start() - start..=range.end() - start);
-            let part_hint = SplitHint { inserted, is_load: hint.is_load };
+            let part_hint = SplitHint { inserted, is_load: hint.is_load, fence: None };
             append_parts(&part, &part_hint, max_entries, parts);
         }
         (start, low) = (end, high);

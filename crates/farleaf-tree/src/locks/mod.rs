@@ -17,9 +17,9 @@ use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Link, Notify, Permit, ReplyData};
+use farleaf_fabric::{LeaseId, Notify, Permit, ReplyData};
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
-use farleaf_pool::{Inbox, LockAttempt};
+use farleaf_pool::{Inbox, LockAttempt, wait_for_reply};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::guard::{Guard, LocalLatch, Pin};
@@ -194,8 +194,9 @@ impl LockTable {
         let read_length = if class == LockClass::Contended { HEADER_BYTES } else { NODE_BYTES };
         match self.session.try_lock(node, read_length).await {
             LockAttempt { lock: Ok(lock), image } if image.len() < NODE_BYTES => {
-                self.session.get_replica_links(node).into_iter().for_each(Link::expedite);
-                latch.attach_image(lock, &self.session.read(node, 0, NODE_BYTES).wait().await)
+                self.session.get_member_link(self.session.get_primary_index(node)).expedite();
+                let image = wait_for_reply(self.session.read_primary(node, 0, NODE_BYTES)).await;
+                latch.attach_image(lock, &image)
             }
             LockAttempt { lock: Ok(lock), image } => latch.attach_image(lock, &image),
             LockAttempt { lock: Err(holder), image } => LockOutcome::Busy { holder, image },

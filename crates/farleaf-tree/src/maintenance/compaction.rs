@@ -86,6 +86,12 @@ impl Compactor {
         for (index, child) in children {
             let previous = group.take().filter(|(last_index, _)| last_index + 1 == index);
             let Some(child) = child else { continue };
+            // A merge must not undo a relocation.
+            let is_avoided =
+                |index| self.session.is_node_avoided(parent.get_child(index).pointer.node);
+            let previous = previous.filter(|(last_index, left)| {
+                left.entries.is_empty() || is_avoided(*last_index) || !is_avoided(index)
+            });
             let joined = previous.and_then(|(_, left)| join_nodes(left, &child, max_entries));
             if let Some(joined) = &joined {
                 merged.push((

@@ -212,7 +212,7 @@ impl Merge {
         entries.extend_from(old, old_index..old.len());
         let [first, last] = [indexes.start, indexes.end - 1]
             .map(|index| entries.search_key(input.get_key(index)).expect("the key was copied"));
-        let hint = SplitHint { inserted: Some(first..=last), is_load: true };
+        let hint = SplitHint { inserted: Some(first..=last), is_load: true, fence: None };
         Self { entries, hint, changes }
     }
 }

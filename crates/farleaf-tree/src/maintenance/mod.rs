@@ -6,6 +6,7 @@
 //! | `range_queue`, `range_walk`, `range_delete` | Range deletes: by request, by parent and by leaf |
 //! | `compaction` | Which nodes to merge |
 //! | `repair` | The unfinished work of failed workers |
+//! | `relocation` | Contended leaves on slow memory servers |
 //! | `reclaim` | The tails that this worker held in its last session |
 
 mod compaction;
@@ -14,10 +15,12 @@ mod range_delete;
 mod range_queue;
 mod range_walk;
 mod reclaim;
+mod relocation;
 mod repair;
 
 pub(crate) use self::compaction::Compactor;
 pub(crate) use self::load::load_entries;
 pub(crate) use self::range_queue::RangeDeleter;
 pub(crate) use self::reclaim::{reclaim_tails, sample_tails};
+pub(crate) use self::relocation::relocate_leaves;
 pub(crate) use self::repair::TreeRepairer;

@@ -63,6 +63,7 @@ impl Repairer for TreeRepairer {
                     if let Ok(is_linked) = self.structure.repair_tree_node(pointer).await {
                         return is_linked;
                     }
+                    self.fabric.sleep(self.worker.options.timeout).await;
                 }
             };
             self.fabric.count_event("overflow_node_recovered");

@@ -110,7 +110,7 @@ impl Reader {
     #[inline(always)]
     fn post_block_lookup(&self, id: RequestId, key: Bytes, child: Child, slot: usize) {
         let mut read = Window::for_slots(child, slot..slot + 1).post_read(&self.session);
-        let member = self.session.get_primary_index(child.pointer.node);
+        let member = read.get_member(&self.session);
         let mut lookups = self.queues[member].lookups.borrow_mut();
         if self.fabric.has_bug(SeededBug("share-earlier-read"))
             && let Some(earlier) = lookups.iter().find(|other| other.read.window == read.window)
@@ -127,9 +127,15 @@ impl Reader {
         lookups: &mut VecDeque<BlockLookup>,
         context: &mut Context<'_>,
     ) {
-        while let Some(lookup) = lookups.front()
-            && let Some(view) = lookup.read.poll_view(context)
-        {
+        while let Some(lookup) = lookups.front() {
+            let Some(view) = lookup.read.poll_view(context) else {
+                // A read that now waits for a slow primary must not block those behind it.
+                match lookups.pop_front_if(|lookup| lookup.read.read.is_repeated()) {
+                    Some(lookup) => self.continue_lookup(lookup),
+                    None => return,
+                }
+                continue;
+            };
             lookups.get(PREFETCH_DISTANCE).inspect(|later| later.read.read.prefetch_data());
             let block = view.get_block(lookup.slot.into(), &lookup.key);
             // An entry proves that its block covers the key, so only an absent key needs the fences.

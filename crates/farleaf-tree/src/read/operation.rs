@@ -216,7 +216,7 @@ impl Reader {
 
     fn get_next_member(&self, operation: &ReadOperation) -> usize {
         let read = operation.reads.last().expect("a waiting operation has a read");
-        self.session.get_primary_index(read.get_child().pointer.node)
+        read.main.get_member(&self.session)
     }
 
     pub(super) fn take_step(self: &Rc<Self>, mut operation: Box<ReadOperation>, step: Step) {
@@ -273,7 +273,15 @@ impl Reader {
                 .inspect(|it| it.main.read.prefetch_data());
             let step =
                 queue.front_mut().and_then(|operation| self.advance_operation(operation, context));
-            let Some(step) = step else { return has_advanced };
+            let Some(step) = step else {
+                // A read that is repeated on its primary moves to the queue of that member.
+                let is_moved = |it: &mut Box<ReadOperation>| self.get_next_member(it) != member;
+                let Some(operation) = queue.pop_front_if(is_moved) else { return has_advanced };
+                let queues = &self.queues[self.get_next_member(&operation)];
+                queues.operations.borrow_mut().push_back(operation);
+                has_advanced = true;
+                continue;
+            };
             let operation = queue.pop_front().expect("the first operation has advanced");
             drop(queue);
             self.take_step(operation, step);

@@ -80,6 +80,13 @@ pub(crate) struct WindowRead {
 }
 
 impl WindowRead {
+    /// Returns the index of the member that the bytes are expected from.
+    #[inline]
+    pub(crate) fn get_member(&self, session: &Session) -> usize {
+        let get_primary = || session.get_primary_index(self.window.child.pointer.node);
+        self.read.get_backup_index().unwrap_or_else(get_primary)
+    }
+
     /// As [`PendingRead::poll_data`].
     #[inline(always)]
     pub(crate) fn poll_view(&self, context: &mut Context<'_>) -> Option<View<'_>> {

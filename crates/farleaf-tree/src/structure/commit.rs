@@ -218,7 +218,7 @@ impl Structure {
                 .or_else(|| Layout::plan_any_size(&guard.node));
         }
         let mut split = None;
-        if layout.is_none() {
+        if layout.is_none() || change.hint.fence.is_some() {
             if has_grown && self.downlinks.is_blocked(&guard.node) {
                 self.fabric.count_event("split_refused");
                 return Err(NoWritableNode);

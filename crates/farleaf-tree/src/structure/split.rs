@@ -12,7 +12,7 @@ use crate::entries::{Entries, StoredValue};
 use crate::format::forecast::Forecast;
 use crate::format::image::{Image, Layout};
 use crate::format::node::{Child, Node, ROOT};
-use crate::format::split::{SplitHint, split_node};
+use crate::format::split::{LeafCapacity, SplitHint, split_at_fences, split_node};
 use crate::locks::Guard;
 
 /// A node that a commit will link.
@@ -94,7 +94,14 @@ impl Splitter {
         {
             return split;
         }
-        let parts = split_node(node, hint, self.worker.options.max_node_entries);
+        let max_entries = self.worker.options.max_node_entries;
+        let parts = match &hint.fence {
+            Some(fence) => {
+                let geometry = LeafCapacity::measure(node, max_entries).geometry;
+                split_at_fences(node, std::slice::from_ref(fence), geometry, max_entries)
+            }
+            None => split_node(node, hint, max_entries),
+        };
         PlannedSplit { parts, nodes: Vec::new(), forecast: None }
     }
 

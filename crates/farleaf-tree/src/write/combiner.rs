@@ -19,6 +19,7 @@ use crate::context::{Context, deref_to_context};
 use crate::delegation::{Delegator, Destination};
 use crate::format::node::Child;
 use crate::format::view::View;
+use crate::key::{OPEN_RANGE_POSITION, interpolate};
 use crate::locks::{Guard, HotRange, LockClass, LockOutcome, NodeLockState};
 use crate::operation::{Operation, OperationResult, Origin, Redirect};
 use crate::options::WriteMode;
@@ -180,6 +181,10 @@ impl Combiner {
 
     fn requeue_operations(&self, state: &NodeLockState, operations: Vec<Operation>) {
         self.with_queue(state, |queue| drop(queue.operations.splice(..0, operations)));
+    }
+
+    fn has_many_workers(&self) -> bool {
+        self.session.directory.get_live_count() >= MIN_CONTENDING_WORKERS
     }
 
     fn has_queued_write(&self, state: &NodeLockState) -> bool {
@@ -465,6 +470,8 @@ impl Combiner {
         if operations.len() > 1
             || operations.iter().any(Operation::is_remote)
             || state.is_cached(now)
+            // Otherwise a new tail passes from one single write to the next, and declines all others.
+            || (self.has_many_workers() && guard.node.is_run_end())
         {
             self.structure.locks.cache_lock(&state, Duration::ZERO);
             state.hot_range.borrow_mut().get_or_insert_with(|| HotRange::new(state.pointer));

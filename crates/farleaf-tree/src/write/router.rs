@@ -254,7 +254,11 @@ impl Writer {
                 return None;
             }
             (None, None) => return Some(operation),
-            (Some(remote), _) if remote.is_redirected && self.may_hold_leaves() => {
+            (Some(remote), _)
+                if remote.is_redirected
+                    && self.may_hold_leaves()
+                    && !self.delegator.is_handed_off(probe) =>
+            {
                 return Some(operation);
             }
             // A holder that took further locks for its senders would collect every range.

@@ -1,0 +1,141 @@
+//! The answers of a worker that avoids a slow memory server.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use farleaf_fabric::SeededBug;
+use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{Cluster, Crash, Cut, HostId, LOCK_RECOVERY_TIME, ServerFault, ServerId};
+use farleaf_tree::{Bytes, Error, Response};
+
+use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const ENTRY_COUNT: u64 = 60_000;
+const SLOW: ServerId = ServerId(1);
+
+fn list_keys() -> impl Iterator<Item = Bytes> {
+    (100..ENTRY_COUNT).step_by(1000).map(create_key)
+}
+
+/// Returns a pool in which `SLOW` has a delay, and a worker that reads its leaves from their backups.
+fn start_reader(seed: u64, seeded_bug: Option<SeededBug>) -> (Cluster, HostId) {
+    let mut options = create_options(None, 16);
+    (options.server_count, options.network.seeded_bug) = (4, seeded_bug);
+    let mut cluster = Cluster::new(seed, options);
+    let reader = cluster.connect_worker();
+    load_entries(&mut cluster, reader, 0..ENTRY_COUNT);
+    execute_all(&mut cluster, reader, list_keys().map(|key| create_put(&key, b"old")));
+    ServerFault::Delay.inject(&mut cluster.network, SLOW);
+    for _ in 0..100 {
+        let start = cluster.network.get_time();
+        execute_all(&mut cluster, reader, list_keys().map(|key| create_get(&key)));
+        if cluster.network.get_time() - start < 10 * MILLISECOND {
+            return (cluster, reader);
+        }
+    }
+    panic!("the lookups still wait for {SLOW:?}: {:?}", cluster.network.get_event_counts());
+}
+
+/// Looks every key up once per `interval`, and returns the keys and the tags.
+fn submit_lookups(
+    cluster: &mut Cluster,
+    reader: HostId,
+    interval: Duration,
+    round_count: usize,
+) -> Vec<(Bytes, u64)> {
+    let mut lookups = Vec::new();
+    for _ in 0..round_count {
+        lookups
+            .extend(list_keys().map(|key| (key.clone(), cluster.submit(reader, create_get(&key)))));
+        cluster.run_for(interval);
+    }
+    lookups
+}
+
+/// Returns the keys of the `lookups` that find `value`.
+fn find_keys(cluster: &mut Cluster, lookups: Vec<(Bytes, u64)>, value: &[u8]) -> BTreeSet<Bytes> {
+    let expected = Ok(Response::Value(Some(value.into())));
+    let found =
+        lookups.into_iter().filter(|it| cluster.wait_for_completion(it.1).result == expected);
+    found.map(|(key, _)| key).collect()
+}
+
+/// Kills a writer between the backups and the slow primary. Returns the number of its values that
+/// were read, and that the rollback has then erased.
+fn count_erased_values(seed: u64, seeded_bug: Option<SeededBug>) -> usize {
+    let (mut cluster, reader) = start_reader(seed, seeded_bug);
+    let writer = cluster.connect_worker();
+    execute_all(&mut cluster, writer, list_keys().map(|key| create_get(&key)));
+    cluster.run_for(400 * MILLISECOND);
+    list_keys().for_each(|key| _ = cluster.submit(writer, create_put(&key, b"new")));
+    cluster.run_for(90 * MILLISECOND);
+    cluster.network.options.interleave_permille = 200;
+    let mut lookups = submit_lookups(&mut cluster, reader, MILLISECOND, 45);
+    cluster.network.options.interleave_permille = 0;
+    cluster.kill_host(writer, Crash::Machine);
+    // The lease of the writer lasts until the reader has checked the groups again.
+    let set_speed = |cluster: &mut Cluster, speed_percent| {
+        for server in cluster.get_servers() {
+            cluster.network.set_server_clock_speed(server, speed_percent);
+        }
+    };
+    set_speed(&mut cluster, 1);
+    lookups.extend(submit_lookups(&mut cluster, reader, 100 * MILLISECOND, 30));
+    let keys = find_keys(&mut cluster, lookups, b"new");
+    set_speed(&mut cluster, 100);
+    cluster.run_for(2 * LOCK_RECOVERY_TIME);
+    assert!(cluster.network.get_event_count("lock_rolled_back") > 0);
+    let is_erased = |key: &&Bytes| get_value(&mut cluster, reader, key).as_deref() != Some(b"new");
+    keys.iter().filter(is_erased).count()
+}
+
+#[test]
+fn a_backup_never_shows_a_value_that_a_rollback_erases() {
+    assert_eq!((0..4).map(|seed| count_erased_values(seed, None)).sum::<usize>(), 0);
+    for bug in [
+        SeededBug("keep-clean-word"),
+        SeededBug("clean-despite-lock"),
+        SeededBug("skip-second-clean-word"),
+    ] {
+        assert!((0..4).any(|seed| count_erased_values(seed, Some(bug)) > 0), "{bug:?}");
+    }
+}
+
+/// Returns the number of old values that a worker reads from a member that has been evicted.
+fn count_stale_values(deposed: ServerId, seeded_bug: Option<SeededBug>) -> usize {
+    let (mut cluster, stale) = start_reader(0, seeded_bug);
+    let writer = cluster.connect_workers(2)[0];
+    cluster.network.set_host_clock_speed(stale, 1);
+    cluster.network.set_server_clock_speed(deposed, 1);
+    let cuts = Cut::isolate_pair(stale, deposed, &cluster.get_workers(), &cluster.get_servers());
+    cuts.iter().for_each(|&cut| cluster.network.add_cut(cut));
+    cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
+    execute_all(&mut cluster, writer, list_keys().map(|key| create_put(&key, b"new")));
+    let lookups = submit_lookups(&mut cluster, stale, Duration::from_secs(1), 1);
+    cuts.iter().for_each(|&cut| cluster.network.heal_cut(cut));
+    cluster.network.set_host_clock_speed(stale, 100);
+    cluster.network.set_server_clock_speed(deposed, 100);
+    find_keys(&mut cluster, lookups, b"old").len()
+}
+
+#[test]
+fn an_evicted_member_never_answers_a_worker_that_avoids_its_partner() {
+    let count_all = |bug| [0, 2, 3].map(|index| count_stale_values(ServerId(index), bug));
+    assert_eq!(count_all(None), [0; 3]);
+    assert_ne!(count_all(Some(SeededBug("witness-is-source"))), [0; 3]);
+}
+
+#[test]
+fn an_avoided_member_takes_new_nodes_once_the_others_are_full() {
+    let (mut cluster, worker) = start_reader(0, None);
+    let value = vec![7; 64 << 10];
+    let is_full = |index| {
+        let result = cluster.execute(worker, create_put(&create_key(ENTRY_COUNT + index), &value));
+        result == Err(Error::PoolFull)
+    };
+    assert!((0..1000).any(is_full));
+    let status = cluster.get_status().unwrap();
+    assert_eq!(status.slow_servers, [SLOW.get_address()]);
+    assert!(status.used_bytes > status.capacity_bytes / 10 * 9, "{status:?}");
+}

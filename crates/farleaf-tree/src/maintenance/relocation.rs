@@ -1,0 +1,75 @@
+//! Moves contended leaves off the members that this worker avoids.
+//!
+//! The address of a node never changes. So the leaf is split just below its high fence: a new node takes
+//! all entries and nearly the whole range, and the sweep later merges the empty rest.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_pool::layout::Pointer;
+use farleaf_pool::{Allocator, Priority};
+use futures::future::join_all;
+
+use crate::format::node::{Node, ROOT};
+use crate::format::split::SplitHint;
+use crate::locks::NodeLockState;
+use crate::request::Bytes;
+use crate::structure::Structure;
+
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A leaf that is not the end of a run may be one that a backlog passes through. It moves only when it has
+/// been held at this many successive checks.
+const MIN_CHECK_COUNT: u32 = 16;
+
+/// Relocates the contended leaves that this worker holds on avoided members.
+pub(crate) async fn relocate_leaves(structure: Rc<Structure>, allocator: Rc<Allocator>) {
+    let (session, mut check_counts) = (&structure.session, BTreeMap::new());
+    loop {
+        session.avoidance.wait_until_active().await;
+        let interval = structure.admission.get_lock_cache_time().min(MAX_CHECK_INTERVAL);
+        structure.fabric.sleep(interval).await;
+        let is_candidate = |state: &Rc<NodeLockState>| {
+            state.is_tail()
+                && state.get_successor().is_none()
+                && state.pointer != ROOT
+                && session.is_node_avoided(state.pointer.node)
+                && session.has_backup(state.pointer.node)
+        };
+        let leaves = structure.locks.list_held_leaves().into_iter().filter(is_candidate);
+        let count_check = |pointer| (pointer, check_counts.get(&pointer).unwrap_or(&0) + 1);
+        check_counts = leaves.map(|state| count_check(state.pointer)).collect();
+        if structure.may_hold_leaves() && !allocator.needs_avoided_members() {
+            let relocate = |(&pointer, &count)| relocate_leaf(&structure, pointer, count);
+            join_all(check_counts.iter().map(relocate)).await;
+        }
+    }
+}
+
+async fn relocate_leaf(structure: &Rc<Structure>, pointer: Pointer, check_count: u32) {
+    let Some(mut guard) = structure.lock_node(pointer).await else { return };
+    let is_due =
+        !guard.node.is_frozen && (guard.node.is_run_end() || check_count >= MIN_CHECK_COUNT);
+    let Some(fence) = find_highest_fence(&guard.node).filter(|_| is_due) else { return };
+    let hint = SplitHint { fence: Some(fence), ..SplitHint::default() };
+    if structure.commit_node(&mut guard, &hint, Priority::Growth, Default::default()).await.is_ok()
+    {
+        structure.fabric.count_event("leaf_relocated");
+    }
+}
+
+/// Returns the highest fence below that of `leaf` which is no longer than that one or than the last key,
+/// if the leaf has keys and all are below it.
+fn find_highest_fence(leaf: &Node) -> Option<Bytes> {
+    let (last_key, mut fence) = (leaf.entries.get_last_key()?, leaf.high.to_vec());
+    fence.resize(fence.len().max(last_key.len()), 0);
+    // An empty high fence is above every key, and its zeros wrap around to the highest bytes.
+    for byte in fence.iter_mut().rev() {
+        *byte = byte.wrapping_sub(1);
+        if *byte != u8::MAX {
+            break;
+        }
+    }
+    (last_key < &fence[..] && (leaf.high.is_empty() || fence[..] < leaf.high[..]))
+        .then(|| Bytes::from_slice(&fence))
+}
