@@ -19,7 +19,7 @@ use crate::context::{Context, deref_to_context};
 use crate::delegation::{Delegator, Destination};
 use crate::format::node::Child;
 use crate::format::view::View;
-use crate::key::{OPEN_RANGE_POSITION, interpolate};
+use crate::key::OPEN_RANGE_POSITION;
 use crate::locks::{Guard, HotRange, LockClass, LockOutcome, NodeLockState};
 use crate::operation::{Operation, OperationResult, Origin, Redirect};
 use crate::options::WriteMode;
@@ -35,6 +35,7 @@ const BASELINE_ATTEMPT_COUNT: u32 = 60;
 /// session all workers try every hot leaf at once.
 const MIN_BUSY_SHARE: f32 = 0.25;
 const BUSY_SHARE_WEIGHT: f32 = 1.0 / 16.0;
+const YIELD_ROUND_TRIPS: u32 = 3;
 const MAX_HEADER_RETRIES: u8 = 4;
 const HELP_RETRY_COUNT: u8 = 8;
 const PREFETCHED_ENTRY_COUNT: usize = 20;
@@ -187,6 +188,30 @@ impl Combiner {
         self.session.directory.get_live_count() >= MIN_CONTENDING_WORKERS
     }
 
+    /// Returns whether there are many workers, and the cache shows the leaf as the end of a run.
+    fn expects_contended_tail(&self, state: &NodeLockState) -> bool {
+        let is_in_tail = |operation: &Operation| {
+            let cache = self.worker.cache.borrow();
+            cache.find_child(0, operation.action.get_probe()).is_some_and(|leaf| {
+                leaf.get_child().pointer == state.pointer
+                    && leaf.get_position().is_none_or(|it| it < OPEN_RANGE_POSITION)
+            })
+        };
+        self.expects_busy_lock()
+            && self.has_many_workers()
+            && self.with_queue(state, |queue| queue.operations.last().is_some_and(is_in_tail))
+    }
+
+    /// Returns whether a worker whose home is the primary of this tail should get to lock it first. That
+    /// saves a handoff, and keeps the first worker of a new epoch from taking all tails (journal/failover.md).
+    fn should_yield_tail(&self, state: &NodeLockState) -> bool {
+        !state.is_held_leaf()
+            && self.session.get_primary_index(state.pointer.node)
+                != self.session.directory.get_own_home()
+            && self.expects_contended_tail(state)
+            && !self.with_queue(state, |queue| queue.operations.iter().any(Operation::is_remote))
+    }
+
     fn has_queued_write(&self, state: &NodeLockState) -> bool {
         self.with_queue(state, |queue| queue.operations.iter().any(Operation::is_write))
     }
@@ -221,6 +246,9 @@ impl Combiner {
         for attempt in self.with_queue(state, |queue| u32::from(queue.last_holder.is_some())).. {
             if !self.session.is_fully_writable() {
                 Box::pin(self.wait_for_shards(state)).await;
+            }
+            if attempt == 0 && self.should_yield_tail(state) {
+                self.fabric.sleep(self.fabric.get_round_trip() * YIELD_ROUND_TRIPS).await;
             }
             if !self.may_hold_leaves() {
                 let remote: Vec<_> = self.with_queue(state, |it| {
@@ -293,7 +321,7 @@ impl Combiner {
     fn find_contended_fence(&self, state: &NodeLockState, attempt: u32) -> Option<Bytes> {
         if state.is_held_leaf()
             || (attempt == 0 && !self.expects_busy_lock())
-            || self.session.directory.get_live_count() < MIN_CONTENDING_WORKERS
+            || !self.has_many_workers()
         {
             return None;
         }
@@ -374,6 +402,8 @@ impl Combiner {
                     && operations.iter().all(Operation::is_write)
                     && operations.iter().any(|it| !it.is_direct)
             });
+        // The holder of a tail keeps it locked.
+        let needs_check = needs_check && !self.expects_contended_tail(state);
         if can_delegate() && needs_check && !waiter.check_lock_cached(state.pointer, holder).await {
             self.divert_queue(state, None, span, link);
             return true;
