@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_sim::{
-    BenchmarkOptions, Cluster, CommandSummary, Counters, Cut, Direction, HostId,
-    LOCK_RECOVERY_TIME, Network, NetworkProfile, RequiredEvent, ServerFault, ServerId, Slowdown,
-    WorkloadRunner,
+    BenchmarkOptions, Cluster, CommandSummary, Counters, Cut, HostId, LOCK_RECOVERY_TIME,
+    NetworkProfile, RequiredEvent, ServerFault, ServerId, Slowdown, WorkloadRunner,
 };
 use farleaf_tree::EngineState;
 
@@ -54,15 +53,6 @@ impl Fleet {
         let normal_p99 = get_p99(&fleet.run_step(LARGE_POOL_RATE, 3 * SECOND, SECOND / 2));
         assert!(normal_p99 <= MAX_P99, "the p99 is {normal_p99:?} without a fault");
         (fleet, normal_p99)
-    }
-
-    /// Returns the number of workers with a session in `epoch`.
-    fn count_sessions(&self, epoch: u64) -> usize {
-        let states =
-            (0..self.runner.get_hosts().len()).map(|it| self.runner.get_fleet().get_state(it));
-        states
-            .filter(|state| matches!(state, EngineState::Ready { epoch: it, .. } if it.0 == epoch))
-            .count()
     }
 
     fn start_step(&mut self, rate: f64, warmup: Duration, duration: Duration) {
@@ -211,69 +201,11 @@ fn the_loss_of_a_memory_server_and_a_holder_breaks_no_promise() {
     fleet.finish();
 }
 
-/// Loses `VICTIM` under load, checks the time that this costs, and returns the fleet.
-fn check_loss(inject_fault: impl FnOnce(&mut Network)) -> Fleet {
-    const LEAD_TIME: Duration = Duration::from_millis(300);
-    let (mut fleet, normal_p99) = Fleet::start_large_pool();
-    fleet.start_step(LARGE_POOL_RATE, LEAD_TIME + 5 * SECOND, SECOND);
-    fleet.cluster.run_for(LEAD_TIME);
-    inject_fault(&mut fleet.cluster.network);
-    fleet.cluster.run_for(SECOND);
-    assert_eq!(fleet.count_sessions(2), 200);
-    let resumed = fleet.measure_period(SECOND / 5);
-    assert!(resumed.operation_count as f64 > LARGE_POOL_RATE / 10.0, "{resumed:?}");
-    assert!(resumed.statistics["commits"] > 0, "{resumed:?}");
-
-    fleet.cluster.run_for(4 * SECOND);
-    assert_eq!(fleet.cluster.get_status().unwrap().degraded_shards, 0);
-    let summary = fleet.finish_step();
-    let max_latency = summary.timeline.iter().map(|second| second.max_latency).max().unwrap();
-    eprintln!("slowest: {max_latency:?}, p99: {:?}, normal: {normal_p99:?}", get_p99(&summary));
-    assert!(max_latency < 3 * SECOND && get_p99(&summary) <= MAX_P99, "{summary:?}");
-    fleet
-}
-
-#[test]
-fn a_killed_memory_server_costs_seconds_and_is_readmitted_under_load() {
-    const LOAD_TIME: Duration = Duration::from_secs(10);
-    let mut fleet = check_loss(|network| network.kill_server(VICTIM));
-    let deadline = fleet.cluster.network.get_time() + LOAD_TIME;
-    fleet.start_step(LARGE_POOL_RATE, LOAD_TIME, Duration::ZERO);
-    fleet.cluster.network.restart_server(VICTIM);
-    let status = fleet.cluster.wait_for_recovery();
-    assert!(status.has_reserve && status.memory_servers.len() == 8, "{status:?}");
-    eprintln!(
-        "recovered with {:?} left, epoch {}",
-        deadline - fleet.cluster.network.get_time(),
-        status.epoch
-    );
-    // A lease is released once its splits are finished.
-    fleet.cluster.wait_for_released_leases();
-    eprintln!("released with {:?} left", deadline - fleet.cluster.network.get_time());
-    assert!(fleet.cluster.network.get_time() < deadline, "the repairs have outlasted the load");
-    let summary = fleet.finish_step();
-    eprintln!("{summary:?}");
-    assert!(summary.timeline.iter().all(|second| second.max_latency < 3 * SECOND), "{summary:?}");
-    fleet.finish();
-}
-
-#[test]
-fn a_paused_memory_server_costs_seconds() {
-    check_loss(|network| network.set_server_paused(VICTIM, true)).finish();
-}
-
-/// The server still executes the requests.
-#[test]
-fn a_memory_server_whose_replies_are_cut_off_costs_seconds() {
-    let cut = Cut { host: None, server: Some(VICTIM), direction: Some(Direction::Replies) };
-    check_loss(|network| network.add_cut(cut)).finish();
-}
-
 fn check_slow_server(fault: ServerFault) {
     let (mut fleet, normal_p99) = Fleet::start_large_pool();
     fault.inject(&mut fleet.cluster.network, VICTIM);
     let summary = fleet.run_step(LARGE_POOL_RATE, 10 * SECOND, SECOND);
-    eprintln!("p99: {:?}, normal: {normal_p99:?} {summary:?}", get_p99(&summary));
+    eprintln!("p99: {:?}, normal: {normal_p99:?}", get_p99(&summary));
     assert!(get_p99(&summary) <= 2 * normal_p99, "the normal p99 is {normal_p99:?}: {summary:?}");
     let status = fleet.cluster.get_status().unwrap();
     assert_eq!(status.slow_servers, [VICTIM.get_address()]);

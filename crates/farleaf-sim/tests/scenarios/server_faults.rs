@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::Purpose;
+use farleaf_pool::cluster::Status;
 use farleaf_sim::{
     BenchmarkOptions, BenchmarkReport, Cluster, Crash, Load, NetworkProfile, RequiredEvent,
     ServerFault, ServerId, WorkloadShape, run_benchmark,
@@ -80,6 +81,14 @@ fn a_lost_server_costs_seconds() {
         assert!(get_latencies(&report)[0] < 2 * scenario.normal_p99);
         assert_eq!(report.status.degraded_shards, 0);
     }
+}
+
+#[test]
+fn a_readmission_finishes_under_load() {
+    let report = Scenario::calibrate().run_fault(Some(ServerFault::Restart), 0, 15);
+    let Status { evicted_servers, is_reconfiguring, has_reserve, .. } = &report.status;
+    assert!(evicted_servers.is_empty() && !is_reconfiguring && *has_reserve);
+    assert!(get_latencies(&report)[1] < 3 * SECOND);
 }
 
 /// Shards of 16 groups are copied while workers write to them, and crash.
