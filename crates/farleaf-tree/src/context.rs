@@ -23,6 +23,8 @@ pub(crate) struct WorkerState {
     pub(crate) loss_record: RecordCache,
     /// The tails that the worker held when its writes could last complete.
     pub(crate) held_tails: RefCell<Vec<Pointer>>,
+    /// The number of workers when `held_tails` was recorded.
+    pub(crate) live_count: Cell<usize>,
     pub(crate) statistics: RefCell<Statistics>,
 }
 

@@ -20,7 +20,7 @@ use crate::backlog::report_backlog;
 use crate::cache::Cache;
 use crate::context::WorkerState;
 use crate::layers::Layers;
-use crate::maintenance::{reclaim_tails, sample_tails};
+use crate::maintenance::{reclaim_tails, sample_tails, wait_for_rejoins};
 use crate::options::EngineOptions;
 use crate::pending::{Lane, PendingTable};
 use crate::queues::RequestQueues;
@@ -64,13 +64,15 @@ struct RunningSession {
 struct SessionControl {
     /// The engine is closing and has no request left.
     is_finished: Cell<bool>,
+    /// The other workers are still joining a new epoch.
+    awaits_rejoins: Cell<bool>,
     changed: Notify,
 }
 
 impl RunningSession {
     /// Starts the requests of `waiting` for which there is room.
     fn admit_requests(&self, waiting: &mut RequestQueues) {
-        let accepts_writes = self.supervisor.accepts_writes();
+        let accepts_writes = self.supervisor.accepts_writes() && !self.control.awaits_rejoins.get();
         let can_start = |lane| {
             (lane == Lane::Read || accepts_writes) && self.layers.admission.admits_request(lane)
         };
@@ -119,6 +121,7 @@ impl Engine {
             is_preloaded: false.into(),
             loss_record: Default::default(),
             held_tails: RefCell::default(),
+            live_count: Cell::default(),
             statistics: RefCell::default(),
             options,
         });
@@ -261,6 +264,12 @@ impl Engine {
             && supervisor.accepts_writes()
         {
             reclaim_tails(&layers.locks);
+            let (locks, control) = (layers.locks.clone(), control.clone());
+            control.awaits_rejoins.set(true);
+            tasks.get_spawner().spawn(async move {
+                wait_for_rejoins(&locks).await;
+                control.awaits_rejoins.set(false);
+            });
         }
         // A task of its own is polled only when it is woken.
         let (sender, receiver) = oneshot::channel();

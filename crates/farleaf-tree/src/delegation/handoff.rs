@@ -155,7 +155,9 @@ impl Balancer {
     /// Returns the delay above which a worker is slow.
     fn compute_slow_delay(&self, own_delay: Duration) -> Duration {
         let senders = self.responder.list_senders(DELAY_WINDOW);
-        let delays = senders.iter().map(|(_, status)| status.delay).chain([own_delay]);
+        // A new session has no sample yet.
+        let delays = senders.iter().map(|(_, status)| status.delay).filter(|it| !it.is_zero());
+        let delays = delays.chain([own_delay]);
         MIN_SLOW_DELAY.max(find_median(delays.collect()) * SLOW_FACTOR)
     }
 

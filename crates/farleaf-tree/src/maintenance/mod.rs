@@ -21,6 +21,6 @@ mod repair;
 pub(crate) use self::compaction::Compactor;
 pub(crate) use self::load::load_entries;
 pub(crate) use self::range_queue::RangeDeleter;
-pub(crate) use self::reclaim::{reclaim_tails, sample_tails};
+pub(crate) use self::reclaim::{reclaim_tails, sample_tails, wait_for_rejoins};
 pub(crate) use self::relocation::relocate_leaves;
 pub(crate) use self::repair::TreeRepairer;

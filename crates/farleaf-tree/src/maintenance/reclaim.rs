@@ -9,6 +9,7 @@ use std::time::Duration;
 use farleaf_pool::cluster::Supervisor;
 use farleaf_pool::layout::Pointer;
 
+use crate::admission::MIN_CONTENDING_WORKERS;
 use crate::locks::{HotRange, LockClass, LockOutcome, LockTable};
 use crate::options::WriteMode;
 
@@ -16,20 +17,35 @@ use crate::options::WriteMode;
 const MAX_RECLAIMED_COUNT: usize = 256;
 /// The other workers rejoin within about this time.
 const REJOIN_TIME: Duration = Duration::from_millis(100);
+const MAX_REJOIN_TIME: Duration = Duration::from_millis(300);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Records the tails of this worker while its writes can complete. By the end of the session they have
+/// Records the number of workers, and the tails of this one while its writes can complete. By the end of the session they have
 /// been idle, and unlocked.
 pub(crate) async fn sample_tails(locks: Rc<LockTable>, supervisor: Rc<Supervisor>) {
     loop {
         locks.session.sleep_coarsely(SAMPLE_INTERVAL).await;
         if supervisor.accepts_writes() && !locks.session.has_overdue_member() {
+            locks.worker.live_count.set(locks.session.directory.get_live_count());
             let leaves = locks.list_held_leaves();
             let tails =
                 leaves.iter().filter(|state| state.is_tail() && state.get_successor().is_none());
             let pointers = tails.map(|state| state.pointer).take(MAX_RECLAIMED_COUNT);
             locks.worker.held_tails.replace(pointers.collect());
         }
+    }
+}
+
+/// Waits until most workers of the last epoch have joined this one. The writes of the first ones would
+/// split the tails before the backlog of the others arrives.
+pub(crate) async fn wait_for_rejoins(locks: &LockTable) {
+    let (directory, expected_count) = (&locks.session.directory, locks.worker.live_count.get());
+    if expected_count >= MIN_CONTENDING_WORKERS {
+        let have_joined = || 4 * directory.get_live_count() >= 3 * expected_count;
+        locks
+            .fabric
+            .run_with_timeout(MAX_REJOIN_TIME, directory.updated.wait_until(have_joined))
+            .await;
     }
 }
 

@@ -188,6 +188,13 @@ impl Combiner {
         self.session.directory.get_live_count() >= MIN_CONTENDING_WORKERS
     }
 
+    /// Returns whether the leaf of a single write is probably one that many workers need: a tail, or a leaf
+    /// that a backlog has reached. It would otherwise pass from one such write to the next, and decline all others.
+    fn expects_other_writers(&self, guard: &Guard, operations: &[Operation]) -> bool {
+        let is_late = || self.expects_busy_lock() && operations.iter().any(|it| it.retry_count > 0);
+        self.has_many_workers() && (guard.node.is_run_end() || is_late())
+    }
+
     /// Returns whether there are many workers, and the cache shows the leaf as the end of a run.
     fn expects_contended_tail(&self, state: &NodeLockState) -> bool {
         let is_in_tail = |operation: &Operation| {
@@ -500,8 +507,7 @@ impl Combiner {
         if operations.len() > 1
             || operations.iter().any(Operation::is_remote)
             || state.is_cached(now)
-            // Otherwise a new tail passes from one single write to the next, and declines all others.
-            || (self.has_many_workers() && guard.node.is_run_end())
+            || self.expects_other_writers(guard, &operations)
         {
             self.structure.locks.cache_lock(&state, Duration::ZERO);
             state.hot_range.borrow_mut().get_or_insert_with(|| HotRange::new(state.pointer));
