@@ -4,19 +4,24 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::LeaseId;
-use farleaf_pool::Repairer;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
+use farleaf_pool::{Repairer, get_lock_holder, wait_for_reply};
 use futures::future::{LocalBoxFuture, join_all};
 
 use super::Compactor;
 use crate::context::{Context, deref_to_context};
-use crate::format::node::ROOT;
+use crate::format::image::decode_node;
+use crate::format::node::{Node, ROOT};
 use crate::format::overflow;
 use crate::key::Probe;
 use crate::read::Reader;
 use crate::request::Bytes;
 use crate::structure::{Structure, list_marked_children};
 
+/// The last leaves of a failed worker are those that the backlog of the others needs. A repair that asked
+/// for their locks would lose each race for them, and make all of those writes retry (journal/failover.md).
+const MAX_LOCK_WAIT: Duration = Duration::from_secs(5);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// All workers together take about one step per interval.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Each step without work lengthens the shortest interval of one worker by this, up to the maximum.
@@ -58,6 +63,12 @@ impl Repairer for TreeRepairer {
         Box::pin(async move {
             let image = self.session.read(pointer.node, 0, NODE_BYTES).wait().await;
             let Some((key, _)) = overflow::decode_node(pointer, &image) else {
+                if let Some(leaf) = decode_node(pointer, &image).filter(|node| node.level == 0) {
+                    if self.check_downlink(pointer, &leaf).await {
+                        return true;
+                    }
+                    self.wait_until_unlocked(pointer).await;
+                }
                 // While a merge is blocked, it is not known whether the node is linked.
                 loop {
                     if let Ok(is_linked) = self.structure.repair_tree_node(pointer).await {
@@ -89,6 +100,25 @@ impl TreeRepairer {
         spawner.spawn(session.clone().recover_leases(repairer.clone(), previous_lease));
         spawner.spawn(repairer.clone().sweep_periodically());
         spawner.spawn(repairer.clone().repair_unreadable_nodes());
+    }
+
+    /// Returns whether the parent of `leaf`, which is at `pointer`, names it without a mark. It then needs
+    /// no repair, and so no lock.
+    async fn check_downlink(&self, pointer: Pointer, leaf: &Node) -> bool {
+        let route = self.structure.routes.descend(0, Probe::below(&leaf.high), true, &mut 0).await;
+        route.is_some_and(|route| route.child.pointer == pointer && !route.child.is_marked)
+    }
+
+    /// Waits for up to [`MAX_LOCK_WAIT`] while a live lease has the lock of `pointer`.
+    async fn wait_until_unlocked(&self, pointer: Pointer) {
+        let deadline = self.fabric.get_time() + MAX_LOCK_WAIT;
+        while self.fabric.get_time() < deadline {
+            let word = wait_for_reply(self.session.read_lock_word(pointer.node)).await.get_word(0);
+            if !get_lock_holder(word).is_some_and(|it| self.session.directory.is_live(it)) {
+                return;
+            }
+            self.fabric.sleep(LOCK_POLL_INTERVAL).await;
+        }
     }
 
     /// Rewrites the inner nodes that a crash may have left with retired blocks.
