@@ -78,4 +78,5 @@ millisecond. With `panic = "abort"` that lost the pool. It was reproduced by res
 | Keep the regions in a `memfd` of a supervising process | Would also survive `SIGSEGV` and a failed allocation. It needs a second process, and shared memory often has no huge pages. Not built. |
 | Unwind, raise `SIGTERM`, and clear the poisoned locks for the save | Chosen. Every other command aborts in its panic hook, as before. |
 
-`SIGKILL`, a failed allocation and a stack overflow still end a server without an image.
+Unwinding costs 1.2 to 2.6% of CPU time: six pairs of release builds of the simulator on the parcel mix, each pair interleaved on one core.
+It was not measured on real processes. `SIGKILL`, a failed allocation and a stack overflow still end a server without an image.
