@@ -48,6 +48,12 @@ pub struct Ticket {
 }
 
 impl Ticket {
+    /// Returns a ticket for `length` bytes at `offset` of the result of this `READ`.
+    #[inline]
+    pub fn slice_result(&self, offset: usize, length: usize) -> Self {
+        Self { frame: self.frame.clone(), start: self.start + offset as u32, length: length as u32 }
+    }
+
     /// Returns the result if its frame has succeeded.
     #[inline]
     pub fn get_data(&self) -> Option<&[u8]> {

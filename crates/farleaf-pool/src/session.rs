@@ -239,7 +239,7 @@ impl Session {
         let (link, member) = (self.get_link(shard.primary), usize::from(shard.primary.member));
         let data = match length < MIN_SHARED_BYTES {
             true => link.read(address, length),
-            false => self.shared_reads[member].post_read(link, address, length),
+            false => self.shared_reads[member].post_read(link, node, address, length),
         };
         let confirmation = if self.fabric.has_bug(SeededBug("read-without-backup")) {
             data.clone()

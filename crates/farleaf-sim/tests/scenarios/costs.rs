@@ -213,7 +213,10 @@ fn create_small_benchmark(workload: &str) -> BenchmarkOptions {
 
 #[test]
 fn the_traffic_of_the_parcel_mix_has_a_purpose() {
-    let report = run_benchmark(&create_small_benchmark("parcel-mix")).unwrap();
+    // The steps of the sweep are at random times, so a shorter period can have three times their mean.
+    let duration = Duration::from_millis(800);
+    let options = BenchmarkOptions { duration, ..create_small_benchmark("parcel-mix") };
+    let report = run_benchmark(&options).unwrap();
 
     let get_bytes = |purpose| report.step.get_wire_bytes(&[purpose]);
     assert!((report.step.get_throughput() / 500_000.0 - 1.0).abs() < 0.05, "{report}");

@@ -48,24 +48,24 @@ fn assert_insert_frames(report: &BenchmarkReport) {
     assert!(2 * insert < 9 * lookup, "{report}");
 }
 
-/// The goal is 400 bytes.
 #[test]
-fn an_operation_moves_at_most_450_bytes_and_an_entry_takes_at_most_70() {
+fn an_operation_moves_at_most_400_bytes_and_an_entry_takes_at_most_70() {
     let report = run_fast("parcel-mix");
 
-    assert!(report.step.get_wire_bytes(&Purpose::ALL) <= 450.0, "{report}");
+    assert!(report.step.get_wire_bytes(&Purpose::ALL) <= 400.0, "{report}");
     assert!(get_lookup_round_trips(&report) <= 1.02, "{report}");
     assert!(report.pool_bytes_per_entry <= 70.0, "{report}");
+    assert!(report.pool_bytes_per_added_entry.unwrap() <= 70.0, "{report}");
     assert_insert_frames(&report);
 }
 
 /// The goal is 450 bytes.
 #[test]
-fn an_operation_on_poisson_timestamps_moves_at_most_535_bytes() {
+fn an_operation_on_poisson_timestamps_moves_at_most_525_bytes() {
     let report = run_fast("poisson-timestamps");
 
-    assert!(report.step.get_wire_bytes(&Purpose::ALL) <= 535.0, "{report}");
-    assert!(report.pool_bytes_per_entry <= 82.0, "{report}");
+    assert!(report.step.get_wire_bytes(&Purpose::ALL) <= 525.0, "{report}");
+    assert!(report.pool_bytes_per_entry <= 70.0, "{report}");
 }
 
 /// Each of 200 workers makes about one lookup per new leaf.
@@ -78,6 +78,6 @@ fn a_lookup_on_the_slow_network_takes_at_most_1_05_round_trips() {
     let report = run_benchmark(&options).unwrap();
 
     assert!(get_lookup_round_trips(&report) <= 1.05, "{report}");
-    assert!(report.step.get_wire_bytes(&READ_PURPOSES) <= 480.0, "{report}");
+    assert!(report.step.get_wire_bytes(&READ_PURPOSES) <= 430.0, "{report}");
     assert_insert_frames(&report);
 }

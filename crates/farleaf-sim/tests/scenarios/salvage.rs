@@ -350,7 +350,9 @@ fn count_reused_pointers(seeded_bug: Option<SeededBug>) -> usize {
     (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
     accept_loss(&mut cluster);
     let removed_pointers = &old_pointers - &list_allocated_nodes(&mut cluster);
-    load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
+    assert!(!removed_pointers.is_empty(), "the lost shards had no node");
+    // Claims go to random groups, and these entries need enough of them to reach a lost shard.
+    load_entries(&mut cluster, worker, 0..3 * ENTRY_COUNT);
     list_allocated_nodes(&mut cluster).intersection(&removed_pointers).count()
 }
 

@@ -13,6 +13,11 @@ use std::ops::Range;
 use farleaf_pool::layout::Pointer;
 
 use super::checksum::{CHECKSUM_BYTES, compute_checksum, hash_prefix};
+use super::descriptor::{
+    Descriptor, EXPLICIT, FIRST, FROZEN, LAST, LONG_DESCRIPTOR_BYTES, MAX_BLOCK_BYTES,
+    MAX_ENTRY_COUNT, MAX_LONG_SUFFIX_CODE, MAX_LONG_TAG_CODE, MAX_PREFIX_LENGTH, REVERSED,
+    are_entries_short,
+};
 use super::header::LOW_BYTES;
 use super::node::Node;
 use super::varint::{get_varint_length, push_varint, take_varint};
@@ -20,56 +25,8 @@ use crate::entries::{StoredValue, append_leading};
 use crate::key::{KeyBuffer, Probe, compare_keys, count_common_bytes, interpolate, join_key};
 use crate::request::Bytes;
 
-/// The checksum and the descriptor.
-pub(super) const FIXED_BYTES: usize = 16;
-
-/// A bit field of the descriptor, which is the word after the checksum.
-#[derive(Clone, Copy)]
-struct Field {
-    shift: u32,
-    width: u32,
-}
-
-impl Field {
-    const fn create_next(self, width: u32) -> Self {
-        Self { shift: self.shift + self.width, width }
-    }
-
-    const fn get_max(self) -> usize {
-        (1 << self.width) - 1
-    }
-
-    #[inline(always)]
-    fn decode(self, descriptor: u64) -> usize {
-        (descriptor >> self.shift) as usize & self.get_max()
-    }
-
-    #[inline(always)]
-    fn encode(self, value: usize) -> u64 {
-        debug_assert!(value <= self.get_max(), "value {value} exceeds {} bits", self.width);
-        (value as u64) << self.shift
-    }
-}
-
-/// The size of the whole block.
-const LENGTH: Field = Field { shift: 0, width: 12 };
-const ENTRY_COUNT: Field = LENGTH.create_next(7);
-const PREFIX_LENGTH: Field = ENTRY_COUNT.create_next(8);
-const LOW_LENGTH: Field = PREFIX_LENGTH.create_next(9);
-/// It is 0 for infinity only.
-const HIGH_LENGTH: Field = LOW_LENGTH.create_next(9);
-/// One more than the suffix length of all keys, or 0 if each entry has its own.
-const SUFFIX_CODE: Field = HIGH_LENGTH.create_next(7);
-/// One more than the value tag of all entries, or 0 if each entry has its own.
-const TAG_CODE: Field = SUFFIX_CODE.create_next(7);
-const IS_FIRST: Field = TAG_CODE.create_next(1);
-const IS_LAST: Field = IS_FIRST.create_next(1);
-const IS_FROZEN: Field = IS_LAST.create_next(1);
-const IS_REVERSED: Field = IS_FROZEN.create_next(1);
-/// The level and the prefix follow the descriptor. Otherwise the level is 0.
-const IS_EXPLICIT: Field = IS_REVERSED.create_next(1);
-
-const _: () = assert!(IS_EXPLICIT.shift == u64::BITS - 1);
+/// The offset of the level in an explicit block.
+const LEVEL_OFFSET: usize = CHECKSUM_BYTES + LONG_DESCRIPTOR_BYTES;
 
 #[inline]
 fn get_value_tag(value: StoredValue<'_>) -> usize {
@@ -89,7 +46,7 @@ pub(super) enum Validity {
 pub(crate) struct Block<'a> {
     /// The block, and then any bytes.
     padded_bytes: &'a [u8],
-    descriptor: u64,
+    descriptor: Descriptor,
     /// The offset of the suffix of the low fence.
     low_offset: usize,
 }
@@ -98,11 +55,10 @@ impl<'a> Block<'a> {
     /// Parses the block at the start of `bytes` without validating it.
     #[inline(always)]
     pub(crate) fn parse(bytes: &'a [u8]) -> Option<Self> {
-        let descriptor = u64::from_le_bytes(*bytes.get(CHECKSUM_BYTES..)?.first_chunk()?);
-        let explicit_bytes =
-            IS_EXPLICIT.decode(descriptor) * (1 + PREFIX_LENGTH.decode(descriptor));
+        let word = u64::from_le_bytes(*bytes.get(CHECKSUM_BYTES..)?.first_chunk()?);
+        let descriptor = Descriptor::decode(word);
         let block =
-            Self { padded_bytes: bytes, descriptor, low_offset: FIXED_BYTES + explicit_bytes };
+            Self { padded_bytes: bytes, descriptor, low_offset: descriptor.get_low_offset() };
         (block.get_entries_offset() <= block.len() && block.len() <= bytes.len()).then_some(block)
     }
 
@@ -132,13 +88,8 @@ impl<'a> Block<'a> {
     }
 
     #[inline(always)]
-    fn get_field(&self, field: Field) -> usize {
-        field.decode(self.descriptor)
-    }
-
-    #[inline(always)]
     pub(super) fn len(&self) -> usize {
-        self.get_field(LENGTH)
+        usize::from(self.descriptor.length)
     }
 
     #[inline(always)]
@@ -147,40 +98,40 @@ impl<'a> Block<'a> {
     }
 
     pub(crate) fn is_first(&self) -> bool {
-        self.get_field(IS_FIRST) != 0
+        self.descriptor.has_flag(FIRST)
     }
 
     pub(crate) fn is_last(&self) -> bool {
-        self.get_field(IS_LAST) != 0
+        self.descriptor.has_flag(LAST)
     }
 
     pub(crate) fn is_frozen(&self) -> bool {
-        self.get_field(IS_FROZEN) != 0
+        self.descriptor.has_flag(FROZEN)
     }
 
     fn is_explicit(&self) -> bool {
-        self.get_field(IS_EXPLICIT) != 0
+        self.descriptor.has_flag(EXPLICIT)
     }
 
     /// Returns what to add to the slot of this block for that of the block with the next higher keys.
     #[inline]
     pub(crate) fn get_slot_step(&self) -> isize {
-        1 - 2 * self.get_field(IS_REVERSED) as isize
+        1 - 2 * isize::from(self.descriptor.has_flag(REVERSED))
     }
 
     #[inline]
     pub(crate) fn get_level(&self) -> u8 {
-        if self.is_explicit() { self.padded_bytes[FIXED_BYTES] } else { 0 }
+        if self.is_explicit() { self.padded_bytes[LEVEL_OFFSET] } else { 0 }
     }
 
     #[inline(always)]
     pub(crate) fn get_entry_count(&self) -> usize {
-        self.get_field(ENTRY_COUNT)
+        usize::from(self.descriptor.entry_count)
     }
 
     #[inline(always)]
     pub(super) fn get_prefix_length(&self) -> usize {
-        self.get_field(PREFIX_LENGTH)
+        usize::from(self.descriptor.prefix_length)
     }
 
     /// Returns the prefix, followed by any bytes.
@@ -189,18 +140,20 @@ impl<'a> Block<'a> {
     where
         'a: 'k,
     {
-        if self.is_explicit() { &self.padded_bytes[FIXED_BYTES + 1..] } else { key }
+        if self.is_explicit() { &self.padded_bytes[LEVEL_OFFSET + 1..] } else { key }
     }
 
     #[inline(always)]
     fn get_entries_offset(&self) -> usize {
-        self.low_offset + self.get_field(LOW_LENGTH) + self.get_field(HIGH_LENGTH)
+        self.low_offset
+            + usize::from(self.descriptor.low_length)
+            + usize::from(self.descriptor.high_length)
     }
 
     /// Returns where the suffix of the high fence is if `is_high`, and else that of the low fence.
     #[inline(always)]
     fn locate_fence(&self, is_high: bool) -> Range<usize> {
-        let middle = self.low_offset + self.get_field(LOW_LENGTH);
+        let middle = self.low_offset + usize::from(self.descriptor.low_length);
         if is_high { middle..self.get_entries_offset() } else { self.low_offset..middle }
     }
 
@@ -287,8 +240,8 @@ impl<'a> Block<'a> {
         EntryIterator {
             rest: &self.get_bytes()[self.get_entries_offset()..],
             remaining_count: self.get_entry_count(),
-            suffix_length: self.get_field(SUFFIX_CODE).checked_sub(1),
-            value_tag: self.get_field(TAG_CODE).checked_sub(1),
+            suffix_length: usize::from(self.descriptor.suffix_code).checked_sub(1),
+            value_tag: usize::from(self.descriptor.tag_code).checked_sub(1),
         }
     }
 }
@@ -327,7 +280,7 @@ pub(super) struct BlockPosition {
 /// Encodes a block of `leaf` for a reader that has asked the holder of the lock. It covers `probe` and
 /// the next entries in the direction of a scan from there. Its checksum is void.
 pub(crate) fn encode_excerpt(leaf: &Node, probe: Probe<'_>) -> Vec<u8> {
-    const MAX_ENTRY_COUNT: usize = 16;
+    const MAX_EXTRA_COUNT: usize = 16;
     const MAX_BYTES: usize = 2048;
     debug_assert!(leaf.level == 0 && leaf.covers(probe), "leaf covers probe");
     let (entries, count) = (&leaf.entries, leaf.entries.len());
@@ -336,11 +289,11 @@ pub(crate) fn encode_excerpt(leaf: &Node, probe: Probe<'_>) -> Vec<u8> {
     };
     // The probe lies between two entries, on either side of their separator.
     let middle = entries.partition_keys(|key| !probe.is_before(key));
-    let plan = (0..MAX_ENTRY_COUNT).rev().find_map(|extra_count| {
+    let plan = (0..MAX_EXTRA_COUNT).rev().find_map(|extra_count| {
         let (below, above) = if probe.is_below { (extra_count, 0) } else { (0, extra_count) };
         let (start, end) = (middle.saturating_sub(1 + below), count.min(middle + 1 + above));
         let fences = [get_fence(start, &leaf.low), get_fence(end, &leaf.high)];
-        let max_bytes = if extra_count == 0 { LENGTH.get_max() } else { MAX_BYTES };
+        let max_bytes = if extra_count == 0 { MAX_BLOCK_BYTES } else { MAX_BYTES };
         BlockPlan::new(leaf, start..end, fences, BlockPosition::default(), max_bytes)
     });
     let mut bytes = Vec::new();
@@ -353,7 +306,7 @@ pub(super) struct BlockPlan<'a> {
     node: &'a Node,
     indexes: Range<usize>,
     fences: [&'a [u8]; 2],
-    descriptor: u64,
+    descriptor: Descriptor,
 }
 
 impl<'a> BlockPlan<'a> {
@@ -368,10 +321,10 @@ impl<'a> BlockPlan<'a> {
         max_bytes: usize,
     ) -> Option<Self> {
         let count = indexes.len();
-        if count > ENTRY_COUNT.get_max() {
+        if count > MAX_ENTRY_COUNT {
             return None;
         }
-        let prefix_length = count_common_bytes(low, high).min(PREFIX_LENGTH.get_max());
+        let prefix_length = count_common_bytes(low, high).min(MAX_PREFIX_LENGTH);
         let lengths = || {
             let lengths = node.entries.iterate_lengths(indexes.clone());
             lengths.map(|(key_length, value_tag)| (key_length - prefix_length, value_tag))
@@ -383,35 +336,40 @@ impl<'a> BlockPlan<'a> {
             length_difference |= suffix_length ^ first_length;
             tag_difference |= tag ^ first_tag;
         }
-        let (mut suffix_code, mut tag_code) = (first_length + 1, first_tag + 1);
-        if length_difference != 0 || suffix_code > SUFFIX_CODE.get_max() {
-            suffix_code = 0;
-            byte_count += lengths().map(|lengths| get_varint_length(lengths.0)).sum::<usize>();
-        }
-        if tag_difference != 0 || tag_code > TAG_CODE.get_max() {
-            tag_code = 0;
-            byte_count += lengths().map(|lengths| get_varint_length(lengths.1)).sum::<usize>();
-        }
         // The header of the node supplies the prefix of the first block, and each fence the next.
         let is_explicit = node.level > 0 || (position.is_first && prefix_length > LOW_BYTES);
-        let (low_length, high_length) = (low.len() - prefix_length, high.len() - prefix_length);
-        byte_count += FIXED_BYTES + low_length + high_length;
-        byte_count += usize::from(is_explicit) * (1 + prefix_length);
+        let mut descriptor = Descriptor {
+            length: 0,
+            entry_count: count as u16,
+            prefix_length: prefix_length as u16,
+            low_length: (low.len() - prefix_length) as u16,
+            high_length: (high.len() - prefix_length) as u16,
+            suffix_code: first_length as u16 + 1,
+            tag_code: first_tag as u16 + 1,
+            flags: u8::from(position.is_first) * FIRST
+                + u8::from(position.is_last) * LAST
+                + u8::from(node.is_frozen) * FROZEN
+                + u8::from(position.is_reversed) * REVERSED
+                + u8::from(is_explicit) * EXPLICIT,
+            is_short: length_difference | tag_difference == 0,
+        };
+        descriptor.is_short &=
+            descriptor.are_fields_short() & are_entries_short(first_length, first_tag);
+        if !descriptor.is_short {
+            if length_difference != 0 || first_length >= MAX_LONG_SUFFIX_CODE {
+                descriptor.suffix_code = 0;
+                byte_count += lengths().map(|lengths| get_varint_length(lengths.0)).sum::<usize>();
+            }
+            if tag_difference != 0 || first_tag >= MAX_LONG_TAG_CODE {
+                descriptor.tag_code = 0;
+                byte_count += lengths().map(|lengths| get_varint_length(lengths.1)).sum::<usize>();
+            }
+        }
+        byte_count += descriptor.get_low_offset() + low.len() + high.len() - 2 * prefix_length;
         if byte_count > max_bytes {
             return None;
         }
-        let descriptor = LENGTH.encode(byte_count)
-            | ENTRY_COUNT.encode(count)
-            | PREFIX_LENGTH.encode(prefix_length)
-            | LOW_LENGTH.encode(low_length)
-            | HIGH_LENGTH.encode(high_length)
-            | SUFFIX_CODE.encode(suffix_code)
-            | TAG_CODE.encode(tag_code)
-            | IS_FIRST.encode(position.is_first.into())
-            | IS_LAST.encode(position.is_last.into())
-            | IS_FROZEN.encode(node.is_frozen.into())
-            | IS_REVERSED.encode(position.is_reversed.into())
-            | IS_EXPLICIT.encode(is_explicit.into());
+        descriptor.length = byte_count as u16;
         Some(Self { node, indexes, fences: [low, high], descriptor })
     }
 
@@ -419,10 +377,11 @@ impl<'a> BlockPlan<'a> {
     #[inline]
     pub(super) fn encode(&self, pointer: Pointer, offset: usize, target: &mut Vec<u8>) {
         let Self { node, fences, descriptor, .. } = *self;
-        let (start, prefix_length) = (target.len(), PREFIX_LENGTH.decode(descriptor));
+        let (start, prefix_length) = (target.len(), usize::from(descriptor.prefix_length));
         let prefix = &fences[0][..prefix_length];
-        target.extend_from_slice(&(u128::from(descriptor) << 64).to_le_bytes());
-        if IS_EXPLICIT.decode(descriptor) != 0 {
+        target.extend_from_slice(&(u128::from(descriptor.encode()) << 64).to_le_bytes());
+        target.truncate(start + CHECKSUM_BYTES + descriptor.get_byte_count());
+        if descriptor.has_flag(EXPLICIT) {
             target.push(node.level);
             target.extend_from_slice(prefix);
         }
@@ -430,15 +389,15 @@ impl<'a> BlockPlan<'a> {
             append_leading(target, suffix, suffix.len());
         }
         for index in self.indexes.clone() {
-            if SUFFIX_CODE.decode(descriptor) == 0 {
+            if descriptor.suffix_code == 0 {
                 push_varint(target, node.entries.get_key(index).len() - prefix_length);
             }
-            if TAG_CODE.decode(descriptor) == 0 {
+            if descriptor.tag_code == 0 {
                 push_varint(target, get_value_tag(node.entries.get_stored(index)));
             }
             node.entries.copy_suffix_and_value(index, prefix_length, target);
         }
-        let length = LENGTH.decode(descriptor);
+        let length = usize::from(descriptor.length);
         assert_eq!(target.len() - start, length, "a block has the length of its plan");
         let (checksum, body) = target[start..].split_at_mut(CHECKSUM_BYTES);
         let word = compute_checksum(pointer, offset, body) ^ hash_prefix(prefix);

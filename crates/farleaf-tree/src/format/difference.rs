@@ -16,8 +16,10 @@ use smallvec::SmallVec;
 
 use super::block::{Block, Validity};
 use super::checksum::CHECKSUM_BYTES;
-use super::forecast::{FORECAST_OFFSET, Forecast};
-use super::geometry::{FORECAST_BYTES, HEADER_BYTES, MAX_SLOT_COUNT, SlotGeometry};
+use super::forecast::Forecast;
+use super::geometry::{
+    FORECAST_BYTES, FORECAST_OFFSET, HEADER_BYTES, MAX_SLOT_COUNT, SlotGeometry,
+};
 use super::image::Image;
 use super::node::Node;
 use crate::entries::SHORT_BYTES;
@@ -33,6 +35,8 @@ pub(crate) struct Difference {
     retired: Vec<(u16, [u8; CHECKSUM_BYTES])>,
     /// Ascending ranges of the new image.
     written: SmallVec<[Range<u16>; 4]>,
+    /// Neither image has a block where the forecast goes.
+    has_forecast_room: bool,
     forecast: Option<Box<[u8; FORECAST_BYTES]>>,
 }
 
@@ -81,9 +85,9 @@ impl Difference {
         (geometry, written.map(|slot| (slot, new.get_block(slot))))
     }
 
-    /// Adds the forecast of the tail `pointer`.
+    /// Adds the forecast of the tail `pointer`, unless it would overwrite a block.
     pub(crate) fn add_forecast(&mut self, pointer: Pointer, forecast: &Forecast) {
-        self.forecast = Some(Box::new(forecast.encode(pointer)));
+        self.forecast = self.has_forecast_room.then(|| Box::new(forecast.encode(pointer)));
     }
 
     /// Seeds a bug in the simulator.
@@ -111,7 +115,11 @@ impl Image {
 
     /// Returns what to write so that `new` replaces this image, or `None` if they are equal.
     pub(crate) fn compute_difference(&self, pointer: Pointer, new: &Self) -> Option<Difference> {
-        let (mut difference, old) = (Difference::default(), &self.layout);
+        let old = &self.layout;
+        let has_forecast_room = [old, &new.layout]
+            .iter()
+            .all(|layout| layout.get_block_count() <= layout.geometry.count_tail_slots());
+        let mut difference = Difference { has_forecast_room, ..Difference::default() };
         let mut is_kept = [false; MAX_SLOT_COUNT];
         for (slot, is_kept) in is_kept[..old.get_block_count()].iter_mut().enumerate() {
             *is_kept = self.has_same_range(new, slot);
@@ -130,7 +138,7 @@ impl Image {
         let is_changed = |&slot: &usize| {
             !is_kept[slot] || self.get_block(slot).get_bytes() != new.get_block(slot).get_bytes()
         };
-        let changed: SmallVec<[usize; 32]> =
+        let changed: SmallVec<[usize; MAX_SLOT_COUNT + 2]> =
             (0..new.layout.get_block_count()).filter(is_changed).collect();
         let last_dependent = changed.iter().rfind(|&&slot| is_atomic || !is_kept[slot]);
         let packet_end = last_dependent.map_or(HEADER_BYTES, |&slot| new.get_block_range(slot).end);
@@ -159,7 +167,8 @@ impl Image {
         let [first, last] = keys.map(|key| layout.find_block(Probe::at(key)));
         let (old_count, count) =
             (layout.boundaries[layout.get_block_count()].index, leaf.entries.len());
-        let mut indexes = SmallVec::<[usize; 32]>::from_slice(&[layout.boundaries[first].index]);
+        let mut indexes =
+            SmallVec::<[usize; MAX_SLOT_COUNT + 2]>::from_slice(&[layout.boundaries[first].index]);
         let mut index = indexes[0];
         for boundary in &layout.boundaries[first + 1..=last] {
             let is_below =

@@ -8,17 +8,18 @@
 
 use std::ops::RangeInclusive;
 
-use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
+use farleaf_pool::layout::{NodeId, Pointer};
 use smallvec::SmallVec;
 
 use super::checksum::{CHECKSUM_BYTES, open_record, seal_record};
-use super::geometry::{FORECAST_BYTES, SlotGeometry};
+use super::geometry::{FORECAST_BYTES, FORECAST_OFFSET, SlotGeometry};
 use crate::request::MAX_KEY_BYTES;
 
-pub(crate) const FORECAST_OFFSET: usize = NODE_BYTES - FORECAST_BYTES;
 pub(crate) const MAX_EXTENT_COUNT: usize = 6;
 const FIXED_BYTES: usize = 16;
 const EXTENT_BYTES: usize = 12;
+/// A flag in the byte of the geometry.
+const RANDOM_KEYS: u8 = 128;
 
 const _: () =
     assert!(CHECKSUM_BYTES + FIXED_BYTES + MAX_EXTENT_COUNT * EXTENT_BYTES <= FORECAST_BYTES);
@@ -86,9 +87,11 @@ pub(crate) struct Forecast {
     pub(crate) leaves_per_second: f32,
     pub(crate) prefix_length: u8,
     pub(crate) geometry: SlotGeometry,
-    /// The expected entries of a leaf, and how many a full block holds.
+    /// Whether the geometry and the fill are those for keys at random distances.
+    pub(crate) has_random_keys: bool,
+    /// The expected entries of a leaf, and how many a full one holds.
     pub(crate) leaf_entry_count: u8,
-    pub(crate) block_entry_count: u8,
+    pub(crate) leaf_capacity: u8,
     /// It is not empty.
     pub(crate) extents: SmallVec<[LeafExtent; MAX_EXTENT_COUNT]>,
 }
@@ -100,12 +103,11 @@ impl Forecast {
         let (fixed, extents) = bytes[CHECKSUM_BYTES..].split_at_mut(FIXED_BYTES);
         fixed[..8].copy_from_slice(&self.origin.to_le_bytes());
         fixed[8..12].copy_from_slice(&self.leaves_per_second.to_le_bytes());
-        let slot_count = self.geometry.get_slot_count() as u8;
         fixed[12..].copy_from_slice(&[
             self.prefix_length,
-            slot_count,
+            self.geometry.get_code() as u8 + u8::from(self.has_random_keys) * RANDOM_KEYS,
             self.leaf_entry_count,
-            self.block_entry_count,
+            self.leaf_capacity,
         ]);
         for (target, extent) in
             extents.as_chunks_mut::<EXTENT_BYTES>().0.iter_mut().zip(&self.extents)
@@ -124,7 +126,7 @@ impl Forecast {
     pub(crate) fn decode(tail: Pointer, bytes: &[u8]) -> Option<Self> {
         let body = open_record(tail, FORECAST_OFFSET, bytes.get(..FORECAST_BYTES)?)?;
         let (fixed, extents) = body.split_first_chunk::<FIXED_BYTES>()?;
-        let [.., prefix_length, slot_count, leaf_entry_count, block_entry_count] = *fixed;
+        let [.., prefix_length, code, leaf_entry_count, leaf_capacity] = *fixed;
         let decode_extent = |bytes: &[u8; EXTENT_BYTES]| {
             let first = Pointer::from_word(u64::from_le_bytes(*bytes.first_chunk()?));
             let [.., low, high, shift, leaf_count] = *bytes;
@@ -136,15 +138,16 @@ impl Forecast {
             origin: u64::from_le_bytes(*fixed.first_chunk()?),
             leaves_per_second: f32::from_le_bytes(*fixed[8..].first_chunk()?),
             prefix_length,
-            geometry: SlotGeometry::new(slot_count.into())?,
+            geometry: SlotGeometry::from_code(code)?,
+            has_random_keys: code & RANDOM_KEYS != 0,
             leaf_entry_count,
-            block_entry_count,
+            leaf_capacity,
             extents: extents.as_chunks().0.iter().map_while(decode_extent).collect(),
         };
         forecast.origin.checked_add(forecast.extents.iter().map(LeafExtent::get_width).sum())?;
         let is_valid = !forecast.extents.is_empty()
             && usize::from(prefix_length) < MAX_KEY_BYTES
-            && leaf_entry_count.min(block_entry_count) > 0;
+            && leaf_entry_count.min(leaf_capacity) > 0;
         is_valid.then_some(forecast)
     }
 

@@ -9,7 +9,7 @@ use crate::key::{count_common_bytes, create_fence, get_coordinate};
 use crate::request::{Bytes, MAX_KEY_BYTES};
 
 /// A fence keeps the bytes that resolve this fraction of a cell.
-const FENCE_RESOLUTION: u64 = 32;
+const FENCE_RESOLUTION: u64 = 8;
 
 /// An index into the entries for each boundary of the cells, the outer two included.
 pub(super) type Indexes = SmallVec<[usize; MAX_SLOT_COUNT + 2]>;
@@ -52,15 +52,22 @@ impl Grid {
         Some(grid)
     }
 
-    /// Returns the boundaries that are nearest to those of the cells, with at most `capacity` entries
-    /// between two of them.
+    /// Returns the boundaries that are nearest to those of the cells, with at most the entries of
+    /// `capacities` between two of them.
     ///
-    /// `index - boundary * capacity` must not ascend, so this is an isotonic regression, which the
-    /// pool adjacent violators algorithm solves. A full cell thus passes entries to either side.
-    pub(super) fn balance_indexes(&self, capacity: f32) -> Indexes {
+    /// The difference between an index and the capacity below it must not ascend, so this is an isotonic
+    /// regression, which the pool adjacent violators algorithm solves. A full cell thus passes entries
+    /// to either side.
+    pub(super) fn balance_indexes(&self, capacities: impl Iterator<Item = f32>) -> Indexes {
+        let mut totals = SmallVec::<[f32; MAX_SLOT_COUNT + 2]>::from_slice(&[0.0]);
+        capacities.for_each(|capacity| totals.push(totals[totals.len() - 1] + capacity));
+        let (cell_count, entry_count) = (totals.len() - 1, self.indexes[totals.len() - 1]);
+        // The capacities are estimates.
+        let scale = (entry_count as f32 / totals[cell_count]).max(1.0);
+        totals.iter_mut().for_each(|total| *total *= scale);
         let mut pools = SmallVec::<[(f32, usize); MAX_SLOT_COUNT + 2]>::new();
-        for (boundary, &index) in self.indexes.iter().enumerate() {
-            let (mut sum, mut count) = (index as f32 - boundary as f32 * capacity, 1);
+        for (&index, total) in self.indexes.iter().zip(&totals) {
+            let (mut sum, mut count) = (index as f32 - total, 1);
             while let Some(&(left_sum, left_count)) = pools.last()
                 && left_sum * (count as f32) < sum * left_count as f32
             {
@@ -69,16 +76,13 @@ impl Grid {
             }
             pools.push((sum, count));
         }
-        let (cell_count, entry_count) =
-            (self.fences.len() + 1, self.indexes[self.fences.len() + 1]);
-        let min_mean = entry_count as f32 - cell_count as f32 * capacity;
+        let min_mean = entry_count as f32 - totals[cell_count];
         let means = pools.iter().flat_map(|&(sum, count)| {
             std::iter::repeat_n((sum / count as f32).max(min_mean).min(0.0), count)
         });
-        let get_index = |(boundary, mean): (usize, f32)| {
-            ((mean + boundary as f32 * capacity + 0.5) as usize).min(entry_count)
-        };
-        let mut indexes: Indexes = means.enumerate().map(get_index).collect();
+        let get_index =
+            |(mean, total): (f32, &f32)| ((mean + total + 0.5) as usize).min(entry_count);
+        let mut indexes: Indexes = means.zip(&totals).map(get_index).collect();
         (indexes[0], indexes[cell_count]) = (0, entry_count);
         indexes
     }

@@ -39,12 +39,13 @@ impl<'a> Header<'a> {
     pub(crate) fn validate(pointer: Pointer, bytes: &'a [u8]) -> Option<Self> {
         let body = open_record(pointer, 0, bytes.get(..HEADER_BYTES)?)?;
         let (link, rest) = body.split_first_chunk::<8>()?;
-        let (&[level, slot_count, first_slot, flags, low_length, ..], low) =
+        let (&[level, code, first_slot, flags, low_length, ..], low) =
             rest.split_first_chunk::<8>()?;
         Some(Self {
             left: (*link != [0; 8]).then(|| Child::decode(link)),
             level,
-            geometry: SlotGeometry::new(slot_count.into()).filter(|_| first_slot < slot_count)?,
+            geometry: SlotGeometry::from_code(code)
+                .filter(|it| usize::from(first_slot) < it.get_slot_count())?,
             first_slot: first_slot.into(),
             low_prefix: low.get(..low_length.into())?,
             is_frozen: flags & FROZEN != 0,
@@ -58,12 +59,11 @@ impl<'a> Header<'a> {
         let flags = u8::from(node.is_frozen) * FROZEN
             + u8::from(layout.is_reversed) * REVERSED
             + u8::from(layout.is_irregular) * IRREGULAR;
-        let (slot_count, first_slot) = (layout.geometry.get_slot_count(), layout.get_slot(0));
+        let (code, first_slot) = (layout.geometry.get_code(), layout.get_slot(0));
         let mut bytes = [0; HEADER_BYTES];
         let words = bytes.as_chunks_mut().0;
         words[1] = node.left.map_or([0; 8], Child::encode);
-        words[2] =
-            [node.level, slot_count as u8, first_slot as u8, flags, low.len() as u8, 0, 0, 0];
+        words[2] = [node.level, code as u8, first_slot as u8, flags, low.len() as u8, 0, 0, 0];
         bytes[HEADER_BYTES - LOW_BYTES..][..low.len()].copy_from_slice(low);
         seal_record(pointer, 0, &mut bytes);
         bytes

@@ -4,7 +4,8 @@ use farleaf_pool::layout::{NODE_BYTES, Pointer};
 
 use super::block::{Block, Validity};
 pub(crate) use super::difference::Difference;
-use super::forecast::{FORECAST_OFFSET, Forecast};
+use super::forecast::Forecast;
+use super::geometry::FORECAST_OFFSET;
 use super::header::Header;
 use super::layout::Boundary;
 pub(crate) use super::layout::Layout;

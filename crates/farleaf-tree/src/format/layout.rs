@@ -11,7 +11,9 @@ use farleaf_pool::layout::Pointer;
 use super::block::{BlockPlan, BlockPosition};
 use super::geometry::SlotGeometry;
 use super::node::{Child, Node};
-use super::packing::{Overflow, Packer, choose_geometry};
+use super::packing::{Overflow, Packer};
+use super::sizing::{choose_geometry, revise_geometry};
+use super::spacing::Spacing;
 use crate::key::Probe;
 use crate::request::Bytes;
 
@@ -44,7 +46,7 @@ impl Layout {
         if let Some(Ok(layout)) = result {
             return Some(layout);
         }
-        let mut geometry = choose_geometry(node, 0);
+        let mut geometry = revise_geometry(node, Spacing::measure(node, 0));
         if Some(geometry) == node.geometry && matches!(result, Some(Err(Overflow::Node))) {
             return None;
         }
@@ -64,7 +66,8 @@ impl Layout {
     /// As [`Layout::plan`], and tries larger blocks before it gives up.
     pub(crate) fn plan_any_size(node: &Node) -> Option<Self> {
         Self::plan(node, None).or_else(|| {
-            let slot_counts = (1..choose_geometry(node, 0).get_slot_count()).rev();
+            let slot_counts =
+                (1..=choose_geometry(node, 0, Spacing::measure(node, 0)).get_slot_count()).rev();
             slot_counts
                 .filter_map(SlotGeometry::new)
                 .find_map(|it| Packer::new(node, it).pack().ok())

@@ -3,9 +3,10 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `node` | A node in decoded form |
-//! | `geometry`, `header`, `block`, `search` | The stored parts of a node, each valid by itself |
+//! | `geometry`, `header`, `block`, `descriptor`, `search` | The stored parts of a node, each valid by itself |
 //! | `view` | The valid parts among the bytes that a read has returned |
 //! | `layout`, `packing`, `grid` | Which entries go into which block |
+//! | `sizing`, `spacing` | Which geometry and which fill suit them |
 //! | `image`, `difference`, `leaf_part` | The bytes of a whole node, and the writes that change them |
 //! | `split` | Where to cut a node that has overflowed |
 //! | `run_meter`, `leaf_counts`, `forecast` | The density of a run, and where its next leaves will be |
@@ -13,6 +14,7 @@
 
 pub(crate) mod block;
 mod checksum;
+mod descriptor;
 mod difference;
 pub(crate) mod forecast;
 pub(crate) mod geometry;
@@ -27,6 +29,8 @@ pub(crate) mod overflow;
 mod packing;
 pub(crate) mod run_meter;
 mod search;
+mod sizing;
+pub(crate) mod spacing;
 pub(crate) mod split;
 #[cfg(test)]
 mod tests;

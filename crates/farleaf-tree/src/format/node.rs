@@ -16,9 +16,9 @@ use crate::request::Bytes;
 /// The root never moves. It grows by moving its entries down, and never shrinks.
 pub(crate) const ROOT: Pointer = Pointer { node: NodeId(1), generation: 1 };
 
-const SLOT_COUNT_SHIFT: u32 = 32 + Pointer::GENERATION_BITS;
+const GEOMETRY_SHIFT: u32 = 32 + Pointer::GENERATION_BITS;
 
-const _: () = assert!(SLOT_COUNT_SHIFT + 5 == 63);
+const _: () = assert!(GEOMETRY_SHIFT + 5 == 63);
 
 /// A reference from a parent or a right sibling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,15 +37,15 @@ impl Child {
     }
 
     pub(crate) fn encode(self) -> [u8; 8] {
-        let slot_count = self.geometry.map_or(0, SlotGeometry::get_slot_count) as u64;
-        let flags = slot_count << SLOT_COUNT_SHIFT | u64::from(self.is_marked) << 63;
+        let code = self.geometry.map_or(0, SlotGeometry::get_code) as u64;
+        let flags = code << GEOMETRY_SHIFT | u64::from(self.is_marked) << 63;
         (self.pointer.to_word() | flags).to_le_bytes()
     }
 
     #[inline]
     pub(crate) fn decode(bytes: &[u8]) -> Self {
         let word = bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
-        let geometry = SlotGeometry::new((word >> SLOT_COUNT_SHIFT) as usize % 32);
+        let geometry = SlotGeometry::from_code((word >> GEOMETRY_SHIFT) as u8);
         Self { pointer: Pointer::from_word(word), geometry, is_marked: word >> 63 == 1 }
     }
 }

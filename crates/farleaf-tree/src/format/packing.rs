@@ -1,22 +1,15 @@
-//! The choice of a geometry for the entries of a node, and their assignment to its blocks.
+//! The assignment of the entries of a node to its blocks.
 
 use std::ops::Range;
 
-use super::block::{BlockPlan, BlockPosition, FIXED_BYTES};
-use super::geometry::{MAX_INNER_SLOT_COUNT, MAX_SLOT_COUNT, SlotGeometry};
+use super::block::{BlockPlan, BlockPosition};
+use super::geometry::SlotGeometry;
 use super::grid::{Grid, Indexes};
 use super::layout::{Boundary, Layout};
 use super::node::Node;
+use super::sizing::{EntrySizes, LEAF_BLOCK_ENTRIES};
 use crate::key::{copy_bytes, count_common_bytes};
 
-/// The entries per block that a leaf and an inner node may have, if they are of average size.
-const LEAF_BLOCK_ENTRIES: Range<usize> = 4..7;
-const INNER_BLOCK_ENTRIES: Range<usize> = 12..17;
-/// The smallest blocks are chosen with which a node holds this share of what it holds at best.
-const MIN_RELATIVE_CAPACITY: f32 = 0.95;
-/// A geometry is chosen by at most this many entries, and this many prefixes among them.
-const SAMPLE_ENTRY_COUNT: usize = 128;
-const SAMPLE_PREFIX_COUNT: usize = 8;
 /// A node is irregular if its entries are on average this many slots from their cells.
 const MAX_MEAN_DISPLACEMENT: f32 = 1.5;
 
@@ -26,82 +19,6 @@ pub(super) enum Overflow {
     Node,
     /// A slot is too small for one entry.
     Block,
-}
-
-/// The typical sizes in the blocks of a node.
-struct BlockSizes {
-    overhead_bytes: usize,
-    entry_bytes: f32,
-    is_uniform: bool,
-}
-
-impl BlockSizes {
-    /// Samples the entries of `node` from `start` on.
-    fn measure(node: &Node, start: usize) -> Self {
-        let entries = &node.entries;
-        let indexes = start..entries.len().min(start + SAMPLE_ENTRY_COUNT);
-        let Some(first) = entries.iterate_lengths(indexes.clone()).next() else {
-            return Self { overhead_bytes: FIXED_BYTES + 4, entry_bytes: 26.0, is_uniform: true };
-        };
-        let (mut byte_count, mut is_uniform) = (0, true);
-        for lengths in entries.iterate_lengths(indexes.clone()) {
-            byte_count += lengths.0 + lengths.1 / 2;
-            is_uniform &= lengths == first;
-        }
-        let width = get_block_entries(node).start.min(indexes.len() - 1);
-        let mut samples: [(usize, usize); SAMPLE_PREFIX_COUNT] = std::array::from_fn(|sample| {
-            let index = start + (indexes.len() - width) * sample / SAMPLE_PREFIX_COUNT;
-            let (low, high) = (entries.get_key(index), entries.get_key(index + width));
-            let prefix_length = count_common_bytes(low, high);
-            let fence_length = if width == 0 { 0 } else { node.get_separator(index + width).len() };
-            (prefix_length, fence_length.saturating_sub(prefix_length))
-        });
-        samples.sort_unstable();
-        // A few blocks always span a carry, and have a short prefix.
-        let (prefix_length, fence_bytes) = samples[SAMPLE_PREFIX_COUNT / 4];
-        let explicit_bytes = if node.level > 0 { 1 + prefix_length } else { 0 };
-        let mean_bytes = byte_count as f32 / indexes.len() as f32;
-        let length_bytes = if is_uniform { f32::from(u8::from(first.1 >= 127)) * 2.0 } else { 2.0 };
-        Self {
-            overhead_bytes: FIXED_BYTES + explicit_bytes + 2 * fence_bytes.max(2),
-            entry_bytes: (mean_bytes - prefix_length as f32 + length_bytes).max(1.0),
-            is_uniform,
-        }
-    }
-
-    /// Returns the mean number of entries in a full block.
-    fn get_capacity(&self, geometry: SlotGeometry) -> f32 {
-        let room = geometry.get_stride().saturating_sub(self.overhead_bytes);
-        let capacity = room as f32 / self.entry_bytes;
-        if self.is_uniform { capacity.floor() } else { capacity - 0.5 }.max(1.0)
-    }
-}
-
-fn get_block_entries(node: &Node) -> Range<usize> {
-    if node.level == 0 { LEAF_BLOCK_ENTRIES } else { INNER_BLOCK_ENTRIES }
-}
-
-/// Returns the geometry that suits the entries of `node` from `start` on.
-pub(super) fn choose_geometry(node: &Node, start: usize) -> SlotGeometry {
-    let sizes = BlockSizes::measure(node, start);
-    let max_slot_count = if node.level == 0 { MAX_SLOT_COUNT } else { MAX_INNER_SLOT_COUNT };
-    let candidates = get_block_entries(node).map(|entry_count| {
-        let byte_count = sizes.overhead_bytes + (entry_count as f32 * sizes.entry_bytes) as usize;
-        let slot_count =
-            SlotGeometry::for_block_bytes(byte_count).get_slot_count().min(max_slot_count);
-        let geometry = SlotGeometry::new(slot_count).expect("slot_count is within the limits");
-        (geometry, sizes.get_capacity(geometry) * slot_count as f32)
-    });
-    let best_capacity = candidates.clone().map(|(_, capacity)| capacity).fold(0.0, f32::max);
-    let mut suitable = candidates.filter(|it| it.1 >= best_capacity * MIN_RELATIVE_CAPACITY);
-    suitable.next().expect("the best candidate is suitable").0
-}
-
-/// Returns the geometry that suits the entries of `node`, and about how many such entries it holds.
-pub(super) fn estimate_capacity(node: &Node) -> (SlotGeometry, usize) {
-    let geometry = choose_geometry(node, 0);
-    let block_capacity = BlockSizes::measure(node, 0).get_capacity(geometry);
-    (geometry, (block_capacity * geometry.get_slot_count() as f32) as usize)
 }
 
 pub(super) struct Packer<'a> {
@@ -119,7 +36,11 @@ impl<'a> Packer<'a> {
         if !is_run_end && let Some(layout) = self.pack_on_grid() {
             return Ok(layout);
         }
-        let indexes = self.pack_densely(0, self.geometry.get_slot_count())?;
+        let block_count = match is_run_end && self.node.level == 0 {
+            true => self.geometry.count_tail_slots(),
+            false => self.geometry.get_slot_count(),
+        };
+        let indexes = self.pack_densely(0, block_count)?;
         if indexes.last() != Some(&self.node.entries.len()) {
             return Err(Overflow::Node);
         }
@@ -218,8 +139,16 @@ impl<'a> Packer<'a> {
         };
         let mut indexes = grid.indexes.clone();
         if !(0..slot_count).all(|slot| fits(slot, indexes[slot], indexes[slot + 1])) {
-            let capacity = BlockSizes::measure(self.node, 0).get_capacity(self.geometry);
-            indexes = grid.balance_indexes(capacity.max(count as f32 / slot_count as f32));
+            let sizes = EntrySizes::measure(self.node, 0..count);
+            let get_capacity = |slot: usize| {
+                let [low, high] = [slot, slot + 1].map(|boundary| match boundary {
+                    0 => low,
+                    _ => grid.fences.get(boundary - 1).unwrap_or(high),
+                });
+                let block = sizes.estimate_block(count_common_bytes(low, high), 0);
+                sizes.get_capacity(block, self.geometry)
+            };
+            indexes = grid.balance_indexes((0..slot_count).map(get_capacity));
             for slot in 0..slot_count - 1 {
                 let (start, max_end) =
                     (indexes[slot], count - min_length * (slot_count - 1 - slot));

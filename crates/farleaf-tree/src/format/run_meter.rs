@@ -7,7 +7,7 @@ use farleaf_fabric::Timestamp;
 use super::forecast::Forecast;
 use super::leaf_counts::LeafCounts;
 use super::node::Node;
-use super::split::has_random_keys;
+use super::spacing::Spacing;
 use crate::key::{copy_bytes, count_common_bytes, get_coordinate};
 use crate::request::{Bytes, MAX_KEY_BYTES};
 
@@ -22,6 +22,8 @@ const MIN_SAMPLE_FILL: f32 = 0.9;
 /// The tail is reversed while commits change more than the higher of these shares of a leaf on
 /// average, and until they change less than the lower.
 const REVERSAL_SHARES: [f32; 2] = [0.28, 0.38];
+/// The same for the share of leaves with which the keys of the run count as random.
+const RANDOM_SHARES: [f32; 2] = [0.2, 0.7];
 
 struct Sample {
     time: Timestamp,
@@ -50,6 +52,7 @@ pub(crate) struct RunMeter {
     changed_count: f32,
     /// The moving average of how many leaves have keys at random distances, if any was sampled.
     random_share: Option<f32>,
+    has_random_keys: bool,
     /// The next leaf with this many entries is sampled.
     sample_entry_count: Option<usize>,
     /// The leaves of the current plan.
@@ -93,15 +96,19 @@ impl RunMeter {
         self.insert_count += insert_count;
         self.leaves.add_entries(&leaf.low, insert_count);
         if self.sample_entry_count.take_if(|count| leaf.entries.len() >= *count).is_some() {
-            let sample = f32::from(u8::from(has_random_keys(leaf)));
+            let sample = f32::from(u8::from(Spacing::measure(leaf, 0) == Spacing::Random));
             let share = self.random_share.get_or_insert(sample);
             *share += (sample - *share) / 8.0;
+            self.has_random_keys = *share > RANDOM_SHARES[usize::from(!self.has_random_keys)];
         }
     }
 
-    /// Assumes the spacing that an earlier holder has found, unless it has been sampled.
-    pub(crate) fn assume_random_keys(&mut self, has_random_keys: bool) {
-        self.random_share.get_or_insert(u8::from(has_random_keys).into());
+    /// Assumes `spacing`, unless the run has been sampled.
+    pub(crate) fn assume_spacing(&mut self, spacing: Spacing) {
+        if self.random_share.is_none() {
+            self.has_random_keys = spacing == Spacing::Random;
+            self.random_share = Some(u8::from(self.has_random_keys).into());
+        }
     }
 
     /// Samples the spacing of the keys in the next leaf that has nearly `entry_count` entries.
@@ -114,14 +121,15 @@ impl RunMeter {
         (self.samples, self.interval_count) = Default::default();
     }
 
-    pub(crate) fn has_random_keys(&self) -> bool {
-        self.random_share > Some(0.5)
+    pub(crate) fn get_spacing(&self) -> Spacing {
+        if self.has_random_keys { Spacing::Random } else { Spacing::Even }
     }
 
     /// Returns whether the tail should have its newest block first, which rewrites all of it in each
     /// commit. Its readers then need not predict where that block is.
     pub(crate) fn prefers_reversed(&self, is_reversed: bool, leaf_entry_count: usize) -> bool {
-        self.changed_count > leaf_entry_count as f32 * REVERSAL_SHARES[usize::from(!is_reversed)]
+        self.changed_count
+            > leaf_entry_count as f32 * 1.0 * REVERSAL_SHARES[usize::from(!is_reversed)]
     }
 
     /// Returns the length of the prefix after which coordinates suit leaves of `entry_count` entries.

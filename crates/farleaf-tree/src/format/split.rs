@@ -9,30 +9,17 @@ use std::ops::{Range, RangeInclusive};
 use super::geometry::SlotGeometry;
 use super::image::Layout;
 use super::node::Node;
-use super::packing::{Packer, choose_geometry, estimate_capacity};
+use super::packing::Packer;
+use super::sizing::{choose_geometry, estimate_capacity, revise_geometry};
+use super::spacing::Spacing;
 use crate::key::{count_common_bytes, interpolate};
 use crate::request::Bytes;
 
-/// The fill of a leaf that is split off a run of evenly spaced keys. Few cells then overflow.
-const EVEN_FILL: f32 = 0.93;
-/// The same for keys at random distances, of which about one in seven is then outside its cell.
-const RANDOM_FILL: f32 = 0.8;
-/// The same in a leaf with fewer than `MIN_RANDOM_ENTRY_COUNT` entries, which has few cells to be wrong about.
-const SHORT_RANDOM_FILL: f32 = 0.88;
-const MIN_RANDOM_ENTRY_COUNT: usize = 64;
-/// The spacing of keys is judged by the spans of groups of this many entries.
-const SPACING_GROUP_LENGTH: usize = 5;
-/// Adjacent groups are uneven if their spans differ by this factor. Half of random ones do.
-const MAX_EVEN_RATIO: f32 = 1.5;
-/// With such a factor interpolation fails at any fill, so free space gains nothing.
-const MAX_RANDOM_RATIO: f32 = 16.0;
 /// A gap this many times wider than the entries next to it ends a run.
 const GAP_FACTOR: f32 = 64.0;
 const GAP_SAMPLE_COUNT: usize = 16;
 /// A load of uniform entries measures the capacity of one leaf in this many.
 const LEAVES_PER_SAMPLE: usize = 16;
-/// The spacing of keys is measured among this many entries.
-const SPACING_SAMPLE_LENGTH: usize = 256;
 
 /// How many entries like those of some leaf fit in one.
 #[derive(Clone, Copy)]
@@ -44,14 +31,15 @@ pub(crate) struct LeafCapacity {
 impl LeafCapacity {
     /// Measures the entries of `leaf`, which has overflowed. A leaf with keys as dense as those of a
     /// full leaf has the same sizes, even if late inserts have yet to fill `leaf`.
-    pub(crate) fn measure(leaf: &Node, max_entries: Option<usize>) -> Self {
-        let (geometry, entry_count) = estimate_capacity(leaf);
+    pub(crate) fn measure(leaf: &Node, spacing: Spacing, max_entries: Option<usize>) -> Self {
+        let (geometry, entry_count) = estimate_capacity(leaf, spacing);
         Self { geometry, entry_count: entry_count.min(max_entries.unwrap_or(usize::MAX)) }
     }
 
     /// Returns how many entries a tail holds, whose last block has long keys.
     pub(crate) fn get_tail_entry_count(&self) -> usize {
-        self.entry_count - self.entry_count.div_ceil(self.geometry.get_slot_count())
+        let block_count = self.geometry.count_tail_slots().saturating_sub(1);
+        self.entry_count * block_count / self.geometry.get_slot_count()
     }
 }
 
@@ -127,7 +115,7 @@ fn append_parts(
     max_entries: Option<usize>,
     parts: &mut Vec<(Node, Layout)>,
 ) {
-    let splitter = Splitter { node, max_entries, has_random_keys: has_random_keys(node) };
+    let splitter = Splitter { node, max_entries, spacing: Spacing::measure(node, 0) };
     let (cuts, is_gap) = splitter.choose_cuts(hint);
     if cuts.is_empty() {
         // Runs of marked children are bounded, and so is the size of one entry.
@@ -137,6 +125,9 @@ fn append_parts(
     let (mut start, mut low) = (0, node.low.clone());
     for (end, high) in cuts.into_iter().chain([(node.entries.len(), node.high.clone())]) {
         let mut part = node.copy_part(start..end, &low, &high);
+        // The highest part keeps the address of the node, and readers expect its geometry.
+        part.geometry = node.geometry.filter(|_| end == node.entries.len());
+        part.geometry = Some(revise_geometry(&part, splitter.spacing));
         if let Some(layout) = Layout::plan(&part, max_entries) {
             part.geometry = Some(layout.geometry);
             parts.push((part, layout));
@@ -153,37 +144,10 @@ fn append_parts(
     }
 }
 
-/// Returns how many entries to give a node that holds `capacity`, so that most are in the slot of
-/// their cell.
-pub(crate) fn choose_entry_count(capacity: usize, has_random_keys: bool) -> usize {
-    let fill = match capacity {
-        _ if !has_random_keys => EVEN_FILL,
-        ..MIN_RANDOM_ENTRY_COUNT => SHORT_RANDOM_FILL,
-        _ => RANDOM_FILL,
-    };
-    ((capacity as f32 * fill).round() as usize).max(1)
-}
-
-/// Returns whether `node` is a leaf whose keys are at random distances, and neither even nor clustered.
-pub(super) fn has_random_keys(node: &Node) -> bool {
-    let get_key = |group: usize| node.entries.get_key(group * SPACING_GROUP_LENGTH);
-    let pair_count =
-        (node.entries.len().min(SPACING_SAMPLE_LENGTH) / SPACING_GROUP_LENGTH).saturating_sub(2);
-    let (mut uneven_count, mut clustered_count) = (0, 0);
-    for group in (0..pair_count).filter(|_| node.level == 0) {
-        let share = interpolate(get_key(group + 1), get_key(group), get_key(group + 2));
-        let ratio = share.max(1.0 - share) / share.min(1.0 - share);
-        uneven_count += usize::from(ratio > MAX_EVEN_RATIO);
-        clustered_count += usize::from(ratio > MAX_RANDOM_RATIO);
-    }
-    // A few uneven groups are the edges of runs, or the gaps that late inserts will fill.
-    uneven_count * 4 > pair_count && clustered_count * 8 <= pair_count
-}
-
 struct Splitter<'a> {
     node: &'a Node,
     max_entries: Option<usize>,
-    has_random_keys: bool,
+    spacing: Spacing,
 }
 
 impl Splitter<'_> {
@@ -241,7 +205,8 @@ impl Splitter<'_> {
 
     fn get_capacity(&self, start: usize) -> usize {
         self.limit_capacity(
-            Packer::new(self.node, choose_geometry(self.node, start)).count_fitting(start),
+            Packer::new(self.node, choose_geometry(self.node, start, self.spacing))
+                .count_fitting(start),
         )
     }
 
@@ -250,7 +215,7 @@ impl Splitter<'_> {
     }
 
     fn get_run_count(&self, capacity: usize) -> usize {
-        choose_entry_count(capacity, self.has_random_keys)
+        self.spacing.choose_entry_count(capacity)
     }
 
     /// Finds the boundary between the run that received the inserts and unrelated keys. Without a
@@ -275,8 +240,13 @@ impl Splitter<'_> {
     }
 
     fn list_ascending_cuts(&self) -> Vec<usize> {
-        let (mut indexes, mut start) = (Vec::new(), 0);
-        let (count, mut capacity) = (self.node.entries.len(), self.get_capacity(0));
+        // A tail overflows with fewer entries than the leaves that it splits off could hold.
+        let (count, estimate) =
+            (self.node.entries.len(), estimate_capacity(self.node, self.spacing).1);
+        let capacity = Some(self.get_capacity(0)).filter(|&capacity| capacity < count);
+        let capacity = capacity.unwrap_or_else(|| self.limit_capacity(estimate.max(count)));
+        let mut start = self.get_run_count(capacity).min(count - 1);
+        let (mut indexes, mut capacity) = (vec![start], self.get_capacity(start));
         while start + capacity < count {
             start += self.get_run_count(capacity);
             indexes.push(start);

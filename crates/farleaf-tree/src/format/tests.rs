@@ -27,10 +27,15 @@ fn generate_leaf(random: &mut Rng) -> Node {
     let max_prefix_length = random.choice([1, 12, 240]).unwrap();
     let prefix = vec![b'p'; random.usize(..max_prefix_length)];
     let max_value_length = random.choice([0, 16, 200, 1024]).unwrap();
+    // Blocks of uniform entries have short descriptors.
+    let uniform_length = random.choice([None, None, Some(8), Some(16)]).unwrap();
     let mut entries = BTreeMap::new();
     for _ in 0..random.usize(..400) {
-        let suffix: Vec<u8> = (0..random.usize(..=16)).map(|_| random.u8(..)).collect();
-        let value = vec![random.u8(..); random.usize(max_value_length / 2..=max_value_length)];
+        let suffix: Vec<u8> = (0..uniform_length.unwrap_or_else(|| random.usize(..=16)))
+            .map(|_| random.u8(..))
+            .collect();
+        let min_value_length = max_value_length / if uniform_length.is_some() { 1 } else { 2 };
+        let value = vec![random.u8(..); random.usize(min_value_length..=max_value_length)];
         entries.insert([&prefix[..], &suffix].concat(), value);
     }
     let mut node = Node::default();
@@ -106,10 +111,10 @@ fn loaded_keys_are_in_the_slot_of_their_cell() {
         1.0 + fraction - std::mem::replace(&mut previous, fraction)
     });
     let (entry_count, hit_share) = measure_load(&even);
-    assert!(entry_count > 120.0 && hit_share > 0.98, "{entry_count} entries, {hit_share} hits");
+    assert!(entry_count > 122.0 && hit_share > 0.98, "{entry_count} entries, {hit_share} hits");
 
     let (entry_count, hit_share) = measure_load(&generate_run(20_000, || -random.f64().ln()));
-    assert!(entry_count > 102.0 && hit_share > 0.8, "{entry_count} entries, {hit_share} hits");
+    assert!(entry_count > 120.0 && hit_share > 0.85, "{entry_count} entries, {hit_share} hits");
 }
 
 #[test]
@@ -183,8 +188,9 @@ fn a_forecast_maps_keys_to_leaves_and_leaves_to_indexes() {
         leaves_per_second: 2.5,
         prefix_length: 3,
         geometry: SlotGeometry::new(26).unwrap(),
+        has_random_keys: true,
         leaf_entry_count: 120,
-        block_entry_count: 5,
+        leaf_capacity: 130,
         extents: [create_extent(700, 1000, 3), create_extent(20, 500, 2)].into_iter().collect(),
     };
     let bytes = forecast.encode(POINTER);
@@ -375,20 +381,26 @@ fn format_version_2_has_fixed_bytes() {
     node.entries.push(b"kb", b"1");
     node.entries.push(b"kc", b"22");
     let image = Image::encode(POINTER, &node, Layout::plan(&node, None).unwrap());
-    let descriptor: u64 = 25 | 2 << 12 | 1 << 19 | 1 << 27 | 1 << 36 | 2 << 45 | 0b11 << 59;
+    let descriptor: u64 = 0b11 << 1 | 2 << 6 | 1 << 13 | 1 << 21 | 1 << 30 | 2 << 39 | 25 << 52;
     let expected: &[&[u8]] = &[
         &[50, 2, 51, 98, 239, 206, 133, 122],
         &[5, 0, 0, 0, 2, 0, 0, 3 << 2],
         &[0, 1, 0, 0, 2, 0, 0, 0],
         b"ka",
         &[0; 22],
-        &[216, 54, 73, 145, 115, 242, 170, 16],
+        &[71, 244, 84, 164, 232, 22, 34, 170],
         &descriptor.to_le_bytes(),
         b"az",
         b"\x02b1\x04c22",
         &[0; 7],
     ];
     assert_eq!(image.bytes, expected.concat());
+
+    node.entries.replace_value(0, StoredValue::from_inline(b"11"));
+    let image = Image::encode(POINTER, &node, Layout::plan(&node, None).unwrap());
+    let short: u32 = 1 | 0b11 << 1 | 2 << 5 | 1 << 9 | 1 << 14 | 1 << 17 | 1 << 20 | 2 << 25;
+    let expected: &[&[u8]] = &[&short.to_le_bytes(), b"az", b"b11c22", &[0; 4]];
+    assert_eq!(image.bytes[HEADER_BYTES + CHECKSUM_BYTES..], expected.concat());
 }
 
 #[test]

@@ -255,6 +255,9 @@ impl Reader {
         let demand = operation.job.get_demand();
         let mut plan = ReadPlan::new(self, demand, operation.progress.miss_count);
         let (child, role) = (read.get_child(), read.role);
+        if let Some(geometry) = child.geometry.filter(|_| demand.is_lookup()) {
+            self.lookup_margins.record_displacement(geometry);
+        }
         if !demand.is_lookup() && demand.is_reverse == (step < 0) {
             plan.add_margin(slot_count as f32);
             plan.post_grid(child, role, slot as f32 + 0.5, None);

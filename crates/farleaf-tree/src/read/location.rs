@@ -43,7 +43,11 @@ impl Reader {
         is_fresh: bool,
     ) -> Location {
         let CachedRoute { route, position } = cached;
-        if let Some(position @ (0.0 | OPEN_RANGE_POSITION..)) = position {
+        // The cache rounds the position of any key in a tail down to 0 if the next run is far away.
+        let is_on_grid = |&position: &f32| {
+            position >= OPEN_RANGE_POSITION || position == 0.0 && probe.key == &route.low[..]
+        };
+        if let Some(position) = position.filter(is_on_grid) {
             return Location::Grid { route, position };
         }
         let tail = route.child.pointer;

@@ -2,6 +2,7 @@
 //! and need no allocation.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 use std::task::Context;
 
@@ -11,6 +12,7 @@ use futures::channel::oneshot;
 use super::Reader;
 use super::operation::{Job, LeafRead, ReadOperation, Step};
 use crate::entries::StoredValue;
+use crate::format::block::Block;
 use crate::format::node::Child;
 use crate::key::{OPEN_RANGE_POSITION, Probe, copy_bytes};
 use crate::pending::RequestId;
@@ -99,8 +101,9 @@ impl Reader {
         for ((id, key), cell) in staged.drain(..).zip(cells) {
             match cell {
                 Some((child @ Child { geometry: Some(geometry), .. }, position)) => {
-                    let slot = geometry.clamp_slot(position * geometry.get_slot_count() as f32);
-                    self.post_block_lookup(id, key, child, slot);
+                    let position = position * geometry.get_slot_count() as f32;
+                    let slots = self.lookup_margins.choose_slots(geometry, position);
+                    self.post_block_lookup(id, key, child, slots, geometry.clamp_slot(position));
                 }
                 _ => self.start_operation(create_operation(key, Recipient::Request(id))),
             }
@@ -108,8 +111,15 @@ impl Reader {
     }
 
     #[inline(always)]
-    fn post_block_lookup(&self, id: RequestId, key: Bytes, child: Child, slot: usize) {
-        let mut read = Window::for_slots(child, slot..slot + 1).post_read(&self.session);
+    fn post_block_lookup(
+        &self,
+        id: RequestId,
+        key: Bytes,
+        child: Child,
+        slots: Range<usize>,
+        slot: usize,
+    ) {
+        let mut read = Window::for_slots(child, slots).post_read(&self.session);
         let member = read.get_member(&self.session);
         let mut lookups = self.queues[member].lookups.borrow_mut();
         if self.fabric.has_bug(SeededBug("share-earlier-read"))
@@ -137,20 +147,27 @@ impl Reader {
                 continue;
             };
             lookups.get(PREFETCH_DISTANCE).inspect(|later| later.read.read.prefetch_data());
-            let block = view.get_block(lookup.slot.into(), &lookup.key);
-            // An entry proves that its block covers the key, so only an absent key needs the fences.
-            let value = block.filter(|block| self.is_current(block, false)).and_then(|block| {
-                match block.find_value(&lookup.key) {
-                    Some(value) => (!value.is_reference).then(|| Some(copy_bytes(value.bytes))),
-                    None => block.locate_probe(Probe::at(&lookup.key)).is_eq().then_some(None),
-                }
-            });
+            let (slot, key) = (usize::from(lookup.slot), &lookup.key[..]);
+            let value = view.get_block(slot, key).and_then(|block| self.find_inline(&block, key));
+            let value =
+                value.or_else(|| self.find_inline(&view.find_block(Probe::at(key))?.1, key));
             if let Some(value) = value {
                 self.complete_lookup(lookup.id, value, 1);
                 lookups.pop_front();
             } else if let Some(lookup) = lookups.pop_front() {
                 self.continue_lookup(lookup);
             }
+        }
+    }
+
+    /// Returns the value of `key` or its absence, if the valid `block` has the answer.
+    #[inline(always)]
+    fn find_inline(&self, block: &Block<'_>, key: &[u8]) -> Option<Option<Bytes>> {
+        self.is_current(block, false).then_some(())?;
+        // An entry proves that its block covers the key, so only an absent key needs the fences.
+        match block.find_value(key) {
+            Some(value) => (!value.is_reference).then(|| Some(copy_bytes(value.bytes))),
+            None => block.locate_probe(Probe::at(key)).is_eq().then_some(None),
         }
     }
 

@@ -17,6 +17,7 @@ mod fences;
 mod holder;
 mod location;
 mod lookup;
+mod lookup_margin;
 mod operation;
 mod overflow;
 mod page;
@@ -36,6 +37,7 @@ use std::task;
 use farleaf_fabric::SeededBug;
 
 use self::lookup::{BlockLookup, StagedLookup};
+use self::lookup_margin::LookupMargins;
 use self::operation::ReadOperation;
 use self::plan::ScanEstimate;
 use self::quiet_tails::QuietTails;
@@ -66,6 +68,7 @@ pub(crate) struct Reader {
     tails: RefCell<Tails>,
     quiet_tails: RefCell<QuietTails>,
     scan_estimate: ScanEstimate,
+    lookup_margins: LookupMargins,
 }
 
 deref_to_context!(Reader);
@@ -79,6 +82,7 @@ impl Reader {
             tails: RefCell::default(),
             quiet_tails: RefCell::default(),
             scan_estimate: ScanEstimate::default(),
+            lookup_margins: LookupMargins::default(),
             context,
             routes,
             writer,

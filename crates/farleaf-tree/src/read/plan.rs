@@ -11,8 +11,7 @@ use super::operation::{LeafRead, LeafReads, ReadOperation, Role, Step};
 use super::quiet_tails::{MAX_QUIET_SLOTS, QuietPosition};
 use super::tails::TailEstimate;
 use crate::cache::CachedRoute;
-use crate::format::forecast::FORECAST_OFFSET;
-use crate::format::geometry::{FORECAST_BYTES, SlotGeometry};
+use crate::format::geometry::{FORECAST_BYTES, FORECAST_OFFSET, SlotGeometry};
 use crate::format::node::{Child, Route};
 use crate::key::{Probe, copy_bytes, interpolate};
 use crate::request::Bytes;
@@ -27,7 +26,7 @@ const MAX_TAIL_HEIGHT: f32 = 1.3;
 const TAIL_SPAN_SHARE: f32 = 0.9;
 const TAIL_MARGIN: f32 = 1.0;
 /// The second read of a tail has this many further slots on each side.
-const RETRY_MARGIN: usize = 3;
+const RETRY_MARGIN: usize = 2;
 /// The first read of a tail has at most this many slots for a lookup, however uncertain its slot is.
 const MAX_LOOKUP_SLOTS: usize = 14;
 
@@ -75,7 +74,7 @@ impl Default for ScanEstimate {
 
 impl ScanEstimate {
     /// The margin settles where one page in this many needs another read.
-    const PAGES_PER_SHORTFALL: f32 = 20.0;
+    const PAGES_PER_SHORTFALL: f32 = 8.0;
     const MARGIN_STEP: f32 = 1.0 / 64.0;
 
     #[inline]
@@ -172,7 +171,11 @@ impl<'a> ReadPlan<'a> {
             self.missing_slots -= self.reader.scan_estimate.count_slots(32.0);
             return self.post_window(Window::for_node(child), role, 0);
         };
-        let (mut slots, slot) = (self.take_slots(geometry, start), geometry.clamp_slot(start));
+        let slot = geometry.clamp_slot(start);
+        let mut slots = match self.demand.is_lookup() {
+            true => self.reader.lookup_margins.choose_slots(geometry, start),
+            false => self.take_slots(geometry, start),
+        };
         match limit.map(|limit| limit * geometry.get_slot_count() as f32) {
             Some(limit) if self.demand.is_reverse => {
                 slots.start = slots.start.max(geometry.clamp_slot(limit - 0.5).min(slot))
@@ -201,16 +204,22 @@ impl<'a> ReadPlan<'a> {
         exit.flatten().filter(|_| self.missing_slots > 0.0).map(|fence| copy_bytes(fence))
     }
 
-    /// Posts the header of a tail and its `slots`, as alternatives if they are not adjacent.
+    /// Posts the header of a tail with its first slots, and its `slots`, as alternatives if they are not adjacent.
     fn post_tail(
         &mut self,
         tail: Child,
-        slots: Option<Range<usize>>,
+        (first_slot_count, slots): (usize, Option<Range<usize>>),
         slot: usize,
         needs_forecast: bool,
     ) {
-        let window = slots.map(|slots| Window::for_slots(tail, slots).include_adjacent_header());
-        let first = window.filter(Window::has_header).unwrap_or(Window::for_header(tail));
+        let create_window = |slots: Range<usize>| match slots.start <= first_slot_count {
+            true if slots.is_empty() => Window::for_header(tail),
+            true => Window::for_slots(tail, 0..slots.end.max(first_slot_count))
+                .include_adjacent_header(),
+            false => Window::for_slots(tail, slots),
+        };
+        let window = slots.map(create_window);
+        let first = window.filter(Window::has_header).unwrap_or(create_window(0..first_slot_count));
         self.post_window(first, Role::Tail, slot);
         if needs_forecast && !first.is_whole_node() {
             let read = self.reader.session.read(tail.pointer.node, FORECAST_OFFSET, FORECAST_BYTES);
@@ -258,14 +267,14 @@ impl<'a> ReadPlan<'a> {
                 let slots = self.take_slots(geometry, start);
                 let first = geometry.clamp_slot(start - below).min(slots.start);
                 let end = (geometry.clamp_slot(start + above) + 1).max(slots.end);
-                self.post_tail(tail, Some(first..end), geometry.clamp_slot(start), false);
+                self.post_tail(tail, (0, Some(first..end)), geometry.clamp_slot(start), false);
                 let exit = self.demand.find_exit(route).filter(|_| self.demand.is_reverse);
                 return exit.filter(|_| self.missing_slots > 0.0).cloned();
             }
             (_, Some(MAX_TAIL_HEIGHT..))
                 if !is_fresh && !self.demand.is_reverse && self.miss_count == 0 =>
             {
-                self.post_tail(tail, None, 0, true);
+                self.post_tail(tail, (0, None), 0, true);
                 self.request_parent();
             }
             _ => self.post_window(Window::for_node(tail), Role::Tail, 0),
@@ -289,16 +298,27 @@ impl<'a> ReadPlan<'a> {
                 slots = start..slots.end.min(start + MAX_LOOKUP_SLOTS);
             }
             0 => {}
-            // The forecast has the leaf of the probe if the tail splits first.
-            1 if !estimate.is_splitting || leaf.is_some() => {
-                slots = slots.start.saturating_sub(RETRY_MARGIN)..slots.end + RETRY_MARGIN
+            // The miss was probably at the near end of a page. A read that is short at its far end is continued.
+            1 => {
+                let is_downward = self.demand.is_reverse != estimate.is_reversed;
+                slots.start = slots
+                    .start
+                    .saturating_sub(RETRY_MARGIN * usize::from(is_lookup || !is_downward));
+                slots.end += RETRY_MARGIN * usize::from(is_lookup || is_downward);
             }
             _ => slots = 0..geometry.get_slot_count(),
         }
         let reads_tail = leaf.is_none()
             || estimate.may_be_in_tail
                 && (self.miss_count > u32::from(estimate.is_likely_linked) || is_lookup);
-        self.post_tail(child, Some(slots).filter(|_| reads_tail), slot, needs_forecast);
+        let first_slot_count =
+            estimate.split_slot_count * usize::from(leaf.is_none() && self.miss_count > 0);
+        self.post_tail(
+            child,
+            (first_slot_count, Some(slots).filter(|_| reads_tail)),
+            slot,
+            needs_forecast,
+        );
         if let Some((route, position)) = leaf {
             self.add_alternative();
             return self.post_route(route, Role::Forecast(tail), *position).filter(|_| !reads_tail);

@@ -27,6 +27,9 @@ const PAGES_PER_TIMEOUT: u32 = 4;
 /// uncached parent instead.
 pub(super) const LONG_PAGE_ENTRIES: f32 = 256.0;
 
+/// The second read of a leaf for a page has this many slots beyond the estimate.
+const CONTINUATION_MARGIN: f32 = 0.3;
+
 pub(super) struct Scan {
     pub(super) id: RequestId,
     started_at: Timestamp,
@@ -141,7 +144,7 @@ impl Reader {
         let mut plan = ReadPlan::new(self, demand, 0);
         if slot.is_some() {
             scan.is_short |= role != Role::Tail;
-            plan.add_margin(1.0);
+            plan.add_margin(CONTINUATION_MARGIN);
         }
         let slot_count = child.geometry.map_or(1, SlotGeometry::get_slot_count) as f32;
         let start = slot

@@ -6,7 +6,7 @@ use std::time::Duration;
 use farleaf_fabric::Timestamp;
 
 /// The weight of a sample in the position, and in the mean error.
-const POSITION_GAIN: f64 = 0.5;
+const POSITION_GAIN: f64 = 0.25;
 const ERROR_GAIN: f64 = 1.0 / 8.0;
 const INITIAL_ERROR: f64 = 0.25;
 /// A prediction is trusted to within this many mean errors.

@@ -60,11 +60,11 @@ pub(super) struct TailEstimate {
     pub(super) may_be_linked: bool,
     pub(super) is_likely_linked: bool,
     pub(super) may_be_in_tail: bool,
-    /// The tail splits at about that time, which moves all of its blocks.
-    pub(super) is_splitting: bool,
     /// The low fence of the tail, if the probe is still in it and the fence is predictable.
     pub(super) low: Option<Bytes>,
-    is_reversed: bool,
+    /// The first slots, which hold the newest block if the tail splits sooner than expected.
+    pub(super) split_slot_count: usize,
+    pub(super) is_reversed: bool,
     /// In slots above that fence: the probe, the end of the entries, and their errors.
     probe_height: f32,
     top_height: f32,
@@ -142,16 +142,22 @@ impl Tail {
         }
     }
 
+    /// Returns the mean number of entries in a full block.
+    #[inline]
+    fn get_block_capacity(&self) -> f64 {
+        f64::from(self.forecast.leaf_capacity) / self.forecast.geometry.get_slot_count() as f64
+    }
+
     /// Returns the number of slots that the entries of a leaf take in the tail.
     #[inline]
     fn count_leaf_slots(&self) -> f64 {
-        f64::from(self.forecast.leaf_entry_count) / f64::from(self.forecast.block_entry_count)
+        f64::from(self.forecast.leaf_entry_count) / self.get_block_capacity()
     }
 
     /// Returns how many leaves the tail holds when it splits.
     #[inline]
     fn get_capacity(&self) -> f64 {
-        (self.forecast.geometry.get_slot_count() as f64 - 0.5) / self.count_leaf_slots()
+        (self.forecast.geometry.count_tail_slots() as f64 - 0.5) / self.count_leaf_slots()
     }
 
     fn create_route(&self, index: usize) -> Option<Route> {
@@ -186,9 +192,10 @@ impl Tail {
             may_be_linked,
             is_likely_linked: excess > 0.0,
             may_be_in_tail: excess < doubt,
-            is_splitting: (top - capacity - (top - capacity).round().max(self.linked_count as f64))
-                .abs()
-                < doubt,
+            split_slot_count: match top + margin > base + capacity && !self.is_reversed {
+                true => ((top + margin - base - 1.0) * leaf_slots) as usize + 2,
+                false => 0,
+            },
             low: low.map(|leaf| create_fence(&self.prefix, leaf.low)),
             is_reversed: self.is_reversed,
             probe_height: ((position - base) * leaf_slots) as f32,
@@ -227,7 +234,7 @@ impl Tail {
         if self.is_reversed && position.is_finite() {
             self.lead += (position - self.clock.predict_position(sent_at) - self.lead) / 4.0;
         } else if !self.is_reversed {
-            let share = block.get_entry_count() as f64 / f64::from(self.forecast.block_entry_count);
+            let share = block.get_entry_count() as f64 / self.get_block_capacity();
             let height = (slot as f64 + share) / self.count_leaf_slots();
             self.clock.record_position(self.linked_count as f64 + height, sent_at);
         }

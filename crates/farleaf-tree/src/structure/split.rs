@@ -12,6 +12,7 @@ use crate::entries::{Entries, StoredValue};
 use crate::format::forecast::Forecast;
 use crate::format::image::{Image, Layout};
 use crate::format::node::{Child, Node, ROOT};
+use crate::format::spacing::Spacing;
 use crate::format::split::{LeafCapacity, SplitHint, split_at_fences, split_node};
 use crate::locks::Guard;
 
@@ -97,7 +98,9 @@ impl Splitter {
         let max_entries = self.worker.options.max_node_entries;
         let parts = match &hint.fence {
             Some(fence) => {
-                let geometry = LeafCapacity::measure(node, max_entries).geometry;
+                let geometry = node.geometry.unwrap_or_else(|| {
+                    LeafCapacity::measure(node, Spacing::Even, max_entries).geometry
+                });
                 split_at_fences(node, std::slice::from_ref(fence), geometry, max_entries)
             }
             None => split_node(node, hint, max_entries),

@@ -13,7 +13,8 @@ use crate::format::forecast::{Forecast, LeafExtent, MAX_EXTENT_COUNT, get_span_u
 use crate::format::leaf_counts::{LeafCounts, Totals};
 use crate::format::node::Node;
 use crate::format::run_meter::{RunDensity, RunMeter};
-use crate::format::split::{LeafCapacity, choose_entry_count};
+use crate::format::spacing::Spacing;
+use crate::format::split::LeafCapacity;
 use crate::key::{Probe, copy_bytes, create_fence, get_coordinate};
 use crate::request::Bytes;
 
@@ -41,6 +42,7 @@ const MAX_EMPTY_LEAVES: usize = 4;
 pub(super) struct TailPlan {
     /// The bytes that precede a coordinate.
     prefix: Bytes,
+    spacing: Spacing,
     capacity: LeafCapacity,
     /// The coordinate of the low fence of the tail, and the span of a leaf at the latest density.
     next_low: u64,
@@ -64,18 +66,24 @@ impl TailPlan {
         max_entries: Option<usize>,
         now: Timestamp,
     ) -> Option<Self> {
-        let (capacity, newest_key) =
-            (LeafCapacity::measure(tail, max_entries), tail.entries.get_last_key()?);
         let is_current = |forecast: &Forecast| {
             let position =
                 forecast.get_position(get_coordinate(&tail.low, forecast.prefix_length.into()));
             (0.0..=forecast.get_leaf_count() as f64).contains(&position)
         };
-        let (prefix_length, density) = match meter.inherited.take().filter(|it| is_current(it)) {
+        let inherited = meter.inherited.take().filter(|it| is_current(it));
+        if let Some(forecast) = &inherited {
+            meter.assume_spacing(if forecast.has_random_keys {
+                Spacing::Random
+            } else {
+                Spacing::Even
+            });
+        }
+        let (spacing, newest_key) = (meter.get_spacing(), tail.entries.get_last_key()?);
+        let capacity = LeafCapacity::measure(tail, spacing, max_entries);
+        let (prefix_length, density) = match inherited {
             Some(forecast) => {
                 let entry_count = f64::from(forecast.leaf_entry_count);
-                let even_count = choose_entry_count(capacity.entry_count, false);
-                meter.assume_random_keys(entry_count < 0.96 * even_count as f64);
                 let entry_span = forecast.extents.last()?.span as f64 / entry_count;
                 let entries_per_second = f64::from(forecast.leaves_per_second) * entry_count;
                 (
@@ -92,7 +100,7 @@ impl TailPlan {
         let is_measured =
             density.sample_count as f64 >= MIN_SAMPLE_LEAVES * capacity.entry_count as f64;
         (is_measured && first_key.starts_with(prefix)).then_some(())?;
-        let leaf_entry_count = choose_entry_count(capacity.entry_count, meter.has_random_keys());
+        let leaf_entry_count = spacing.choose_entry_count(capacity.entry_count);
         let span = round_span((density.entry_span * leaf_entry_count as f64) as u64)?;
         // The plan starts at the first key if the low fence is far below it.
         let [low, first] = [&tail.low[..], first_key].map(|key| get_coordinate(key, prefix_length));
@@ -100,6 +108,7 @@ impl TailPlan {
         meter.leaves = LeafCounts::default();
         Some(Self {
             prefix: copy_bytes(prefix),
+            spacing,
             capacity,
             next_low: if is_near { low } else { first } & !(get_span_unit(span) - 1),
             entry_span: density.entry_span,
@@ -128,8 +137,9 @@ impl TailPlan {
         meter: &RunMeter,
         now: Timestamp,
     ) -> Option<bool> {
-        (tail.low == self.expected_low).then_some(())?;
-        let (newest_key, has_random_keys) = (tail.entries.get_last_key()?, meter.has_random_keys());
+        (tail.low == self.expected_low && meter.get_spacing() == self.spacing).then_some(())?;
+        let (newest_key, has_random_keys) =
+            (tail.entries.get_last_key()?, self.spacing == Spacing::Random);
         let get_max_error = |totals: Totals| {
             let variance = if has_random_keys { totals.entry_count.recip() } else { 0.0 };
             MAX_SPAN_ERROR.max(MIN_ERROR_DEVIATIONS * variance.sqrt())
@@ -145,7 +155,6 @@ impl TailPlan {
         {
             self.entry_span = young.get_entry_span();
         }
-        self.leaf_entry_count = choose_entry_count(self.capacity.entry_count, has_random_keys);
         self.span = round_span((self.entry_span * self.leaf_entry_count as f64) as u64)?;
         let density = meter.measure_density(newest_key, self.prefix.len(), now);
         if let Some(density) = density.filter(|it| it.sample_count >= self.leaf_entry_count) {
@@ -211,7 +220,10 @@ impl TailPlan {
                 return Some(fences);
             }
             let has_reached = top.saturating_sub(low) as f64 >= MIN_TOP_HEIGHT * span as f64;
-            (has_reached && fences.len() < max_count && tail.covers(Probe::at(&fence)))
+            // Late inserts fill the highest leaves. An empty one below many keys is a gap between clusters.
+            let is_gap = next_count == remaining_count
+                && next_count as f64 > self.leaf_entry_count as f64 * MIN_SPLIT_FILL;
+            (has_reached && !is_gap && fences.len() < max_count && tail.covers(Probe::at(&fence)))
                 .then_some(())?;
             fences.push(fence);
             (low, remaining_count) = (low + span, next_count);
@@ -279,12 +291,9 @@ impl TailPlan {
             leaves_per_second: self.leaves_per_second as f32,
             prefix_length: self.prefix.len() as u8,
             geometry: self.capacity.geometry,
+            has_random_keys: self.spacing == Spacing::Random,
             leaf_entry_count: self.leaf_entry_count.try_into().ok()?,
-            block_entry_count: self
-                .capacity
-                .entry_count
-                .div_ceil(self.capacity.geometry.get_slot_count())
-                as u8,
+            leaf_capacity: self.capacity.entry_count.min(u8::MAX.into()) as u8,
             extents: self.extents.iter().take(MAX_EXTENT_COUNT).copied().collect(),
         })
     }

@@ -1,0 +1,50 @@
+//! How far beyond the slot of its cell a lookup reads.
+//!
+//! Keys at random distances overflow their cells, and most displaced keys are near the edge of
+//! theirs. A lookup that is within a margin of an edge therefore reads the adjacent slot too.
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use crate::format::geometry::{GEOMETRY_CODE_COUNT, SlotGeometry};
+
+/// How a margin, which counts slots, follows the displacements.
+struct Policy {
+    /// The margin settles where one lookup in this many needs another read, or at a limit.
+    lookups_per_displacement: f32,
+    max_margin: f32,
+}
+
+/// A leaf with few slots is nearly full whatever its keys are.
+const FEW_SLOTS: Policy = Policy { lookups_per_displacement: 16.0, max_margin: 1.0 };
+const MAX_FEW_SLOT_COUNT: usize = 16;
+/// In any other leaf a wide margin costs more bytes than free space does (journal/node-format.md).
+const MANY_SLOTS: Policy = Policy { lookups_per_displacement: 80.0, max_margin: 0.02 };
+const STEPS_PER_MAX_MARGIN: f32 = 128.0;
+
+#[inline]
+fn get_policy(geometry: SlotGeometry) -> Policy {
+    if geometry.get_slot_count() <= MAX_FEW_SLOT_COUNT { FEW_SLOTS } else { MANY_SLOTS }
+}
+
+/// The margin in slots for each geometry, since other keys have other leaves.
+#[derive(Default)]
+pub(super) struct LookupMargins([Cell<f32>; GEOMETRY_CODE_COUNT]);
+
+impl LookupMargins {
+    /// Returns the slots that a lookup reads for `position`, which counts slots.
+    #[inline]
+    pub(super) fn choose_slots(&self, geometry: SlotGeometry, position: f32) -> Range<usize> {
+        let cell = &self.0[geometry.get_code()];
+        let margin = cell.get();
+        let Policy { lookups_per_displacement, max_margin } = get_policy(geometry);
+        cell.set((margin - max_margin / STEPS_PER_MAX_MARGIN / lookups_per_displacement).max(0.0));
+        geometry.clamp_slot(position - margin)..geometry.clamp_slot(position + margin) + 1
+    }
+
+    /// Records that the key of a lookup was beside the result of [`LookupMargins::choose_slots`].
+    pub(super) fn record_displacement(&self, geometry: SlotGeometry) {
+        let (cell, max_margin) = (&self.0[geometry.get_code()], get_policy(geometry).max_margin);
+        cell.update(|margin| (margin + max_margin / STEPS_PER_MAX_MARGIN).min(max_margin));
+    }
+}
