@@ -259,7 +259,7 @@ impl Reader {
             self.lookup_margins.record_displacement(geometry);
         }
         if !demand.is_lookup() && demand.is_reverse == (step < 0) {
-            plan.add_margin(slot_count as f32);
+            plan.add_margin(child, slot_count as f32);
             plan.post_grid(child, role, slot as f32 + 0.5, None);
         } else {
             let first = if step < 0 { (slot + 1).saturating_sub(slot_count) } else { slot };

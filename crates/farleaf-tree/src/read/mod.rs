@@ -25,6 +25,7 @@ mod plan;
 mod preload;
 mod quiet_tails;
 mod scan;
+mod scan_estimate;
 mod tail_clock;
 mod tails;
 
@@ -39,8 +40,8 @@ use farleaf_fabric::SeededBug;
 use self::lookup::{BlockLookup, StagedLookup};
 use self::lookup_margin::LookupMargins;
 use self::operation::ReadOperation;
-use self::plan::ScanEstimate;
 use self::quiet_tails::QuietTails;
+use self::scan_estimate::ScanEstimate;
 use self::tails::Tails;
 use crate::context::{Context, deref_to_context};
 use crate::format::block::Block;

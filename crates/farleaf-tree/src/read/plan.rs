@@ -1,6 +1,5 @@
 //! Which slots of which leaves to read for a probe. The leaves of a page are read in parallel.
 
-use std::cell::Cell;
 use std::ops::Range;
 
 use farleaf_pool::layout::Pointer;
@@ -29,6 +28,8 @@ const TAIL_MARGIN: f32 = 1.0;
 const RETRY_MARGIN: usize = 2;
 /// The first read of a tail has at most this many slots for a lookup, however uncertain its slot is.
 const MAX_LOOKUP_SLOTS: usize = 14;
+/// A leaf that is read whole is expected to add this many entries to a page.
+const IRREGULAR_LEAF_ENTRIES: f32 = 32.0;
 
 /// How many entries an operation needs, and on which side of its probe.
 #[derive(Clone, Copy)]
@@ -58,53 +59,14 @@ impl Demand<'_> {
     }
 }
 
-/// How many slots hold the entries of a page.
-pub(super) struct ScanEstimate {
-    /// A moving average over the blocks that scans have read.
-    entries_per_slot: Cell<f32>,
-    /// A read has this many further slots per square root of the expected ones.
-    margin: Cell<f32>,
-}
-
-impl Default for ScanEstimate {
-    fn default() -> Self {
-        Self { entries_per_slot: Cell::new(4.5), margin: Cell::new(0.1) }
-    }
-}
-
-impl ScanEstimate {
-    /// The margin settles where one page in this many needs another read.
-    const PAGES_PER_SHORTFALL: f32 = 8.0;
-    const MARGIN_STEP: f32 = 1.0 / 64.0;
-
-    #[inline]
-    fn count_slots(&self, entry_count: f32) -> f32 {
-        let slot_count = entry_count / self.entries_per_slot.get();
-        slot_count + self.margin.get() * slot_count.sqrt()
-    }
-
-    #[inline]
-    pub(super) fn record_blocks(&self, entry_count: usize, slot_count: usize) {
-        let average = self.entries_per_slot.get();
-        let error = entry_count as f32 - average * slot_count as f32;
-        self.entries_per_slot.set((average + error / 1024.0).max(0.05));
-    }
-
-    #[inline]
-    pub(super) fn record_page(&self, is_short: bool) {
-        let change = f32::from(u8::from(is_short)) - 1.0 / Self::PAGES_PER_SHORTFALL;
-        self.margin.set((self.margin.get() + change * Self::MARGIN_STEP).clamp(0.0, 2.0));
-    }
-}
-
 /// The reads that an operation posts at once.
 pub(super) struct ReadPlan<'a> {
     reader: &'a Reader,
     /// In the order of their use.
     reads: LeafReads,
     demand: Demand<'a>,
-    /// The slots of a typical leaf that the page needs beyond `reads`.
-    missing_slots: f32,
+    /// The entries that the page needs beyond `reads`.
+    missing_count: f32,
     /// The misses since the operation last found a block.
     miss_count: u32,
     needs_parent: bool,
@@ -113,12 +75,12 @@ pub(super) struct ReadPlan<'a> {
 impl<'a> ReadPlan<'a> {
     #[inline]
     pub(super) fn new(reader: &'a Reader, demand: Demand<'a>, miss_count: u32) -> Self {
-        let missing_slots = reader.scan_estimate.count_slots(demand.entry_count);
+        let missing_count = reader.scan_estimate.add_margin(demand.entry_count);
         Self {
             reader,
             reads: LeafReads::new(),
             demand,
-            missing_slots,
+            missing_count,
             miss_count,
             needs_parent: false,
         }
@@ -142,8 +104,9 @@ impl<'a> ReadPlan<'a> {
         self.reads.last_mut().expect("an alternative follows a read").has_alternative = true;
     }
 
-    pub(super) fn add_margin(&mut self, slot_count: f32) {
-        self.missing_slots += slot_count;
+    pub(super) fn add_margin(&mut self, child: Child, slot_count: f32) {
+        let get_density = |geometry| self.reader.scan_estimate.get_entries_per_slot(geometry);
+        self.missing_count += slot_count * child.geometry.map_or(0.0, get_density);
     }
 
     pub(super) fn request_parent(&mut self) {
@@ -156,8 +119,9 @@ impl<'a> ReadPlan<'a> {
     fn take_slots(&mut self, geometry: SlotGeometry, start: f32) -> Range<usize> {
         let slot_count = geometry.get_slot_count() as f32;
         let available = if self.demand.is_reverse { start } else { slot_count - start };
-        let taken = self.missing_slots.min(available);
-        self.missing_slots -= available;
+        let density = self.reader.scan_estimate.get_entries_per_slot(geometry);
+        let taken = (self.missing_count / density).min(available);
+        self.missing_count -= available * density;
         let [low, high] =
             if self.demand.is_reverse { [start - taken, start] } else { [start, start + taken] };
         geometry.clamp_slot(low)..geometry.clamp_slot(high) + 1
@@ -168,7 +132,7 @@ impl<'a> ReadPlan<'a> {
     #[inline]
     pub(super) fn post_grid(&mut self, child: Child, role: Role, start: f32, limit: Option<f32>) {
         let Some(geometry) = child.geometry else {
-            self.missing_slots -= self.reader.scan_estimate.count_slots(32.0);
+            self.missing_count -= IRREGULAR_LEAF_ENTRIES;
             return self.post_window(Window::for_node(child), role, 0);
         };
         let slot = geometry.clamp_slot(start);
@@ -201,7 +165,7 @@ impl<'a> ReadPlan<'a> {
             .then(|| interpolate(far_end.key, &route.low, &route.high));
         let slot_count = route.child.geometry.map_or(0, SlotGeometry::get_slot_count);
         self.post_grid(route.child, role, position * slot_count as f32, limit);
-        exit.flatten().filter(|_| self.missing_slots > 0.0).map(|fence| copy_bytes(fence))
+        exit.flatten().filter(|_| self.missing_count > 0.0).map(|fence| copy_bytes(fence))
     }
 
     /// Posts the header of a tail with its first slots, and its `slots`, as alternatives if they are not adjacent.
@@ -269,7 +233,7 @@ impl<'a> ReadPlan<'a> {
                 let end = (geometry.clamp_slot(start + above) + 1).max(slots.end);
                 self.post_tail(tail, (0, Some(first..end)), geometry.clamp_slot(start), false);
                 let exit = self.demand.find_exit(route).filter(|_| self.demand.is_reverse);
-                return exit.filter(|_| self.missing_slots > 0.0).cloned();
+                return exit.filter(|_| self.missing_count > 0.0).cloned();
             }
             (_, Some(MAX_TAIL_HEIGHT..))
                 if !is_fresh && !self.demand.is_reverse && self.miss_count == 0 =>
@@ -290,8 +254,8 @@ impl<'a> ReadPlan<'a> {
             true => estimate.may_be_linked,
             false => estimate.is_likely_linked,
         });
-        let (mut slots, slot, available_slots) =
-            estimate.choose_slots(self.demand.is_reverse, self.missing_slots);
+        let (mut slots, slot, available_count) =
+            estimate.choose_slots(self.demand.is_reverse, self.missing_count);
         match self.miss_count {
             0 if is_lookup => {
                 let start = slots.start.max(slot.saturating_sub(MAX_LOOKUP_SLOTS / 2));
@@ -323,9 +287,9 @@ impl<'a> ReadPlan<'a> {
             self.add_alternative();
             return self.post_route(route, Role::Forecast(tail), *position).filter(|_| !reads_tail);
         }
-        self.missing_slots -= available_slots;
+        self.missing_count -= available_count;
         let low = estimate.low.filter(|low| self.demand.far_end.is_before(low));
-        low.filter(|_| self.demand.is_reverse && self.missing_slots > 0.0)
+        low.filter(|_| self.demand.is_reverse && self.missing_count > 0.0)
     }
 
     /// Posts the reads for `location`. Returns the fence at which the scan needs the next leaf.

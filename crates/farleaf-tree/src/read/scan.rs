@@ -98,8 +98,8 @@ impl Reader {
             (entry_count, block_count) = (entry_count + block.get_entry_count(), block_count + 1);
         }
         page.move_cursor(&cursor);
-        if read.role != Role::Tail && read.get_child().geometry.is_some() {
-            self.scan_estimate.record_blocks(entry_count, block_count);
+        if let Some(geometry) = read.get_child().geometry.filter(|_| read.role != Role::Tail) {
+            self.scan_estimate.record_blocks(geometry, entry_count, block_count);
         }
         match view.header.and_then(|header| header.left) {
             _ if !is_at_edge(&block) && block.get_slot_step() < 0 => Continuation::Tail,
@@ -144,7 +144,7 @@ impl Reader {
         let mut plan = ReadPlan::new(self, demand, 0);
         if slot.is_some() {
             scan.is_short |= role != Role::Tail;
-            plan.add_margin(CONTINUATION_MARGIN);
+            plan.add_margin(child, CONTINUATION_MARGIN);
         }
         let slot_count = child.geometry.map_or(1, SlotGeometry::get_slot_count) as f32;
         let start = slot

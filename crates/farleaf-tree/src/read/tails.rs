@@ -72,22 +72,22 @@ pub(super) struct TailEstimate {
     top_margin: f32,
     /// How many slots the newest key is above `top_height`, because late inserts have yet to come.
     top_lead: f32,
-    /// The slots that the entries of one slot of a leaf take in the tail.
-    density: f32,
+    /// The mean number of entries in a full block.
+    block_capacity: f32,
 }
 
 impl TailEstimate {
-    /// Returns the slots of the tail that hold the probe and the entries of `demand_slots` slots of a
-    /// leaf, the likeliest slot of the probe, and how many such slots the tail has for the scan.
+    /// Returns the slots of the tail that hold the probe and `entry_count` entries, the likeliest slot
+    /// of the probe, and how many entries the tail has for the scan.
     pub(super) fn choose_slots(
         &self,
         is_reverse: bool,
-        demand_slots: f32,
+        entry_count: f32,
     ) -> (Range<usize>, usize, f32) {
         let Self {
             geometry, probe_height: probe, top_height: top, probe_margin, top_margin, ..
         } = *self;
-        let demand = demand_slots * self.density;
+        let demand = entry_count / self.block_capacity;
         let (below, above) = if is_reverse { (demand, 0.0) } else { (0.0, demand) };
         let (start, expected, end) = if self.is_reversed {
             let (depth, margin) = (top - probe, top_margin + probe_margin);
@@ -108,7 +108,7 @@ impl TailEstimate {
             false => probe.min(top - top_margin * LOWER_MARGIN_SHARE).max(0.0),
         };
         let slots = geometry.clamp_slot(start)..geometry.clamp_slot(end) + 1;
-        (slots, geometry.clamp_slot(expected), available / self.density)
+        (slots, geometry.clamp_slot(expected), available * self.block_capacity)
     }
 }
 
@@ -203,7 +203,7 @@ impl Tail {
             probe_margin: slot_margin as f32,
             top_margin: (margin * leaf_slots) as f32,
             top_lead: (self.lead.max(0.0) * leaf_slots) as f32,
-            density: (leaf_slots / slot_count) as f32,
+            block_capacity: self.get_block_capacity() as f32,
         }
     }
 
