@@ -6,7 +6,7 @@ use std::time::Duration;
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{ALL_KEYS, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load, RequiredEvent};
-use farleaf_tree::Request;
+use farleaf_tree::{Condition, Request, Write};
 
 use crate::support::{
     create_key, create_options, execute_all, get_value, load_entries, visit_lock_words,
@@ -89,6 +89,35 @@ fn a_stalled_commit_does_not_publish_a_local_write_that_has_timed_out() {
     unlock_tables(&cluster);
     cluster.run_for(Duration::from_secs(1));
     assert_eq!(cluster.finish().entries, 0);
+}
+
+/// Returns a store of a large value whose condition fails.
+fn create_refused_store() -> Request {
+    let (key, value) = (b"label"[..].into(), Some([1; 20_000][..].into()));
+    Request::Write(Write { key, value, condition: Condition::Present, return_previous: false })
+}
+
+/// The batch waits for the nodes of a value that it does not store, so its commit changes one block only.
+#[test]
+fn a_write_that_has_timed_out_beside_a_refused_large_value_is_not_published() {
+    let mut cluster = Cluster::new(1, create_options(None, 4));
+    let [worker, bystander] = cluster.connect_workers(2)[..] else { unreachable!() };
+    cluster.wait_until(|cluster| lock_tables(cluster, bystander));
+    cluster.submit(worker, create_refused_store());
+    assert!(cluster.execute(worker, create_put(b"parcel", b"late")).is_err());
+    unlock_tables(&cluster);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.finish().entries, 0);
+}
+
+#[test]
+fn a_refused_large_value_returns_its_nodes() {
+    let mut cluster = Cluster::new(1, create_options(None, 4));
+    let worker = cluster.connect_worker();
+    execute_all(&mut cluster, worker, [create_refused_store()]);
+    cluster.run_for(Duration::from_secs(1));
+    let report = cluster.check_pool();
+    assert_eq!(report.spare_nodes + report.leaked_nodes, 0, "{report:?}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::{create_delete, create_put};
-use farleaf_sim::{Cluster, Crash, Cut, HostId, LOCK_RECOVERY_TIME};
+use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, LOCK_RECOVERY_TIME};
 use farleaf_tree::{Bytes, Request};
 use fastrand::Rng;
 
@@ -125,6 +125,25 @@ impl Script {
         value
     }
 
+    /// Stalls the requests of the victim to each server after each verb, and kills it a little later.
+    /// A step that does not wait for a reply then overtakes the stalled one.
+    fn run_all_stalls(&self) {
+        let verb_count = self.prepare_stage().run_write(self.get_last_write()).verb_count;
+        for (verb_count, index) in
+            (0..verb_count).flat_map(|it| (0..3).map(move |index| (it, index)))
+        {
+            let Stage { mut cluster, victim, .. } = self.prepare_stage();
+            cluster.submit(victim, self.get_last_write().clone());
+            cluster.run_verbs(victim, verb_count);
+            let (server, direction) =
+                (Some(cluster.get_servers()[index]), Some(Direction::Requests));
+            cluster.network.add_cut(Cut { host: Some(victim), server, direction });
+            cluster.run_for(OPERATION_TIME);
+            cluster.kill_host(victim, Crash::Immediate);
+            cluster.finish();
+        }
+    }
+
     /// Crashes after each verb, with and without a crash of the recoverer. Returns the number of
     /// distinct outcomes.
     fn run_all_crashes(&self) -> usize {
@@ -166,6 +185,12 @@ fn a_merge_survives_a_crash_at_each_step() {
 fn replacing_an_overflow_value_survives_a_crash_at_each_step() {
     let writes = vec![create_put(b"label", &[1; 9000]), create_put(b"label", &[2; 9000])];
     assert_eq!(Script { writes, is_full: false }.run_all_crashes(), 2);
+}
+
+#[test]
+fn a_split_and_a_merge_survive_a_stalled_link_at_each_step() {
+    find_leaf_split().run_all_stalls();
+    Script::find(|effects| effects.merges > 0).run_all_stalls();
 }
 
 #[test]

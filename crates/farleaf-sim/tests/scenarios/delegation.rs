@@ -235,3 +235,32 @@ fn a_write_to_a_holder_that_has_already_ended_has_a_known_outcome() {
         cluster.finish();
     }
 }
+
+/// The lease of a holder ends on one server. It does not notice that, and can still commit on the others.
+#[test]
+fn a_holder_is_fenced_before_its_unread_writes_run_elsewhere() {
+    for seed in 0..40 {
+        let (mut cluster, holder, sender) = create_hot_leaf(seed, |_| {});
+        // The sender is then the only recoverer, and it may not have the first turn.
+        for worker in cluster.get_workers() {
+            cluster.network.set_host_paused(worker, worker != sender);
+        }
+        let tag = cluster.submit(sender, create_put(b"\xff", b"once"));
+        cluster.run_for(Duration::from_millis(2));
+        let server = cluster.get_servers()[seed as usize % 4];
+        let cut =
+            Cut { host: Some(holder), server: Some(server), direction: Some(Direction::Replies) };
+        cluster.network.add_cut(cut);
+        cluster.network.reset_connections(holder, server);
+        cluster.wait_until(|it| it.network.get_event_count("holder_failed_before_reading") > 0);
+        cluster.network.add_cut(Cut { host: Some(sender), ..Cut::default() });
+        cluster.network.set_host_paused(holder, false);
+        cluster.run_for(Duration::from_millis(10));
+        cluster.network.heal_cut(Cut { host: Some(sender), ..Cut::default() });
+        let result = cluster.wait_for_completion(tag).result;
+        assert!(
+            matches!(result, Ok(Response::Written { existed: false, .. })),
+            "seed {seed}: {result:?}"
+        );
+    }
+}

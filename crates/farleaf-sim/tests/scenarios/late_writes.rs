@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_sim::requests::create_put;
+use farleaf_sim::requests::{create_delete, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, HostId};
 use farleaf_tree::{Bytes, Condition, Entries, KeyRange, Request, Write};
 
@@ -249,4 +249,65 @@ fn a_write_whose_connection_is_reset_while_the_holder_is_delayed_does_not_overwr
         rewritten_count += race.finish(Duration::from_secs(2));
     }
     assert!(rewritten_count > 0);
+}
+
+/// Submits overlapping writes to `holder`, after which it keeps the last leaf locked.
+fn lock_last_leaf(cluster: &mut Cluster, holder: HostId) {
+    execute_all(cluster, holder, (0..3).map(|index| create_put(&[0xff, index], b"")));
+}
+
+/// Delays a write of `old` to `DELAYED_KEY` until it has failed and `run_later_writes` has run. That gets
+/// the holder and another worker. Returns the value of the key after the holder has received the write.
+fn deliver_after(run_later_writes: impl FnOnce(&mut Cluster, HostId, HostId)) -> Option<Bytes> {
+    let Race { mut cluster, holder, sender, rewriter, .. } = Race::start(1, |options| {
+        options.engine.timeout = Duration::from_millis(100);
+        options.engine.max_node_entries = Some(32);
+    });
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    // The request then echoes the latest tick.
+    execute_all(&mut cluster, sender, [create_put(&[0xff, 9], b"")]);
+    let cut = Cut { host: Some(sender), server: None, direction: Some(Direction::Requests) };
+    cluster.network.add_cut(cut);
+    let tag = cluster.submit(sender, create_put(DELAYED_KEY, b"old"));
+    while cluster.is_pending(tag) {
+        lock_last_leaf(&mut cluster, holder);
+    }
+    assert!(cluster.wait_for_completion(tag).result.is_err());
+    // The request arrives, and its withdrawal does not.
+    cluster.network.set_host_paused(sender, true);
+    run_later_writes(&mut cluster, holder, rewriter);
+    let served_count = cluster.get_statistics(holder).delegated_served;
+    cluster.network.heal_cut(cut);
+    (0..20).for_each(|_| lock_last_leaf(&mut cluster, holder));
+    assert_eq!(cluster.get_statistics(holder).delegated_served, served_count + 1);
+    get_value(&mut cluster, holder, DELAYED_KEY)
+}
+
+#[test]
+fn a_delayed_write_does_not_overwrite_one_that_arrived_in_the_tick_of_its_echo() {
+    let value = deliver_after(|cluster, _, rewriter| {
+        execute_all(cluster, rewriter, [create_put(DELAYED_KEY, b"new")]);
+    });
+    assert_eq!(value.as_deref(), Some(&b"new"[..]));
+}
+
+#[test]
+fn a_delayed_write_does_not_overwrite_one_that_another_holder_has_committed() {
+    let value = deliver_after(|cluster, holder, rewriter| {
+        let lease = cluster.get_lease(holder).unwrap();
+        cluster
+            .wait_until(|it| it.network.list_lock_words().iter().all(|word| word.holder != lease));
+        execute_all(cluster, rewriter, [create_put(DELAYED_KEY, b"new")]);
+        lock_last_leaf(cluster, holder);
+    });
+    assert_eq!(value.as_deref(), Some(&b"new"[..]));
+}
+
+#[test]
+fn a_delayed_write_does_not_follow_a_later_delete_whose_leaf_has_split() {
+    let value = deliver_after(|cluster, holder, _| {
+        execute_all(cluster, holder, [create_delete(DELAYED_KEY)]);
+        execute_all(cluster, holder, (10..60).map(|index| create_put(&[0xff, index], b"")));
+    });
+    assert_eq!(value, None);
 }

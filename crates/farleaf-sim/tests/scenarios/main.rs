@@ -15,6 +15,7 @@ mod large_fleet;
 mod large_value_tail;
 mod late_writes;
 mod limits;
+mod link_stalls;
 mod loads;
 mod lookup_starvation;
 mod moving_tail;

@@ -210,3 +210,26 @@ fn two_repairs_in_one_worker_never_post_a_leaf_that_was_not_linked() {
     assert!(leaked_count > 0 && decision_count > leaked_count, "{decision_count}, {leaked_count}");
     assert_eq!(cluster.finish().entries, 8);
 }
+
+/// The sweep of a paused worker resumes with listings that lack the lease of a new writer. That writer
+/// is paused after each verb of its first large value.
+#[test]
+fn the_claims_of_a_lease_that_is_not_listed_yet_are_not_orphaned() {
+    for (seed, verb_count) in (0..).zip((0..100).cycle().take(200)) {
+        let mut options = create_options(None, 3);
+        options.network.memory.lease_timeout = LONG_LEASE_TIMEOUT;
+        let mut cluster = Cluster::new(seed, options);
+        let sweeper = cluster.connect_worker();
+        cluster.run_for(Duration::from_millis(20));
+        cluster.network.set_host_paused(sweeper, true);
+        cluster.run_for(Duration::from_millis(200));
+        let writer = cluster.connect_worker();
+        cluster.submit(writer, create_put(b"label", &[1; 9000]));
+        cluster.run_verbs(writer, verb_count);
+        cluster.network.set_host_paused(writer, true);
+        cluster.network.set_host_paused(sweeper, false);
+        cluster.run_for(Duration::from_millis(50));
+        cluster.network.set_host_paused(writer, false);
+        assert_eq!(cluster.finish().entries, 1);
+    }
+}

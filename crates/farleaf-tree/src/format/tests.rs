@@ -289,6 +289,93 @@ fn apply_patches<'a>(
     }
 }
 
+/// Returns a node and its state after a split, a freeze or, for an inner node, changes of distant children.
+fn generate_structure_change(random: &mut Rng) -> Option<[Node; 2]> {
+    let create_child = |node| Child::new(Pointer { node: NodeId(node), generation: 1 }, None);
+    let mut old = Node {
+        level: random.u8(..2),
+        left: Some(create_child(1)),
+        ..generate_run(random.usize(20..90), || 1.0)
+    };
+    (old.low, old.high) = (old.entries.get_key(0).into(), [0, 8][..].into());
+    if old.level > 0 {
+        (0..old.entries.len()).for_each(|index| old.set_child(index, create_child(2)));
+    }
+    let (mut new, count) = (old.clone(), old.entries.len());
+    match random.u8(..3) {
+        0 => new.is_frozen = true,
+        1 if old.level > 0 => {
+            [0, count - 1].into_iter().for_each(|it| new.set_child(it, create_child(3)))
+        }
+        _ => {
+            new.entries.remove(0..random.usize(1..count));
+            (new.low, new.left) = (new.entries.get_key(0).into(), Some(create_child(4)));
+        }
+    }
+    Some([old, new]).filter(|nodes| nodes.iter().all(|node| Layout::plan(node, None).is_some()))
+}
+
+fn encode_image(node: &Node) -> Image {
+    Image::encode(POINTER, node, Layout::plan(node, None).unwrap())
+}
+
+/// Returns the memory of a node before the writes that make it `new`, and after each of them.
+fn list_states(memory: &[u8], new: &Image) -> Vec<Vec<u8>> {
+    let (_, old) = Image::decode_locked(POINTER, memory).unwrap();
+    let mut states = vec![memory.to_vec()];
+    for patch in old.compute_difference(POINTER, new).unwrap().list_patches(new) {
+        let mut state = states[states.len() - 1].clone();
+        state[patch.offset..][..patch.bytes.len()].copy_from_slice(patch.bytes);
+        states.push(state);
+    }
+    states
+}
+
+#[test]
+fn a_change_of_the_structure_is_one_write_and_revives_no_retired_block() {
+    let mut retired_count = 0;
+    for seed in 0..300 {
+        let Some([old, new]) = generate_structure_change(&mut Rng::with_seed(seed)) else {
+            continue;
+        };
+        let (memory, image) = (store_image(&encode_image(&old)), encode_image(&new));
+        let states = list_states(&memory, &image);
+        let (last, interrupted) = states.split_last().unwrap();
+        assert_eq!(decode_node(POINTER, last).as_ref(), Some(&new), "seed {seed}");
+        for state in &interrupted[1..] {
+            retired_count += 1;
+            assert_eq!(Image::decode_locked(POINTER, state).unwrap().0, old, "seed {seed}");
+            assert_eq!(decode_node(POINTER, state), None, "seed {seed}");
+            // The next holder repeats the commit.
+            let repeated = list_states(state, &image);
+            assert_eq!(repeated.last(), Some(last), "seed {seed}");
+        }
+    }
+    assert!(retired_count > 300, "retired_count is {retired_count}");
+}
+
+#[test]
+fn a_torn_read_never_joins_a_link_and_blocks_that_do_not_fit() {
+    for seed in 0..300 {
+        let Some(nodes) = generate_structure_change(&mut Rng::with_seed(seed)) else { continue };
+        let images = nodes.each_ref().map(|node| store_image(&encode_image(node)));
+        for (first, second) in [(0, 1), (1, 0)] {
+            for offset in (HEADER_BYTES..NODE_BYTES).step_by(8) {
+                let memory = [&images[first][..offset], &images[second][offset..]].concat();
+                let Some(node) = decode_node(POINTER, &memory) else { continue };
+                let list_keys = |node: &Node| {
+                    node.entries.iter().map(|(key, _)| key.to_vec()).collect::<Vec<_>>()
+                };
+                let has_same_range = |it: &Node| {
+                    (&it.low, it.left) == (&node.low, node.left)
+                        && list_keys(it) == list_keys(&node)
+                };
+                assert!(nodes.iter().any(has_same_range), "seed {seed}, offset {offset}");
+            }
+        }
+    }
+}
+
 #[test]
 fn splices_of_a_growing_run_keep_the_image_whole() {
     let mut splice_count = 0;

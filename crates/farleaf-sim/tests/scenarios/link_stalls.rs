@@ -1,0 +1,139 @@
+//! Single links stall for a few round trips under a dense load, and their workers then fail.
+//!
+//! A step that does not wait for a reply is wrong only while that one link lags behind the others.
+//! The faults of the random seeds seldom have that shape.
+
+use std::time::Duration;
+
+use farleaf_pool::cluster::replace_server;
+use farleaf_sim::requests::create_put;
+use farleaf_sim::{
+    Cluster, Crash, Cut, Direction, KeyOrder, LOCK_RECOVERY_TIME, Load, WorkloadShape,
+};
+use fastrand::Rng;
+
+use crate::support::{create_key, create_options, load_entries};
+
+const SEED_COUNT: u64 = 100;
+const EPISODE_COUNT: usize = 8;
+const STALLS_PER_EPISODE: usize = 6;
+
+struct Run {
+    cluster: Cluster,
+    load: Load,
+    random: Rng,
+}
+
+impl Run {
+    fn start(seed: u64) -> Self {
+        let mut random = Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
+        let mut options = create_options(random.choice([Some(4), Some(8), None]).unwrap(), 16);
+        options.server_count = 4;
+        options.network.jitter_percent = 20;
+        options.network.torn_permille = random.choice([0, 100]).unwrap();
+        options.engine.timeout = Duration::from_millis(random.choice([10, 40, 5000]).unwrap());
+        let key_orders = [KeyOrder::Ascending, KeyOrder::Random(30), KeyOrder::Random(300)];
+        let shape = WorkloadShape {
+            key_order: random.choice(key_orders).unwrap(),
+            partition_count: 1,
+            prefix_bytes: 0,
+            max_suffix_bytes: 8,
+            max_value_bytes: random.choice([24, 200]).unwrap(),
+            large_value_percent: random.choice([0, 0, 20]).unwrap(),
+            has_overwrites: true,
+            weights: [30, 10, 40, random.choice([10, 40]).unwrap(), random.u32(..2), 0],
+        };
+        let mut load = Load::new(shape, random.usize(1..5), random.fork());
+        load.overwrites_unknown_outcomes = true;
+        options.engine.avoids_random_members = seed % 4 == 3;
+        let mut cluster = Cluster::new(seed, options);
+        cluster.connect_workers(4);
+        Self { cluster, load, random }
+    }
+
+    fn run_round_trips(&mut self, max_count: u32) {
+        let duration = self.cluster.network.options.round_trip * max_count;
+        self.load.budget = 200;
+        self.load.run_for(&mut self.cluster, duration.mul_f64(self.random.f64()));
+    }
+
+    fn stall_link(&mut self) -> Cut {
+        let directions = [Direction::Requests, Direction::Requests, Direction::Replies];
+        let cut = Cut {
+            host: self.random.choice(self.cluster.get_workers()),
+            server: self.random.choice(self.cluster.get_servers()),
+            direction: self.random.choice(directions),
+        };
+        self.cluster.network.add_cut(cut);
+        cut
+    }
+
+    /// Stalls links, each while the previous one is still stalled, and at most once loses a server.
+    fn run_episode(&mut self) {
+        let loss_index = self.random.usize(..3 * STALLS_PER_EPISODE);
+        self.run_round_trips(40);
+        let mut cut = self.stall_link();
+        for index in 0..STALLS_PER_EPISODE {
+            let max_count = self.random.choice([4, 12, 60]).unwrap();
+            self.run_round_trips(max_count);
+            let next = self.stall_link();
+            let (host, server) = (cut.host.unwrap(), cut.server.unwrap());
+            match self.random.u8(..6) {
+                _ if !self.cluster.get_workers().contains(&host) => {}
+                0 | 1 => {
+                    self.cluster.kill_host(host, Crash::Immediate);
+                    self.cluster.start_worker();
+                }
+                2 => self.cluster.network.reset_connections(host, server),
+                _ => {}
+            }
+            if index == loss_index {
+                let other = self.random.choice(self.cluster.get_servers()).unwrap();
+                self.cluster.network.restart_server(other);
+            }
+            self.cluster.network.heal_cut(std::mem::replace(&mut cut, next));
+        }
+        self.cluster.network.heal_cut(cut);
+        self.load.budget = 0;
+        self.load.run_for(&mut self.cluster, LOCK_RECOVERY_TIME);
+        self.cluster.wait_for_recovery();
+        let report = self.cluster.check_pool();
+        assert!(report.ok, "{report:?}");
+    }
+}
+
+#[test]
+fn stalled_links_and_crashes_leave_equal_replicas_and_a_linearizable_history() {
+    for seed in 0..SEED_COUNT {
+        println!("seed {seed}");
+        let mut run = Run::start(seed);
+        (0..EPISODE_COUNT).for_each(|_| run.run_episode());
+        run.cluster.finish();
+    }
+}
+
+/// The link to a new server stalls while shards are copied to it, so no dirty mark arrives there.
+#[test]
+fn a_write_during_a_precopy_waits_for_its_dirty_mark() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::new(seed, create_options(Some(4), 4));
+        let writer = cluster.connect_worker();
+        load_entries(&mut cluster, writer, 0..1600);
+        let (addresses, new) =
+            (cluster.engine_options.memory_servers.clone(), cluster.network.add_server());
+        let (admin, _) = cluster.network.spawn_task(async move |fabric| {
+            replace_server(&fabric, &addresses, &addresses[0], &new.get_address()).await
+        });
+        cluster.wait_until(|it| it.network.get_event_count("shard_precopied") > seed % 3);
+        let direction = Some(Direction::Requests);
+        cluster.network.add_cut(Cut { host: Some(writer), server: Some(new), direction });
+        for index in (0..1600).step_by(40) {
+            cluster.submit(writer, create_put(&create_key(index), b"overwritten"));
+        }
+        cluster.run_for(Duration::from_millis(5));
+        cluster.kill_host(writer, Crash::Immediate);
+        cluster.wait_for_exit(&[admin]);
+        cluster.wait_for_recovery();
+        cluster.finish();
+    }
+}
