@@ -19,7 +19,7 @@ const SETUP_ROUND_TRIP: Duration = Duration::from_micros(500);
 const PRELOAD_TIME: Duration = Duration::from_millis(300);
 
 /// A reference setup. Its links have the costs that were measured on real machines
-/// (journal/simulated-costs.md). Workers take no CPU time.
+/// (journal/simulated-costs.md). By default, workers take no CPU time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum NetworkProfile {
     /// One machine: 24 workers, 12 memory servers, 0.6 ms, 4 µs per frame and 3 GB/s.
@@ -74,6 +74,8 @@ pub struct BenchmarkOptions {
     pub link_variation: Option<LinkVariation>,
     /// Whether the workers fill their caches before the first step.
     pub preloads_cache: bool,
+    /// The processor time of the workers, as a percentage of that on a real core. Without one they take none.
+    pub processor_percent: Option<u64>,
     /// Offered operations per second.
     pub rate: f64,
     /// Whether `warmup` is preceded by periods of its length at 25%, 50% and 75% of `rate`.
@@ -115,6 +117,7 @@ impl BenchmarkOptions {
             link_speed: create_speed(2, 3_000_000_000),
             link_variation: None,
             preloads_cache: true,
+            processor_percent: None,
             rate: 7e6,
             has_ramp: false,
             warmup: Duration::from_millis(100),
@@ -171,6 +174,9 @@ impl BenchmarkOptions {
         cluster.network.options.round_trip = self.round_trip;
         cluster.network.options.server_link = Some(self.link_speed);
         cluster.network.set_link_variation(self.link_variation);
+        for &host in runner.get_hosts() {
+            cluster.network.set_processor_time(host, self.processor_percent);
+        }
         Ok(runner)
     }
 

@@ -64,6 +64,9 @@ struct BenchmarkArguments {
     /// The time for which a generator collects due operations.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     batch_interval: Option<Duration>,
+    /// Give the work of each compute server this percentage of its time on a real core [default: no time].
+    #[arg(long, value_name = "PERCENT")]
+    processor_time: Option<u64>,
     /// Operations per second.
     #[arg(long, value_name = "N", value_parser = parse_count)]
     rate: Option<u64>,
@@ -108,6 +111,7 @@ impl BenchmarkArguments {
         options.rate = self.rate.map_or(options.rate, |rate| rate as f64);
         options.warmup = self.warmup.unwrap_or(options.warmup);
         options.duration = self.duration.unwrap_or(options.duration);
+        options.processor_percent = self.processor_time;
         options.settling_time = self.settling_time.unwrap_or_default();
         BenchmarkOptions {
             has_ramp: self.ramp,

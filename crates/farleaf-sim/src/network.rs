@@ -6,6 +6,7 @@ mod fencing;
 mod host;
 mod image;
 mod link_speed;
+mod processor;
 mod server;
 
 use std::cell::Cell;

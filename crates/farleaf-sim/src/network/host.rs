@@ -11,6 +11,7 @@ use farleaf_fabric::{Fabric, Link, LinkError, Timestamp};
 use futures::future::LocalBoxFuture;
 
 use super::clock::Clock;
+use super::processor::Processor;
 use super::{Channel, Direction, Event, HostId, Network, Pipe, ServerId};
 
 /// A program that wakes itself this often while no time passes is in a busy loop.
@@ -40,11 +41,22 @@ pub(super) struct Host {
     pub(super) pipes: Vec<usize>,
     pub(super) executed_verb_count: u64,
     pub(super) rejected_frame_count: u64,
+    /// Without one, the program takes no time.
+    processor: Option<Processor>,
+    /// The frames of the last poll wait for the end of its processor time.
+    has_unsent_frames: bool,
     wake_flag: Arc<WakeFlag>,
     /// The time of the earliest `RunHost` event. Other such events are obsolete.
     next_run: Option<Timestamp>,
     /// The time of the last poll, and the number of polls at that time.
     polls: (Timestamp, usize),
+}
+
+impl Host {
+    /// Returns the end of the current work, if that is after `now`.
+    fn get_busy_time(&self, now: Timestamp) -> Option<Timestamp> {
+        self.processor.as_ref().map(|it| it.busy_until).filter(|&time| time > now)
+    }
 }
 
 impl Network {
@@ -66,6 +78,8 @@ impl Network {
             pipes: Vec::new(),
             executed_verb_count: 0,
             rejected_frame_count: 0,
+            processor: None,
+            has_unsent_frames: false,
             wake_flag: Arc::default(),
             next_run: None,
             polls: (self.now, 0),
@@ -78,6 +92,12 @@ impl Network {
     /// Has the program of `host` polled, after a change from outside the network.
     pub fn wake_host(&mut self, host: HostId) {
         self.schedule_host(host, self.now);
+    }
+
+    /// Makes the work of `host` take `time_percent` of the time that it takes on a real core, or no time.
+    pub fn set_processor_time(&mut self, host: HostId, time_percent: Option<u64>) {
+        let host = &mut self.hosts[host.0];
+        host.processor = time_percent.map(|percent| Processor::new(&host.fabric, percent));
     }
 
     /// Returns whether the program of `host` has neither finished nor been killed.
@@ -113,6 +133,15 @@ impl Network {
         if host.next_run.take_if(|next_run| *next_run == self.now).is_none() || host.is_paused {
             return;
         }
+        if let Some(busy_until) = host.get_busy_time(self.now) {
+            return self.schedule_host(id, busy_until);
+        }
+        if std::mem::take(&mut host.has_unsent_frames) && host.program.is_some() {
+            host.fabric.advance_time(host.clock.get_local_time(self.now));
+            self.send_requests(id);
+            // The replies that have arrived meanwhile are delivered first.
+            return self.schedule_host(id, self.now + Duration::from_nanos(1));
+        }
         let Some(program) = &mut host.program else { return };
         let _span = tracing::info_span!("host", id = id.0, time = self.now.0).entered();
         host.polls = (self.now, if host.polls.0 == self.now { host.polls.1 + 1 } else { 1 });
@@ -125,6 +154,10 @@ impl Network {
             return self.stop_host(id);
         }
 
+        if host.processor.as_mut().is_some_and(|it| it.charge_work(&host.fabric, self.now)) {
+            host.has_unsent_frames = true;
+            return self.wake_host(id);
+        }
         if host.wake_flag.0.load(Relaxed) {
             return self.wake_host(id);
         }
@@ -206,6 +239,10 @@ impl Network {
         let host = &self.hosts[id.0];
         if host.is_paused || self.is_cut(id, server, Direction::Replies) {
             return;
+        }
+        if let Some(busy_until) = host.get_busy_time(self.now) {
+            self.pipes[index].replies.is_scheduled = true;
+            return self.schedule(busy_until, Event::Deliver(index));
         }
         host.fabric.advance_time(host.clock.get_local_time(self.now));
         while let Some(message) = self.receive(index, Direction::Replies) {
