@@ -217,7 +217,8 @@ impl Link {
         }
         let pending = unsent.back_mut().expect("a frame with room was pushed");
         let start = pending.reply_length.unwrap_or(0);
-        let length = verb.map_or(0, |verb| {
+        let mut reply_length = 0;
+        if let Some(verb) = verb {
             let request_start = pending.request.len();
             verb.encode(&mut pending.request);
             let byte_count = pending.request.len() - request_start + verb.get_reply_length();
@@ -227,10 +228,10 @@ impl Link {
             let length = if matches!(verb, Verb::Write { .. }) { 512 } else { 64 };
             let spare = pending.request.spare_capacity_mut();
             crate::prefetch(&spare[..spare.len().min(length)]);
-            verb.get_reply_length()
-        });
-        pending.reply_length = Some(start + length);
-        Ticket { frame: pending.frame.clone(), start: start as u32, length: length as u32 }
+            reply_length = verb.get_reply_length();
+        }
+        pending.reply_length = Some(start + reply_length);
+        Ticket { frame: pending.frame.clone(), start: start as u32, length: reply_length as u32 }
     }
 
     /// Closes the link. The driver drops the connection, which ends its lease.

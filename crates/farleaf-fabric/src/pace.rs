@@ -13,9 +13,9 @@ use crate::time::Timestamp;
 
 /// The pace per outstanding operation. It is about the processor time of an operation, so a wait
 /// never idles a worker whose callers wait for their results.
-const PACE_PER_OPERATION: Duration = Duration::from_micros(2);
+const PACE_PER_OPERATION: Duration = Duration::from_nanos(2500);
 /// The longest pace for the sake of this worker. Frames then take a tenth of its time.
-const MAX_WORKER_PACE: Duration = Duration::from_millis(3);
+const MAX_WORKER_PACE: Duration = Duration::from_micros(2500);
 /// The pace for the sake of a server is this many times its queueing delay.
 const QUEUEING_FACTOR: u32 = 8;
 /// A queueing delay up to this is the wake-up of a thread.
@@ -71,6 +71,14 @@ impl Pacer {
     #[inline]
     pub(crate) fn get_mean_pace(&self) -> Duration {
         Duration::from_nanos(self.mean_pace_ns.get())
+    }
+
+    /// An expedited frame then replaces a paced one. A long pace spares the servers, which get few
+    /// expedited frames, so half of it suffices.
+    #[inline]
+    pub(crate) fn get_expedited_pace(&self) -> Duration {
+        let pace = self.get_mean_pace();
+        pace.min(MAX_WORKER_PACE).max(pace / 2)
     }
 
     pub(crate) fn suspend_pace(&self) -> PaceSuspension {

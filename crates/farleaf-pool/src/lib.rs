@@ -5,6 +5,7 @@
 
 mod allocator;
 mod backup_reads;
+mod board;
 pub mod cluster;
 mod directory;
 pub mod layout;
@@ -19,6 +20,7 @@ pub mod table;
 mod table_update;
 
 pub use allocator::{Allocator, NoWritableNode, Priority, SpareNode};
+pub use board::Board;
 pub use directory::Directory;
 pub use lock::{Lock, LockAttempt, PostedLock, get_lock_holder};
 pub use lock_list::Intent;

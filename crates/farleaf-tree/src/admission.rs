@@ -12,6 +12,7 @@ use farleaf_fabric::Semaphore;
 use farleaf_pool::layout::NODE_BYTES;
 
 use crate::context::Context;
+use crate::lockstep::Lockstep;
 use crate::pending::Lane;
 use crate::read_window::{MAX_WINDOW, ReadWindow};
 
@@ -20,8 +21,6 @@ const READS_PER_LOCK_ATTEMPT: usize = 8;
 const MIN_LOCK_PERMITS: usize = 8;
 /// Fewer workers than this waste little when they all contend for a lock.
 pub(crate) const MIN_CONTENDING_WORKERS: usize = 8;
-/// Writes to hot leaves cost few bytes, and less each the more of them run.
-const MAX_RUNNING_WRITES: usize = 16_384;
 /// A contended leaf stays locked for this long after its last operation, or for the round trips and
 /// paces that a late operation of another worker can take.
 const MIN_LOCK_CACHE_TIME: Duration = Duration::from_millis(40);
@@ -79,6 +78,7 @@ pub(crate) struct Admission {
     pub(crate) lock_permits: Rc<Semaphore>,
     /// A commit takes one for each leaf or overflow node that it adds.
     pub(crate) node_permits: Rc<Semaphore>,
+    pub(crate) lockstep: Rc<Lockstep>,
     window: RefCell<ReadWindow>,
     /// The size of `window`.
     read_limit: Cell<usize>,
@@ -97,6 +97,7 @@ impl Admission {
             commit_downlink_count: 160.max(budget / 8),
         };
         Rc::new(Self {
+            lockstep: Lockstep::start(context.clone()),
             context,
             lock_permits: Semaphore::new(tuning.task_lock_count),
             node_permits: Semaphore::new(tuning.new_node_count),
@@ -115,7 +116,7 @@ impl Admission {
             let lock_count = (window / READS_PER_LOCK_ATTEMPT).max(MIN_LOCK_PERMITS);
             self.lock_permits.set_limit(lock_count.min(self.tuning.task_lock_count));
         }
-        let operation_count = worker.pending.get_running_count() + remote_count;
+        let operation_count = worker.pending.get_request_count() + remote_count;
         fabric.set_load(operation_count, session.directory.get_live_count());
     }
 
@@ -128,8 +129,8 @@ impl Admission {
     #[inline]
     pub(crate) fn admits_request(&self, lane: Lane) -> bool {
         let limit = match lane {
-            Lane::Read => self.read_limit.get(),
-            Lane::Write => MAX_RUNNING_WRITES,
+            Lane::Read => self.read_limit.get().min(self.lockstep.get_read_limit()),
+            Lane::Write => self.lockstep.get_write_limit(),
         };
         self.context.worker.pending.get_running_weight(lane) < limit
     }
@@ -144,7 +145,7 @@ impl Admission {
     /// contended leaves. It is zero if both are as frequent as the round trip allows.
     #[inline]
     pub(crate) fn get_commit_cycle(&self) -> Duration {
-        let (fabric, cycle) = (&self.context.fabric, self.context.fabric.get_pace() / 2);
+        let (fabric, cycle) = (&self.context.fabric, self.context.fabric.get_expedited_pace());
         if cycle > fabric.get_frame_round_trip() { cycle } else { Duration::ZERO }
     }
 

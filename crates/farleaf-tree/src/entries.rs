@@ -265,6 +265,9 @@ impl Entries {
                 .is_lt()
         };
         // Most searches in a contended leaf end among its newest entries, which are still cached.
+        if self.slots.last().is_none_or(is_left) {
+            return Err(self.len());
+        }
         let newest_start = self.len().saturating_sub(NEWEST_COUNT);
         let index = match self.slots.get(newest_start).is_some_and(is_left) {
             true => newest_start + self.slots[newest_start..].partition_point(is_left),

@@ -16,6 +16,7 @@ mod format;
 mod key;
 mod layers;
 mod locks;
+mod lockstep;
 mod lost_ranges;
 mod maintenance;
 mod message;

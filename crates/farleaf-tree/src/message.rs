@@ -37,8 +37,6 @@ pub(crate) struct WorkerStatus {
     pub(crate) served_rate: u32,
     /// The round trip that most of its links have recently reached, or the lateness of its timers.
     pub(crate) delay: Duration,
-    /// Its own requests wait for admission.
-    pub(crate) has_backlog: bool,
 }
 
 /// A message to a holder.
@@ -58,8 +56,16 @@ pub(crate) enum RequestMessage {
 
 /// A message from a holder.
 pub(crate) enum AnswerMessage {
-    Result { sequence_step: i64, result: OperationResult },
-    Tick { step: u64, needs_echo: bool },
+    Result {
+        sequence_step: i64,
+        result: OperationResult,
+    },
+    Tick {
+        step: u64,
+        needs_echo: bool,
+        /// The total lateness of the writes that were applied since the previous tick.
+        lateness_ms: u64,
+    },
 }
 
 #[inline]
@@ -119,12 +125,8 @@ impl RequestMessage {
             }
             Self::Echo(step) => push_numbers(stream, ECHO, &[step]),
             Self::Withdrawal(sequence) => push_numbers(stream, WITHDRAWAL, &[sequence]),
-            Self::Status(WorkerStatus { served_rate, delay, has_backlog }) => {
-                push_numbers(
-                    stream,
-                    STATUS | u8::from(has_backlog) << 3,
-                    &[served_rate.into(), delay.as_micros() as u64],
-                );
+            Self::Status(WorkerStatus { served_rate, delay }) => {
+                push_numbers(stream, STATUS, &[served_rate.into(), delay.as_micros() as u64]);
             }
         }
     }
@@ -160,7 +162,6 @@ impl RequestMessage {
             ECHO => Self::Echo(take_number(stream)?),
             WITHDRAWAL => Self::Withdrawal(take_number(stream)?),
             _ => Self::Status(WorkerStatus {
-                has_backlog: has_bit(3),
                 served_rate: take_number(stream)? as u32,
                 delay: Duration::from_micros(take_number(stream)?),
             }),
@@ -173,8 +174,13 @@ impl AnswerMessage {
     pub(crate) fn encode(&self, stream: &mut Vec<u8>) {
         let (step, result) = match *self {
             Self::Result { sequence_step, ref result } => (sequence_step, result),
-            Self::Tick { step, needs_echo } => {
-                return push_numbers(stream, TICK | u8::from(needs_echo) << 3, &[step]);
+            Self::Tick { step, needs_echo, lateness_ms } => {
+                let tag = TICK | u8::from(needs_echo) << 3 | u8::from(lateness_ms > 0) << 4;
+                return push_numbers(
+                    stream,
+                    tag,
+                    &[step, lateness_ms][..1 + usize::from(lateness_ms > 0)],
+                );
             }
         };
         let mut successor_bytes = Vec::new();
@@ -210,7 +216,9 @@ impl AnswerMessage {
         let tag = *stream.split_off_first()?;
         let has_bit = |bit: u8| tag >> bit & 1 == 1;
         if tag & KIND_MASK == TICK {
-            return Some(Self::Tick { step: take_number(stream)?, needs_echo: has_bit(3) });
+            let step = take_number(stream)?;
+            let lateness_ms = if has_bit(4) { take_number(stream)? } else { 0 };
+            return Some(Self::Tick { step, needs_echo: has_bit(3), lateness_ms });
         }
         let sequence_step = match tag >> 5 {
             LONG_STEP => take_number(stream).map(|it| (it >> 1) as i64 ^ -((it & 1) as i64))?,

@@ -79,7 +79,7 @@ struct State {
     results: Vec<(RequestId, Result<Response, Error>, Option<u32>)>,
     completions: VecDeque<Completion>,
     next_serial: u32,
-    running_count: usize,
+
     /// Indexed by [`Lane`].
     running_weights: [usize; 2],
     /// Those of the current session.
@@ -131,10 +131,6 @@ impl PendingTable {
     /// Returns the number of requests that were ever added. It wraps around.
     pub(crate) fn get_arrival_count(&self) -> u32 {
         self.state.borrow().next_serial
-    }
-
-    pub(crate) fn get_running_count(&self) -> usize {
-        self.state.borrow().running_count
     }
 
     /// Returns the cost of the running requests of `lane`, in single-key operations.
@@ -190,7 +186,7 @@ impl PendingTable {
         let (lane, _) =
             *pending.running.insert((Lane::for_request(&pending.request), weight as u16));
         state.running_weights[lane as usize] += weight;
-        state.running_count += 1;
+
         true
     }
 
@@ -282,7 +278,6 @@ impl PendingTable {
             *state.requests.free_slot(id.index) = None;
             if let Some((lane, weight)) = running {
                 state.running_weights[lane as usize] -= usize::from(weight);
-                state.running_count -= 1;
             }
             let round_trips =
                 round_trips.unwrap_or(((now.0 - started_at.0) as f32 / round_trip_ns + 0.5) as u32);
@@ -333,7 +328,7 @@ impl PendingTable {
             uncertain.into_iter().for_each(|id| self.fail(id, Cause::LeaseLost));
         }
         let mut state = self.state.borrow_mut();
-        (state.running_count, state.running_weights) = (0, [0; 2]);
+        state.running_weights = [0; 2];
         state.requests.values_mut().for_each(|pending| pending.running = None);
         [Lane::Read, Lane::Write].map(|lane| {
             let mut ids = state.list_ids(|pending| Lane::for_request(&pending.request) == lane);

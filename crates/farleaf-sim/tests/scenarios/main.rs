@@ -17,6 +17,7 @@ mod late_writes;
 mod limits;
 mod link_stalls;
 mod loads;
+mod lockstep;
 mod lookup_starvation;
 mod moving_tail;
 mod overload;

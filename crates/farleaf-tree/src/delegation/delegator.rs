@@ -11,6 +11,7 @@ use super::hints::{Destination, Hints};
 use super::peer::{Peer, Sent};
 use crate::context::{Context, deref_to_context};
 use crate::key::Probe;
+use crate::lockstep::Lockstep;
 use crate::message::{AnswerMessage, RequestMessage, WorkerStatus, encode_action, encode_write};
 use crate::operation::{Operation, OperationResult, Origin, Redirect};
 use crate::pending::RequestId;
@@ -21,6 +22,7 @@ pub(crate) struct Delegator {
     context: Rc<Context>,
     outbox: Rc<Outbox>,
     order: Rc<WriteOrder>,
+    lockstep: Rc<Lockstep>,
     pub(super) hints: RefCell<Hints>,
     peers: RefCell<FxHashMap<LeaseId, Peer>>,
     pub(super) status: Cell<WorkerStatus>,
@@ -29,9 +31,14 @@ pub(crate) struct Delegator {
 deref_to_context!(Delegator);
 
 impl Delegator {
-    pub(crate) fn new(context: Rc<Context>, outbox: Rc<Outbox>, order: Rc<WriteOrder>) -> Rc<Self> {
+    pub(crate) fn new(
+        context: Rc<Context>,
+        outbox: Rc<Outbox>,
+        order: Rc<WriteOrder>,
+        lockstep: Rc<Lockstep>,
+    ) -> Rc<Self> {
         let (hints, peers, status) = Default::default();
-        Rc::new(Self { context, outbox, order, hints, peers, status })
+        Rc::new(Self { context, outbox, order, lockstep, hints, peers, status })
     }
 
     pub(crate) fn can_delegate_to(&self, holder: LeaseId) -> bool {
@@ -153,11 +160,15 @@ impl Delegator {
         while let Some(message) = AnswerMessage::decode(&mut rest) {
             consumed_count = bytes.len() - rest.len();
             match message {
-                AnswerMessage::Tick { step, needs_echo } => {
+                AnswerMessage::Tick { step, needs_echo, lateness_ms } => {
+                    self.lockstep.record_lateness(lateness_ms);
                     peer.unechoed_count += step;
                     is_echo_requested |= needs_echo;
                 }
                 AnswerMessage::Result { sequence_step, result } => {
+                    if let OperationResult::Written { .. } = result {
+                        self.lockstep.record_answer();
+                    }
                     match (
                         peer.take_answered(sequence_step, now).expect("an answer has its request"),
                         result,

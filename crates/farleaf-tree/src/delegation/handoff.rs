@@ -34,10 +34,6 @@ const LOAD_INTERVAL_COUNT: u32 = 8;
 /// A move must save this many operations per second, and a share of the loads that noise can explain.
 const MIN_GAIN: f32 = 5_000.0;
 const NOISE_SHARE: f32 = 0.125;
-/// A candidate with a backlog costs this share of the holder's load more. In an overload the loads follow the
-/// backlogs, and each move adds to those, so only a gross imbalance is corrected.
-const BACKLOG_SHARE: f32 = 0.75;
-const MIN_BACKLOG_COUNT: usize = 1024;
 /// A worker is slow if its delay exceeds this many times the median one, and `MIN_SLOW_DELAY`.
 const SLOW_FACTOR: u32 = 8;
 const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
@@ -54,7 +50,7 @@ struct Candidate {
     home: Option<usize>,
     /// Delegated operations per second.
     load: f32,
-    has_backlog: bool,
+
     has_slow_home: bool,
 }
 
@@ -72,7 +68,7 @@ fn choose_successor(
         |it: &Candidate| it.load + if it.home == Some(primary) { 0.0 } else { remote_cost };
     let (index, cost) = candidates
         .iter()
-        .map(|it| get_cost(it) + if it.has_backlog { holder.load * BACKLOG_SHARE } else { 0.0 })
+        .map(get_cost)
         .enumerate()
         .min_by(|left, right| left.1.total_cmp(&right.1))?;
     let has_gain = cost + MIN_GAIN + holder.load * NOISE_SHARE < get_cost(&holder) - load;
@@ -138,10 +134,7 @@ impl Balancer {
                     && self.delegator.can_delegate_to(lease)
             });
             let served_rate = self.hand_off_ranges(&senders, now - start) as u32;
-            let pending = &self.worker.pending;
-            let has_backlog =
-                pending.get_request_count() > pending.get_running_count() + MIN_BACKLOG_COUNT;
-            self.delegator.status.set(WorkerStatus { served_rate, delay, has_backlog });
+            self.delegator.status.set(WorkerStatus { served_rate, delay });
         }
     }
 
@@ -169,7 +162,7 @@ impl Balancer {
             lease,
             home,
             load: ranges.iter().map(|range| range.1).sum(),
-            has_backlog: false,
+
             // Every delegated write passes the home of its holder twice.
             has_slow_home: self.session.is_home_avoided(lease),
         };
@@ -177,7 +170,7 @@ impl Balancer {
             lease,
             home: directory.get_home(lease),
             load: status.served_rate as f32,
-            has_backlog: status.has_backlog,
+
             has_slow_home: false,
         };
         let mut candidates: Vec<_> = senders.iter().map(create_candidate).collect();
@@ -255,7 +248,7 @@ mod tests {
             lease: LeaseId(1),
             home: Some(home),
             load,
-            has_backlog: false,
+
             has_slow_home: false,
         };
         let holder = create(0, 150e3);
@@ -270,8 +263,5 @@ mod tests {
             Some(0)
         );
         assert_eq!(choose_successor(holder, &[create(1, 0.0)], 150e3, 0), None);
-        let backlogged = [Candidate { has_backlog: true, ..create(0, 60e3) }];
-        assert_eq!(choose_successor(holder, &backlogged, 20e3, 0), None);
-        assert_eq!(choose_successor(create(0, 900e3), &backlogged, 20e3, 0), Some(0));
     }
 }

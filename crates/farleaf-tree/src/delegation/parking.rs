@@ -35,7 +35,8 @@ impl ParkedWrites {
     /// Returns whether a write to a key of `bucket` is waiting.
     #[inline]
     pub(crate) fn is_blocked(&self, bucket: usize) -> bool {
-        self.queues.borrow().contains_key(&bucket)
+        let queues = self.queues.borrow();
+        !queues.is_empty() && queues.contains_key(&bucket)
     }
 
     /// Parks `operation`. `stamp` must cover every write that has been applied or parked.

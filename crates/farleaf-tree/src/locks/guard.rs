@@ -3,11 +3,14 @@
 use std::ops::{Deref, DerefMut};
 use std::rc::{Rc, Weak};
 
-use farleaf_fabric::Permit;
+use std::time::Duration;
+
+use farleaf_fabric::{Permit, Timestamp};
 use farleaf_pool::Lock;
 
 use super::state::{LockedNode, NodeLockState};
 use super::{LockOutcome, LockTable};
+use crate::admission::LATE_WRITE_TIME;
 use crate::format::image::Image;
 use crate::format::node::Node;
 
@@ -55,6 +58,15 @@ impl Guard {
     #[inline]
     pub(crate) fn get_state(&self) -> &Rc<NodeLockState> {
         &self.0.state
+    }
+
+    /// Returns how long ago the keys of this leaf were the newest of their run, up to [`LATE_WRITE_TIME`].
+    pub(crate) fn get_lateness(&self, now: Timestamp) -> Duration {
+        match self.0.state.split_off_at.get() {
+            _ if self.node.is_run_end() => Duration::ZERO,
+            Some(time) => LATE_WRITE_TIME.min(now - time),
+            None => LATE_WRITE_TIME,
+        }
     }
 
     /// Discards the changes since the last commit, and returns the node that had them.

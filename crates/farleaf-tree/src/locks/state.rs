@@ -35,6 +35,8 @@ pub(crate) struct NodeLockState {
     /// Operations are queued for the node, so it stays locked if there is room.
     pub(crate) is_reserved: Cell<bool>,
     pub(super) cached_until: Cell<Timestamp>,
+    /// When the keys of the leaf were split off the last leaf of an ascending run.
+    pub(super) split_off_at: Cell<Option<Timestamp>>,
     pub(super) is_release_requested: Cell<bool>,
     /// After giving up the lock on request, this worker leaves it to the others until then.
     pub(super) yield_until: Cell<Timestamp>,
@@ -56,6 +58,7 @@ impl NodeLockState {
             pin_count: Cell::default(),
             is_reserved: Cell::default(),
             cached_until: Cell::default(),
+            split_off_at: Cell::default(),
             is_release_requested: Cell::default(),
             yield_until: Cell::default(),
             is_frozen: Cell::default(),
@@ -67,7 +70,8 @@ impl NodeLockState {
 
     /// Makes a node that has been split off `source` continue its state. A leaf can become a tail and
     /// split in turn, so the time for late writes counts from `now`.
-    pub(crate) fn inherit_state(&self, source: &Self, now: Timestamp) {
+    pub(crate) fn inherit_state(&self, source: &Self, is_run_end: bool, now: Timestamp) {
+        self.split_off_at.set(if is_run_end { Some(now) } else { source.split_off_at.get() });
         let has_senders = source.is_tail()
             && source
                 .hot_range

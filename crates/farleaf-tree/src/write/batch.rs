@@ -1,6 +1,7 @@
 //! One batch of operations on a locked leaf: it is applied, committed and answered together.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::{SeededBug, Ticket, Timestamp};
 use farleaf_pool::{Inbox, NoWritableNode, Priority};
@@ -70,6 +71,9 @@ impl BatchCommitter {
         let now = self.fabric.get_time();
         HotRange::record_inserts(guard, changes.insert_count, &changes.hint, now);
         let remote_count = operations.iter().filter(|operation| operation.is_remote()).count();
+        if guard.get_state().is_cached(now) {
+            self.record_lateness(&operations, guard.get_lateness(now));
+        }
         // A write that is parked or declined does not count, or a handoff would lead to the next one.
         if let Some(range) = &*guard.get_state().hot_range.borrow() {
             let local_count = operations.len() - remote_count;
@@ -122,6 +126,21 @@ impl BatchCommitter {
         Ok(batch)
     }
 
+    /// Tells the [`Lockstep`](crate::lockstep::Lockstep) of the worker of each operation about `lateness`.
+    fn record_lateness(&self, operations: &[Operation], lateness: Duration) {
+        let (lockstep, lateness_ms) =
+            (&self.structure.admission.lockstep, lateness.as_millis() as u64);
+        for operation in operations {
+            match operation.get_remote() {
+                Some(remote) => remote.sender.lateness_ms.update(|sum| sum + lateness_ms),
+                None => {
+                    lockstep.record_answer();
+                    lockstep.record_lateness(lateness_ms);
+                }
+            }
+        }
+    }
+
     /// Waits until the commit is published, and delivers the remaining results.
     pub(super) async fn finish_batch(
         &self,
@@ -167,6 +186,12 @@ impl BatchCommitter {
         let (stamp, mut parked) = (self.structure.locks.order.get_stamp(), Vec::new());
         // The loop replaces each of these results.
         let mut results = vec![OperationResult::NoWritableNode; operations.len()];
+        let get_prefetched_bucket = |operation: &Operation| {
+            let bucket = get_bucket(operation.action.get_probe().key);
+            self.structure.locks.order.prefetch_stamp(bucket);
+            bucket
+        };
+        let buckets: SmallVec<[_; 32]> = operations.iter().map(get_prefetched_bucket).collect();
         for (_, index) in order_by_key(operations) {
             let operation = &operations[index];
             let Action::Write(write) = &operation.action else {
@@ -192,7 +217,13 @@ impl BatchCommitter {
             }
             let reference = references.get_mut(index).and_then(Option::take);
             let values = (large_value.as_deref(), reference);
-            match self.apply_write(guard, (operation, write), position, values, changes) {
+            match self.apply_write(
+                guard,
+                (operation, write, buckets[index]),
+                position,
+                values,
+                changes,
+            ) {
                 Outcome::Result(result) => results[index] = result,
                 Outcome::Parked(bucket) => parked.push((index, bucket)),
             }
@@ -208,12 +239,12 @@ impl BatchCommitter {
     fn apply_write(
         &self,
         guard: &mut Guard,
-        (operation, write): (&Operation, &Write),
+        (operation, write, bucket): (&Operation, &Write, usize),
         position: Result<usize, usize>,
         (large_value, reference): (Option<&[u8]>, Reference),
         changes: &mut LeafChanges,
     ) -> Outcome {
-        let (order, bucket) = (&self.structure.locks.order, get_bucket(&write.key));
+        let order = &self.structure.locks.order;
         let history = &guard.get_state().history;
         let is_current = operation.get_remote().is_none_or(|remote| {
             order.is_current(history.get(), bucket, position.is_ok(), remote.sender.echo.get())
@@ -298,7 +329,7 @@ fn get_large_value(operation: &Operation) -> Option<(&[u8], &[u8])> {
 /// Returns the indexes of `operations` in about the order of their keys, each after its sort key. The
 /// keys of different senders interleave, and in order of arrival each insert would shift those after it.
 /// The writes to one key keep their order, except that those that were parked come first.
-fn order_by_key(operations: &[Operation]) -> SmallVec<[(u64, usize); 8]> {
+fn order_by_key(operations: &[Operation]) -> SmallVec<[(u64, usize); 32]> {
     let keys = || operations.iter().map(|operation| operation.action.get_probe().key);
     let first_key = keys().next().unwrap_or_default();
     let skip_count = keys().map(|key| count_common_bytes(first_key, key)).min().unwrap_or(0);
@@ -306,7 +337,7 @@ fn order_by_key(operations: &[Operation]) -> SmallVec<[(u64, usize); 8]> {
         get_coordinate(key, skip_count) & !1 | u64::from(!operation.was_parked)
     };
     let mut order: SmallVec<_> = keys().zip(operations).map(get_sort_key).zip(0..).collect();
-    order.sort_by_key(|&(sort_key, _)| sort_key);
+    order.sort_unstable();
     order
 }
 

@@ -1,0 +1,163 @@
+//! Keeps workers that have a backlog at the same place in their ascending keys.
+//!
+//! Inserts share a commit only while all workers are near the same keys. Workers that fall behind
+//! unequally pay a lock and a commit for each insert, which halves their rate, so their backlog grows
+//! even after the overload. Holders therefore tell each sender how *late* its writes are: the time since
+//! their leaves were split off a tail. A worker that is ahead of the late ones runs fewer requests at a
+//! time (journal/lockstep.md).
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::{Purpose, SeededBug};
+use farleaf_pool::Board;
+
+use crate::context::{Context, deref_to_context};
+use crate::options::WriteMode;
+use crate::pending::Lane;
+
+/// Writes to hot leaves cost few bytes, and less each the more of them run.
+const MAX_WRITE_LIMIT: usize = 16_384;
+/// A worker with fewer requests neither waits for others nor makes them wait.
+const MIN_WRITE_LIMIT: usize = 128;
+/// The limit of reads is that of writes divided by this, so that it is reached first. Reads that ran
+/// ahead of the writes would ask for keys beyond the tails, which costs twice as much.
+const READ_LIMIT_DIVISOR: usize = 4;
+/// The interval of the updates. It is also at least a pace, and grows with the size of the board.
+const MIN_STEP: Duration = Duration::from_millis(10);
+const STEP_PER_WORKER: Duration = Duration::from_micros(150);
+/// The limits halve for this many steps by which a worker is ahead. With less than one they oscillate.
+const HALVING_STEPS: f32 = 1.5;
+/// A worker has a backlog if its requests take this many paced round trips on average.
+const BACKLOG_ROUND_TRIPS: u32 = 3;
+/// A lateness on the board counts for this many steps.
+const MAX_AGE_STEPS: u32 = 8;
+/// Nobody waits unless one in this many workers has a backlog. A few late writers cost little.
+const MIN_BACKLOG_DIVISOR: usize = 8;
+/// Nobody waits for the latest one in this many workers, whose machines may be faulty.
+const OUTLIER_DIVISOR: usize = 32;
+/// The previous estimate of the lateness counts as this many answers. It fades in `FADE_TIME`
+/// without any: a worker that is too late for the holders gets none.
+const ESTIMATE_WEIGHT: f32 = 128.0;
+const FADE_TIME: Duration = Duration::from_secs(8);
+
+/// Returns the lateness that the other workers wait for, given that of each worker with a backlog.
+fn choose_reference(mut lateness_ms: Vec<u32>, worker_count: usize) -> u32 {
+    if lateness_ms.len() < (worker_count / MIN_BACKLOG_DIVISOR).max(2) {
+        return 0;
+    }
+    lateness_ms.sort_unstable();
+    lateness_ms[lateness_ms.len() - 1 - worker_count / OUTLIER_DIVISOR]
+}
+
+pub(crate) struct Lockstep {
+    context: Rc<Context>,
+    /// The writes to hot leaves since the last step, and the sum of their lateness.
+    answer_count: Cell<u64>,
+    lateness_sum_ms: Cell<u64>,
+    write_limit: Cell<usize>,
+}
+
+deref_to_context!(Lockstep);
+
+impl Lockstep {
+    pub(crate) fn start(context: Rc<Context>) -> Rc<Self> {
+        let (answer_count, lateness_sum_ms) = Default::default();
+        let write_limit = Cell::new(MAX_WRITE_LIMIT);
+        let lockstep = Rc::new(Self { context, answer_count, lateness_sum_ms, write_limit });
+        if lockstep.worker.options.write_mode == WriteMode::Delegate
+            && !lockstep.fabric.has_bug(SeededBug("skip-lockstep"))
+        {
+            lockstep.spawner.spawn(lockstep.clone().update_periodically());
+        }
+        lockstep
+    }
+
+    /// Returns how many writes may run.
+    #[inline]
+    pub(crate) fn get_write_limit(&self) -> usize {
+        self.write_limit.get()
+    }
+
+    /// Returns the weight that the running reads may have.
+    #[inline]
+    pub(crate) fn get_read_limit(&self) -> usize {
+        self.write_limit.get() / READ_LIMIT_DIVISOR
+    }
+
+    /// Records that a holder, which may be this worker, has applied one of its writes.
+    #[inline]
+    pub(crate) fn record_answer(&self) {
+        self.answer_count.update(|count| count + 1);
+    }
+
+    /// Records a holder's report of the total lateness of some writes.
+    #[inline]
+    pub(crate) fn record_lateness(&self, sum_ms: u64) {
+        self.lateness_sum_ms.update(|sum| sum + sum_ms);
+    }
+
+    async fn update_periodically(self: Rc<Self>) {
+        let (fabric, pending) = (&self.fabric, &self.worker.pending);
+        let (mut board, mut lateness_ms) = (Board::default(), 0.0);
+        let (mut sampled_at, mut arrival_count) = (fabric.get_time(), pending.get_arrival_count());
+        loop {
+            let worker_count = self.session.directory.get_live_count();
+            let step = MIN_STEP.max(fabric.get_pace()).max(STEP_PER_WORKER * worker_count as u32);
+            match self.answer_count.get() + pending.get_running_weight(Lane::Write) as u64 {
+                0 => self.session.sleep_coarsely(Duration::from_millis(100)).await,
+                _ => fabric.sleep(step).await,
+            }
+            let elapsed = fabric.get_time() - std::mem::replace(&mut sampled_at, fabric.get_time());
+            let answer_count = self.answer_count.take();
+            let weight = ESTIMATE_WEIGHT * (1.0 + elapsed.div_duration_f32(FADE_TIME));
+            lateness_ms = (lateness_ms * ESTIMATE_WEIGHT + self.lateness_sum_ms.take() as f32)
+                / (weight + answer_count as f32);
+
+            let previous_count = std::mem::replace(&mut arrival_count, pending.get_arrival_count());
+            let request_count = pending.get_request_count();
+            // A worker that only reads is not ahead of anyone.
+            let is_writing = answer_count > 0 || pending.get_running_weight(Lane::Write) > 0;
+            if request_count < MIN_WRITE_LIMIT || !is_writing {
+                self.write_limit.set(MAX_WRITE_LIMIT);
+
+                continue;
+            }
+            // Little's law gives the mean latency without a look at any request.
+            let latency =
+                elapsed * request_count as u32 / arrival_count.wrapping_sub(previous_count).max(1);
+            let has_backlog =
+                latency > (fabric.get_pace() + fabric.get_frame_round_trip()) * BACKLOG_ROUND_TRIPS;
+            let value = (has_backlog && !self.is_slow.get()).then_some(lateness_ms as u32);
+            let halving_ms = step.as_millis() as f32 * HALVING_STEPS;
+            let is_late = value.is_some() && lateness_ms > halving_ms;
+            let exchange =
+                board.exchange_values(&self.session, value, is_late, step * MAX_AGE_STEPS);
+            let values = Purpose::Hint.instrument(exchange).await;
+            let reference_ms = choose_reference(values, worker_count);
+
+            let halving_count = ((reference_ms as f32 - lateness_ms) / halving_ms).max(0.0);
+            let limit = (MAX_WRITE_LIMIT as f32 / halving_count.exp2()) as usize;
+            self.write_limit.set(limit.max(MIN_WRITE_LIMIT));
+            if self.get_read_limit() < pending.get_running_weight(Lane::Read)
+                || limit < pending.get_running_weight(Lane::Write)
+            {
+                fabric.count_event("worker_held_back");
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn workers_wait_neither_for_a_few_backlogs_nor_for_outliers() {
+        assert_eq!(choose_reference(vec![400], 4), 0);
+        assert_eq!(choose_reference(vec![400, 300], 26), 0);
+        assert_eq!(choose_reference(vec![10, 400, 300], 26), 400);
+        assert_eq!(choose_reference((0..200).collect(), 200), 193);
+    }
+}
