@@ -36,6 +36,8 @@ pub(crate) enum Command {
     Run(Step),
     /// Continues after a step that an earlier process ran. Only `Verify` may follow.
     Skip(Step),
+    /// Follows a step in which a write of any generator exceeded its timeout.
+    ExcuseLateWrites,
     /// Deletes the entries whose timestamp precedes an event time.
     Trim(f64),
     /// Scans every depot and checks it against the writes so far.
@@ -99,6 +101,10 @@ impl Generator {
             }
             Command::Skip(step) => {
                 self.finish_step(&step);
+                Ok(Record::default())
+            }
+            Command::ExcuseLateWrites => {
+                self.scenario.excuse_late_writes();
                 Ok(Record::default())
             }
             Command::Trim(cutoff) => {

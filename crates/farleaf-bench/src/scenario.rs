@@ -209,6 +209,9 @@ pub(crate) trait Scenario {
     /// Notes the acknowledgement, at the wall-clock time `now`, of an [`Operation::Overwrite`].
     fn record_overwrite(&mut self, _entry: EntryId, _view: &View<'_>, _now: f64) {}
 
+    /// Notes that a write of some generator exceeded its timeout in the last step.
+    fn excuse_late_writes(&mut self) {}
+
     /// Returns, in key order, the entries that may exist at `times.end` if those with timestamps
     /// before `times.start` are trimmed. Every depot has an extent.
     fn list_extents(&self, times: Range<f64>) -> Vec<Extent>;

@@ -101,6 +101,7 @@ pub(crate) struct YcsbScenario {
     ranks: Zipf<f64>,
     next_time: f64,
     next_record: u64,
+    /// Empty until the first update, since a look at it misses the processor's cache.
     own_updates: Vec<OwnUpdate>,
 }
 
@@ -123,7 +124,7 @@ impl YcsbScenario {
             ranks: Zipf::new(loaded_count as f64, ZIPF_EXPONENT).expect("there is a record"),
             next_time: start,
             next_record: 0,
-            own_updates: vec![OwnUpdate::default(); REMEMBERED_UPDATES],
+            own_updates: Vec::new(),
         };
         scenario.next_record = scenario.count_records(start).saturating_sub(2);
         while scenario.get_insert_time(scenario.next_record) < start {
@@ -232,7 +233,9 @@ impl YcsbScenario {
         if version.max(self.get_slot_time(slot)) >= view.permitted_before {
             return Err(Problem::Premature);
         }
-        let update = &self.own_updates[slot as usize % REMEMBERED_UPDATES];
+        let Some(update) = self.own_updates.get(slot as usize % REMEMBERED_UPDATES) else {
+            return Ok(());
+        };
         let is_required =
             update.step_start < view.settled_before || update.acknowledged_at <= view.sent_at;
         match update.slot == slot && is_required && version < update.min_version {
@@ -287,12 +290,20 @@ impl Scenario for YcsbScenario {
     fn record_overwrite(&mut self, entry: EntryId, view: &View<'_>, now: f64) {
         // An update of a killed generator may take effect at any later time.
         if !view.own_writes.has_optional_writes() {
+            self.own_updates.resize(REMEMBERED_UPDATES, OwnUpdate::default());
             self.own_updates[entry.index as usize % REMEMBERED_UPDATES] = OwnUpdate {
                 slot: entry.index,
                 min_version: view.required_before,
                 acknowledged_at: now,
                 step_start: view.settled_before,
             };
+        }
+    }
+
+    /// A late update of another generator may have followed any own update of its step.
+    fn excuse_late_writes(&mut self) {
+        for update in &mut self.own_updates {
+            update.min_version = update.min_version.min(update.step_start);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use farleaf::Bytes;
 use farleaf::testing::TestCluster;
 use farleaf_resp::{Server, ServerOptions};
 
@@ -269,6 +270,32 @@ fn overloaded_probe_drops_reads_and_completes_its_writes() {
     assert!(group.execute(Command::Run(step)).unwrap().findings.dropped_reads > 0);
     assert!(group.execute(Command::Trim(plan.start / 2.0)).unwrap().entry_count > 0);
     assert_no_wrong_answer(&group.execute(Command::Verify).unwrap(), "full scan");
+}
+
+#[test]
+fn a_late_update_is_no_wrong_answer_after_its_step_once_it_is_excused() {
+    let plan = create_plan("uniform-updates", &[]);
+    let plan = Plan { write_timeout: Duration::from_millis(1), thread_count: 1, ..plan };
+    let (map, reference_map) = (SharedMap::default(), SharedMap::default());
+    let run_step = |map, duration| {
+        let group = start_group(&plan, 0, map, None);
+        group.execute(Command::Load).unwrap();
+        group.execute(Command::Run(Step { duration, ..create_step(plan.start) })).unwrap();
+        group
+    };
+    let group = run_step(&map, 4 * STEP_DURATION);
+    run_step(&reference_map, STEP_DURATION);
+    // The updates of the start of the step take effect at its end.
+    let is_updated = |(_, value): &(Bytes, Bytes)| value[..8] != [0; 8];
+    let early_entries = reference_map.lock().unwrap().clone();
+    map.lock().unwrap().extend(early_entries.into_iter().filter(is_updated));
+    let count_wrong = || group.execute(Command::Verify).unwrap().findings.count_wrong_answers();
+    assert!(count_wrong() > 0);
+    group.execute(Command::ExcuseLateWrites).unwrap();
+    assert_eq!(count_wrong(), 0);
+    map.lock().unwrap().clear();
+    start_group(&plan, 0, &map, None).execute(Command::Load).unwrap();
+    assert!(count_wrong() > 0, "a value of an earlier step is still wrong");
 }
 
 #[test]

@@ -223,6 +223,9 @@ impl<'a> Coordinator<'a> {
             .cpu_seconds
             .iter_mut()
             .for_each(|(role, seconds)| *seconds -= initial_cpu_seconds[role]);
+        if record.findings.has_delayed_writes() {
+            self.fleet.execute(Command::ExcuseLateWrites)?;
+        }
         let summary = self.finish_step(&step, &record, &samples, progress);
         Ok((step, record, summary))
     }
