@@ -22,7 +22,7 @@ mod table_update;
 pub use allocator::{Allocator, NoWritableNode, Priority, SpareNode};
 pub use board::Board;
 pub use directory::Directory;
-pub use lock::{Lock, LockAttempt, PostedLock, get_lock_holder};
+pub use lock::{Lock, LockAttempt, PostedLock, get_lock_holder, is_lock_cached};
 pub use lock_list::Intent;
 pub use mailbox::{Inbox, Outbox, PeerEnd};
 pub use recovery::Repairer;

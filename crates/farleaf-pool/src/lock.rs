@@ -11,10 +11,17 @@ use crate::session::{Patch, Session, wait_for_reply};
 
 /// Set in a lock word while its holder rolls back the previous holder's commit.
 pub(crate) const ROLLBACK_BIT: u64 = 1 << 63;
+/// Set in a lock word if its holder keeps the lock between its commits. It is only a hint.
+pub(crate) const CACHED_BIT: u64 = 1 << 62;
+
+/// Returns whether the holder that a lock word names has called [`Lock::mark_cached`].
+pub fn is_lock_cached(word: u64) -> bool {
+    word & CACHED_BIT != 0
+}
 
 /// Returns the lease that a lock word names.
 pub fn get_lock_holder(word: u64) -> Option<LeaseId> {
-    (word != 0).then_some(LeaseId(word & !ROLLBACK_BIT))
+    (word != 0).then_some(LeaseId(word & !(ROLLBACK_BIT | CACHED_BIT)))
 }
 
 /// The lock of a node, whose replicas are equal. Dropping it unlocks the node.
@@ -22,6 +29,7 @@ pub fn get_lock_holder(word: u64) -> Option<LeaseId> {
 /// A task must not be cancelled between the halves of a commit while its session lives.
 pub struct Lock {
     node: NodeId,
+    is_cached: bool,
     record: ListedRecord,
     /// Whether the clean word of its group has been zeroed. It gets no mark while the lock exists.
     pub(crate) has_written: Cell<bool>,
@@ -30,12 +38,21 @@ pub struct Lock {
 impl Lock {
     #[inline]
     fn new(node: NodeId, record: ListedRecord) -> Self {
-        Self { node, record, has_written: Cell::new(false) }
+        Self { node, is_cached: false, record, has_written: Cell::new(false) }
     }
 
     /// Returns the locked node.
     pub fn get_node(&self) -> NodeId {
         self.node
+    }
+
+    /// Tells other workers that this one keeps the lock, so that they need not wait for it.
+    #[inline]
+    pub fn mark_cached(&mut self) {
+        if !std::mem::replace(&mut self.is_cached, true) {
+            let (_purpose, session) = (Purpose::Lock.enter(), &self.record.session);
+            session.swap_lock_word(self.node, session.lease.id.0, session.lease.id.0 | CACHED_BIT);
+        }
     }
 }
 
@@ -43,7 +60,8 @@ impl Drop for Lock {
     fn drop(&mut self) {
         let _purpose = Purpose::Lock.enter();
         let session = &self.record.session;
-        session.swap_lock_word(self.node, session.lease.id.0, 0);
+        let word = session.lease.id.0 | (u64::from(self.is_cached) * CACHED_BIT);
+        session.swap_lock_word(self.node, word, 0);
     }
 }
 
@@ -56,14 +74,14 @@ pub struct PostedLock {
 }
 
 impl PostedLock {
-    /// Returns the lock, or the lease that has it, which may have ended. A later verb on the primary
+    /// Returns the lock, or else the lock word, whose lease may have ended. A later verb on the primary
     /// must have succeeded.
     #[inline]
-    pub fn finish_attempt(self) -> Result<Lock, LeaseId> {
+    pub fn finish_attempt(self) -> Result<Lock, u64> {
         let reply = self.swap.get_data().expect("replies come in order");
-        match get_lock_holder(u64::from_le_bytes(reply.as_chunks().0[0])) {
-            None => Ok(Lock::new(self.node, self.record)),
-            Some(holder) => Err(holder),
+        match u64::from_le_bytes(reply.as_chunks().0[0]) {
+            0 => Ok(Lock::new(self.node, self.record)),
+            word => Err(word),
         }
     }
 }

@@ -15,7 +15,7 @@ use futures::future::{LocalBoxFuture, join_all};
 use futures::{StreamExt, stream};
 
 use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
-use crate::lock::ROLLBACK_BIT;
+use crate::lock::{ROLLBACK_BIT, get_lock_holder};
 use crate::lock_list::Record;
 use crate::scratch::RecoveryStage;
 use crate::session::{Session, wait_for_reply};
@@ -243,7 +243,7 @@ impl Session {
         let link = self.get_link(self.get_shard(node).primary);
         for attempt in 0.. {
             let word = wait_for_reply(self.read_lock_word(node)).await.get_word(0);
-            if word != id.0 && word & ROLLBACK_BIT == 0 {
+            if get_lock_holder(word) != Some(id) && word & ROLLBACK_BIT == 0 {
                 return;
             }
             if let Ok(lock) = self.try_lock(node, 0).await.lock {

@@ -76,7 +76,8 @@ pub(super) fn release_lease(link: &Rc<Link>, lease: LeaseId) -> impl Future + us
 }
 
 pub(super) fn generate_lease_id(fabric: &Fabric) -> LeaseId {
-    let random_bits = fabric.generate_random() >> 1;
+    // A lock word uses the two highest bits for flags.
+    let random_bits = fabric.generate_random() >> 2;
     let tag = fabric.get_process_id().unwrap_or(random_bits) & PROCESS_TAG_MASK;
     // Allocation tables give the owners 0 and 1 a meaning of their own.
     LeaseId((random_bits & !PROCESS_TAG_MASK | tag).max(2))

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use super::{Network, ServerId};
 
 /// The bits of a lock word that name its holder.
-const LEASE_MASK: u64 = u64::MAX >> 1;
+const LEASE_MASK: u64 = u64::MAX >> 2;
 
 /// A lock word that names a lease.
 #[derive(Clone, Copy, Debug)]

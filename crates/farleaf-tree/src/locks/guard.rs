@@ -44,6 +44,11 @@ impl LocalLatch {
 
 impl Drop for LocalLatch {
     fn drop(&mut self) {
+        if let Some(locked) = &mut self.locked
+            && self.state.is_cached(self.table.fabric.get_time())
+        {
+            locked.lock.mark_cached();
+        }
         self.state.parked.replace(self.locked.take());
         self.state.serving_ticket.update(|ticket| ticket.wrapping_add(1));
         self.state.latch_released.notify_all();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_fabric::LeaseId;
 use farleaf_pool::layout::Pointer;
-use farleaf_pool::{Allocator, Outbox, get_lock_holder, wait_for_reply};
+use farleaf_pool::{Allocator, Outbox, get_lock_holder, is_lock_cached, wait_for_reply};
 
 use crate::context::{Context, deref_to_context};
 use crate::message::RequestMessage;
@@ -62,15 +62,18 @@ impl LockWaiter {
     /// probably no interest in the node, and may be gone before a request reaches it.
     pub(crate) async fn check_lock_cached(&self, pointer: Pointer, holder: LeaseId) -> bool {
         for _ in 0..COMMIT_ROUND_TRIPS {
-            if self.read_holder(pointer).await != Some(holder) {
+            let word = self.read_lock_word(pointer).await;
+            if get_lock_holder(word) != Some(holder) {
                 return false;
+            } else if is_lock_cached(word) {
+                break;
             }
         }
         true
     }
 
-    async fn read_holder(&self, pointer: Pointer) -> Option<LeaseId> {
-        get_lock_holder(wait_for_reply(self.session.read_lock_word(pointer.node)).await.get_word(0))
+    async fn read_lock_word(&self, pointer: Pointer) -> u64 {
+        wait_for_reply(self.session.read_lock_word(pointer.node)).await.get_word(0)
     }
 
     /// Returns `true` once the node is unlocked or `holder` has ended, and `false` if the node has a
@@ -80,7 +83,7 @@ impl LockWaiter {
         let interval = (round_trip * (1 << attempt.min(16))).min(MAX_REQUEST_INTERVAL);
         let (deadline, mut poll_count) = (self.fabric.get_time() + interval, 0);
         while poll_count < PROMPT_POLL_COUNT || self.fabric.get_time() < deadline {
-            match self.read_holder(pointer).await {
+            match get_lock_holder(self.read_lock_word(pointer).await) {
                 Some(current) if current != holder => return false,
                 Some(_) if self.session.directory.is_live(holder) => {}
                 _ => return true,

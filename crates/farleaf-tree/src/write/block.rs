@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::task;
 
-use farleaf_fabric::{LeaseId, Purpose, Ticket};
+use farleaf_fabric::{Purpose, Ticket};
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
-use farleaf_pool::{Lock, PostedLock};
+use farleaf_pool::{Lock, PostedLock, is_lock_cached};
 use smallvec::SmallVec;
 
 use super::apply::{LeafChanges, evaluate_write};
@@ -51,21 +51,13 @@ struct BlockWrite {
 
 enum Step {
     /// The ticket reads `window`, behind the `CAS`.
-    Lock { latch: LocalLatch, lock: PostedLock, window: Window, header: Ticket, attempts: Attempts },
+    Lock { latch: LocalLatch, lock: PostedLock, window: Window, header: Ticket, attempt: u32 },
     /// The ticket reads the whole leaf.
     Load { latch: LocalLatch, lock: Lock, window: Window },
     /// The ticket writes `difference` to the backup.
     Replicate { latch: LocalLatch, lock: Lock, difference: PartDifference, result: OperationResult },
     /// The ticket publishes the write, or confirms the epoch of one that has changed nothing.
     Finish(OperationResult),
-}
-
-/// The failed attempts of a write on its lock.
-#[derive(Clone, Copy, Default)]
-struct Attempts {
-    count: u32,
-    /// The lease that has had the lock at all of them.
-    holder: Option<LeaseId>,
 }
 
 pub(super) struct BlockWriter {
@@ -149,9 +141,8 @@ impl BlockWriter {
     fn start_write(&self, request: RoutedRequest, window: Window) -> bool {
         let pointer = window.child.pointer;
         self.session.can_commit(pointer.node)
-            && (self.structure.locks.try_latch(pointer)).is_some_and(|latch| {
-                self.post_lock(request, latch, window, Attempts::default()).is_ok()
-            })
+            && (self.structure.locks.try_latch(pointer))
+                .is_some_and(|latch| self.post_lock(request, latch, window, 0).is_ok())
     }
 
     /// Returns what to read for each of the pending writes `ids`, if the cache names its leaf.
@@ -186,7 +177,7 @@ impl BlockWriter {
         request: RoutedRequest,
         latch: LocalLatch,
         window: Window,
-        attempts: Attempts,
+        attempt: u32,
     ) -> Result<(), LocalLatch> {
         let (_purpose, node) = (Purpose::Lock.enter(), window.child.pointer.node);
         let Some(lock) = self.session.post_lock(node) else { return Err(latch) };
@@ -194,7 +185,7 @@ impl BlockWriter {
             (!window.has_header()).then(|| self.session.read_primary(node, 0, HEADER_BYTES));
         let ticket = self.post_read(window);
         let header = header.unwrap_or_else(|| ticket.clone());
-        let step = Step::Lock { latch, lock, window, header, attempts };
+        let step = Step::Lock { latch, lock, window, header, attempt };
         self.add_write(self.session.get_primary_index(node), BlockWrite { request, ticket, step });
         Ok(())
     }
@@ -250,15 +241,19 @@ impl BlockWriter {
         let bytes = ticket.get_data().expect("the reply has arrived");
         self.read_bytes.update(|byte_count| byte_count - bytes.len());
         match step {
-            Step::Lock { latch, lock, window, header, attempts } => {
+            Step::Lock { latch, lock, window, header, attempt } => {
                 let outcome = lock.finish_attempt();
-                if attempts.count == 0 && window.is_whole_node() {
+                if attempt == 0 && window.is_whole_node() {
                     self.combiner.record_first_attempt(outcome.is_err());
                 }
-                let header = header.get_data().expect("replies come in order");
                 match outcome {
-                    Ok(lock) => self.apply_write(request, latch, lock, window, [header, bytes]),
-                    Err(holder) => self.retry_lock(request, latch, window, holder, attempts),
+                    Ok(lock) => {
+                        let header = header.get_data().expect("replies come in order");
+                        self.apply_write(request, latch, lock, window, [header, bytes])
+                    }
+                    Err(word) => {
+                        self.retry_lock(request, latch, window, (word, header), attempt + 1)
+                    }
                 }
             }
             Step::Load { latch, lock, window } => {
@@ -277,27 +272,27 @@ impl BlockWriter {
         }
     }
 
-    /// Tries again until a single commit of `holder` would have ended. Then the leaf is contended.
+    /// Tries again until a single commit would have ended, unless the lock `word` says that its holder
+    /// keeps the leaf. `header` has read the start of the leaf.
     #[cold]
     fn retry_lock(
         &self,
         request: RoutedRequest,
         mut latch: LocalLatch,
         window: Window,
-        holder: LeaseId,
-        earlier: Attempts,
+        (word, header): (u64, Ticket),
+        attempt: u32,
     ) {
-        let is_same = earlier.count == 0 || earlier.holder == Some(holder);
-        let attempts = Attempts { count: earlier.count + 1, holder: is_same.then_some(holder) };
         let is_wasteful = window.is_whole_node() && self.combiner.expects_busy_lock();
-        if attempts.count < COMMIT_ROUND_TRIPS && !is_wasteful && !latch.state.is_reserved.get() {
+        if attempt < COMMIT_ROUND_TRIPS
+            && !(is_lock_cached(word) || is_wasteful || latch.state.is_reserved.get())
+        {
             self.fabric.count_event("block_lock_retried");
-            let Err(unused) = self.post_lock(request, latch, window, attempts) else { return };
+            let Err(unused) = self.post_lock(request, latch, window, attempt) else { return };
             latch = unused;
         }
         if self.pass_to_combiner(request, &latch.state) {
-            let is_cached = is_same && attempts.count == COMMIT_ROUND_TRIPS;
-            self.combiner.record_holder(&latch.state, holder, is_cached);
+            self.combiner.record_failed_attempt(&latch.state, word, header);
         }
     }
 

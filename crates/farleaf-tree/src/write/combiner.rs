@@ -9,8 +9,9 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Notify, Purpose};
+use farleaf_fabric::{LeaseId, Notify, Purpose, Ticket};
 use farleaf_pool::layout::Pointer;
+use farleaf_pool::{get_lock_holder, is_lock_cached};
 use rustc_hash::FxHashMap;
 
 use super::batch::{BatchCommitter, BatchError, PostedBatch};
@@ -48,9 +49,8 @@ pub(super) type LeftLink = (Bytes, Child);
 struct LeafQueue {
     operations: Vec<Operation>,
     commit_count: u32,
-    /// The lease that an earlier attempt found in the lock, and whether it kept that for longer than one
-    /// commit takes.
-    last_holder: Option<(LeaseId, bool)>,
+    /// The lock word that the block writer has found, and its read of the start of the leaf.
+    failed_attempt: Option<(u64, Ticket)>,
 }
 
 pub(super) struct Combiner {
@@ -102,9 +102,9 @@ impl Combiner {
         queue.operations.push(operation);
     }
 
-    /// Records that `holder` has the lock of a leaf with queued operations, and whether it `is_cached`.
-    pub(super) fn record_holder(&self, state: &NodeLockState, holder: LeaseId, is_cached: bool) {
-        self.with_queue(state, |queue| queue.last_holder = Some((holder, is_cached)));
+    /// Makes an attempt that has found the lock `word` and read `header` the first of a leaf's queue.
+    pub(super) fn record_failed_attempt(&self, state: &NodeLockState, word: u64, header: Ticket) {
+        self.with_queue(state, |queue| queue.failed_attempt = Some((word, header)));
     }
 
     #[inline]
@@ -250,7 +250,8 @@ impl Combiner {
     /// Returns the guard of the leaf, unless its queue has been emptied in another way.
     async fn lock_leaf(&self, state: &Rc<NodeLockState>) -> Option<Guard> {
         let (structure, node) = (&self.structure, state.pointer.node);
-        for attempt in self.with_queue(state, |queue| u32::from(queue.last_holder.is_some())).. {
+        let mut failed_attempt = self.with_queue(state, |queue| queue.failed_attempt.take());
+        for attempt in u32::from(failed_attempt.is_some()).. {
             if !self.session.is_fully_writable() {
                 Box::pin(self.wait_for_shards(state)).await;
             }
@@ -272,6 +273,17 @@ impl Combiner {
             }
             if self.with_queue(state, |queue| queue.operations.is_empty()) {
                 break;
+            }
+            if let Some((word, header)) = failed_attempt.take()
+                && is_lock_cached(word)
+                && let Some(holder) = get_lock_holder(word)
+                && self.session.directory.is_live(holder)
+                && self.can_delegate_to(holder)
+                && let Some((image, high)) = header.get_data().zip(self.find_high_fence(state))
+            {
+                let (span, link) = read_fences(state.pointer, image, Some(high));
+                self.divert_queue(state, Some(holder), span, link);
+                continue;
             }
             let high = self.find_contended_fence(state, attempt);
             match self.try_lock_leaf(state, attempt, high.is_some()).await {
@@ -332,6 +344,16 @@ impl Combiner {
         {
             return None;
         }
+        self.find_high_fence(state)
+    }
+
+    fn can_delegate_to(&self, holder: LeaseId) -> bool {
+        self.worker.options.write_mode == WriteMode::Delegate
+            && self.delegator.can_delegate_to(holder)
+    }
+
+    /// Returns the high fence of the leaf from the cache, unless its queue needs the exact low fence.
+    fn find_high_fence(&self, state: &NodeLockState) -> Option<Bytes> {
         self.with_queue(state, |LeafQueue { operations, .. }| {
             let operation = operations
                 .first()
@@ -401,14 +423,11 @@ impl Combiner {
         attempt: u32,
     ) -> bool {
         let (waiter, mode) = (&self.structure.waiter, self.worker.options.write_mode);
-        let can_delegate = || mode == WriteMode::Delegate && self.delegator.can_delegate_to(holder);
+        let can_delegate = || self.can_delegate_to(holder);
         // A read has tried for long, and any receiver takes the lock for it.
-        let needs_check =
-            self.with_queue(state, |LeafQueue { operations, last_holder, .. }| {
-                last_holder.take() != Some((holder, true))
-                    && operations.iter().all(Operation::is_write)
-                    && operations.iter().any(|it| !it.is_direct)
-            });
+        let needs_check = self.with_queue(state, |LeafQueue { operations, .. }| {
+            operations.iter().all(Operation::is_write) && operations.iter().any(|it| !it.is_direct)
+        });
         // The holder of a tail keeps it locked.
         let needs_check = needs_check && !self.expects_contended_tail(state);
         if can_delegate() && needs_check && !waiter.check_lock_cached(state.pointer, holder).await {
@@ -478,8 +497,8 @@ impl Combiner {
                 budget.admit_entry(&it.key, it.value.as_deref().unwrap_or_default())
             })
         };
-        self.with_queue(state, |LeafQueue { operations, commit_count, last_holder }| {
-            *last_holder = None;
+        self.with_queue(state, |LeafQueue { operations, commit_count, failed_attempt }| {
+            *failed_attempt = None;
             *commit_count += 1;
             let count = match self.worker.options.write_mode {
                 WriteMode::Spin => operations.len().min(1),
