@@ -33,6 +33,15 @@ impl LocalLatch {
         LockOutcome::Locked(self.attach_lock(LockedNode { lock, node, image }))
     }
 
+    #[inline]
+    fn announce_caching(&mut self) {
+        if let Some(locked) = &mut self.locked
+            && self.state.is_cached(self.table.fabric.get_time())
+        {
+            locked.lock.mark_cached();
+        }
+    }
+
     pub(super) fn attach_lock(mut self, locked: LockedNode) -> Guard {
         debug_assert!(self.locked.is_none() && !self.state.is_held_leaf());
         self.locked = Some(Box::new(locked));
@@ -44,11 +53,7 @@ impl LocalLatch {
 
 impl Drop for LocalLatch {
     fn drop(&mut self) {
-        if let Some(locked) = &mut self.locked
-            && self.state.is_cached(self.table.fabric.get_time())
-        {
-            locked.lock.mark_cached();
-        }
+        self.announce_caching();
         self.state.parked.replace(self.locked.take());
         self.state.serving_ticket.update(|ticket| ticket.wrapping_add(1));
         self.state.latch_released.notify_all();
@@ -84,6 +89,11 @@ impl Guard {
     pub(crate) fn update_index(&self) {
         self.0.state.is_frozen.set(self.node.is_frozen);
         self.0.table.index_leaf(&self.0.state, &self.node);
+    }
+
+    /// Marks the lock word if the leaf stays locked, without a wait for the end of the commit.
+    pub(crate) fn announce_caching(&mut self) {
+        self.0.announce_caching();
     }
 
     /// Keeps the node locked until the result is dropped.

@@ -58,18 +58,23 @@ impl LockWaiter {
         self.allocator.check_allocated(pointer).await
     }
 
-    /// Returns whether `holder` keeps the node for longer than one commit takes. If not, it has
-    /// probably no interest in the node, and may be gone before a request reaches it.
-    pub(crate) async fn check_lock_cached(&self, pointer: Pointer, holder: LeaseId) -> bool {
+    /// Returns whether `holder` keeps the node between its commits, or has had it for far longer than one
+    /// takes by `attempt`. If not, it has no interest in the node, and may be gone before a request reaches it.
+    pub(crate) async fn check_lock_cached(
+        &self,
+        pointer: Pointer,
+        holder: LeaseId,
+        attempt: u32,
+    ) -> bool {
         for _ in 0..COMMIT_ROUND_TRIPS {
             let word = self.read_lock_word(pointer).await;
             if get_lock_holder(word) != Some(holder) {
                 return false;
             } else if is_lock_cached(word) {
-                break;
+                return true;
             }
         }
-        true
+        attempt >= EAGER_ATTEMPT_COUNT
     }
 
     async fn read_lock_word(&self, pointer: Pointer) -> u64 {

@@ -7,6 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::task;
+use std::time::Duration;
 
 use farleaf_fabric::{Purpose, Ticket};
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
@@ -39,6 +40,8 @@ const PREFETCH_DISTANCE: usize = 4;
 struct RoutedRequest {
     id: RequestId,
     retry_count: u8,
+    /// Its attempts that have found the leaf locked.
+    busy_count: u8,
 }
 
 /// A write that waits for a reply.
@@ -51,7 +54,7 @@ struct BlockWrite {
 
 enum Step {
     /// The ticket reads `window`, behind the `CAS`.
-    Lock { latch: LocalLatch, lock: PostedLock, window: Window, header: Ticket, attempt: u32 },
+    Lock { latch: LocalLatch, lock: PostedLock, window: Window, header: Ticket },
     /// The ticket reads the whole leaf.
     Load { latch: LocalLatch, lock: Lock, window: Window },
     /// The ticket writes `difference` to the backup.
@@ -106,7 +109,7 @@ impl BlockWriter {
             let ids = waiting_ids.drain(..count).filter(|&id| self.worker.pending.is_pending(id));
             let ids: SmallVec<[_; PREFETCH_GROUP]> = ids.collect();
             for (&id, window) in ids.iter().zip(self.find_windows(&ids)) {
-                let request = RoutedRequest { id, retry_count: 0 };
+                let request = RoutedRequest { id, retry_count: 0, busy_count: 0 };
                 if !window.is_some_and(|window| self.start_write(request, window)) {
                     route_request(id);
                 }
@@ -120,7 +123,7 @@ impl BlockWriter {
         let (Origin::Request(id), Some(write)) = (&operation.origin, operation.get_write()) else {
             return false;
         };
-        let request = RoutedRequest { id: *id, retry_count: operation.retry_count };
+        let request = RoutedRequest { id: *id, retry_count: operation.retry_count, busy_count: 0 };
         request.retry_count == 1
             && !operation.is_suspect
             && self.accepts_write(write)
@@ -142,7 +145,7 @@ impl BlockWriter {
         let pointer = window.child.pointer;
         self.session.can_commit(pointer.node)
             && (self.structure.locks.try_latch(pointer))
-                .is_some_and(|latch| self.post_lock(request, latch, window, 0).is_ok())
+                .is_some_and(|latch| self.post_lock(request, latch, window).is_ok())
     }
 
     /// Returns what to read for each of the pending writes `ids`, if the cache names its leaf.
@@ -177,7 +180,6 @@ impl BlockWriter {
         request: RoutedRequest,
         latch: LocalLatch,
         window: Window,
-        attempt: u32,
     ) -> Result<(), LocalLatch> {
         let (_purpose, node) = (Purpose::Lock.enter(), window.child.pointer.node);
         let Some(lock) = self.session.post_lock(node) else { return Err(latch) };
@@ -185,7 +187,7 @@ impl BlockWriter {
             (!window.has_header()).then(|| self.session.read_primary(node, 0, HEADER_BYTES));
         let ticket = self.post_read(window);
         let header = header.unwrap_or_else(|| ticket.clone());
-        let step = Step::Lock { latch, lock, window, header, attempt };
+        let step = Step::Lock { latch, lock, window, header };
         self.add_write(self.session.get_primary_index(node), BlockWrite { request, ticket, step });
         Ok(())
     }
@@ -241,9 +243,9 @@ impl BlockWriter {
         let bytes = ticket.get_data().expect("the reply has arrived");
         self.read_bytes.update(|byte_count| byte_count - bytes.len());
         match step {
-            Step::Lock { latch, lock, window, header, attempt } => {
+            Step::Lock { latch, lock, window, header } => {
                 let outcome = lock.finish_attempt();
-                if attempt == 0 && window.is_whole_node() {
+                if request.busy_count == 0 && window.is_whole_node() {
                     self.combiner.record_first_attempt(outcome.is_err());
                 }
                 match outcome {
@@ -251,9 +253,7 @@ impl BlockWriter {
                         let header = header.get_data().expect("replies come in order");
                         self.apply_write(request, latch, lock, window, [header, bytes])
                     }
-                    Err(word) => {
-                        self.retry_lock(request, latch, window, (word, header), attempt + 1)
-                    }
+                    Err(word) => self.retry_lock(request, latch, window, (word, header)),
                 }
             }
             Step::Load { latch, lock, window } => {
@@ -277,18 +277,18 @@ impl BlockWriter {
     #[cold]
     fn retry_lock(
         &self,
-        request: RoutedRequest,
+        mut request: RoutedRequest,
         mut latch: LocalLatch,
         window: Window,
         (word, header): (u64, Ticket),
-        attempt: u32,
     ) {
+        request.busy_count += 1;
         let is_wasteful = window.is_whole_node() && self.combiner.expects_busy_lock();
-        if attempt < COMMIT_ROUND_TRIPS
+        if u32::from(request.busy_count) < COMMIT_ROUND_TRIPS
             && !(is_lock_cached(word) || is_wasteful || latch.state.is_reserved.get())
         {
             self.fabric.count_event("block_lock_retried");
-            let Err(unused) = self.post_lock(request, latch, window, attempt) else { return };
+            let Err(unused) = self.post_lock(request, latch, window) else { return };
             latch = unused;
         }
         if self.pass_to_combiner(request, &latch.state) {
@@ -344,6 +344,9 @@ impl BlockWriter {
             self.fabric.count_event("block_window_widened");
             self.add_write(member, BlockWrite { request, ticket, step });
         } else if self.pass_to_combiner(request, &latch.state) {
+            if request.busy_count > 0 {
+                self.structure.locks.cache_lock(&latch.state, Duration::ZERO);
+            }
             // The queue keeps the leaf locked for its task.
             drop(latch.attach_image(lock, bytes));
         }

@@ -298,9 +298,10 @@ impl Combiner {
                     guard.unlock();
                     continue;
                 }
-                LockOutcome::Locked(guard) => {
+                LockOutcome::Locked(mut guard) => {
                     if attempt > 0 {
                         structure.locks.cache_lock(state, Duration::ZERO);
+                        guard.announce_caching();
                     }
                     return Some(guard);
                 }
@@ -430,7 +431,10 @@ impl Combiner {
         });
         // The holder of a tail keeps it locked.
         let needs_check = needs_check && !self.expects_contended_tail(state);
-        if can_delegate() && needs_check && !waiter.check_lock_cached(state.pointer, holder).await {
+        if can_delegate()
+            && needs_check
+            && !waiter.check_lock_cached(state.pointer, holder, attempt).await
+        {
             self.divert_queue(state, None, span, link);
             return true;
         }
