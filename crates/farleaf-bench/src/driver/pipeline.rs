@@ -96,6 +96,12 @@ impl<E> Queue<E> {
         self.expected.len()
     }
 
+    /// Returns whether a command has been appended since the last batch was sent.
+    #[inline(always)]
+    pub(super) fn has_unsent(&self) -> bool {
+        !self.bytes.is_empty()
+    }
+
     /// Appends a command, each of whose arguments is the concatenation of its parts.
     #[inline(always)]
     pub(super) fn push_command(&mut self, arguments: &[&[&[u8]]], expected: E) {

@@ -1,7 +1,7 @@
 //! Farleaf through `farleaf serve`.
 //!
-//! Replies keep the order of their requests, so each type of request has its own connections and a
-//! lookup never waits for a write.
+//! Replies keep the order of their requests, so one slow command delays all later ones of its connection.
+//! Each type of request therefore has a pool of connections, and each batch takes the least busy one.
 
 use std::collections::VecDeque;
 use std::iter;
@@ -13,19 +13,46 @@ use farleaf::{Bytes, Cause, Completion, Condition, Entries, Error, Request, Resp
 use super::pipeline::{DecodeError, Dialect, Element, PipelineDriver, Queue, Reader};
 use crate::plan::Plan;
 
-/// A connection runs at most this many lookups at a time (docs/resp.md), so a generator has several.
-const LOOKUPS_PER_CONNECTION: usize = 4096;
-const LOOKUP_CONNECTION_COUNT: usize = 4;
-/// The same for scans.
+/// A connection runs at most this many single-key commands, and this many scans, at a time (docs/resp.md).
+const COMMANDS_PER_CONNECTION: usize = 4096;
 const SCANS_PER_CONNECTION: usize = 128;
-const SCAN_CONNECTION_COUNT: usize = 8;
+/// About as many batches of reads are in flight as fit in their latency. Writes take twice as long.
+const READ_CONNECTION_COUNT: usize = 12;
+const WRITE_CONNECTION_COUNT: usize = 24;
 
 pub(super) fn connect(address: &str, plan: &Plan) -> Result<PipelineDriver<FarleafDialect>> {
-    let addresses = iter::repeat_n(address, 2 + LOOKUP_CONNECTION_COUNT + SCAN_CONNECTION_COUNT);
-    PipelineDriver::connect(FarleafDialect, addresses, plan.batch_interval)
+    let count = 1 + WRITE_CONNECTION_COUNT + 2 * READ_CONNECTION_COUNT;
+    let addresses = iter::repeat_n(address, count);
+    PipelineDriver::connect(FarleafDialect::default(), addresses, plan.batch_interval)
 }
 
-pub(super) struct FarleafDialect;
+#[derive(Default)]
+pub(super) struct FarleafDialect {
+    writes: PoolCursor,
+    lookups: PoolCursor,
+    scans: PoolCursor,
+}
+
+/// The index of the connection of a pool that takes the current batch.
+#[derive(Default)]
+struct PoolCursor(usize);
+
+impl PoolCursor {
+    /// Returns the queue of the current batch, unless that has been sent or has filled `window`.
+    #[inline(always)]
+    fn choose_queue<'a, E>(
+        &mut self,
+        queues: &'a mut [Queue<E>],
+        window: usize,
+    ) -> &'a mut Queue<E> {
+        if !queues[self.0].has_unsent() || queues[self.0].get_pending_count().is_multiple_of(window)
+        {
+            let indexes = 0..queues.len();
+            self.0 = indexes.min_by_key(|&index| queues[index].get_pending_count()).unwrap_or(0);
+        }
+        &mut queues[self.0]
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(super) enum Reply {
@@ -35,13 +62,6 @@ pub(super) enum Reply {
     Delete,
     Page,
     Count,
-}
-
-/// Returns the first of `queues` with the fewest full windows of pending commands.
-#[inline(always)]
-fn choose_queue<E>(queues: &mut [Queue<E>], window: usize) -> &mut Queue<E> {
-    let count_windows = |queue: &&mut Queue<E>| queue.get_pending_count() / window;
-    queues.iter_mut().min_by_key(count_windows).expect("queues is not empty")
 }
 
 fn encode_bound<'a>(bound: &'a Bound<Bytes>, unbounded: &'a [u8]) -> [&'a [u8]; 2] {
@@ -78,20 +98,24 @@ impl Dialect for FarleafDialect {
     const MAX_BATCHES: usize = 4;
 
     fn encode_request(&mut self, tag: u64, request: Request, queues: &mut [Queue<(u64, Reply)>]) {
-        let [writes, trims, reads @ ..] = queues else {
-            unreachable!("each type of request has a connection")
-        };
-        let (lookups, scans) = reads.split_at_mut(LOOKUP_CONNECTION_COUNT);
+        let (trims, pools) =
+            queues.split_first_mut().expect("each type of request has a connection");
+        let (writes, reads) = pools.split_at_mut(WRITE_CONNECTION_COUNT);
+        let (lookups, scans) = reads.split_at_mut(READ_CONNECTION_COUNT);
         match request {
-            Request::Get(key) => choose_queue(lookups, LOOKUPS_PER_CONNECTION)
+            Request::Get(key) => self
+                .lookups
+                .choose_queue(lookups, COMMANDS_PER_CONNECTION)
                 .push_command(&[&[b"GET"], &[&key]], (tag, Reply::Value)),
             Request::Write(Write { key, value: None, .. }) => {
+                let writes = self.writes.choose_queue(writes, COMMANDS_PER_CONNECTION);
                 writes.push_command(&[&[b"DEL"], &[&key]], (tag, Reply::Delete));
             }
             Request::Write(Write { key, value: Some(value), condition, .. }) => {
                 let is_insert = condition == Condition::Absent;
                 let (option, reply) =
                     if is_insert { (b"NX", Reply::Insert) } else { (b"XX", Reply::Update) };
+                let writes = self.writes.choose_queue(writes, COMMANDS_PER_CONNECTION);
                 writes.push_command(&[&[b"SET"], &[&key], &[&value], &[option]], (tag, reply));
             }
             Request::Scan { range, reverse, limit } => {
@@ -99,7 +123,7 @@ impl Dialect for FarleafDialect {
                 let mut digits = itoa::Buffer::new();
                 let limit = [digits.format(limit).as_bytes()];
                 let expected = (tag, Reply::Page);
-                let scans = choose_queue(scans, SCANS_PER_CONNECTION);
+                let scans = self.scans.choose_queue(scans, SCANS_PER_CONNECTION);
                 if reverse {
                     scans.push_command(
                         &[&[b"RANGE"], &min, &max, &[b"REV"], &[b"LIMIT"], &limit],
