@@ -171,6 +171,22 @@ fn inserts_into_cold_leaves_and_slow_tails_seldom_commit_a_whole_leaf() {
     cluster.finish();
 }
 
+#[test]
+fn a_write_to_a_cached_leaf_is_delegated_after_one_attempt_on_its_lock() {
+    let mut cluster = Cluster::new(1, create_options(None, 32));
+    let (holder, sender) = (cluster.connect_worker(), cluster.connect_worker());
+    load_entries(&mut cluster, holder, 0..10_000);
+    let create_update = || create_put(&create_key(5000), &create_value(1));
+    cluster.execute(sender, create_get(&create_key(5000))).unwrap();
+    execute_all(&mut cluster, holder, vec![create_update(); 4]);
+    cluster.execute(sender, create_update()).unwrap();
+    let traffic = cluster.network.get_fabric(sender).get_traffic_by_purpose();
+    // The entry of the lock list, the `CAS`, the header and the slots.
+    assert_eq!(traffic[&Purpose::Lock].verb_count, 4);
+    assert_eq!(traffic[&Purpose::Commit].verb_count, 0);
+    cluster.finish();
+}
+
 /// Eight workers insert at four hot leaves, and send their frames as the TCP driver does.
 #[test]
 fn a_contended_insert_takes_few_round_trips_and_bytes() {
