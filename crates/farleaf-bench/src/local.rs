@@ -178,12 +178,12 @@ impl LocalArguments {
             return Ok(());
         }
         let servers = ["memory", "valkey"].map(|role| deployment.list_process_ids(role)).concat();
-        affinity::pin_processes(
-            &fleet.list_process_ids(),
-            &deployment.list_process_ids("resp"),
-            plan.thread_count as usize,
-            &servers,
-        )
+        let (clients, resp_servers) =
+            (fleet.list_process_ids(), deployment.list_process_ids("resp"));
+        if self.run.driver == DriverName::Client || !resp_servers.is_empty() {
+            affinity::shorten_time_slices(&[&clients[..], &resp_servers].concat())?;
+        }
+        affinity::pin_processes(&clients, &resp_servers, plan.thread_count as usize, &servers)
     }
 
     pub(crate) fn run(self, token: Option<&[u8]>) -> Result<ExitCode> {

@@ -2,14 +2,19 @@
 
 use std::fs::{self, DirEntry};
 use std::io;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::getpriority_process;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 use crate::launcher::Process;
 
 /// The name of each thread of a memory server that serves connections, before its index.
 const EVENT_LOOP_PREFIX: &str = "memory-";
+
+/// The default of 3 ms would delay each request and each reply by that much (journal/interfaces.md).
+const SHARED_TIME_SLICE: Duration = Duration::from_micros(400);
 
 /// Gives each of `clients` `cores_per_client` cores, which it shares only with the process at the same
 /// index of `resp_servers`. Spreads the event loops of `servers` over the rest. A round waits for the
@@ -42,6 +47,41 @@ pub(super) fn pin_processes(
         let cores: Vec<_> = next_cores.by_ref().take(cores_per_server.max(loop_count)).collect();
         pin_process(process_id, &cores)
     })
+}
+
+/// Makes the threads of processes that share their cores in pairs take short turns, and not preempt each
+/// other when they wake up. Linux ignores the time slice before version 6.12.
+pub(super) fn shorten_time_slices(process_ids: &[u32]) -> Result<()> {
+    for &process_id in process_ids {
+        for id in list_threads(process_id)?.into_iter().filter_map(|thread| thread.id) {
+            set_batch_policy(id)
+                .with_context(|| format!("cannot set the time slice of process {process_id}"))?;
+        }
+    }
+    Ok(())
+}
+
+#[allow(unsafe_code)]
+fn set_batch_policy(thread_id: Pid) -> io::Result<()> {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_BATCH as u32,
+        sched_flags: 0,
+        sched_nice: getpriority_process(None)?,
+        sched_priority: 0,
+        sched_runtime: SHARED_TIME_SLICE.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: The call only reads `attributes`, which has the size that it states.
+    let result = unsafe {
+        libc::syscall(libc::SYS_sched_setattr, thread_id.as_raw_pid(), &raw const attributes, 0)
+    };
+    match io::Error::last_os_error() {
+        // With `ESRCH`, the thread has ended since the listing.
+        error if result != 0 && error.raw_os_error() != Some(libc::ESRCH) => Err(error),
+        _ => Ok(()),
+    }
 }
 
 /// Returns a function that pins the successor of `process` to the cores that `process` has now.
@@ -129,6 +169,16 @@ mod tests {
                 .all(|core| !(client_cores.is_set(core) && server_cores.is_set(core)))
         );
         assert!(pin_processes(&[client], &[], CpuSet::MAX_CPU, &[server]).is_err());
+    }
+
+    #[test]
+    fn processes_that_share_a_core_get_the_batch_policy() {
+        let mut command = Command::new("sleep");
+        command.arg("60");
+        let process = Process::spawn(command).unwrap();
+        shorten_time_slices(&[process.get_id()]).unwrap();
+        let status = fs::read_to_string(format!("/proc/{}/stat", process.get_id())).unwrap();
+        assert_eq!(status.split(' ').nth(40), Some(&*libc::SCHED_BATCH.to_string()));
     }
 
     #[test]
