@@ -103,8 +103,8 @@ fn a_backup_never_shows_a_value_that_a_rollback_erases() {
 }
 
 /// Returns the number of old values that a worker reads from a member that has been evicted.
-fn count_stale_values(deposed: ServerId, seeded_bug: Option<SeededBug>) -> usize {
-    let (mut cluster, stale) = start_reader(0, seeded_bug);
+fn count_stale_values(seed: u64, deposed: ServerId, seeded_bug: Option<SeededBug>) -> usize {
+    let (mut cluster, stale) = start_reader(seed, seeded_bug);
     let writer = cluster.connect_workers(2)[0];
     cluster.network.set_host_clock_speed(stale, 1);
     cluster.network.set_server_clock_speed(deposed, 1);
@@ -121,9 +121,10 @@ fn count_stale_values(deposed: ServerId, seeded_bug: Option<SeededBug>) -> usize
 
 #[test]
 fn an_evicted_member_never_answers_a_worker_that_avoids_its_partner() {
-    let count_all = |bug| [0, 2, 3].map(|index| count_stale_values(ServerId(index), bug));
-    assert_eq!(count_all(None), [0; 3]);
-    assert_ne!(count_all(Some(SeededBug("witness-is-source"))), [0; 3]);
+    let count_all =
+        |seed, bug| [0, 2, 3].map(|index| count_stale_values(seed, ServerId(index), bug));
+    (0..4).for_each(|seed| assert_eq!(count_all(seed, None), [0; 3], "seed {seed}"));
+    assert!((0..4).any(|seed| count_all(seed, Some(SeededBug("witness-is-source"))) != [0; 3]));
 }
 
 #[test]
