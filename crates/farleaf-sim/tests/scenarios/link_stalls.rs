@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 use farleaf_pool::cluster::replace_server;
-use farleaf_sim::requests::create_put;
+use farleaf_sim::requests::{create_delete, create_put};
 use farleaf_sim::{
     Cluster, Crash, Cut, Direction, KeyOrder, LOCK_RECOVERY_TIME, Load, WorkloadShape,
 };
 use fastrand::Rng;
 
-use crate::support::{create_key, create_options, load_entries};
+use crate::support::{create_key, create_options, execute_all, load_entries};
 
 const SEED_COUNT: u64 = 100;
 const EPISODE_COUNT: usize = 8;
@@ -134,6 +134,29 @@ fn a_write_during_a_precopy_waits_for_its_dirty_mark() {
         cluster.kill_host(writer, Crash::Immediate);
         cluster.wait_for_exit(&[admin]);
         cluster.wait_for_recovery();
+        cluster.finish();
+    }
+}
+
+/// The last write of a commit stalls, while the allocation table of its old value stays reachable.
+#[test]
+fn a_large_value_is_freed_only_after_its_delete_is_published() {
+    for seed in 0..30 {
+        let mut options = create_options(None, 4);
+        options.server_count = 5;
+        let mut cluster = Cluster::new(seed, options);
+        let victim = cluster.connect_worker();
+        execute_all(&mut cluster, victim, [create_put(b"label", &[1; 2000])]);
+        // Without spare nodes, the victim settles each claim at once.
+        cluster.run_for(Duration::from_secs(1));
+        let commit_count = cluster.get_statistics(victim).commits;
+        cluster.submit(victim, create_delete(b"label"));
+        cluster.wait_until(|cluster| cluster.get_statistics(victim).commits > commit_count);
+        let (server, direction) =
+            (Some(cluster.get_servers()[seed as usize % 5]), Some(Direction::Requests));
+        cluster.network.add_cut(Cut { host: Some(victim), server, direction });
+        cluster.run_for(Duration::from_millis(10));
+        cluster.kill_host(victim, Crash::Immediate);
         cluster.finish();
     }
 }
