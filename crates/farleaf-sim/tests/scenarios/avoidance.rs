@@ -71,9 +71,18 @@ fn count_erased_values(seed: u64, seeded_bug: Option<SeededBug>) -> usize {
     list_keys().for_each(|key| _ = cluster.submit(writer, create_put(&key, b"new")));
     cluster.run_for(90 * MILLISECOND);
     cluster.network.options.interleave_permille = 200;
-    let mut lookups = submit_lookups(&mut cluster, reader, MILLISECOND, 45);
+    let lookups = submit_lookups(&mut cluster, reader, MILLISECOND, 45);
     cluster.network.options.interleave_permille = 0;
     cluster.kill_host(writer, Crash::Machine);
+    count_erased_after_crash(cluster, reader, lookups)
+}
+
+/// Returns the number of values that `lookups` or later ones find, and that a rollback then erases.
+fn count_erased_after_crash(
+    mut cluster: Cluster,
+    reader: HostId,
+    mut lookups: Vec<(Bytes, u64)>,
+) -> usize {
     // The lease of the writer lasts until the reader has checked the groups again.
     let set_speed = |cluster: &mut Cluster, speed_percent| {
         for server in cluster.get_servers() {
@@ -99,6 +108,28 @@ fn a_backup_never_shows_a_value_that_a_rollback_erases() {
         SeededBug("skip-second-clean-word"),
     ] {
         assert!((0..4).any(|seed| count_erased_values(seed, Some(bug)) > 0), "{bug:?}");
+    }
+}
+
+/// The reader is paused at each stage of its checks, while a writer locks the leaves and dies.
+#[test]
+fn a_group_is_not_marked_as_clean_after_a_write_that_followed_its_check() {
+    for step_count in 0..6 {
+        let (mut cluster, reader) = start_reader(0, None);
+        let writer = cluster.connect_worker();
+        execute_all(&mut cluster, writer, list_keys().map(|key| create_put(&key, b"old")));
+        cluster.run_for(400 * MILLISECOND);
+        let lookups = submit_lookups(&mut cluster, reader, 30 * step_count * MILLISECOND, 1);
+        cluster.network.set_host_paused(reader, true);
+        list_keys().for_each(|key| _ = cluster.submit(writer, create_put(&key, b"new")));
+        cluster.run_for(135 * MILLISECOND);
+        cluster.kill_host(writer, Crash::Machine);
+        cluster.network.set_host_paused(reader, false);
+        assert_eq!(
+            count_erased_after_crash(cluster, reader, lookups),
+            0,
+            "step_count {step_count}"
+        );
     }
 }
 
