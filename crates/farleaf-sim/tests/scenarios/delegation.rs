@@ -7,9 +7,9 @@ use farleaf_sim::requests::{ALL_KEYS, create_delete, create_get, create_put};
 use farleaf_sim::{
     Cluster, ClusterOptions, Crash, Cut, Direction, HostId, KeyOrder, Load, RequiredEvent,
 };
-use farleaf_tree::{Cause, Completion, Error, Request, Response};
+use farleaf_tree::{Cause, Completion, Condition, Error, Request, Response, Write};
 
-use crate::support::{create_options, get_value};
+use crate::support::{create_options, execute_all, get_value};
 
 #[test]
 fn only_what_a_dead_holder_had_read_has_an_unknown_outcome() {
@@ -97,37 +97,55 @@ fn a_write_whose_mark_was_lost_is_applied_once() {
     assert!(count_repeated_writes(false, Some(SeededBug("publish-before-mark"))) > 0);
 }
 
-/// A delegated put and a delete by the holder cancel out, so their commit writes nothing.
+/// A delegated put and a delete by the holder cancel out. With a large value their commit writes nothing.
 #[test]
 fn a_write_that_only_a_delete_has_seen_is_applied_once() {
-    for seed in 0..40 {
+    let mut seen_count = 0;
+    for (seed, value_length) in (0..256).flat_map(|seed| [(seed, 4), (seed, 2000)]) {
         let mut options = create_options(None, 4);
         options.server_count = 4;
         let mut cluster = Cluster::new(seed, options);
-        let [holder, sender] = cluster.connect_workers(2)[..] else { unreachable!() };
-        let submit_delete = |cluster: &mut Cluster| {
-            cluster.submit(holder, create_delete(b"token"));
-            cluster.run_for(Duration::from_micros(10));
+        // The homes of successive workers differ.
+        let workers: Vec<_> = (0..4).map(|_| cluster.connect_worker()).collect();
+        let (holder, sender) = (workers[seed as usize / 64], workers[(seed as usize / 64 + 1) % 4]);
+        // The holder then has spare nodes.
+        execute_all(&mut cluster, holder, (0..20).map(|key| create_put(&[key], &[1; 2000])));
+        // These writes keep the leaf busy. They do not count in the order of writes, so the put needs no echo.
+        let run_until = |cluster: &mut Cluster, is_done: &dyn Fn(&Cluster) -> bool| {
+            while !is_done(cluster) {
+                let (key, condition) = (b"absent"[..].into(), Condition::Present);
+                cluster.submit(
+                    holder,
+                    Request::Write(Write { key, value: None, condition, return_previous: false }),
+                );
+                cluster.run_for(Duration::from_micros(10));
+            }
         };
-        (0..500).for_each(|_| submit_delete(&mut cluster));
-        let tag = cluster.submit(sender, create_put(b"token", b"once"));
-        while cluster.get_statistics(holder).delegated_served == 0 {
-            submit_delete(&mut cluster);
-        }
+        let first = cluster.submit(sender, create_put(&[0], &[2; 2000]));
+        run_until(&mut cluster, &|it| !it.is_pending(first));
+        let end = cluster.network.get_time() + Duration::from_micros(seed % 64 / 4 * 70);
+        run_until(&mut cluster, &|it| it.network.get_time() >= end);
+        let served_count = cluster.get_statistics(holder).delegated_served;
+        let tag = cluster.submit(sender, create_put(b"token", &vec![1; value_length]));
+        run_until(&mut cluster, &|it| {
+            it.get_statistics(holder).delegated_served > served_count || !it.is_pending(tag)
+        });
         let server = Some(cluster.get_servers()[seed as usize % 4]);
         let direction = Some(Direction::Requests);
         cluster.network.add_cut(Cut { host: Some(holder), server, direction });
-        (0..10).for_each(|_| submit_delete(&mut cluster));
+        let delete = cluster.submit(holder, create_delete(b"token"));
         cluster.run_for(Duration::from_millis(5));
         cluster.kill_host(holder, Crash::Immediate);
         cluster.wait_for_completion(tag);
-        let has_seen_put = |completion: Completion| {
-            matches!(completion.result, Ok(Response::Written { existed: true, .. }))
+        let has_seen_put = |Completion { tag, result, .. }| {
+            tag == delete && matches!(result, Ok(Response::Written { existed: true, .. }))
         };
         if cluster.take_completions().any(has_seen_put) {
+            seen_count += 1;
             assert_eq!(get_value(&mut cluster, sender, b"token"), None, "seed {seed}");
         }
     }
+    assert!(seen_count > 0);
 }
 
 #[test]

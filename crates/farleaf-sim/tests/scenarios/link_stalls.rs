@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::replace_server;
+use farleaf_pool::cluster::{drain_server, replace_server};
 use farleaf_sim::requests::{create_delete, create_put};
 use farleaf_sim::{
     Cluster, Crash, Cut, Direction, KeyOrder, LOCK_RECOVERY_TIME, Load, WorkloadShape,
@@ -158,5 +158,59 @@ fn a_large_value_is_freed_only_after_its_delete_is_published() {
         cluster.run_for(Duration::from_millis(10));
         cluster.kill_host(victim, Crash::Immediate);
         cluster.finish();
+    }
+}
+
+/// Returns a pool without workers, in which a locked leaf has a write on its backup only.
+fn create_interrupted_commit(seed: u64) -> Cluster {
+    let mut options = create_options(Some(4), 4);
+    options.server_count = 4;
+    let mut cluster = Cluster::new(seed, options);
+    let victim = cluster.connect_worker();
+    cluster.submit(victim, create_put(b"parcel", b""));
+    cluster.wait_until(|cluster| cluster.get_statistics(victim).commits > 0);
+    cluster.kill_host(victim, Crash::Immediate);
+    cluster
+}
+
+/// Until the backup is rolled back, the loss of the primary would still apply the write.
+#[test]
+fn a_lease_does_not_count_as_rolled_back_while_another_worker_rolls_back_its_lock() {
+    let mut cluster = create_interrupted_commit(1);
+    let workers = [cluster.start_worker(), cluster.start_worker()];
+    cluster.wait_until(|cluster| cluster.network.get_event_count("lock_rolled_back") > 0);
+    let holder = cluster.network.list_lock_words()[0].holder;
+    let first = workers.into_iter().find(|&it| cluster.get_lease(it) == Some(holder)).unwrap();
+    let cut = Cut { host: Some(first), ..Cut::default() };
+    cluster.network.add_cut(cut);
+    cluster.network.set_host_paused(first, true);
+    cluster.run_for(Duration::from_millis(500));
+    assert_eq!(cluster.network.get_event_count("lease_rolled_back"), 0);
+    cluster.network.heal_cut(cut);
+    cluster.network.set_host_paused(first, false);
+    assert_eq!(cluster.finish().entries, 0);
+}
+
+/// The move of a primary discards its locks. Its mover dies while its rollback of a locked leaf is stalled.
+#[test]
+fn a_move_is_not_complete_before_its_rollback() {
+    for index in 1..4 {
+        let mut cluster = create_interrupted_commit(1);
+        let (addresses, servers) =
+            (cluster.engine_options.memory_servers.clone(), cluster.get_servers());
+        let primary = cluster.network.list_lock_words()[0].server;
+        let drain =
+            async move |fabric| drain_server(&fabric, &addresses, &primary.get_address()).await;
+        let (mover, _) = cluster.network.spawn_task(drain.clone());
+        cluster.wait_until(|it| it.network.get_event_count("move_rolled_back_locks") > 0);
+        let (server, direction) =
+            (Some(servers[(primary.0 + index) % 4]), Some(Direction::Requests));
+        // The mover first reads the leaf.
+        cluster.run_for(cluster.network.options.round_trip);
+        cluster.network.add_cut(Cut { host: Some(mover), server, direction });
+        cluster.run_for(Duration::from_millis(20));
+        cluster.kill_host(mover, Crash::Immediate);
+        _ = cluster.run_task(drain);
+        assert_eq!(cluster.finish().entries, 0);
     }
 }

@@ -1,0 +1,81 @@
+# Mutants of the safety rules
+
+The write path, the mailboxes and the read path were rewritten after the last [audit](audit.md). The seeded bugs show that the
+simulator catches the mistakes that their author thought of. They do not show whether any test depends on the other checks and waits.
+
+## Method
+
+198 mutants were chosen by reading the commit, delegation, read, copy and recovery code. Each removes a check, skips a wait or moves a bound by
+one. All are compiled into one build as `if is_mutant(n) { .. } else { .. }`, and an environment variable selects one. A mutant then costs no build.
+
+Each ran 2,000 seeds, then the unit tests of the pool and the tree, and the scenario and membership tests without the cost tests. That took a few seconds on
+8 cores if a seed failed, and about 80 s otherwise. 181 mutants are of f649adc, and 17 of the block writer and the reads of backups that followed it.
+
+| Result | Mutants |
+| --- | --- |
+| Killed at once | 128, two of them by a run that did not end |
+| Killed by a new test | 24 |
+| Their code has been removed | 4 |
+| Equivalent, or covered by a second check | 19 |
+| They cost time, or give a less precise error | 13 |
+| **Not killed, and not shown to be equivalent** | **10** |
+
+## Bugs
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| **A write that had returned could take effect after a later one.** A delete that had waited removed the value of a put with a later stamp. The absent key then counted as unwritten since the stamp of the delete. | Reading. A unit test shows it, and no run did. | A delete records the latest stamp of its key. |
+| **A worker panicked.** The compaction read a leaf, and then the sibling that had absorbed it meanwhile. It planned a layout with duplicate keys. | Seed 8067, one of 100,002 | Two nodes are joined only if their fences meet. |
+
+## What the tests lacked
+
+- **A single link that lags.** A missing wait is wrong only while one link is behind the others and its worker then dies. `link_stalls.rs` does that 48 times
+  per seed. It found no bug in 48,000 seeds. Scripts there cover the dirty mark, the rollback of a move, the rollback bit and the claims of a large value.
+- **Most ways into the history of a leaf.** No test failed when a new lock or a split forgot it, or when a stamp was one too low.
+- **The format under a crash.** No test changed a header or an inner node, or repeated a commit on retired blocks.
+- **One test had stopped testing its rule.** `a_write_that_only_a_delete_has_seen_is_applied_once` let the holder delete the key all the time. Since the order of
+  writes, the put was then parked, and its offset was stored long before its commit.
+
+Seven first versions of new tests passed with their mutants too. A pool of three small servers has no allocation table away from a given server, the first
+worker has its home on the first leaf, and the first leaf of a split holds only acknowledged keys. A test counts only once it has failed.
+
+## Equivalent mutants
+
+| Mutant | Reason |
+| --- | --- |
+| No wait for the consumed offset in a batch without changes, at the home member | Its confirmation follows the offset on that link. |
+| Answers at the home member without a pending publication | The commit has been executed. |
+| A splice may write nothing. | It then pings both replicas in the order of a commit. |
+| `fail` does not flush the results first. | The earlier result is still the first in the list. |
+| A scan accepts a frozen block after a live one of the same read. | The leaf was live during that read. |
+| A lock by key ignores the high fence, and so does a separator (2). | The high fence of a node never changes. |
+| A lock by key ignores the level. | Only the root changes it. Downlinks and merges compare the level or the child again. |
+| New nodes do not wait until they are writable. | Their claims were committed in the same group. |
+| A recoverer does not await its unlock. | The rollback is complete, and its own list has the lock. |
+| One flag completes a stage, or a closing lease writes its flags without a ping (2). | Each rule makes the other one redundant. |
+| A session drops its tasks before it closes its links. | The driver sends nothing on a link without owners. No run with a reset link showed an unlock. |
+| A sender that is replaced in its slot stays live, or its answers go to the next lease (2). | The listing that frees the slot has marked it as ended. |
+| A parked write is released one tick early. | The batch checks its echo again. |
+| The block writer takes a marked leaf. | It refuses a frozen block. |
+| It does not compare the fences of neighboring blocks. | Under the lock, valid blocks in adjacent slots meet. |
+| A backup may confirm a lock. | A lease is revoked on every member before its lock changes hands. |
+
+These cost only time: parked writes neither come first nor block later ones (2), a batch without changes leaves retired blocks, a frozen leaf stays indexed, a peer is
+fenced without a fresh listing, and lock lists are read before the revocation, which a takeover repeats. These turn "not applied" or a success into an unknown outcome or a wait: a remote write or a block write waits for its shard under the
+lock (2), a cancelled or parked write keeps its flag (2), a write starts after its timeout, and a closing worker stops polling or releases its slots early (2).
+
+## Open
+
+| Mutant | What it would need |
+| --- | --- |
+| A reader caches one leaf too many of an abandoned forecast. | Seed 107991 catches it, and no seed below 2,000 did. Three scripts failed to. |
+| `Guard::unlock` ignores a pin. | A merge of a leaf that waits for its downlink. Seed 100747 failed, but only in progress. |
+| A batch that is committed singly keeps stale operations. | A full pool, a stalled allocation and a withdrawal at once |
+| A sender that ended before its first request counts as live. | The next listing corrects it, so only the 2 s bound is at risk. |
+| A write that returns from a holder, or from the block writer, gets the stamp 0 (2). | Its leaf was locked here before it began, and has a delayed write to its key. |
+| A route from a parent counts as a left link. | A stale route to an absorbed leaf, which enters the cache during the read |
+| The block writer takes a write that a dead holder may have on a backup. | A busy cold leaf, a timeout, and the loss of its primary |
+| A clean word of an earlier epoch counts, or a group is checked before it is copied (2). | A backup extent with old images of the same shard |
+
+One limit follows from reading. A read that a witness confirms assumes that the pool never drops both copies of a shard. `recover --force` does, so
+a worker that still has a session with exactly those two servers can read old values until it notices the silence of the others.
