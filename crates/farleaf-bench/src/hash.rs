@@ -1,5 +1,10 @@
 //! The hash stream from which every key, value and write time derives.
 
+use multiversion::multiversion;
+
+/// The words of a vector register.
+const MIN_VECTOR_WORDS: usize = 8;
+
 /// Returns the first output of SplitMix64 seeded with `seed`.
 #[inline]
 pub(crate) fn mix(seed: u64) -> u64 {
@@ -53,15 +58,25 @@ impl HashStream {
         }
     }
 
+    /// Returns 0 if `words` is the start of `bytes(position)`.
+    #[inline(always)]
+    fn compare_words(self, position: u64, words: &[[u8; 8]]) -> u64 {
+        let mut difference = 0;
+        for (word, position) in words.iter().zip(position..) {
+            difference |= u64::from_be_bytes(*word) ^ self.get_word(position);
+        }
+        difference
+    }
+
     /// Returns whether `bytes`, after its first `skipped` bytes, is the start of `bytes(position)`.
     /// `bytes` has at least 8 bytes, so the last partial word is compared with a single load.
     #[inline(always)]
     pub(crate) fn matches_bytes(self, position: u64, bytes: &[u8], skipped: usize) -> bool {
         let (words, tail) = bytes[skipped..].as_chunks::<8>();
-        let mut difference = 0;
-        for (word, position) in words.iter().zip(position..) {
-            difference |= u64::from_be_bytes(*word) ^ self.get_word(position);
-        }
+        let mut difference = match words.len() {
+            ..MIN_VECTOR_WORDS => self.compare_words(position, words),
+            _ => compare_word_vectors(self, position, words),
+        };
         if !tail.is_empty() {
             let unused_bits = 64 - 8 * tail.len();
             let last = u64::from_be_bytes(*bytes.last_chunk().expect("bytes has a whole word"));
@@ -70,6 +85,20 @@ impl HashStream {
         }
         difference == 0
     }
+}
+
+/// As [`HashStream::compare_words`], with vector multiplications. The last vector overlaps the others.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512bw+avx512vl", "x86_64+avx2+bmi2+movbe"))]
+fn compare_word_vectors(stream: HashStream, position: u64, words: &[[u8; 8]]) -> u64 {
+    let (last_start, mut differences) = (words.len() - MIN_VECTOR_WORDS, [0; MIN_VECTOR_WORDS]);
+    for start in (0..words.len()).step_by(MIN_VECTOR_WORDS).map(|start| start.min(last_start)) {
+        let vector = &words[start..][..MIN_VECTOR_WORDS];
+        for lane in 0..MIN_VECTOR_WORDS {
+            let expected = stream.get_word(position + (start + lane) as u64);
+            differences[lane] |= u64::from_be_bytes(vector[lane]) ^ expected;
+        }
+    }
+    differences.into_iter().fold(0, |all, difference| all | difference)
 }
 
 #[cfg(test)]
@@ -85,7 +114,7 @@ mod tests {
     #[test]
     fn every_changed_bit_is_detected() {
         let stream = HashStream::new(1, 2);
-        for length in 8..30 {
+        for length in (8..30).chain(60..140) {
             let mut bytes = vec![0; length];
             stream.fill_bytes(5, &mut bytes[1..]);
             assert!(stream.matches_bytes(5, &bytes, 1));
