@@ -533,6 +533,7 @@ impl Combiner {
             || self.expects_other_writers(guard, &operations)
         {
             self.structure.locks.cache_lock(&state, Duration::ZERO);
+            guard.announce_caching();
             state.hot_range.borrow_mut().get_or_insert_with(|| HotRange::new(state.pointer));
         }
         match self.committer.post_batch(guard, operations, now).await {
