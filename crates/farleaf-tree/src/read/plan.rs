@@ -25,9 +25,7 @@ const MAX_TAIL_HEIGHT: f32 = 1.3;
 const TAIL_SPAN_SHARE: f32 = 0.9;
 const TAIL_MARGIN: f32 = 1.0;
 /// The second read of a tail has this many further slots on each side.
-const RETRY_MARGIN: usize = 2;
-/// The first read of a tail has at most this many slots for a lookup, however uncertain its slot is.
-const MAX_LOOKUP_SLOTS: usize = 14;
+pub(super) const RETRY_MARGIN: usize = 2;
 /// A leaf that is read whole is expected to add this many entries to a page.
 const IRREGULAR_LEAF_ENTRIES: f32 = 32.0;
 
@@ -254,40 +252,18 @@ impl<'a> ReadPlan<'a> {
             true => estimate.may_be_linked,
             false => estimate.is_likely_linked,
         });
-        let (mut slots, slot, available_count) =
-            estimate.choose_slots(self.demand.is_reverse, self.missing_count);
-        match self.miss_count {
-            0 if is_lookup => {
-                let start = slots.start.max(slot.saturating_sub(MAX_LOOKUP_SLOTS / 2));
-                slots = start..slots.end.min(start + MAX_LOOKUP_SLOTS);
-            }
-            0 => {}
-            // The miss was probably at the near end of a page. A read that is short at its far end is continued.
-            1 => {
-                let is_downward = self.demand.is_reverse != estimate.is_reversed;
-                slots.start = slots
-                    .start
-                    .saturating_sub(RETRY_MARGIN * usize::from(is_lookup || !is_downward));
-                slots.end += RETRY_MARGIN * usize::from(is_lookup || is_downward);
-            }
-            _ => slots = 0..geometry.get_slot_count(),
-        }
+        let window = estimate.choose_window(&self.demand, self.missing_count, self.miss_count);
         let reads_tail = leaf.is_none()
             || estimate.may_be_in_tail
                 && (self.miss_count > u32::from(estimate.is_likely_linked) || is_lookup);
-        let first_slot_count =
-            estimate.split_slot_count * usize::from(leaf.is_none() && self.miss_count > 0);
-        self.post_tail(
-            child,
-            (first_slot_count, Some(slots).filter(|_| reads_tail)),
-            slot,
-            needs_forecast,
-        );
+        let slots =
+            if reads_tail { (window.first_slot_count, Some(window.slots)) } else { (0, None) };
+        self.post_tail(child, slots, window.slot, needs_forecast);
         if let Some((route, position)) = leaf {
             self.add_alternative();
             return self.post_route(route, Role::Forecast(tail), *position).filter(|_| !reads_tail);
         }
-        self.missing_count -= available_count;
+        self.missing_count -= window.entry_count;
         let low = estimate.low.filter(|low| self.demand.far_end.is_before(low));
         low.filter(|_| self.demand.is_reverse && self.missing_count > 0.0)
     }

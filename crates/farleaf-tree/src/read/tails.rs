@@ -13,6 +13,7 @@ use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
 use super::Reader;
+use super::plan::{Demand, RETRY_MARGIN};
 use super::tail_clock::TailClock;
 use crate::cache::Cache;
 use crate::format::forecast::Forecast;
@@ -39,6 +40,12 @@ const SLOT_MARGIN_PER_SLACK: f64 = 5.0;
 /// A read that ends too high still has its newest entries, so that side gets less of a margin.
 const LOWER_MARGIN_SHARE: f32 = 0.2;
 
+/// A lookup reads at most this many slots on each side of the likeliest, and as many more after a miss.
+const MAX_LOOKUP_MARGIN: f32 = 7.0;
+/// Beyond a margin of this many slots, a read covers fewer slots as the margin grows. Wide reads of a
+/// reversed tail would otherwise saturate the links, which makes its commits less predictable still.
+const MAX_USEFUL_MARGIN: f32 = 14.0;
+
 /// Where a probe is in a run.
 pub(super) enum TailLocation {
     /// Below the forecast.
@@ -63,8 +70,8 @@ pub(super) struct TailEstimate {
     /// The low fence of the tail, if the probe is still in it and the fence is predictable.
     pub(super) low: Option<Bytes>,
     /// The first slots, which hold the newest block if the tail splits sooner than expected.
-    pub(super) split_slot_count: usize,
-    pub(super) is_reversed: bool,
+    split_slot_count: usize,
+    is_reversed: bool,
     /// In slots above that fence: the probe, the end of the entries, and their errors.
     probe_height: f32,
     top_height: f32,
@@ -76,39 +83,68 @@ pub(super) struct TailEstimate {
     block_capacity: f32,
 }
 
+/// The slots of a tail that a read covers.
+pub(super) struct TailWindow {
+    /// These follow the header, and hold the newest block if the prediction is wrong.
+    pub(super) first_slot_count: usize,
+    pub(super) slots: Range<usize>,
+    /// The likeliest slot of the probe.
+    pub(super) slot: usize,
+    /// About how many entries the tail has for a descending page.
+    pub(super) entry_count: f32,
+}
+
 impl TailEstimate {
-    /// Returns the slots of the tail that hold the probe and `entry_count` entries, the likeliest slot
-    /// of the probe, and how many entries the tail has for the scan.
-    pub(super) fn choose_slots(
+    /// Returns the slots that hold the probe and `entry_count` entries, after `miss_count` misses.
+    pub(super) fn choose_window(
         &self,
-        is_reverse: bool,
+        demand: &Demand<'_>,
         entry_count: f32,
-    ) -> (Range<usize>, usize, f32) {
+        miss_count: u32,
+    ) -> TailWindow {
         let Self {
             geometry, probe_height: probe, top_height: top, probe_margin, top_margin, ..
         } = *self;
-        let demand = entry_count / self.block_capacity;
-        let (below, above) = if is_reverse { (demand, 0.0) } else { (0.0, demand) };
-        let (start, expected, end) = if self.is_reversed {
-            let (depth, margin) = (top - probe, top_margin + probe_margin);
+        let slot_count = entry_count / self.block_capacity;
+        let (below, above) = if demand.is_reverse { (slot_count, 0.0) } else { (0.0, slot_count) };
+        let retry_margin = (RETRY_MARGIN * miss_count as usize) as f32;
+        let useful_margin =
+            top_margin.min(MAX_USEFUL_MARGIN.powi(2) * (1 + miss_count) as f32 / top_margin);
+        let (mut first_slot_count, available);
+        let (mut start, expected, mut end) = if self.is_reversed {
+            let (depth, margin) = (top - probe, useful_margin + probe_margin + retry_margin);
+            let near_margin =
+                if demand.is_reverse { top_margin + probe_margin + retry_margin } else { margin };
             // The newest block has the longest keys, and is half empty.
             let max_depth = (depth + self.top_lead + margin).clamp(0.0, depth.max(0.0) + margin);
-            (
-                depth - margin - above,
-                depth,
-                max_depth + below + 0.5 * f32::from(u8::from(is_reverse)),
-            )
+            first_slot_count = usize::from(depth < top_margin + probe_margin);
+            available = probe.min(top + useful_margin);
+            let end = max_depth + below + 0.5 * f32::from(u8::from(demand.is_reverse));
+            (depth - near_margin - above, depth, end)
         } else {
             let lowest = (probe - probe_margin).min(top - top_margin * LOWER_MARGIN_SHARE);
             let highest = (probe + probe_margin + above).min(top + top_margin);
-            (lowest - below, probe.min(top), highest)
+            first_slot_count =
+                self.split_slot_count * usize::from(self.leaf.is_none() && miss_count > 0);
+            available = probe.min(top - top_margin * LOWER_MARGIN_SHARE).max(0.0);
+            // A descending page that is short at its far end is continued.
+            let lower_margin = if demand.is_reverse { 0.0 } else { retry_margin };
+            (lowest - below - lower_margin, probe.min(top), highest + retry_margin)
         };
-        let available = match self.is_reversed {
-            true => probe.min(top + top_margin),
-            false => probe.min(top - top_margin * LOWER_MARGIN_SHARE).max(0.0),
-        };
-        let slots = geometry.clamp_slot(start)..geometry.clamp_slot(end) + 1;
-        (slots, geometry.clamp_slot(expected), available * self.block_capacity)
+        if demand.is_lookup() {
+            let max_margin = MAX_LOOKUP_MARGIN * (1 + miss_count) as f32;
+            let center = expected.max(0.0);
+            (start, end) = (start.max(center - max_margin), end.min(center + max_margin));
+        }
+        if miss_count > 1 {
+            (first_slot_count, start, end) = (0, 0.0, f32::INFINITY);
+        }
+        TailWindow {
+            first_slot_count,
+            slots: geometry.clamp_slot(start)..geometry.clamp_slot(end) + 1,
+            slot: geometry.clamp_slot(expected),
+            entry_count: available * self.block_capacity,
+        }
     }
 }
 
