@@ -25,6 +25,7 @@ use crate::options::EngineOptions;
 use crate::pending::{Lane, PendingTable};
 use crate::queues::RequestQueues;
 use crate::request::{Bytes, Cause, Completion, Error, KeyRange, Request};
+use crate::routes::fences::send_fences;
 use crate::statistics::Statistics;
 
 const TIMEOUT_CHECKS_PER_TIMEOUT: u32 = 32;
@@ -179,7 +180,7 @@ impl Engine {
             && let Some(span) = range.to_span()
         {
             let (listing, reference) = (
-                layers.reader.clone().send_fences(span, is_reverse, sender),
+                send_fences(layers.routes.clone(), span, is_reverse, sender),
                 self.fence_tasks.clone(),
             );
             layers.spawner.spawn(listing.map(|()| drop(reference)));

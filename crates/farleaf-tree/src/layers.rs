@@ -29,6 +29,7 @@ use crate::pending::RequestId;
 use crate::read::Reader;
 use crate::request::Request;
 use crate::routes::Routes;
+use crate::routes::preload::preload_cache;
 use crate::structure::Structure;
 use crate::write::Writer;
 
@@ -43,7 +44,8 @@ pub(crate) struct Layers {
     pub(crate) context: Rc<Context>,
     pub(crate) admission: Rc<Admission>,
     pub(crate) locks: Rc<LockTable>,
-    pub(crate) reader: Rc<Reader>,
+    pub(crate) routes: Rc<Routes>,
+    reader: Rc<Reader>,
     pub(crate) balancer: Balancer,
     allocator: Rc<Allocator>,
     inbox: Rc<Inbox>,
@@ -100,7 +102,7 @@ impl Layers {
             delegator,
             responder.clone(),
         );
-        let reader = Reader::new(context.clone(), routes, writer.clone());
+        let reader = Reader::new(context.clone(), routes.clone(), writer.clone());
         let compactor = Compactor::start(context.clone(), structure.clone());
         TreeRepairer::start(
             context.clone(),
@@ -116,11 +118,12 @@ impl Layers {
         let range_deleter =
             RangeDeleter::new(context.clone(), structure.clone(), compactor, writer.clone());
         if context.worker.options.preload_cache && !context.worker.is_preloaded.get() {
-            context.spawner.spawn(Purpose::Hint.instrument(reader.clone().preload_cache()));
+            context.spawner.spawn(Purpose::Hint.instrument(preload_cache(routes.clone())));
         }
         Rc::new(Self {
             context,
             admission,
+            routes,
             locks,
             reader,
             balancer,

@@ -2,10 +2,9 @@
 
 use farleaf_fabric::Purpose;
 
-use super::Reader;
-use super::location::Location;
+use super::locator::{Location, Locator};
 use super::operation::{LeafRead, ReadOperation, Role, Step};
-use super::plan::{MAX_PARALLEL_READS, ReadPlan};
+use super::plan::{MAX_PARALLEL_READS, ReadPlan, post_by_cache};
 use crate::cache::CachedRoute;
 use crate::format::header::{Header, LOW_BYTES};
 use crate::format::node::{Child, Route};
@@ -152,203 +151,199 @@ pub(super) fn get_link_role(read: &LeafRead, view: &View<'_>) -> Role {
     if is_live || read.role == Role::Linked { Role::Linked } else { Role::Routed }
 }
 
-impl Reader {
-    /// Posts the next reads of `operation`, whose `read` has ended in `miss`.
-    #[inline(never)]
-    pub(super) fn correct_read(
-        &self,
-        operation: &mut ReadOperation,
-        miss: Miss,
-        read: LeafRead,
-    ) -> Step {
-        let _purpose = Purpose::Misdirected.enter();
-        let progress = &mut operation.progress;
-        progress.miss_count += 1;
-        if progress.should_ask_holder() {
-            return Step::AskHolder(match miss {
-                Miss::Left { low, left, .. } if progress.is_on_chain() => {
-                    Some(Box::new((low, left)))
-                }
-                _ => None,
-            });
+/// Posts the next reads of `operation`, whose `read` has ended in `miss`.
+#[inline(never)]
+pub(super) fn correct_read(
+    locator: &Locator,
+    operation: &mut ReadOperation,
+    miss: Miss,
+    read: LeafRead,
+) -> Step {
+    let _purpose = Purpose::Misdirected.enter();
+    let progress = &mut operation.progress;
+    progress.miss_count += 1;
+    if progress.should_ask_holder() {
+        return Step::AskHolder(match miss {
+            Miss::Left { low, left, .. } if progress.is_on_chain() => Some(Box::new((low, left))),
+            _ => None,
+        });
+    }
+    let (miss_count, link_high) = (progress.miss_count, operation.link_high.take());
+    match miss {
+        Miss::Left { low, left, role } => {
+            locator.fabric.count_event("read_stepped_left");
+            progress.count_link(read.role == Role::Linked);
+            step_left(locator, operation, read, &low, (left, role))
         }
-        let (miss_count, link_high) = (progress.miss_count, operation.link_high.take());
-        match miss {
-            Miss::Left { low, left, role } => {
-                self.fabric.count_event("read_stepped_left");
-                progress.count_link(read.role == Role::Linked);
-                self.step_left(operation, read, &low, (left, role))
+        Miss::Inside { low, child } if link_high.is_some() => {
+            progress.count_detour(LINK_WEIGHT);
+            let route = Route { child, low, high: *link_high.unwrap_or_default() };
+            let position = interpolate(operation.job.get_probe().key, &route.low, &route.high);
+            let mut plan = ReadPlan::new(locator, operation.job.get_demand(), miss_count);
+            plan.post_route(&route, read.role, position);
+            push_reads(&mut operation.reads, plan)
+        }
+        Miss::Elsewhere => {
+            locator.fabric.count_event("read_rerouted");
+            progress.count_detour(REROUTING_WEIGHT);
+            Step::ReadParent
+        }
+        Miss::Unlocated if miss_count < MAX_PARTIAL_MISSES => {
+            locator.fabric.count_event("read_relocated");
+            progress.count_detour(WIDENING_WEIGHT);
+            post_by_cache(locator, operation)
+        }
+        Miss::Unlocated if read.role != Role::Tail => {
+            progress.count_detour(REROUTING_WEIGHT);
+            Step::ReadParent
+        }
+        Miss::Adjacent { slot, step, slot_count }
+            if miss_count < MAX_PARTIAL_MISSES && read.role != Role::Tail =>
+        {
+            locator.fabric.count_event("read_displaced");
+            progress.count_detour(WIDENING_WEIGHT);
+            read_adjacent_slots(locator, operation, read, (slot, step), slot_count)
+        }
+        Miss::Adjacent { .. } if miss_count < MAX_PARTIAL_MISSES => {
+            progress.count_detour(WIDENING_WEIGHT);
+            post_by_cache(locator, operation)
+        }
+        Miss::Unexplained if miss_count == 1 && operation.job.get_demand().is_lookup() => {
+            progress.count_detour(WIDENING_WEIGHT);
+            read_surroundings(locator, operation, &read)
+        }
+        _ => {
+            locator.fabric.count_event("read_widened");
+            progress.count_detour(WIDENING_WEIGHT);
+            let mut plan = ReadPlan::new(locator, operation.job.get_demand(), miss_count);
+            plan.post_window(Window::for_node(read.get_child()), read.role, 0);
+            if operation.fresh_route.is_none() && read.role != Role::Linked {
+                plan.request_parent();
             }
-            Miss::Inside { low, child } if link_high.is_some() => {
-                progress.count_detour(LINK_WEIGHT);
-                let route = Route { child, low, high: *link_high.unwrap_or_default() };
-                let position = interpolate(operation.job.get_probe().key, &route.low, &route.high);
-                let mut plan = ReadPlan::new(self, operation.job.get_demand(), miss_count);
-                plan.post_route(&route, read.role, position);
-                push_reads(&mut operation.reads, plan)
-            }
-            Miss::Elsewhere => {
-                self.fabric.count_event("read_rerouted");
-                progress.count_detour(REROUTING_WEIGHT);
-                Step::ReadParent
-            }
-            Miss::Unlocated if miss_count < MAX_PARTIAL_MISSES => {
-                self.fabric.count_event("read_relocated");
-                progress.count_detour(WIDENING_WEIGHT);
-                self.post_by_cache(operation)
-            }
-            Miss::Unlocated if read.role != Role::Tail => {
-                progress.count_detour(REROUTING_WEIGHT);
-                Step::ReadParent
-            }
-            Miss::Adjacent { slot, step, slot_count }
-                if miss_count < MAX_PARTIAL_MISSES && read.role != Role::Tail =>
+            push_reads(&mut operation.reads, plan)
+        }
+    }
+}
+
+/// Reads what finds a key that is displaced across a carry, or whose leaf has split: the slots around
+/// that of `read`, the header and the parent.
+fn read_surroundings(locator: &Locator, operation: &mut ReadOperation, read: &LeafRead) -> Step {
+    let (child, slot) = (read.get_child(), usize::from(read.slot));
+    let route = locator.worker.cache.borrow().find_route(0, operation.job.get_probe());
+    let route = route.filter(|route| route.child.pointer == child.pointer);
+    operation.link_high = route.map(|route| Box::new(route.high));
+    let mut plan = ReadPlan::new(locator, operation.job.get_demand(), 1);
+    plan.post_window(Window::for_header(child), read.role, slot);
+    plan.add_alternative();
+    let slots = slot.saturating_sub(SURROUNDING_SLOTS)..slot + SURROUNDING_SLOTS + 1;
+    plan.post_window(Window::for_slots(child, slots), read.role, slot);
+    plan.request_parent();
+    push_reads(&mut operation.reads, plan)
+}
+
+fn read_adjacent_slots(
+    locator: &Locator,
+    operation: &mut ReadOperation,
+    read: LeafRead,
+    (slot, step): (usize, isize),
+    slot_count: usize,
+) -> Step {
+    let demand = operation.job.get_demand();
+    let mut plan = ReadPlan::new(locator, demand, operation.progress.miss_count);
+    let (child, role) = (read.get_child(), read.role);
+    if let Some(geometry) = child.geometry.filter(|_| demand.is_lookup()) {
+        locator.lookup_margins.record_displacement(geometry);
+    }
+    if !demand.is_lookup() && demand.is_reverse == (step < 0) {
+        plan.add_margin(child, slot_count as f32);
+        plan.post_grid(child, role, slot as f32 + 0.5, None);
+    } else {
+        let first = if step < 0 { (slot + 1).saturating_sub(slot_count) } else { slot };
+        let end = if step < 0 { slot + 1 } else { slot + slot_count };
+        plan.post_window(
+            Window::for_slots(child, first..end).include_adjacent_header(),
+            role,
+            slot,
+        );
+        // A scan goes on into the slots that it has read.
+        operation.reads.extend(Some(read).filter(|_| !demand.is_lookup()));
+    }
+    push_reads(&mut operation.reads, plan)
+}
+
+/// Goes on from a leaf with the low fence `low`, to its sibling `left` or to where the parent or
+/// a forecast leads further.
+fn step_left(
+    locator: &Locator,
+    operation: &mut ReadOperation,
+    read: LeafRead,
+    low: &[u8],
+    (left, role): (Child, Role),
+) -> Step {
+    let (probe, demand) = (operation.job.get_probe(), operation.job.get_demand());
+    let fresh = operation.fresh_route.take();
+    let (is_fresh, read_role) = (fresh.is_some(), read.role);
+    let cached = locator.worker.cache.borrow().find_unmarked_route(0, probe);
+    // An uncached parent costs a descent, so it is not read again between two links.
+    let needs_parent = cached.is_some() || !is_fresh && [read.role, role] != [Role::Linked; 2];
+    let route = fresh.map(|route| *route).or(cached);
+    let route = route.filter(|route| !probe.is_before(&route.low));
+    let floor = route.as_ref().map(|route| route.low.clone());
+    let miss_count = operation.progress.miss_count;
+    let location = route
+        .map(|route| locator.locate_probe(CachedRoute { route, position: None }, probe, is_fresh));
+    let mut plan = ReadPlan::new(locator, demand, operation.progress.miss_count);
+    // An ascending scan comes back to this leaf. The parent does not name the leaves of a chain, so
+    // each would cost another walk from its right end.
+    if read.main.window.is_whole_node() && !demand.is_lookup() && !demand.is_reverse {
+        if operation.reads.len() >= MAX_PARALLEL_READS {
+            operation.reads.remove(0);
+        }
+        operation.reads.push(LeafRead {
+            role: if read.role == Role::Tail { Role::Routed } else { read.role },
+            ..read
+        });
+    }
+    match location {
+        Some(Location::Grid { route, position }) if Probe::at(low).is_after(&route.high) => {
+            let (child, role) =
+                if &route.high[..] == low { (left, role) } else { (route.child, Role::Routed) };
+            let fence = plan.post_route(&Route { child, ..route }, role, position);
+            plan.post_following_leaves(fence.filter(|_| operation.reads.is_empty()));
+        }
+        Some(Location::Tail { route, .. })
+            if Probe::at(low).is_after(&route.high) && &route.high[..] != low =>
+        {
+            plan.post_window(Window::for_node(route.child), Role::Tail, 0);
+        }
+        _ => {
+            if !demand.is_lookup() && !demand.is_reverse
+                || left.geometry.is_none()
+                || low.len() >= LOW_BYTES
             {
-                self.fabric.count_event("read_displaced");
-                progress.count_detour(WIDENING_WEIGHT);
-                self.read_adjacent_slots(operation, read, (slot, step), slot_count)
-            }
-            Miss::Adjacent { .. } if miss_count < MAX_PARTIAL_MISSES => {
-                progress.count_detour(WIDENING_WEIGHT);
-                self.post_by_cache(operation)
-            }
-            Miss::Unexplained if miss_count == 1 && operation.job.get_demand().is_lookup() => {
-                progress.count_detour(WIDENING_WEIGHT);
-                self.read_surroundings(operation, &read)
-            }
-            _ => {
-                self.fabric.count_event("read_widened");
-                progress.count_detour(WIDENING_WEIGHT);
-                let mut plan = ReadPlan::new(self, operation.job.get_demand(), miss_count);
-                plan.post_window(Window::for_node(read.get_child()), read.role, 0);
-                if operation.fresh_route.is_none() && read.role != Role::Linked {
-                    plan.request_parent();
-                }
-                push_reads(&mut operation.reads, plan)
-            }
-        }
-    }
-
-    /// Reads what finds a key that is displaced across a carry, or whose leaf has split: the slots around
-    /// that of `read`, the header and the parent.
-    fn read_surroundings(&self, operation: &mut ReadOperation, read: &LeafRead) -> Step {
-        let (child, slot) = (read.get_child(), usize::from(read.slot));
-        let route = self.worker.cache.borrow().find_route(0, operation.job.get_probe());
-        let route = route.filter(|route| route.child.pointer == child.pointer);
-        operation.link_high = route.map(|route| Box::new(route.high));
-        let mut plan = ReadPlan::new(self, operation.job.get_demand(), 1);
-        plan.post_window(Window::for_header(child), read.role, slot);
-        plan.add_alternative();
-        let slots = slot.saturating_sub(SURROUNDING_SLOTS)..slot + SURROUNDING_SLOTS + 1;
-        plan.post_window(Window::for_slots(child, slots), read.role, slot);
-        plan.request_parent();
-        push_reads(&mut operation.reads, plan)
-    }
-
-    fn read_adjacent_slots(
-        &self,
-        operation: &mut ReadOperation,
-        read: LeafRead,
-        (slot, step): (usize, isize),
-        slot_count: usize,
-    ) -> Step {
-        let demand = operation.job.get_demand();
-        let mut plan = ReadPlan::new(self, demand, operation.progress.miss_count);
-        let (child, role) = (read.get_child(), read.role);
-        if let Some(geometry) = child.geometry.filter(|_| demand.is_lookup()) {
-            self.lookup_margins.record_displacement(geometry);
-        }
-        if !demand.is_lookup() && demand.is_reverse == (step < 0) {
-            plan.add_margin(child, slot_count as f32);
-            plan.post_grid(child, role, slot as f32 + 0.5, None);
-        } else {
-            let first = if step < 0 { (slot + 1).saturating_sub(slot_count) } else { slot };
-            let end = if step < 0 { slot + 1 } else { slot + slot_count };
-            plan.post_window(
-                Window::for_slots(child, first..end).include_adjacent_header(),
-                role,
-                slot,
-            );
-            // A scan goes on into the slots that it has read.
-            operation.reads.extend(Some(read).filter(|_| !demand.is_lookup()));
-        }
-        push_reads(&mut operation.reads, plan)
-    }
-
-    /// Goes on from a leaf with the low fence `low`, to its sibling `left` or to where the parent or
-    /// a forecast leads further.
-    fn step_left(
-        &self,
-        operation: &mut ReadOperation,
-        read: LeafRead,
-        low: &[u8],
-        (left, role): (Child, Role),
-    ) -> Step {
-        let (probe, demand) = (operation.job.get_probe(), operation.job.get_demand());
-        let fresh = operation.fresh_route.take();
-        let (is_fresh, read_role) = (fresh.is_some(), read.role);
-        let cached = self.worker.cache.borrow().find_unmarked_route(0, probe);
-        // An uncached parent costs a descent, so it is not read again between two links.
-        let needs_parent = cached.is_some() || !is_fresh && [read.role, role] != [Role::Linked; 2];
-        let route = fresh.map(|route| *route).or(cached);
-        let route = route.filter(|route| !probe.is_before(&route.low));
-        let floor = route.as_ref().map(|route| route.low.clone());
-        let miss_count = operation.progress.miss_count;
-        let location = route
-            .map(|route| self.locate_probe(CachedRoute { route, position: None }, probe, is_fresh));
-        let mut plan = ReadPlan::new(self, demand, operation.progress.miss_count);
-        // An ascending scan comes back to this leaf. The parent does not name the leaves of a chain, so
-        // each would cost another walk from its right end.
-        if read.main.window.is_whole_node() && !demand.is_lookup() && !demand.is_reverse {
-            if operation.reads.len() >= MAX_PARALLEL_READS {
-                operation.reads.remove(0);
-            }
-            operation.reads.push(LeafRead {
-                role: if read.role == Role::Tail { Role::Routed } else { read.role },
-                ..read
-            });
-        }
-        match location {
-            Some(Location::Grid { route, position }) if Probe::at(low).is_after(&route.high) => {
-                let (child, role) =
-                    if &route.high[..] == low { (left, role) } else { (route.child, Role::Routed) };
-                let fence = plan.post_route(&Route { child, ..route }, role, position);
-                plan.post_following_leaves(fence.filter(|_| operation.reads.is_empty()));
-            }
-            Some(Location::Tail { route, .. })
-                if Probe::at(low).is_after(&route.high) && &route.high[..] != low =>
-            {
-                plan.post_window(Window::for_node(route.child), Role::Tail, 0);
-            }
-            _ => {
-                if !demand.is_lookup() && !demand.is_reverse
-                    || left.geometry.is_none()
-                    || low.len() >= LOW_BYTES
+                plan.post_window(Window::for_node(left), role, 0);
+            } else {
+                plan.post_window(Window::for_header(left), role, 0);
+                operation.link_high = Some(Box::new(copy_bytes(low)));
+                // One split is likelier than several.
+                if let Some(floor) =
+                    floor.filter(|_| demand.is_lookup() && read_role != Role::Linked)
                 {
-                    plan.post_window(Window::for_node(left), role, 0);
-                } else {
-                    plan.post_window(Window::for_header(left), role, 0);
-                    operation.link_high = Some(Box::new(copy_bytes(low)));
-                    // One split is likelier than several.
-                    if let Some(floor) =
-                        floor.filter(|_| demand.is_lookup() && read_role != Role::Linked)
-                    {
-                        plan.add_alternative();
-                        let position = interpolate(probe.key, &floor, low);
-                        plan.post_route(
-                            &Route { child: left, low: floor, high: copy_bytes(low) },
-                            role,
-                            position,
-                        );
-                    }
-                }
-                if needs_parent && miss_count.is_power_of_two() {
-                    plan.request_parent();
+                    plan.add_alternative();
+                    let position = interpolate(probe.key, &floor, low);
+                    plan.post_route(
+                        &Route { child: left, low: floor, high: copy_bytes(low) },
+                        role,
+                        position,
+                    );
                 }
             }
+            if needs_parent && miss_count.is_power_of_two() {
+                plan.request_parent();
+            }
         }
-        push_reads(&mut operation.reads, plan)
     }
+    push_reads(&mut operation.reads, plan)
 }
 
 /// Puts the reads of `plan` ahead of `reads`.

@@ -1,121 +1,119 @@
 //! Lookups and scans. Readers take no lock, and accept only blocks that cover what they look for.
 //!
-//! | Module | Job |
+//! | Module, from the top | Job |
 //! | --- | --- |
-//! | `lookup` | The lookups that one block answers, which are most |
-//! | `operation` | The queues in which all other reads wait, without tasks |
-//! | `location`, `plan` | Which leaf probably holds a key, and which of its slots to read |
-//! | `tails`, `tail_clock` | The same for the newest keys of a run, from the forecast of its tail |
+//! | `block_lookups` | The lookups that one block answers, which are most |
+//! | `scheduler` | The queues in which all other reads wait |
+//! | `holder`, `overflow` | The fallback after many misses, and large values |
+//! | `advance` | The use of one read |
+//! | `lookup`, `scan`, `page` | The result of an operation, from the blocks that cover its probe |
+//! | `correction` | The next read after a miss |
+//! | `plan` | Which slots of which leaves to read |
+//! | `locator` | Which leaf probably holds a key. It owns the estimates below. |
+//! | `tails`, `tail_clock` | The newest keys of a run, from the forecast of its tail |
 //! | `quiet_tails` | The same for a slow run, from the last read of its tail |
-//! | `scan`, `page` | Filling a page from the blocks that cover its cursor |
-//! | `correction`, `holder` | The next read after a miss, and the fallback after many |
-//! | `overflow` | Large values |
-//! | `preload`, `fences` | Filling the cache ahead of need, and cutting a range into parts |
+//! | `lookup_margin`, `scan_estimate` | How many slots a lookup and a page need |
+//! | `operation` | The state of an operation |
 
+mod advance;
+mod block_lookups;
 mod correction;
-mod fences;
 mod holder;
-mod location;
+mod locator;
 mod lookup;
 mod lookup_margin;
 mod operation;
 mod overflow;
 mod page;
 mod plan;
-mod preload;
 mod quiet_tails;
 mod scan;
 mod scan_estimate;
+mod scheduler;
 mod tail_clock;
 mod tails;
-
-use std::cell::RefCell;
-use std::collections::VecDeque;
 
 use std::rc::Rc;
 use std::task;
 
-use farleaf_fabric::SeededBug;
+use futures::channel::oneshot;
 
-use self::lookup::{BlockLookup, StagedLookup};
-use self::lookup_margin::LookupMargins;
-use self::operation::ReadOperation;
-use self::quiet_tails::QuietTails;
-use self::scan_estimate::ScanEstimate;
-use self::tails::Tails;
-use crate::context::{Context, deref_to_context};
-use crate::format::block::Block;
+use self::block_lookups::BlockLookups;
+use self::locator::Locator;
+use self::lookup::Lookup;
+use self::operation::Job;
+use self::page::Page;
+use self::scan::{Scan, complete_page};
+use self::scheduler::Scheduler;
+use crate::context::Context;
+use crate::entries::Entries;
+use crate::key::copy_bytes;
+use crate::pending::RequestId;
+use crate::request::Span;
 use crate::routes::Routes;
 use crate::write::Writer;
-
-/// The reads that wait for one memory server, in the order of their frames.
-#[derive(Default)]
-struct MemberQueues {
-    lookups: RefCell<VecDeque<BlockLookup>>,
-    operations: RefCell<VecDeque<Box<ReadOperation>>>,
-}
 
 /// The read path of one session.
 pub(crate) struct Reader {
     context: Rc<Context>,
-    routes: Rc<Routes>,
-    /// Serves the reads that have missed too often.
-    writer: Rc<Writer>,
-    /// The reads that [`Reader::route_reads`] starts.
-    staged_lookups: RefCell<Vec<StagedLookup>>,
-    #[expect(clippy::vec_box, reason = "an operation moves from queue to queue")]
-    staged_operations: RefCell<Vec<Box<ReadOperation>>>,
-    queues: Vec<MemberQueues>,
-    tails: RefCell<Tails>,
-    quiet_tails: RefCell<QuietTails>,
-    scan_estimate: ScanEstimate,
-    lookup_margins: LookupMargins,
+    block_lookups: BlockLookups,
+    scheduler: Rc<Scheduler>,
 }
 
-deref_to_context!(Reader);
-
 impl Reader {
+    /// `writer` serves the reads that have missed too often.
     pub(crate) fn new(context: Rc<Context>, routes: Rc<Routes>, writer: Rc<Writer>) -> Rc<Self> {
+        let locator = Rc::new(Locator::new(context.clone()));
+        let scheduler = Scheduler::new(locator.clone(), routes, writer);
         Rc::new(Self {
-            staged_lookups: RefCell::default(),
-            staged_operations: RefCell::default(),
-            queues: (0..context.session.get_member_count()).map(|_| Default::default()).collect(),
-            tails: RefCell::default(),
-            quiet_tails: RefCell::default(),
-            scan_estimate: ScanEstimate::default(),
-            lookup_margins: LookupMargins::default(),
             context,
-            routes,
-            writer,
+            block_lookups: BlockLookups::new(locator, scheduler.clone()),
+            scheduler,
         })
     }
 
+    /// Starts a lookup. The caller follows it with [`Reader::route_reads`].
+    #[inline]
+    pub(crate) fn start_lookup(&self, id: RequestId, key: &[u8]) {
+        self.block_lookups.start_lookup(id, key);
+    }
+
+    /// Starts to read the first page of `span`, which is `None` for an empty range. The caller
+    /// follows it with [`Reader::route_reads`].
+    pub(crate) fn start_scan(
+        &self,
+        id: RequestId,
+        span: Option<Span>,
+        is_reverse: bool,
+        limit: usize,
+    ) {
+        let Some(span) = span else {
+            return complete_page(&self.context, id, Entries::default(), true, 0);
+        };
+        let scan =
+            Scan::new(id, Page::new(span, is_reverse, limit), self.context.fabric.get_time());
+        self.scheduler.stage_operation(Job::Scan(scan));
+    }
+
     /// Posts the first read of the lookups and scans that were started since the last call.
-    pub(crate) fn route_reads(self: &Rc<Self>) {
-        self.route_lookups();
-        self.route_operations();
+    pub(crate) fn route_reads(&self) {
+        self.block_lookups.route_lookups();
+        self.scheduler.route_operations();
     }
 
     /// Advances the lookups and scans whose reads have returned.
-    pub(crate) fn poll_reads(self: &Rc<Self>, context: &mut task::Context<'_>) {
-        for queues in &self.queues {
-            self.poll_lookups(&mut queues.lookups.borrow_mut(), context);
-        }
-        // An operation may move to a queue that has been polled.
-        while (0..self.queues.len())
-            .fold(false, |any, member| any | self.poll_operations(member, context))
-        {}
+    pub(crate) fn poll_reads(&self, context: &mut task::Context<'_>) {
+        self.block_lookups.poll_lookups(context);
+        self.scheduler.poll_operations(context);
     }
 
-    /// Returns whether a reader may answer from `block`.
-    ///
-    /// A frozen leaf may have been absorbed and changed in its sibling since. A left link to it
-    /// proves that it had not been when the link was read.
-    #[inline]
-    fn is_current(&self, block: &Block<'_>, is_via_link: bool) -> bool {
-        block.get_level() == 0
-            && (!block.is_frozen()
-                || is_via_link
-                || self.fabric.has_bug(SeededBug("read-frozen-node")))
+    /// Returns the stored form of the value of `key`, if it is a reference to overflow nodes.
+    pub(crate) async fn read_reference(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let (sender, receiver) = oneshot::channel();
+        self.scheduler.start_operation(Job::Lookup(Lookup::for_repair(copy_bytes(key), sender)));
+        match receiver.await {
+            Ok(reference) => Some(reference).filter(|reference| !reference.is_empty()),
+            Err(_) => std::future::pending().await,
+        }
     }
 }

@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use farleaf_pool::layout::Pointer;
 
-use super::Reader;
-use super::location::Location;
+use super::locator::{Location, Locator};
 use super::operation::{LeafRead, LeafReads, ReadOperation, Role, Step};
 use super::quiet_tails::{MAX_QUIET_SLOTS, QuietPosition};
 use super::tails::TailEstimate;
@@ -59,7 +58,7 @@ impl Demand<'_> {
 
 /// The reads that an operation posts at once.
 pub(super) struct ReadPlan<'a> {
-    reader: &'a Reader,
+    locator: &'a Locator,
     /// In the order of their use.
     reads: LeafReads,
     demand: Demand<'a>,
@@ -72,10 +71,10 @@ pub(super) struct ReadPlan<'a> {
 
 impl<'a> ReadPlan<'a> {
     #[inline]
-    pub(super) fn new(reader: &'a Reader, demand: Demand<'a>, miss_count: u32) -> Self {
-        let missing_count = reader.scan_estimate.add_margin(demand.entry_count);
+    pub(super) fn new(locator: &'a Locator, demand: Demand<'a>, miss_count: u32) -> Self {
+        let missing_count = locator.scan_estimate.add_margin(demand.entry_count);
         Self {
-            reader,
+            locator,
             reads: LeafReads::new(),
             demand,
             missing_count,
@@ -87,10 +86,10 @@ impl<'a> ReadPlan<'a> {
     /// Posts a read of `window`, in which the probe is expected at `slot`.
     #[inline]
     pub(super) fn post_window(&mut self, window: Window, role: Role, slot: usize) {
-        let read = LeafRead::new(window.post_read(&self.reader.session));
+        let read = LeafRead::new(window.post_read(&self.locator.session));
         let may_be_tail = role == Role::Tail || window.is_whole_node();
         let sent_at = if may_be_tail {
-            self.reader.predict_send_time(window.child.pointer)
+            self.locator.predict_send_time(window.child.pointer)
         } else {
             read.sent_at
         };
@@ -103,7 +102,7 @@ impl<'a> ReadPlan<'a> {
     }
 
     pub(super) fn add_margin(&mut self, child: Child, slot_count: f32) {
-        let get_density = |geometry| self.reader.scan_estimate.get_entries_per_slot(geometry);
+        let get_density = |geometry| self.locator.scan_estimate.get_entries_per_slot(geometry);
         self.missing_count += slot_count * child.geometry.map_or(0.0, get_density);
     }
 
@@ -117,7 +116,7 @@ impl<'a> ReadPlan<'a> {
     fn take_slots(&mut self, geometry: SlotGeometry, start: f32) -> Range<usize> {
         let slot_count = geometry.get_slot_count() as f32;
         let available = if self.demand.is_reverse { start } else { slot_count - start };
-        let density = self.reader.scan_estimate.get_entries_per_slot(geometry);
+        let density = self.locator.scan_estimate.get_entries_per_slot(geometry);
         let taken = (self.missing_count / density).min(available);
         self.missing_count -= available * density;
         let [low, high] =
@@ -135,7 +134,7 @@ impl<'a> ReadPlan<'a> {
         };
         let slot = geometry.clamp_slot(start);
         let mut slots = match self.demand.is_lookup() {
-            true => self.reader.lookup_margins.choose_slots(geometry, start),
+            true => self.locator.lookup_margins.choose_slots(geometry, start),
             false => self.take_slots(geometry, start),
         };
         match limit.map(|limit| limit * geometry.get_slot_count() as f32) {
@@ -184,7 +183,8 @@ impl<'a> ReadPlan<'a> {
         let first = window.filter(Window::has_header).unwrap_or(create_window(0..first_slot_count));
         self.post_window(first, Role::Tail, slot);
         if needs_forecast && !first.is_whole_node() {
-            let read = self.reader.session.read(tail.pointer.node, FORECAST_OFFSET, FORECAST_BYTES);
+            let read =
+                self.locator.session.read(tail.pointer.node, FORECAST_OFFSET, FORECAST_BYTES);
             self.reads.last_mut().expect("the header is posted").forecast = Some(read);
         }
         if let Some(window) = window.filter(|window| !window.has_header()) {
@@ -201,7 +201,7 @@ impl<'a> ReadPlan<'a> {
         is_fresh: bool,
     ) -> Option<Bytes> {
         let tail = route.child;
-        let quiet = self.reader.quiet_tails.borrow().locate_probe(tail.pointer, &route.low, probe);
+        let quiet = self.locator.locate_in_quiet_tail(route, probe);
         // The expected slot, and its margins below and above.
         let position = match (quiet.filter(|_| self.miss_count == 0), height) {
             (Some(QuietPosition { slot, is_newest: true }), _) => {
@@ -292,8 +292,8 @@ impl<'a> ReadPlan<'a> {
         let needs_parent = self.needs_parent;
         while let Some(key) = fence.take().filter(|_| self.reads.len() < MAX_PARALLEL_READS) {
             let probe = Probe { key: &key, is_below: self.demand.is_reverse };
-            let Some(cached) = self.reader.find_cached_route(probe) else { break };
-            fence = match self.reader.locate_probe(cached, probe, false) {
+            let Some(cached) = self.locator.find_cached_route(probe) else { break };
+            fence = match self.locator.locate_probe(cached, probe, false) {
                 // An earlier read has the header of the tail, which proves the link or not.
                 Location::Forecast {
                     tail,
@@ -320,37 +320,41 @@ impl<'a> ReadPlan<'a> {
     }
 }
 
-impl Reader {
-    #[inline]
-    pub(super) fn find_cached_route(&self, probe: Probe<'_>) -> Option<CachedRoute> {
-        Some(self.worker.cache.borrow().find_child(0, probe)?.to_cached_route())
-    }
+/// Replaces the reads of `operation` by those that its fresh route, or else the cache, suggests.
+pub(super) fn post_by_cache(locator: &Locator, operation: &mut ReadOperation) -> Step {
+    let probe = operation.job.get_probe();
+    let route = match &operation.fresh_route {
+        Some(route) => Some(CachedRoute { route: Route::clone(route), position: None }),
+        None => locator.find_cached_route(probe),
+    };
+    route.map_or(Step::ReadParent, |route| post_by_route(locator, operation, route))
+}
 
-    /// Replaces the reads of `operation` by those that its fresh route, or else the cache, suggests.
-    pub(super) fn post_by_cache(&self, operation: &mut ReadOperation) -> Step {
-        let probe = operation.job.get_probe();
-        let route = match &operation.fresh_route {
-            Some(route) => Some(CachedRoute { route: Route::clone(route), position: None }),
-            None => self.find_cached_route(probe),
-        };
-        route.map_or(Step::ReadParent, |route| self.post_by_route(operation, route))
+#[inline]
+pub(super) fn post_by_route(
+    locator: &Locator,
+    operation: &mut ReadOperation,
+    cached: CachedRoute,
+) -> Step {
+    let (probe, is_fresh) = (operation.job.get_probe(), operation.fresh_route.is_some());
+    let mut plan =
+        ReadPlan::new(locator, operation.job.get_demand(), operation.progress.miss_count);
+    if is_fresh && probe.is_before(&cached.route.low) {
+        // The parent has passed over a marked child, whose keys this leaf takes.
+        plan.post_window(Window::for_node(cached.route.child), Role::Routed, 0);
+    } else {
+        let fence =
+            plan.post_location(locator.locate_probe(cached, probe, is_fresh), probe, is_fresh);
+        plan.post_following_leaves(fence);
     }
+    let (reads, step) = plan.finish();
+    operation.reads = reads;
+    step
+}
 
-    #[inline]
-    pub(super) fn post_by_route(&self, operation: &mut ReadOperation, cached: CachedRoute) -> Step {
-        let (probe, is_fresh) = (operation.job.get_probe(), operation.fresh_route.is_some());
-        let mut plan =
-            ReadPlan::new(self, operation.job.get_demand(), operation.progress.miss_count);
-        if is_fresh && probe.is_before(&cached.route.low) {
-            // The parent has passed over a marked child, whose keys this leaf takes.
-            plan.post_window(Window::for_node(cached.route.child), Role::Routed, 0);
-        } else {
-            let fence =
-                plan.post_location(self.locate_probe(cached, probe, is_fresh), probe, is_fresh);
-            plan.post_following_leaves(fence);
-        }
-        let (reads, step) = plan.finish();
-        operation.reads = reads;
-        step
-    }
+/// Posts the first reads of `operation`, as if it had just begun.
+pub(super) fn restart_operation(locator: &Locator, operation: &mut ReadOperation) -> Step {
+    operation.fresh_route = None;
+    let _purpose = operation.job.get_purpose().enter();
+    post_by_cache(locator, operation)
 }

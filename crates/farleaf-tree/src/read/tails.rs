@@ -12,10 +12,10 @@ use farleaf_fabric::Timestamp;
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
-use super::Reader;
 use super::plan::{Demand, RETRY_MARGIN};
 use super::tail_clock::TailClock;
 use crate::cache::Cache;
+use crate::context::Context;
 use crate::format::forecast::Forecast;
 use crate::format::geometry::SlotGeometry;
 use crate::format::header::Header;
@@ -340,6 +340,36 @@ impl Tails {
         tail.forecast.find_leaf(leaf).is_some_and(|index| index < tail.linked_count)
     }
 
+    /// Learns from a read of a leaf that may be a tail, for `probe`. `forecast` is `Some` if that was read
+    /// too. Returns whether the leaf has a known forecast.
+    pub(super) fn record_read(
+        &mut self,
+        context: &Context,
+        view: &View<'_>,
+        forecast: Option<Option<Forecast>>,
+        probe: Probe<'_>,
+        sent_at: Timestamp,
+    ) -> bool {
+        let pointer = view.pointer;
+        let is_withdrawn = forecast == Some(None);
+        if let (Some(header), Some(Some(forecast))) = (&view.header, forecast) {
+            let length = forecast.prefix_length.into();
+            if let Some(prefix) = header.low_prefix.get(..length).or(probe.key.get(..length)) {
+                let cache = &mut context.worker.cache.borrow_mut();
+                self.adopt_forecast(cache, (pointer, header), (forecast, prefix), sent_at);
+            }
+        }
+        let Some(tail) = self.0.get_mut(&pointer) else { return false };
+        if view.header.is_none_or(|header| tail.record_header(&header, sent_at)) && !is_withdrawn {
+            tail.record_top(view, sent_at);
+            return true;
+        }
+        context.fabric.count_event("forecast_dropped");
+        tail.cache_leaves(&mut context.worker.cache.borrow_mut(), pointer, tail.linked_count);
+        self.0.remove(&pointer);
+        false
+    }
+
     /// Takes over `forecast`, if the link in `header` is one of its leaves.
     fn adopt_forecast(
         &mut self,
@@ -370,36 +400,5 @@ impl Tails {
         let tail =
             Tail { prefix, forecast, forecast_read_at, linked_count, clock, lead, is_reversed };
         self.0.insert(pointer, Box::new(tail));
-    }
-}
-
-impl Reader {
-    /// Learns from a read of a leaf that may be a tail, for `probe`. `forecast` is `Some` if that was read
-    /// too. Returns whether the leaf has a known forecast.
-    pub(super) fn record_tail(
-        &self,
-        view: &View<'_>,
-        forecast: Option<Option<Forecast>>,
-        probe: Probe<'_>,
-        sent_at: Timestamp,
-    ) -> bool {
-        let (mut tails, pointer) = (self.tails.borrow_mut(), view.pointer);
-        let is_withdrawn = forecast == Some(None);
-        if let (Some(header), Some(Some(forecast))) = (&view.header, forecast) {
-            let length = forecast.prefix_length.into();
-            if let Some(prefix) = header.low_prefix.get(..length).or(probe.key.get(..length)) {
-                let cache = &mut self.worker.cache.borrow_mut();
-                tails.adopt_forecast(cache, (pointer, header), (forecast, prefix), sent_at);
-            }
-        }
-        let Some(tail) = tails.0.get_mut(&pointer) else { return false };
-        if view.header.is_none_or(|header| tail.record_header(&header, sent_at)) && !is_withdrawn {
-            tail.record_top(view, sent_at);
-            return true;
-        }
-        self.fabric.count_event("forecast_dropped");
-        tail.cache_leaves(&mut self.worker.cache.borrow_mut(), pointer, tail.linked_count);
-        tails.0.remove(&pointer);
-        false
     }
 }

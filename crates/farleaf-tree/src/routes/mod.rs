@@ -3,9 +3,12 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `descent` | Reads of inner nodes, which fill the cache |
+//! | `preload`, `fences` | Filling the cache ahead of need, and cutting a range into parts |
 //! | `window` | A part of a node, as one read returns it |
 
 mod descent;
+pub(crate) mod fences;
+pub(crate) mod preload;
 pub(crate) mod window;
 
 use std::cell::RefCell;

@@ -1,13 +1,22 @@
 //! Which leaf probably holds a key, and how its blocks are laid out. A wrong guess only costs
 //! another read.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use farleaf_fabric::Timestamp;
 use farleaf_pool::layout::Pointer;
 
-use super::Reader;
-use super::tails::{TailEstimate, TailLocation};
+use super::lookup_margin::LookupMargins;
+use super::operation::{LeafRead, Role};
+use super::quiet_tails::{QuietPosition, QuietTails};
+use super::scan_estimate::ScanEstimate;
+use super::tails::{TailEstimate, TailLocation, Tails};
 use crate::cache::CachedRoute;
-use crate::format::node::Route;
+use crate::context::{Context, deref_to_context};
+use crate::format::forecast::Forecast;
+use crate::format::node::{Child, Route};
+use crate::format::view::View;
 use crate::key::{OPEN_RANGE_POSITION, Probe, interpolate};
 
 /// A leaf is the end of a run if its range is this many times that of the leaf before it.
@@ -24,7 +33,80 @@ pub(super) enum Location {
     Unknown,
 }
 
-impl Reader {
+/// What the reads of one session have learned about the leaves.
+pub(super) struct Locator {
+    context: Rc<Context>,
+    tails: RefCell<Tails>,
+    quiet_tails: RefCell<QuietTails>,
+    pub(super) scan_estimate: ScanEstimate,
+    pub(super) lookup_margins: LookupMargins,
+}
+
+deref_to_context!(Locator);
+
+impl Locator {
+    pub(super) fn new(context: Rc<Context>) -> Self {
+        let (tails, quiet_tails, scan_estimate, lookup_margins) = Default::default();
+        Self { context, tails, quiet_tails, scan_estimate, lookup_margins }
+    }
+
+    /// Learns from the result of `read`, and from the bytes of its forecast if those were read.
+    #[inline]
+    pub(super) fn record_read(
+        &self,
+        read: &LeafRead,
+        view: &View<'_>,
+        forecast_bytes: Option<&[u8]>,
+        probe: Probe<'_>,
+    ) {
+        if read.role == Role::Tail || forecast_bytes.is_some() {
+            let forecast = forecast_bytes.map(|bytes| Forecast::decode(view.pointer, bytes));
+            if !self.tails.borrow_mut().record_read(self, view, forecast, probe, read.sent_at)
+                && read.role == Role::Tail
+            {
+                self.quiet_tails.borrow_mut().record_read(view, probe);
+            }
+        }
+        if let Some(header) = view.header
+            && header.create_child(view.pointer).geometry != read.get_child().geometry
+        {
+            self.worker.cache.borrow_mut().update_leaf(probe, header.create_child(view.pointer));
+        }
+    }
+
+    /// As [`Tails::find_linked_leaf`].
+    #[inline]
+    pub(super) fn find_linked_leaf(&self, tail: Pointer, key: &[u8]) -> Option<(Child, f32)> {
+        self.tails.borrow().find_linked_leaf(tail, key)
+    }
+
+    /// As [`Tails::is_linked`].
+    pub(super) fn is_linked(&self, tail: Pointer, leaf: Pointer) -> bool {
+        self.tails.borrow().is_linked(tail, leaf)
+    }
+
+    /// Returns where `probe` is in the tail of `route`, if that is quiet.
+    pub(super) fn locate_in_quiet_tail(
+        &self,
+        route: &Route,
+        probe: Probe<'_>,
+    ) -> Option<QuietPosition> {
+        self.quiet_tails.borrow().locate_probe(route.child.pointer, &route.low, probe)
+    }
+
+    #[inline]
+    pub(super) fn find_cached_route(&self, probe: Probe<'_>) -> Option<CachedRoute> {
+        Some(self.worker.cache.borrow().find_child(0, probe)?.to_cached_route())
+    }
+
+    #[inline]
+    pub(super) fn record_cache_hits(&self, hit_count: usize, read_count: usize) {
+        self.update_statistics(|statistics| {
+            statistics.cache_hits += hit_count as u64;
+            statistics.cache_misses += (read_count - hit_count) as u64;
+        });
+    }
+
     /// Returns when a read of `pointer` that is posted now will probably leave.
     #[inline]
     pub(super) fn predict_send_time(&self, pointer: Pointer) -> Timestamp {

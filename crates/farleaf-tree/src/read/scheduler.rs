@@ -1,0 +1,201 @@
+//! The queues in which operations wait for their reads, without tasks.
+//!
+//! An operation waits in the queue of the memory server that has its next read. Only a read of a
+//! parent, of an overflow value or from a holder takes a task.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::task;
+
+use farleaf_fabric::{Purpose, prefetch};
+use smallvec::SmallVec;
+
+use super::advance::advance_operation;
+use super::holder::HolderReader;
+use super::locator::Locator;
+use super::operation::{Job, ReadOperation, Step};
+use super::overflow::OverflowReader;
+use super::plan::{post_by_cache, post_by_route, restart_operation};
+use super::scan::LONG_PAGE_ENTRIES;
+use crate::range_map::PREFETCH_GROUP;
+use crate::routes::Routes;
+use crate::write::Writer;
+
+pub(super) struct Scheduler {
+    locator: Rc<Locator>,
+    routes: Rc<Routes>,
+    holder_reader: HolderReader,
+    overflow_reader: OverflowReader,
+    #[expect(clippy::vec_box, reason = "an operation moves from queue to queue")]
+    staged_operations: RefCell<Vec<Box<ReadOperation>>>,
+    /// For each member, in the order of its frames.
+    queues: Vec<RefCell<VecDeque<Box<ReadOperation>>>>,
+}
+
+impl Scheduler {
+    pub(super) fn new(locator: Rc<Locator>, routes: Rc<Routes>, writer: Rc<Writer>) -> Rc<Self> {
+        Rc::new(Self {
+            holder_reader: HolderReader::new(locator.clone(), routes.clone(), writer),
+            overflow_reader: OverflowReader::new(locator.clone(), routes.clone()),
+            staged_operations: RefCell::default(),
+            queues: (0..locator.session.get_member_count()).map(|_| RefCell::default()).collect(),
+            locator,
+            routes,
+        })
+    }
+
+    pub(super) fn start_operation(self: &Rc<Self>, job: Job) {
+        let mut operation = ReadOperation::new(job);
+        let step = restart_operation(&self.locator, &mut operation);
+        self.take_step(operation, step);
+    }
+
+    pub(super) fn take_step(self: &Rc<Self>, mut operation: Box<ReadOperation>, step: Step) {
+        if let Step::Wait | Step::WaitWithParent = step {
+            operation.progress.round_trips += 1;
+        }
+        let purpose = match step {
+            Step::Wait => {
+                return self.queues[self.get_next_member(&operation)]
+                    .borrow_mut()
+                    .push_back(operation);
+            }
+            // The read is older than those at the back of the queue.
+            Step::Resume => {
+                return self.queues[self.get_next_member(&operation)]
+                    .borrow_mut()
+                    .push_front(operation);
+            }
+            Step::Finish => return,
+            Step::WaitWithParent | Step::ReadParent | Step::AskHolder(_) => Purpose::Misdirected,
+            Step::ReadValue(..) | Step::ReadPageValues => operation.job.get_purpose(),
+        };
+        self.locator.spawner.spawn(purpose.instrument(self.clone().run_step(operation, step)));
+    }
+
+    async fn run_step(self: Rc<Self>, mut operation: Box<ReadOperation>, step: Step) {
+        let next_step = match step {
+            Step::WaitWithParent => self.wait_with_parent(&mut operation).await,
+            Step::ReadParent => self.route_by_parent(&mut operation).await,
+            // This future is large and rare.
+            Step::AskHolder(link) => {
+                Box::pin(self.holder_reader.ask_holder(&mut operation, link)).await
+            }
+            Step::ReadValue(id, reference) => {
+                self.overflow_reader.finish_lookup(&mut operation, id, &reference).await
+            }
+            Step::ReadPageValues => self.overflow_reader.finish_page(&mut operation).await,
+            Step::Wait | Step::Resume | Step::Finish => unreachable!("this step takes no task"),
+        };
+        self.take_step(operation, next_step);
+    }
+
+    /// Advances the operations whose reads have returned.
+    pub(super) fn poll_operations(self: &Rc<Self>, context: &mut task::Context<'_>) {
+        // An operation may move to a queue that has been polled.
+        while (0..self.queues.len())
+            .fold(false, |any, member| any | self.poll_queue(member, context))
+        {}
+    }
+
+    /// Adds an operation to the group that [`Scheduler::route_operations`] starts.
+    #[inline]
+    pub(super) fn stage_operation(self: &Rc<Self>, job: Job) {
+        let mut staged = self.staged_operations.borrow_mut();
+        staged.push(ReadOperation::new(job));
+        if staged.len() == PREFETCH_GROUP {
+            drop(staged);
+            self.route_operations();
+        }
+    }
+
+    pub(super) fn route_operations(self: &Rc<Self>) {
+        let mut staged = self.staged_operations.borrow_mut();
+        if staged.is_empty() {
+            return;
+        }
+        // The cache misses of these searches overlap, and those of the next ones are avoided.
+        let probes: SmallVec<[_; PREFETCH_GROUP]> =
+            staged.iter().map(|it| it.job.get_probe()).collect();
+        let mut routes: SmallVec<[_; PREFETCH_GROUP]> = probes.iter().map(|_| None).collect();
+        let cache = self.locator.worker.cache.borrow();
+        cache.visit_leaves(&probes, |index, leaf| routes[index] = Some(leaf.to_cached_route()));
+        drop((cache, probes));
+        self.locator.record_cache_hits(routes.iter().flatten().count(), staged.len());
+        for (mut operation, route) in staged.drain(..).zip(routes) {
+            let _purpose = operation.job.get_purpose().enter();
+            let step = route.map_or(Step::ReadParent, |route| {
+                post_by_route(&self.locator, &mut operation, route)
+            });
+            self.take_step(operation, step);
+        }
+    }
+
+    fn get_next_member(&self, operation: &ReadOperation) -> usize {
+        let read = operation.reads.last().expect("a waiting operation has a read");
+        read.main.get_member(&self.locator.session)
+    }
+
+    /// Advances the first operations of `member` whose reads have returned. Returns whether there
+    /// were any.
+    fn poll_queue(self: &Rc<Self>, member: usize, context: &mut task::Context<'_>) -> bool {
+        let mut has_advanced = false;
+        loop {
+            let mut queue = self.queues[member].borrow_mut();
+            queue.get(2).inspect(|later| prefetch(&***later));
+            queue
+                .get(1)
+                .and_then(|next| next.reads.last())
+                .inspect(|it| it.main.read.prefetch_data());
+            let step = queue
+                .front_mut()
+                .and_then(|operation| advance_operation(&self.locator, operation, context));
+            let Some(step) = step else {
+                // A read that is repeated on its primary moves to the queue of that member.
+                let is_moved = |it: &mut Box<ReadOperation>| self.get_next_member(it) != member;
+                let Some(operation) = queue.pop_front_if(is_moved) else { return has_advanced };
+                let target = &self.queues[self.get_next_member(&operation)];
+                target.borrow_mut().push_back(operation);
+                has_advanced = true;
+                continue;
+            };
+            let operation = queue.pop_front().expect("the first operation has advanced");
+            drop(queue);
+            self.take_step(operation, step);
+            has_advanced = true;
+        }
+    }
+
+    async fn route_by_parent(&self, operation: &mut ReadOperation) -> Step {
+        let ReadOperation { job, progress, .. } = &mut *operation;
+        let (probe, round_trips) = (job.get_probe(), &mut progress.round_trips);
+        // A long page needs more leaves than a few blocks of their parent name.
+        let route = match job.get_demand().entry_count > LONG_PAGE_ENTRIES {
+            true => self
+                .routes
+                .descend(0, probe, true, round_trips)
+                .await
+                .expect("the root is not a leaf"),
+            false => self.routes.refresh_route(probe, round_trips).await,
+        };
+        operation.fresh_route = Some(Box::new(route));
+        let is_first = operation.progress.is_on_course();
+        let purpose = if is_first { operation.job.get_purpose() } else { Purpose::Misdirected };
+        let _purpose = purpose.enter();
+        post_by_cache(&self.locator, operation)
+    }
+
+    async fn wait_with_parent(&self, operation: &mut ReadOperation) -> Step {
+        let mut round_trips = 0;
+        let route = self.routes.refresh_route(operation.job.get_probe(), &mut round_trips).await;
+        operation.progress.record_descent(round_trips - 1);
+        operation.fresh_route = Some(Box::new(route));
+        // No reply may be left to wake the poll of the queues, so this task takes the first step.
+        let advance = |context: &mut task::Context<'_>| {
+            advance_operation(&self.locator, operation, context)
+                .map_or(task::Poll::Pending, task::Poll::Ready)
+        };
+        std::future::poll_fn(advance).await
+    }
+}

@@ -1,0 +1,45 @@
+//! Fences at which a caller can cut a long range into parts of similar size.
+
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures::channel::oneshot;
+
+use super::Routes;
+use crate::key::Probe;
+use crate::request::{Bytes, Span};
+
+/// Sends the result of [`list_fences`], or drops `sender` at the timeout.
+pub(crate) async fn send_fences(
+    routes: Rc<Routes>,
+    span: Span,
+    is_reverse: bool,
+    sender: oneshot::Sender<Vec<Bytes>>,
+) {
+    let mut listing = pin!(list_fences(&routes, span, is_reverse));
+    match routes.fabric.run_with_timeout(routes.worker.options.timeout, &mut listing).await {
+        Some(fences) => _ = sender.send(fences),
+        // A descent may be repairing a node, and a commit must not be cancelled.
+        None => {
+            drop(sender);
+            listing.await;
+        }
+    }
+}
+
+/// Returns the first fences inside `span` that separate two parents of leaves, in scan order.
+/// They come from one node at level 2 and are only hints, so a failed read gives none.
+async fn list_fences(routes: &Rc<Routes>, span: Span, is_reverse: bool) -> Vec<Bytes> {
+    let probe = if is_reverse { Probe::below(&span.high) } else { Probe::at(&span.low) };
+    let Some(route) = routes.descend(2, probe, true, &mut 0).await else {
+        return Vec::new();
+    };
+    let node = routes.read_node(route.child.pointer).await.unwrap_or_default();
+    let is_inside = |fence: &&[u8]| **fence > *span.low && !Probe::at(fence).is_after(&span.high);
+    let fences = node.entries.iter().map(|(fence, _)| fence).chain([&node.high[..]]);
+    let mut fences: Vec<_> = fences.filter(is_inside).map(Bytes::from_slice).collect();
+    if is_reverse {
+        fences.reverse();
+    }
+    fences
+}
