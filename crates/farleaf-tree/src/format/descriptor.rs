@@ -65,6 +65,34 @@ impl Form {
         let value = suffix.create_next(widths[6]);
         Self { flags, entry_count, prefix_length, low_length, high_length, suffix, value }
     }
+
+    /// Decodes the fields as they are stored.
+    #[inline(always)]
+    fn decode(self, word: u64) -> Descriptor {
+        Descriptor {
+            length: LONG_LENGTH.decode(word),
+            entry_count: self.entry_count.decode(word),
+            prefix_length: self.prefix_length.decode(word),
+            low_length: self.low_length.decode(word),
+            high_length: self.high_length.decode(word),
+            suffix_code: self.suffix.decode(word),
+            tag_code: self.value.decode(word),
+            flags: self.flags.decode(word) as u8,
+            is_short: IS_SHORT.decode(word) != 0,
+        }
+    }
+
+    #[inline(always)]
+    fn encode(self, descriptor: &Descriptor, [suffix, value]: [u16; 2]) -> u64 {
+        IS_SHORT.encode(descriptor.is_short.into())
+            | self.flags.encode(descriptor.flags.into())
+            | self.entry_count.encode(descriptor.entry_count)
+            | self.prefix_length.encode(descriptor.prefix_length)
+            | self.low_length.encode(descriptor.low_length)
+            | self.high_length.encode(descriptor.high_length)
+            | self.suffix.encode(suffix)
+            | self.value.encode(value)
+    }
 }
 
 const IS_SHORT: Field = Field { shift: 0, width: 1 };
@@ -111,21 +139,10 @@ impl Descriptor {
     /// Decodes the descriptor at the start of `word`.
     #[inline(always)]
     pub(super) fn decode(word: u64) -> Self {
-        let decode_form = |form: Form, is_short| Self {
-            length: LONG_LENGTH.decode(word),
-            entry_count: form.entry_count.decode(word),
-            prefix_length: form.prefix_length.decode(word),
-            low_length: form.low_length.decode(word),
-            high_length: form.high_length.decode(word),
-            suffix_code: form.suffix.decode(word),
-            tag_code: form.value.decode(word),
-            flags: form.flags.decode(word) as u8,
-            is_short,
-        };
         if IS_SHORT.decode(word) == 0 {
-            return decode_form(LONG, false);
+            return LONG.decode(word);
         }
-        let fields = decode_form(SHORT, true);
+        let fields = SHORT.decode(word);
         let (suffix_length, value_length) = (fields.suffix_code, fields.tag_code);
         let length = (CHECKSUM_BYTES + SHORT_DESCRIPTOR_BYTES) as u16
             + (fields.low_length + fields.high_length)
@@ -136,21 +153,11 @@ impl Descriptor {
     /// Returns the descriptor in the first [`Descriptor::get_byte_count`] bytes of a word.
     #[inline(always)]
     pub(super) fn encode(&self) -> u64 {
-        let encode_form = |form: Form, suffix, value| {
-            form.flags.encode(self.flags.into())
-                | form.entry_count.encode(self.entry_count)
-                | form.prefix_length.encode(self.prefix_length)
-                | form.low_length.encode(self.low_length)
-                | form.high_length.encode(self.high_length)
-                | form.suffix.encode(suffix)
-                | form.value.encode(value)
-        };
         match self.is_short {
-            true => {
-                encode_form(SHORT, self.suffix_code - 1, self.tag_code / 2) | IS_SHORT.encode(1)
-            }
+            true => SHORT.encode(self, [self.suffix_code - 1, self.tag_code / 2]),
             false => {
-                encode_form(LONG, self.suffix_code, self.tag_code) | LONG_LENGTH.encode(self.length)
+                LONG.encode(self, [self.suffix_code, self.tag_code])
+                    | LONG_LENGTH.encode(self.length)
             }
         }
     }
@@ -158,11 +165,12 @@ impl Descriptor {
     /// Returns whether the short form holds the flags, the entry count and the lengths of the fences.
     #[inline(always)]
     pub(super) fn are_fields_short(&self) -> bool {
-        let fits = |field: Field, value: u16| usize::from(value) <= field.get_max();
-        fits(SHORT.flags, self.flags.into())
-            & fits(SHORT.entry_count, self.entry_count)
-            & fits(SHORT.prefix_length, self.prefix_length)
-            & fits(SHORT.low_length, self.low_length | self.high_length)
+        let excess = u16::from(self.flags) >> SHORT.flags.width
+            | self.entry_count >> SHORT.entry_count.width
+            | self.prefix_length >> SHORT.prefix_length.width
+            | self.low_length >> SHORT.low_length.width
+            | self.high_length >> SHORT.high_length.width;
+        excess == 0
     }
 
     #[inline(always)]

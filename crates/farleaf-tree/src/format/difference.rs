@@ -102,12 +102,11 @@ impl Image {
         offset..offset + self.get_block(slot).len()
     }
 
-    /// Returns whether `slot` has the same offset, level and fences in both images.
+    /// Returns whether `slot` has the same offset and fences in both images.
     fn has_same_range(&self, other: &Self, slot: usize) -> bool {
         let [old, new] = [self, other].map(|image| &image.layout);
         old.geometry == new.geometry
             && slot < old.get_block_count().min(new.get_block_count())
-            && self.get_block(slot).get_level() == other.get_block(slot).get_level()
             && (old.get_fences(old.get_slot(slot)).into_iter())
                 .zip(new.get_fences(new.get_slot(slot)))
                 .all(|(old, new)| compare_keys(old, new).is_eq())
@@ -120,24 +119,24 @@ impl Image {
             .iter()
             .all(|layout| layout.get_block_count() <= layout.geometry.count_tail_slots());
         let mut difference = Difference { has_forecast_room, ..Difference::default() };
+        let [old_level, level] = [self, new].map(|image| image.get_block(0).get_level());
         let mut is_kept = [false; MAX_SLOT_COUNT];
         for (slot, is_kept) in is_kept[..old.get_block_count()].iter_mut().enumerate() {
-            *is_kept = self.has_same_range(new, slot);
-            let (block, offset) = (self.get_block(slot), old.geometry.get_offset(slot));
+            *is_kept = old_level == level && self.has_same_range(new, slot);
+            let offset = old.geometry.get_offset(slot);
             let is_retired = || {
                 let [low, _] = old.get_fences(old.get_slot(slot));
-                block.check_validity(pointer, offset, low) == Validity::Retired
+                self.get_block(slot).check_validity(pointer, offset, low) == Validity::Retired
             };
             if !(*is_kept || self.has_retired_block && is_retired()) {
-                difference.retired.push((offset as u16, (!block.get_checksum()).to_le_bytes()));
+                difference.retired.push((offset as u16, (!self.get_checksum(slot)).to_le_bytes()));
             }
         }
         let has_new_header = self.bytes[..HEADER_BYTES] != new.bytes[..HEADER_BYTES];
         // The changes of an inner node, and those that come with a new header, depend on each other.
-        let is_atomic = has_new_header || new.get_block(0).get_level() > 0;
-        let is_changed = |&slot: &usize| {
-            !is_kept[slot] || self.get_block(slot).get_bytes() != new.get_block(slot).get_bytes()
-        };
+        let is_atomic = has_new_header || level > 0;
+        let is_changed =
+            |&slot: &usize| !is_kept[slot] || self.get_checksum(slot) != new.get_checksum(slot);
         let changed: SmallVec<[usize; MAX_SLOT_COUNT + 2]> =
             (0..new.layout.get_block_count()).filter(is_changed).collect();
         let last_dependent = changed.iter().rfind(|&&slot| is_atomic || !is_kept[slot]);
@@ -146,9 +145,10 @@ impl Image {
             difference.add_write(0..packet_end);
         }
         for slot in changed {
-            let range = new.get_block_range(slot);
-            let is_dependent = is_atomic || !is_kept[slot];
-            difference.add_write(if is_dependent { range.start..packet_end } else { range });
+            difference.add_write(match is_atomic || !is_kept[slot] {
+                true => new.layout.geometry.get_offset(slot)..packet_end,
+                false => new.get_block_range(slot),
+            });
         }
         assert!(difference.retired.is_empty() || !difference.written.is_empty());
         (!difference.written.is_empty()).then_some(difference)

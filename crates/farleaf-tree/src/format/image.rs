@@ -74,6 +74,13 @@ impl Image {
         self.layout.create_child(pointer)
     }
 
+    /// Returns the checksum that the block in `slot` has in this image.
+    #[inline]
+    pub(super) fn get_checksum(&self, slot: usize) -> u64 {
+        u64::from_le_bytes(self.bytes[self.layout.geometry.get_offset(slot)..].as_chunks().0[0])
+    }
+
+    #[inline]
     pub(super) fn get_block(&self, slot: usize) -> Block<'_> {
         let bytes = &self.bytes[self.layout.geometry.get_offset(slot)..];
         Block::parse(bytes).expect("each used slot of an image holds a block")

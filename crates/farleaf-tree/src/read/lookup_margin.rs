@@ -10,24 +10,32 @@ use crate::format::geometry::{GEOMETRY_CODE_COUNT, SlotGeometry};
 
 /// How a margin, which counts slots, follows the displacements.
 struct Policy {
-    /// The margin settles where one lookup in this many needs another read, or at a limit.
-    lookups_per_displacement: f32,
     max_margin: f32,
+    /// The changes per displacement and per lookup.
+    increase: f32,
+    decrease: f32,
+}
+
+impl Policy {
+    /// The margin settles where one lookup in `lookup_count` needs another read, or at a limit.
+    const fn new(lookup_count: f32, max_margin: f32) -> Self {
+        let increase = max_margin / 128.0;
+        Self { max_margin, increase, decrease: increase / lookup_count }
+    }
 }
 
 /// A leaf with few slots is nearly full whatever its keys are.
-const FEW_SLOTS: Policy = Policy { lookups_per_displacement: 16.0, max_margin: 1.0 };
+const FEW_SLOTS: Policy = Policy::new(16.0, 1.0);
 const MAX_FEW_SLOT_COUNT: usize = 16;
 /// In any other leaf a wide margin costs more bytes than free space does (journal/node-format.md).
-const MANY_SLOTS: Policy = Policy { lookups_per_displacement: 80.0, max_margin: 0.02 };
-const STEPS_PER_MAX_MARGIN: f32 = 128.0;
+const MANY_SLOTS: Policy = Policy::new(80.0, 0.02);
 
 #[inline]
-fn get_policy(geometry: SlotGeometry) -> Policy {
-    if geometry.get_slot_count() <= MAX_FEW_SLOT_COUNT { FEW_SLOTS } else { MANY_SLOTS }
+fn get_policy(geometry: SlotGeometry) -> &'static Policy {
+    if geometry.get_slot_count() <= MAX_FEW_SLOT_COUNT { &FEW_SLOTS } else { &MANY_SLOTS }
 }
 
-/// The margin in slots for each geometry, since other keys have other leaves.
+/// The margin for each geometry, since other keys have other leaves.
 #[derive(Default)]
 pub(super) struct LookupMargins([Cell<f32>; GEOMETRY_CODE_COUNT]);
 
@@ -36,15 +44,13 @@ impl LookupMargins {
     #[inline]
     pub(super) fn choose_slots(&self, geometry: SlotGeometry, position: f32) -> Range<usize> {
         let cell = &self.0[geometry.get_code()];
-        let margin = cell.get();
-        let Policy { lookups_per_displacement, max_margin } = get_policy(geometry);
-        cell.set((margin - max_margin / STEPS_PER_MAX_MARGIN / lookups_per_displacement).max(0.0));
+        let margin = cell.replace((cell.get() - get_policy(geometry).decrease).max(0.0));
         geometry.clamp_slot(position - margin)..geometry.clamp_slot(position + margin) + 1
     }
 
     /// Records that the key of a lookup was beside the result of [`LookupMargins::choose_slots`].
     pub(super) fn record_displacement(&self, geometry: SlotGeometry) {
-        let (cell, max_margin) = (&self.0[geometry.get_code()], get_policy(geometry).max_margin);
-        cell.update(|margin| (margin + max_margin / STEPS_PER_MAX_MARGIN).min(max_margin));
+        let Policy { max_margin, increase, .. } = *get_policy(geometry);
+        self.0[geometry.get_code()].update(|margin| (margin + increase).min(max_margin));
     }
 }
