@@ -81,3 +81,20 @@ fn a_lookup_on_the_slow_network_takes_at_most_1_05_round_trips() {
     assert!(report.step.get_wire_bytes(&READ_PURPOSES) <= 430.0, "{report}");
     assert_insert_frames(&report);
 }
+
+/// The entries and the rate of each worker are 1/250 of 3 billion and of 15M ops/s on 200 workers, so
+/// after 2 s a worker has cached the same small share of the leaves. With full caches, an operation
+/// reads about 330 bytes, and a lookup takes 1.05 round trips.
+#[test]
+fn workers_with_empty_caches_complete_their_rate_after_2_s() {
+    let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Slow);
+    options.fleet.overrides = vec!["depot_count = 2".to_owned(), "event_rate = 18000".to_owned()];
+    (options.fleet.entry_count, options.fleet.worker_count) = (12_000_000, 50);
+    (options.server_count, options.rate, options.preloads_cache) = (3, 15_000.0, false);
+    (options.warmup, options.duration) = (Duration::from_secs(2), Duration::from_secs(1));
+    let report = run_benchmark(&options).unwrap();
+
+    assert!(report.step.get_throughput() >= 0.97 * options.rate, "{report}");
+    assert!(report.step.get_wire_bytes(&READ_PURPOSES) <= 440.0, "{report}");
+    assert!(get_lookup_round_trips(&report) <= 1.45, "{report}");
+}
