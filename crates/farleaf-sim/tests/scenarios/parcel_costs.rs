@@ -61,10 +61,10 @@ fn an_operation_moves_at_most_400_bytes_and_an_entry_takes_at_most_70() {
 
 /// The goal is 450 bytes.
 #[test]
-fn an_operation_on_poisson_timestamps_moves_at_most_525_bytes() {
+fn an_operation_on_poisson_timestamps_moves_at_most_505_bytes() {
     let report = run_fast("poisson-timestamps");
 
-    assert!(report.step.get_wire_bytes(&Purpose::ALL) <= 525.0, "{report}");
+    assert!(report.step.get_wire_bytes(&Purpose::ALL) <= 505.0, "{report}");
     assert!(report.pool_bytes_per_entry <= 70.0, "{report}");
 }
 

@@ -24,10 +24,9 @@ const MIN_SAMPLE_LEAVES: f64 = 0.75;
 const EXTENT_DURATION: Duration = Duration::from_millis(200);
 /// Each extent costs a claim, and lies in one allocation group.
 const EXTENT_LEAF_COUNTS: [usize; 2] = [8, 224];
-/// The span of planned leaves is revised if it is too long or too short by these shares, which
+/// The span of planned leaves is revised if it is too long or too short by this share, which
 /// readers pay for.
 const MAX_SPAN_ERROR: f64 = 0.05;
-const MAX_SPAN_SHORTFALL: f64 = 0.2;
 /// The entries of this many leaves replace the density of the first inserts.
 const MIN_COUNTED_LEAVES: f64 = 2.0;
 /// For keys at random distances, the error must also be this many standard deviations of the estimate.
@@ -161,9 +160,9 @@ impl TailPlan {
             self.leaves_per_second =
                 density.entry_span * density.entries_per_second / self.span as f64;
         }
-        // Too long a span overflows leaves, and too short a one only wastes some of their space.
+        // Too long a span overflows leaves, and too short a one wastes their space and the reads of scans.
         let error = self.get_span(0) as f64 / self.span as f64 - 1.0;
-        if (-MAX_SPAN_SHORTFALL.max(max_error)..=max_error).contains(&error) {
+        if error.abs() <= max_error {
             return Some(false);
         }
         let (index, offset) = self.find_extent(0).unwrap_or((self.extents.len(), 0));
