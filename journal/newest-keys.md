@@ -68,6 +68,8 @@ first child, and the reader ends at the holder. The longest lookup of the test f
 
 ## Result
 
+[Bytes per operation](bytes-per-operation.md) has the later changes and their counts.
+
 | | 0.4.1 | Now | Goal |
 | --- | --- | --- | --- |
 | Bytes, fast, 7M ops/s | 637 | 449 | 400 |

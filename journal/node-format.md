@@ -1,6 +1,7 @@
 # Nodes of self-validating blocks
 
-The first half describes format 1, and the [second](#format-2-small-blocks-on-a-grid) the present one.
+The first half describes format 1, and the [second](#format-2-small-blocks-on-a-grid) the first form of the present one.
+[Bytes per operation](bytes-per-operation.md) has its later changes.
 
 ## Problem
 

@@ -79,6 +79,8 @@ fn a_lookup_on_the_slow_network_takes_at_most_1_05_round_trips() {
 
     assert!(get_lookup_round_trips(&report) <= 1.05, "{report}");
     assert!(report.step.get_wire_bytes(&READ_PURPOSES) <= 430.0, "{report}");
+    // The goal is 400 bytes. Mailboxes take more here than on the whole network.
+    assert!(report.step.get_wire_bytes(&Purpose::ALL) <= 600.0, "{report}");
     assert_insert_frames(&report);
 }
 
@@ -97,4 +99,36 @@ fn workers_with_empty_caches_complete_their_rate_after_2_s() {
     assert!(report.step.get_throughput() >= 0.97 * options.rate, "{report}");
     assert!(report.step.get_wire_bytes(&READ_PURPOSES) <= 440.0, "{report}");
     assert!(get_lookup_round_trips(&report) <= 1.45, "{report}");
+}
+
+/// The limits are the figures of version 0.4.1.
+#[test]
+fn hashed_keys_take_at_most_1_07_round_trips_and_257_bytes_of_the_pool() {
+    let mut options = BenchmarkOptions::new("ycsb-c", NetworkProfile::Fast);
+    (options.fleet.worker_count, options.fleet.entry_count) = (6, 500_000);
+    (options.server_count, options.rate) = (3, 600_000.0);
+    let report = run_benchmark(&options).unwrap();
+
+    assert!(get_lookup_round_trips(&report) <= 1.07, "{report}");
+    assert!(report.pool_bytes_per_entry <= 257.0, "{report}");
+}
+
+/// A forecast would split off an empty leaf for each span between two clusters.
+#[test]
+fn clustered_timestamps_leave_no_empty_leaves() {
+    let report = run_fast("clustered-timestamps");
+
+    assert!(report.pool_bytes_per_added_entry.unwrap() <= 92.0, "{report}");
+}
+
+/// Each depot has one full leaf and a tail, whose range is too wide for the cache to resolve its keys.
+#[test]
+fn a_lookup_in_the_tail_of_a_short_run_takes_one_round_trip() {
+    let mut options = BenchmarkOptions::new("many-depots", NetworkProfile::Fast);
+    options.fleet.overrides = vec!["depot_count = 5000".into(), "event_rate = 450000".into()];
+    (options.fleet.worker_count, options.fleet.entry_count) = (6, 800_000);
+    (options.server_count, options.rate) = (3, 60_000.0);
+    let report = run_benchmark(&options).unwrap();
+
+    assert!(get_lookup_round_trips(&report) <= 1.05, "{report}");
 }

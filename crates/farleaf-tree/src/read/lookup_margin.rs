@@ -27,7 +27,7 @@ impl Policy {
 /// A leaf with few slots is nearly full whatever its keys are.
 const FEW_SLOTS: Policy = Policy::new(16.0, 1.0);
 const MAX_FEW_SLOT_COUNT: usize = 16;
-/// In any other leaf a wide margin costs more bytes than free space does (journal/node-format.md).
+/// In any other leaf a wide margin costs more bytes than free space does (journal/bytes-per-operation.md).
 const MANY_SLOTS: Policy = Policy::new(80.0, 0.02);
 
 #[inline]
