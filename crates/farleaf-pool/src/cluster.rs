@@ -29,6 +29,7 @@ mod placement;
 mod readiness;
 mod recovery;
 mod report;
+mod slots;
 mod slowness;
 mod starts;
 mod status;

@@ -28,7 +28,7 @@ const TURN_ROUND_TRIPS: u32 = 12;
 /// A few leases that miss their turn must not delay a rollback past its promised 2 s.
 const MAX_ROLLBACK_TURN: Duration = Duration::from_millis(160);
 const SETTLEMENT_TURN: Duration = Duration::from_millis(500);
-const RELEASE_DELAY: Duration = Duration::from_secs(3);
+pub(crate) const RELEASE_DELAY: Duration = Duration::from_secs(3);
 const FIRST_LIST_READ_WORDS: usize = 128;
 /// Large lock lists allow more.
 const MIN_ROLLBACK_CONCURRENCY: usize = 256;

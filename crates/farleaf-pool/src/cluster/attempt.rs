@@ -14,16 +14,14 @@ use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
 
 use super::configuration::Member;
-use super::contact::{
-    Contact, count_live_leases, describe_server, limit_request, list_leases, raise_epoch,
-    sleep_randomly,
-};
+use super::contact::{Contact, describe_server, limit_request, raise_epoch, sleep_randomly};
 use super::error::JoinError;
 use super::heartbeat::{get_silence_timeout, monitor_link};
 use super::joiner::{Discovery, Joiner};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::Record;
 use super::report::Report;
+use super::slots::check_slots;
 use super::starts::Starts;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -97,7 +95,11 @@ impl<'a> Attempt<'a> {
             Mode::Participant => self.run_with_members(self.participate()).await,
             Mode::Observer => self.run_with_members(self.observe()).await,
         };
-        if result.is_err() {
+        if let Err(error) = &result {
+            // Other attempts need these slots before the next one of this worker would release them.
+            if matches!(error, JoinError::NoFreeSlot { .. }) {
+                self.get_lease().release().await;
+            }
             self.close().await;
         }
         result
@@ -342,14 +344,7 @@ impl<'a> Attempt<'a> {
         let (_, is_changing, ()) =
             futures::try_join!(repairs, lease.has_accepted_change(), self.check_starts(&lease))?;
         let lease = Lease { is_changing, ..lease.to_complete().expect("no member is missing") };
-        // Only a live lease can recover an ended one. If live leases took every slot, an epoch
-        // change would end them all and leave no slot for that.
-        let (link, max_live_count) = (&lease.links[0], lease.scratch_slot_count * 3 / 4);
-        if lease.slots[0] >= max_live_count
-            && count_live_leases(&list_leases(link).await?) > max_live_count as usize
-        {
-            return Err(JoinError::NoFreeSlot { address: link.get_address().to_owned() });
-        }
+        check_slots(&lease).await?;
         Ok(lease)
     }
 

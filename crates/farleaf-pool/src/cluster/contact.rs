@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, LeaseTable, Refusal, ServerInfo};
 use farleaf_fabric::{Epoch, Fabric, Incarnation, LeaseId, Link};
+use futures::FutureExt;
 
 use super::error::JoinError;
 use super::starts::Starts;
@@ -69,10 +70,10 @@ pub(super) async fn raise_epoch(
 }
 
 /// Posts the calls that end `lease` and free its slot. The lease must have taken no node lock,
-/// since nobody recovers it afterwards.
-pub(super) fn release_lease(link: &Rc<Link>, lease: LeaseId) -> impl Future + use<> {
+/// since nobody recovers it afterwards. Yields whether the server has answered.
+pub(super) fn release_lease(link: &Rc<Link>, lease: LeaseId) -> impl Future<Output = bool> + use<> {
     drop(link.call(&Call::Revoke { lease }));
-    link.call(&Call::Release { lease })
+    link.call(&Call::Release { lease }).map(|answer| answer.is_ok())
 }
 
 pub(super) fn generate_lease_id(fabric: &Fabric) -> LeaseId {

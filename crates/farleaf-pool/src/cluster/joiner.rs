@@ -7,9 +7,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Epoch, Fabric, LeaseId, Link, Timestamp};
-use futures::StreamExt;
-use futures::future::{Either, select};
+use futures::future::{Either, LocalBoxFuture, join_all, select};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use super::attempt::{Attempt, Mode};
 use super::avoidance::Verdicts;
@@ -49,6 +49,8 @@ pub struct Joiner {
     suspect: RefCell<Option<String>>,
     /// Own leases that took no node lock, to release through the next connections.
     abandoned_leases: RefCell<Vec<LeaseId>>,
+    /// The releases that the last attempt has posted. Each yields whether every member has answered it.
+    releases: RefCell<Vec<(LeaseId, LocalBoxFuture<'static, bool>)>>,
     /// Connections for the next lease, opened while the present one ends.
     spare_links: RefCell<Vec<Rc<Link>>>,
     /// Whether a formatted server has ever answered.
@@ -73,6 +75,7 @@ impl Joiner {
             verdicts: Verdicts::default(),
             suspect: RefCell::default(),
             abandoned_leases: RefCell::default(),
+            releases: RefCell::default(),
             spare_links: RefCell::default(),
             has_seen_pool: Cell::new(false),
             has_seen_damage: Cell::new(false),
@@ -186,12 +189,32 @@ impl Joiner {
         }
     }
 
+    /// Posts the releases of the abandoned leases, and repeats those that a failed connection has lost. They
+    /// would otherwise fill the slots that are reserved for recoverers.
+    fn release_abandoned_leases(&self, contacts: &[Contact]) {
+        for (lease, release) in self.releases.take() {
+            if release.now_or_never() != Some(true) {
+                self.abandon_lease(lease);
+            }
+        }
+        let member_count = self.configuration.borrow().as_ref().map_or(0, |it| it.members.len());
+        let has_all_members = contacts.len() >= member_count;
+        let post_release = |lease| {
+            let answers = join_all(contacts.iter().map(|it| release_lease(&it.link, lease)));
+            (
+                lease,
+                answers
+                    .map(move |it| has_all_members && it.into_iter().all(|is_done| is_done))
+                    .boxed_local(),
+            )
+        };
+        self.releases.replace(self.abandoned_leases.take().into_iter().map(post_release).collect());
+    }
+
     /// Connects to the known servers, and reads the configuration if it has changed.
     pub(super) async fn discover_pool(&self) -> Result<Discovery, JoinError> {
         let mut contacts = self.survey_servers().await?;
-        for lease in self.abandoned_leases.take() {
-            contacts.iter().for_each(|contact| drop(release_lease(&contact.link, lease)));
-        }
+        self.release_abandoned_leases(&contacts);
         let known = self.configuration.borrow().clone();
         let known_epoch = known.as_ref().map_or(Epoch(0), |configuration| configuration.epoch);
         // The random order spreads the reads of all workers over the members.

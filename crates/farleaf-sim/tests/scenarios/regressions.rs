@@ -162,3 +162,20 @@ fn a_holder_drops_the_rerouted_writes_of_a_crashed_sender() {
         cluster.finish();
     }
 }
+
+/// Each reset ends the lease of every worker, which keeps its scratch slots for 3 s.
+#[test]
+fn ended_leases_never_take_the_last_scratch_slots() {
+    for interval_ms in [5, 20, 100] {
+        let mut cluster = Cluster::new(interval_ms, create_options(None, 4));
+        let (workers, server) = (cluster.connect_workers(6), cluster.get_servers()[0]);
+        insert_keys(&mut cluster, workers[0], 0..10);
+        for _ in 0..100 {
+            workers.iter().for_each(|&worker| cluster.network.reset_connections(worker, server));
+            cluster.run_for(Duration::from_millis(interval_ms));
+        }
+        cluster.wait_for_recovery();
+        assert_eq!(cluster.finish().entries, 10);
+        RequiredEvent::new("reserved_slot_refused").observe_network(&cluster.network);
+    }
+}
