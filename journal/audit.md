@@ -18,9 +18,38 @@ kills with an empty restart, pauses, and cuts in either or both directions, of 4
 servers, alone and in pairs. A cut delivers the held bytes when it ends. On one machine, each scenario that hits
 one memory server alone starts 0.1 s after a `farleaf dump`, which must succeed and is checked as a scan.
 
-## Runs
+## Runs after the rewrite
 
-The final code is that of 6b7c16d (0.4.1). The runs on one machine had 7 cores for 240 s each, even seeds with
+The audit gained slow servers, an old image after a restart of the whole pool, and a final loss of two servers with `recover`. [Mutants](mutants.md) test the rules themselves.
+
+| Run | Code | Faults | Acknowledged writes | Result |
+| --- | --- | --- | --- | --- |
+| Eleven machines, 410 s | bd86b6f | 24 | 927,750 | No violation |
+| Eleven machines, 310 s | 3903462 | 24 | 849,787 | No violation |
+| One machine, 150 s, 8 connections per server | Between bd86b6f and 9d6f8cd | 25 | 1,979,085 | No violation |
+| One machine, 240 s, torn reads, 8 and 16 connections | 3903462 | 39 in the first | 1,763,823 and 1,783,952 | No violation |
+| One machine, three runs of 240 s, 16 connections | bd86b6f | 36 to 39 | 2.5 million each in two | **Inconclusive** for 2 and 6 of 1.5 million keys, and the third check did not end in 11 minutes |
+| `chaos`, 30 minutes | f649adc | 288 | 137 million operations | No violation |
+| `chaos`, 15 minutes | 9d6f8cd | 144 | 68 million operations | No violation |
+| 100,002 seeds from 0 | f649adc | | | **Seed 8067 panics** ([mutants](mutants.md#bugs)). |
+| 100,002 seeds from 200,000 | 9d6f8cd or shortly after | | | No failure |
+| 102,000 seeds between 400,000 and 637,000 | 61a59cb | | | **In seed 447323 the pool never recovers.** |
+
+On eleven machines, `farleaf bench` ran beside the recorder at 1M and 600,000 operations per second. Without faults its machine carried about 1.5M for 3 s. After the first
+faults it was overloaded in both runs, and its backlog cleared only minutes after their end. It judged no answer wrong, and its full scans and `check` were clean. The longest
+writes during a compute fault took 1,123 and 1,298 ms.
+
+The inconclusive keys have dozens of overlapping range deletes whose intervals nest. A reduction for deletes with unknown outcomes did not help, and was dropped. The two runs
+with torn reads had it.
+
+**Ended leases could take every scratch slot.** In seed 447323, four epochs and two restarts within 0.4 s ended 36 leases in addition to earlier ones. Only a live lease releases slots, so no worker
+could ever join again, and images keep the leases. Repeated resets of all connections did the same within a second. The last eighth of the slots is now kept for three sessions at a time, and only
+while a lease is old enough to be released. That alone failed the script: the release of an abandoned attempt was lost with its connection, so it is now repeated. Sessions that keep ending before they
+release anything can still use up the reserve.
+
+## Runs of 0.4.1 and earlier
+
+The final code of 0.4.1 is 6b7c16d. The runs on one machine had 7 cores for 240 s each, even seeds with
 `--torn-reads`.
 
 | Run on 6b7c16d | Fault scenarios | Acknowledged writes | Unknown | Not applied | Longest write during a compute fault | Violations |
