@@ -105,8 +105,8 @@ The commits and mailboxes changed in the same period: a holder now commits once 
 | --- | --- | --- | --- | --- |
 | Bytes, fast | 637 | 460 | 376 | 400 |
 | Bytes, Poisson timestamps | 744 | 530 | 517 | 450 |
-| Bytes, slow, 1 s after the ramp | 713 | 631 | 527 | 400 |
-| Lookup round trips there | 1.25 | 1.057 | 1.062; 1.023 once the handoffs have ended | 1.05 |
+| Bytes, slow, 1 s after the ramp | 713 | 631 | 529; 459 once the handoffs have ended | 400 |
+| Lookup round trips there | 1.25 | 1.057 | 1.066; 1.023 once the handoffs have ended | 1.05 |
 | Pool bytes per entry, and per added entry, fast | 70.1, 80.2 | 68.9, 74.4 | 67.4, 70.0 | 70 |
 | The same with Poisson timestamps | 70 | 80.7, 82.5 on the quarter | 67.4, 71.2 | |
 
