@@ -66,6 +66,8 @@ pub struct BenchmarkOptions {
     pub fleet: FleetOptions,
     /// The number of memory servers.
     pub server_count: usize,
+    /// The capacity of all of them together. Only the pages that are written take memory.
+    pub capacity_bytes: u64,
     /// The least time from a request to its reply.
     pub round_trip: Duration,
     /// The highest speed of the link of each memory server.
@@ -113,6 +115,7 @@ impl BenchmarkOptions {
                 batch_interval: Duration::from_micros(200),
             },
             server_count: 12,
+            capacity_bytes: 12 << 30,
             round_trip: Duration::from_micros(600),
             link_speed: create_speed(2, 3_000_000_000),
             link_variation: None,
@@ -185,8 +188,7 @@ impl BenchmarkOptions {
         options.network.round_trip = SETUP_ROUND_TRIP;
         options.network.jitter_percent = 30;
         options.network.batches_frames = true;
-        // Only the pages that are written take memory.
-        options.network.memory.capacity_bytes = (12 << 30) / self.server_count as u64;
+        options.network.memory.capacity_bytes = self.capacity_bytes / self.server_count as u64;
         options.network.memory.scratch_slot_count = 2048;
         options.network.memory.scratch_slot_bytes = 2 << 20;
         options.engine.preload_cache = self.preloads_cache;

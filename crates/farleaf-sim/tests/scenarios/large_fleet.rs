@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_sim::{
-    BenchmarkOptions, Cluster, CommandSummary, Counters, Cut, HostId, LOCK_RECOVERY_TIME,
-    NetworkProfile, RequiredEvent, ServerFault, ServerId, Slowdown, WorkloadRunner,
+    BenchmarkOptions, Cluster, CommandSummary, Counters, Cut, Direction, HostId,
+    LOCK_RECOVERY_TIME, Network, NetworkProfile, RequiredEvent, ServerFault, ServerId, Slowdown,
+    WorkloadRunner,
 };
 use farleaf_tree::EngineState;
 
@@ -21,6 +22,7 @@ const MAX_P99: Duration = Duration::from_millis(400);
 const USUAL_RATE: f64 = 0.8 * PEAK_RATE;
 /// The time after a start or a fault by which the latency must be normal.
 const WARMUP: Duration = Duration::from_secs(2);
+const LARGE_POOL_SIZE: usize = 8;
 const LARGE_POOL_RATE: f64 = 2.0 * USUAL_RATE;
 const VICTIM: ServerId = ServerId(4);
 
@@ -38,6 +40,10 @@ impl Fleet {
         options.fleet.write_timeout = 5 * SECOND;
         (options.server_count, options.preloads_cache) = (server_count, preloads_cache);
         options.link_speed.bytes_per_second /= 8;
+        if server_count == LARGE_POOL_SIZE {
+            // A readmission then takes one batch of moves.
+            options.capacity_bytes = 4 << 30;
+        }
         let (mut cluster, _) = options.load_cluster().unwrap();
         let runner = options.start_workers(&mut cluster).unwrap();
         Self { cluster, runner }
@@ -49,10 +55,19 @@ impl Fleet {
 
     /// Returns the larger pool after its warm-up, and its normal p99.
     fn start_large_pool() -> (Self, Duration) {
-        let mut fleet = Self::start(8, 1_000_000, true);
+        let mut fleet = Self::start(LARGE_POOL_SIZE, 1_000_000, true);
         let normal_p99 = get_p99(&fleet.run_step(LARGE_POOL_RATE, 3 * SECOND, SECOND / 2));
         assert!(normal_p99 <= MAX_P99, "the p99 is {normal_p99:?} without a fault");
         (fleet, normal_p99)
+    }
+
+    /// Returns the number of workers with a session in `epoch`.
+    fn count_sessions(&self, epoch: u64) -> usize {
+        let states =
+            (0..self.runner.get_hosts().len()).map(|it| self.runner.get_fleet().get_state(it));
+        states
+            .filter(|state| matches!(state, EngineState::Ready { epoch: it, .. } if it.0 == epoch))
+            .count()
     }
 
     fn start_step(&mut self, rate: f64, warmup: Duration, duration: Duration) {
@@ -201,6 +216,64 @@ fn the_loss_of_a_memory_server_and_a_holder_breaks_no_promise() {
     fleet.finish();
 }
 
+/// Loses `VICTIM` under load, checks the time that this costs, and returns the fleet.
+fn check_loss(latency_limit: Duration, inject_fault: impl FnOnce(&mut Network)) -> Fleet {
+    const LEAD_TIME: Duration = Duration::from_millis(300);
+    let (mut fleet, normal_p99) = Fleet::start_large_pool();
+    fleet.start_step(LARGE_POOL_RATE, LEAD_TIME + 5 * SECOND, SECOND);
+    fleet.cluster.run_for(LEAD_TIME);
+    inject_fault(&mut fleet.cluster.network);
+    fleet.cluster.run_for(SECOND);
+    assert_eq!(fleet.count_sessions(2), 200);
+    let resumed = fleet.measure_period(SECOND / 5);
+    assert!(resumed.operation_count as f64 > LARGE_POOL_RATE / 10.0, "{resumed:?}");
+    assert!(resumed.statistics["commits"] > 0, "{resumed:?}");
+
+    fleet.cluster.run_for(4 * SECOND);
+    assert_eq!(fleet.cluster.get_status().unwrap().degraded_shards, 0);
+    let summary = fleet.finish_step();
+    let max_latency = summary.timeline.iter().map(|second| second.max_latency).max().unwrap();
+    eprintln!("slowest: {max_latency:?}, p99: {:?}, normal: {normal_p99:?}", get_p99(&summary));
+    assert!(max_latency < latency_limit && get_p99(&summary) <= MAX_P99, "{summary:?}");
+    fleet
+}
+
+#[test]
+fn a_killed_memory_server_costs_seconds_and_is_readmitted_under_load() {
+    const LOAD_TIME: Duration = Duration::from_secs(12);
+    let mut fleet = check_loss(3 * SECOND, |network| network.kill_server(VICTIM));
+    let deadline = fleet.cluster.network.get_time() + LOAD_TIME;
+    fleet.start_step(LARGE_POOL_RATE, LOAD_TIME, Duration::ZERO);
+    fleet.cluster.network.restart_server(VICTIM);
+    let status = fleet.cluster.wait_for_recovery();
+    assert!(status.has_reserve && status.memory_servers.len() == LARGE_POOL_SIZE, "{status:?}");
+    eprintln!(
+        "recovered with {:?} left, epoch {}",
+        deadline - fleet.cluster.network.get_time(),
+        status.epoch
+    );
+    // A lease is released once its splits are finished.
+    fleet.cluster.wait_for_released_leases();
+    eprintln!("released with {:?} left", deadline - fleet.cluster.network.get_time());
+    assert!(fleet.cluster.network.get_time() < deadline, "the repairs have outlasted the load");
+    let summary = fleet.finish_step();
+    assert!(summary.timeline.iter().all(|second| second.max_latency < 3 * SECOND), "{summary:?}");
+    fleet.finish();
+}
+
+/// The goal for the slowest operation is 3 s.
+#[test]
+fn a_paused_memory_server_costs_seconds() {
+    check_loss(4 * SECOND, |network| network.set_server_paused(VICTIM, true)).finish();
+}
+
+/// The server still executes the requests. The goal for the slowest operation is 3 s.
+#[test]
+fn a_memory_server_whose_replies_are_cut_off_costs_seconds() {
+    let cut = Cut { host: None, server: Some(VICTIM), direction: Some(Direction::Replies) };
+    check_loss(4 * SECOND, |network| network.add_cut(cut)).finish();
+}
+
 fn check_slow_server(fault: ServerFault) {
     let (mut fleet, normal_p99) = Fleet::start_large_pool();
     fault.inject(&mut fleet.cluster.network, VICTIM);
@@ -272,20 +345,41 @@ fn twice_the_peak_completes_at_90_percent_of_it_and_adds_few_bytes() {
     fleet.finish();
 }
 
-/// Its locks are free after about 1.2 s, and the backlog of its ranges ends in the third second.
-#[test]
-fn a_holder_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_3_s() {
+/// Lets `run_slowly` slow down the busiest holder for 3 s, and checks the p99 of the others in the last one.
+fn check_slow_holder(run_slowly: impl FnOnce(&mut Cluster, HostId, Duration)) {
     let mut fleet = Fleet::start_loaded();
     let normal_p99 = get_p99(&fleet.run_step(USUAL_RATE, WARMUP, SECOND / 2)).min(MAX_P99);
-    fleet.start_step(USUAL_RATE, 4 * SECOND, SECOND);
+    fleet.start_step(USUAL_RATE, SECOND + WARMUP, SECOND);
     let (index, host, _) = fleet.find_busiest_holder(SECOND);
     fleet.runner.get_fleet().set_timed(index, false);
-    fleet.cluster.network.set_host_delay(host, 600 * MILLISECOND);
-    fleet.cluster.run_for(4 * SECOND);
-    fleet.cluster.network.set_host_delay(host, Duration::ZERO);
-    RequiredEvent::new("slow_holder_ended_session").observe_network(&fleet.cluster.network);
+    run_slowly(&mut fleet.cluster, host, WARMUP + SECOND);
     let summary = fleet.finish_step();
+    eprintln!("p99: {:?}, normal: {normal_p99:?}", get_p99(&summary));
     assert!(get_p99(&summary) <= 2 * normal_p99, "the normal p99 is {normal_p99:?}: {summary:?}");
     fleet.runner.get_fleet().set_timed(index, true);
     fleet.finish();
+}
+
+#[test]
+fn a_holder_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_2_s() {
+    check_slow_holder(|cluster, host, duration| {
+        cluster.network.set_host_delay(host, 600 * MILLISECOND);
+        cluster.run_for(duration);
+        cluster.network.set_host_delay(host, Duration::ZERO);
+        RequiredEvent::new("slow_holder_ended_session").observe_network(&cluster.network);
+    });
+}
+
+/// A CPU quota on Linux has a period of 100 ms.
+#[test]
+fn a_holder_that_runs_a_fifth_of_the_time_at_most_doubles_the_p99_of_the_others_after_2_s() {
+    check_slow_holder(|cluster, host, duration| {
+        for _ in 0..duration.as_millis() / 100 {
+            cluster.network.set_host_paused(host, true);
+            cluster.run_for(80 * MILLISECOND);
+            cluster.network.set_host_paused(host, false);
+            cluster.run_for(20 * MILLISECOND);
+        }
+        assert!(cluster.network.get_fabric(host).get_event_counts().contains_key("worker_slow"));
+    });
 }

@@ -37,6 +37,8 @@ const NOISE_SHARE: f32 = 0.125;
 /// A worker is slow if its delay exceeds this many times the median one, and `MIN_SLOW_DELAY`.
 const SLOW_FACTOR: u32 = 8;
 const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
+/// A worker that is descheduled, and not just busy, is slow at this fraction of that delay.
+const THROTTLING_DIVISOR: u32 = 4;
 /// A slow holder needs up to 8 round trips to finish its commits. Above this delay it ends its session
 /// instead, which takes one.
 const MAX_HOLDER_DELAY: Duration = Duration::from_millis(250);
@@ -97,6 +99,7 @@ impl Balancer {
     /// Returns when this worker is so slow that its session should end.
     pub(crate) async fn balance_periodically(&self) {
         let mut previous_sample = Duration::ZERO;
+        let mut previous_lateness = Duration::ZERO;
         loop {
             let (start, cache_time) =
                 (self.fabric.get_time(), self.admission.get_lock_cache_time());
@@ -106,13 +109,17 @@ impl Balancer {
                     self.session.sleep_coarsely(INTERVAL.max(self.fabric.get_pace() * 8)).await
                 }
             }
-            let (now, sample) = (self.fabric.get_time(), self.sample_delay());
+            // On a fast network most links are idle when a worker is descheduled, so only its timers show that.
+            let (now, lateness) = (self.fabric.get_time(), self.fabric.take_longest_lateness());
+            let sample = self.sample_round_trip().max(lateness);
             // A single pause does not count.
             let delay = sample.min(std::mem::replace(&mut previous_sample, sample));
+            let lateness = lateness.min(std::mem::replace(&mut previous_lateness, lateness));
             self.delegator.hints.borrow_mut().remove_unused(now, cache_time * HINT_LIFETIME_FACTOR);
             let slow_delay = self.compute_slow_delay(delay);
             self.responder.max_delay.set(slow_delay);
-            let was_slow = self.is_slow.replace(delay > slow_delay);
+            let is_throttled = lateness > MIN_SLOW_DELAY.max(slow_delay / THROTTLING_DIVISOR);
+            let was_slow = self.is_slow.replace(delay > slow_delay || is_throttled);
             if self.is_slow.get() && !was_slow {
                 self.fabric.count_event("worker_slow");
                 self.locks.release_unused_nodes();
@@ -138,11 +145,9 @@ impl Balancer {
         }
     }
 
-    /// On a fast network most links are idle when a worker is descheduled, so only its timers show that.
-    fn sample_delay(&self) -> Duration {
+    fn sample_round_trip(&self) -> Duration {
         let links = (0..self.session.get_member_count()).map(|it| self.session.get_member_link(it));
         find_median(links.filter_map(Link::take_longest_round_trip).collect())
-            .max(self.fabric.take_longest_lateness())
     }
 
     /// Returns the delay above which a worker is slow.

@@ -1,11 +1,13 @@
 //! Waiting for a lock that another worker has.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::LeaseId;
+use farleaf_fabric::{LeaseId, Timestamp};
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::{Allocator, Outbox, get_lock_holder, is_lock_cached, wait_for_reply};
+use rustc_hash::FxHashMap;
 
 use crate::context::{Context, deref_to_context};
 use crate::message::RequestMessage;
@@ -24,13 +26,22 @@ pub(crate) struct LockWaiter {
     context: Rc<Context>,
     allocator: Rc<Allocator>,
     outbox: Rc<Outbox>,
+    /// The nodes whose holders are not asked to unlock them, each until some time.
+    deferrals: RefCell<FxHashMap<Pointer, Timestamp>>,
 }
 
 deref_to_context!(LockWaiter);
 
 impl LockWaiter {
     pub(crate) fn new(context: Rc<Context>, allocator: Rc<Allocator>, outbox: Rc<Outbox>) -> Self {
-        Self { context, allocator, outbox }
+        Self { context, allocator, outbox, deferrals: RefCell::default() }
+    }
+
+    /// Lets the waiters for `pointer` leave its lock to other workers for `duration`.
+    pub(crate) fn defer_requests(&self, pointer: Pointer, duration: Duration) {
+        let (mut deferrals, now) = (self.deferrals.borrow_mut(), self.fabric.get_time());
+        deferrals.retain(|_, deadline| now < *deadline);
+        deferrals.insert(pointer, now + duration);
     }
 
     /// Waits before attempt `attempt + 1` on a busy node, and asks its holder to unlock it. Returns
@@ -43,7 +54,8 @@ impl LockWaiter {
     ) -> bool {
         self.fabric.count_event("lock_retried");
         let is_eager = attempt < EAGER_ATTEMPT_COUNT;
-        if (attempt == 0 || !is_eager) && holder != self.session.get_lease_id() {
+        let is_deferred = self.deferrals.borrow().get(&pointer) > Some(&self.fabric.get_time());
+        if (attempt == 0 || !is_eager) && !is_deferred && holder != self.session.get_lease_id() {
             let message = RequestMessage::Release(pointer);
             self.outbox.send_request(holder, 0, |stream| message.encode(stream));
         }

@@ -4,8 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::LeaseId;
+use farleaf_pool::Repairer;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
-use farleaf_pool::{Repairer, get_lock_holder, wait_for_reply};
 use futures::future::{LocalBoxFuture, join_all};
 
 use super::Compactor;
@@ -20,8 +20,7 @@ use crate::structure::{Structure, list_marked_children};
 
 /// The last leaves of a failed worker are those that the backlog of the others needs. A repair that asked
 /// for their locks would lose each race for them, and make all of those writes retry (journal/failover.md).
-const MAX_LOCK_WAIT: Duration = Duration::from_secs(5);
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const RELEASE_REQUEST_DELAY: Duration = Duration::from_secs(5);
 /// All workers together take about one step per interval.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Each step without work lengthens the shortest interval of one worker by this, up to the maximum.
@@ -67,7 +66,7 @@ impl Repairer for TreeRepairer {
                     if self.check_downlink(pointer, &leaf).await {
                         return true;
                     }
-                    self.wait_until_unlocked(pointer).await;
+                    self.structure.waiter.defer_requests(pointer, RELEASE_REQUEST_DELAY);
                 }
                 // While a merge is blocked, it is not known whether the node is linked.
                 loop {
@@ -107,18 +106,6 @@ impl TreeRepairer {
     async fn check_downlink(&self, pointer: Pointer, leaf: &Node) -> bool {
         let route = self.structure.routes.descend(0, Probe::below(&leaf.high), true, &mut 0).await;
         route.is_some_and(|route| route.child.pointer == pointer && !route.child.is_marked)
-    }
-
-    /// Waits for up to [`MAX_LOCK_WAIT`] while a live lease has the lock of `pointer`.
-    async fn wait_until_unlocked(&self, pointer: Pointer) {
-        let deadline = self.fabric.get_time() + MAX_LOCK_WAIT;
-        while self.fabric.get_time() < deadline {
-            let word = wait_for_reply(self.session.read_lock_word(pointer.node)).await.get_word(0);
-            if !get_lock_holder(word).is_some_and(|it| self.session.directory.is_live(it)) {
-                return;
-            }
-            self.fabric.sleep(LOCK_POLL_INTERVAL).await;
-        }
     }
 
     /// Rewrites the inner nodes that a crash may have left with retired blocks.
