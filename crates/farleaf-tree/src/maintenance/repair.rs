@@ -21,6 +21,7 @@ use crate::structure::{Structure, list_marked_children};
 /// The last leaves of a failed worker are those that the backlog of the others needs. A repair that asked
 /// for their locks would lose each race for them, and make all of those writes retry (journal/failover.md).
 const RELEASE_REQUEST_DELAY: Duration = Duration::from_secs(5);
+const MAX_CHECKED_LINKS: usize = 64;
 /// All workers together take about one step per interval.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Each step without work lengthens the shortest interval of one worker by this, up to the maximum.
@@ -63,8 +64,8 @@ impl Repairer for TreeRepairer {
             let image = self.session.read(pointer.node, 0, NODE_BYTES).wait().await;
             let Some((key, _)) = overflow::decode_node(pointer, &image) else {
                 if let Some(leaf) = decode_node(pointer, &image).filter(|node| node.level == 0) {
-                    if self.check_downlink(pointer, &leaf).await {
-                        return true;
+                    if let Some(is_linked) = self.check_link(pointer, &leaf).await {
+                        return is_linked;
                     }
                     self.structure.waiter.defer_requests(pointer, RELEASE_REQUEST_DELAY);
                 }
@@ -101,11 +102,24 @@ impl TreeRepairer {
         spawner.spawn(repairer.clone().repair_unreadable_nodes());
     }
 
-    /// Returns whether the parent of `leaf`, which is at `pointer`, names it without a mark. It then needs
-    /// no repair, and so no lock.
-    async fn check_downlink(&self, pointer: Pointer, leaf: &Node) -> bool {
-        let route = self.structure.routes.descend(0, Probe::below(&leaf.high), true, &mut 0).await;
-        route.is_some_and(|route| route.child.pointer == pointer && !route.child.is_marked)
+    /// Returns whether `leaf`, which is at `pointer`, is linked, if reads show that and it needs no repair.
+    /// It is linked if its parent names it without a mark, and is not if another live leaf has its keys.
+    async fn check_link(&self, pointer: Pointer, leaf: &Node) -> Option<bool> {
+        let (routes, probe) = (&self.structure.routes, Probe::below(&leaf.high));
+        let mut child = routes.descend(0, probe, true, &mut 0).await?.child;
+        if child.pointer == pointer {
+            return (!child.is_marked).then_some(true);
+        }
+        for _ in 0..MAX_CHECKED_LINKS {
+            let node = routes.read_node(child.pointer).await;
+            let node = node.filter(|node| node.level == 0 && !node.is_frozen)?;
+            if node.covers(probe) {
+                return Some(false);
+            }
+            child =
+                node.left.filter(|left| probe.is_before(&node.low) && left.pointer != pointer)?;
+        }
+        None
     }
 
     /// Rewrites the inner nodes that a crash may have left with retired blocks.
