@@ -63,11 +63,10 @@ impl Repairer for TreeRepairer {
         Box::pin(async move {
             let image = self.session.read(pointer.node, 0, NODE_BYTES).wait().await;
             let Some((key, _)) = overflow::decode_node(pointer, &image) else {
-                if let Some(leaf) = decode_node(pointer, &image).filter(|node| node.level == 0) {
-                    if let Some(is_linked) = self.check_link(pointer, &leaf).await {
-                        return is_linked;
-                    }
-                    self.structure.waiter.defer_requests(pointer, RELEASE_REQUEST_DELAY);
+                if let Some(leaf) = decode_node(pointer, &image).filter(|node| node.level == 0)
+                    && let Some(is_linked) = self.repair_leaf(pointer, &leaf).await
+                {
+                    return is_linked;
                 }
                 // While a merge is blocked, it is not known whether the node is linked.
                 loop {
@@ -102,22 +101,28 @@ impl TreeRepairer {
         spawner.spawn(repairer.clone().repair_unreadable_nodes());
     }
 
-    /// Returns whether `leaf`, which is at `pointer`, is linked, if reads show that and it needs no repair.
-    /// It is linked if its parent names it without a mark, and is not if another live leaf has its keys.
-    async fn check_link(&self, pointer: Pointer, leaf: &Node) -> Option<bool> {
-        let (routes, probe) = (&self.structure.routes, Probe::below(&leaf.high));
-        let mut child = routes.descend(0, probe, true, &mut 0).await?.child;
+    /// Returns whether `leaf`, which is at `pointer`, is linked, unless a merge is in the way. It searches
+    /// without locks, and locks only a leaf that lacks its downlink.
+    async fn repair_leaf(&self, pointer: Pointer, leaf: &Node) -> Option<bool> {
+        let (structure, probe) = (&self.structure, Probe::below(&leaf.high));
+        let mut child = structure.routes.descend(0, probe, true, &mut 0).await?.child;
         if child.pointer == pointer {
             return (!child.is_marked).then_some(true);
         }
         for _ in 0..MAX_CHECKED_LINKS {
-            let node = routes.read_node(child.pointer).await;
+            let node = structure.routes.read_node(child.pointer).await;
             let node = node.filter(|node| node.level == 0 && !node.is_frozen)?;
             if node.covers(probe) {
                 return Some(false);
             }
-            child =
-                node.left.filter(|left| probe.is_before(&node.low) && left.pointer != pointer)?;
+            child = node.left.filter(|_| probe.is_before(&node.low))?;
+            if child.pointer == pointer {
+                structure.waiter.defer_requests(pointer, RELEASE_REQUEST_DELAY);
+                let guard = structure.lock_node(pointer).await.filter(|it| !it.node.is_frozen)?;
+                self.fabric.count_event("linked_node_repaired");
+                structure.insert_downlink(guard).await;
+                return Some(true);
+            }
         }
         None
     }

@@ -216,7 +216,7 @@ impl Structure {
     }
 
     /// Inserts the downlink of a linked, live node if its parent lacks it, and waits for that.
-    pub(super) async fn insert_downlink(self: &Rc<Self>, guard: Guard) {
+    pub(crate) async fn insert_downlink(self: &Rc<Self>, guard: Guard) {
         let state = guard.get_state().clone();
         self.start_downlinks(vec![(guard, None)], false, false);
         self.downlinks.finished.wait_until(|| !state.is_pinned()).await;
