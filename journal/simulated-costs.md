@@ -28,3 +28,10 @@ The engine of version 0.4.1, with one seed each:
 
 Real machines moved 619 bytes on one host and 682 to 719 on clusters. On the slow network, a start at the full rate overloads this engine for the
 whole measurement, so the steady state needs `--ramp`.
+
+## The time that a simulation takes
+
+With 200 workers, a frame costs the simulator about 22 µs and an operation 8 µs, by a fit of three runs on a busy host. The profile is flat: no function
+has over 3.5%, and the simulator's own code has about a tenth. It is the production code of 200 workers on one core, probably with cold processor caches at each turn.
+Frames do not scale down with the rate, since links send until their server's queue paces them. So a test costs about 0.4 s per memory server and
+simulated second, and the tests use 4 or 8 servers. They now also use the allocator of the `farleaf-sim` program.

@@ -5,7 +5,7 @@
 A memory server with 100 ms of extra latency was readmitted and shown as `up`. Every read waits for both replicas of its shard and every
 commit for both in turn, so with 12 servers a sixth of all operations met it.
 
-## Relief
+## The first relief
 
 | Option | Verdict |
 | --- | --- |
@@ -15,7 +15,7 @@ commit for both in turn, so with 12 servers a sixth of all operations met it.
 
 The eviction is refused unless the pool gets its redundancy back without that server, and only one server is out for slowness at a time.
 
-Simulated with 12 workers, 12 servers and links that are 40% busy on average, in `server_faults.rs`. The insert p99 is 61 ms without a fault. From 10 s
+Simulated with 12 workers, 12 servers and links that are 40% busy on average. The insert p99 is 61 ms without a fault. From 10 s
 after the fault on, it was 53 ms with 100 ms of delay and 62 ms with a quarter of the bandwidth. At 400,000 ops/s on links of 0.43 GB/s, a quarter
 of the bandwidth raised p99 from 36 to 55 ms, and the server stayed.
 
@@ -37,9 +37,41 @@ On [200 + 24 machines](large-clusters.md#paces-forecasts-and-the-eviction-of-slo
 7 times in 3 pools, three times during bulk loads. About 10 s after one such eviction a single server was paused, and 9 of 3,668 shards had no
 copy: one fault stopped the pool. The simulated pools re-replicated too quickly to show this.
 
-The pool now only names a slow member. The second half of F7, normal latency after 10 s, is missed. It needs a way to take a member off the
-path of requests that keeps two copies throughout.
+## Avoiding it without a change of epoch
+
+The goal was relief that keeps two current copies throughout, so that a wrong verdict costs only time.
+
+| Option | Verdict |
+| --- | --- |
+| Swap its primaries with their backups, and move its hot shards | Not built. A swap needs a rollback first, or a read could see a value that one failure erases. With the moves that is four epochs, each of which ends all sessions and waits for the slow member. |
+| Keep it as the second copy of the groups that are not copied yet | Not built. It uses the reserve, copies the whole server, and a lost primary would be assembled from two servers. |
+| Keep sessions across a planned change | Not built. Stopping only the moving shards has [failed before](moves.md#options). |
+| **Each worker avoids it by itself** (chosen) | No consensus, no copy and no new session. Scattered writes to its shards stay slow. |
+
+[Membership](../docs/membership.md#a-slow-memory-server) has the rules. The clean word costs one write of 8 bytes per lock that writes, and a read
+of a backup two more reads of 8 bytes. A third of the random seeds avoid random members all the time, to show that no verdict breaks a promise.
+
+Simulated with 200 workers, 8 servers and 240,000 ops/s, in `large_fleet.rs`. The p99 is that of inserts, from 10 s after the fault on:
+
+| | No fault | 100 ms of delay | A quarter of the bandwidth |
+| --- | --- | --- | --- |
+| p99, ms | 209 | 217 | 246 |
+
+It was back after about 6 s. What failed on the way:
+
+- **Repeating a read only when it reached the head of its queue.** Reads of groups with a lock then waited for the primary one at a time, until they timed
+  out. A task now posts the repetition, and the read moves to the queue of the primary.
+- **Pings as the measure.** They wait for the pace, so with a median of 55 ms a delay of 100 ms was seldom three times that. The round trips of the
+  frames that are sent anyway have no such wait.
+- **The rule for telling slow from busy,** for holders. Their busiest link leads to their own tail, so 4 of 200 workers never reached a verdict, and those
+  were the ones that had to move the tails. They now adopt the verdict of the majority.
+- **Treating a holder with a slow home as a slow worker.** It dropped its tails, 200 workers raced for them on the slow server, and inserts took up to 20 s.
+  It now hands them off.
+- **Merging the empty rest of a relocated leaf at once.** The merge sometimes took the new leaf back.
+- **Letting a new verdict replace an old one.** The relieved member looked prompt, so the next weakest took its place, and the load came back.
 
 ## Open
 
-A delay on the busiest member is not told from an overload, so the workers do not report that member. `status` still names it, by its own pings.
+- A parent that takes downlinks is never clean, and is not relocated. Its readers still wait for the slow member.
+- A member with too little bandwidth gets its load back after 20 s, then 40 s and so on, and is slow for a few seconds each time.
+- It has not run on many machines.
