@@ -334,11 +334,14 @@ impl Writer {
     async fn route_by_parent(self: Rc<Self>, operations: Vec<Operation>, link: Option<LeftLink>) {
         self.fabric.count_event("write_rerouted");
         for (index, operation) in operations.into_iter().enumerate() {
-            let pointer = match &link {
+            // A revised forecast can name a leaf left of the key. Its link would lead ever further away.
+            let probe = operation.action.get_probe();
+            let link = link.as_ref().filter(|(low, _)| probe.is_before(low));
+            let pointer = match link {
                 Some((_, left)) if !should_read_parent(operation.retry_count) => left.pointer,
                 _ => {
                     let route = self.read_route(&operation, index == 0, link.is_some()).await;
-                    match &link {
+                    match link {
                         Some((low, left)) if route.high.is_empty() || route.high > *low => {
                             left.pointer
                         }
