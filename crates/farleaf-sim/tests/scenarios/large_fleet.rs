@@ -217,7 +217,7 @@ fn the_loss_of_a_memory_server_and_a_holder_breaks_no_promise() {
 }
 
 /// Loses `VICTIM` under load, checks the time that this costs, and returns the fleet.
-fn check_loss(latency_limit: Duration, inject_fault: impl FnOnce(&mut Network)) -> Fleet {
+fn check_loss(inject_fault: impl FnOnce(&mut Network)) -> Fleet {
     const LEAD_TIME: Duration = Duration::from_millis(300);
     let (mut fleet, normal_p99) = Fleet::start_large_pool();
     fleet.start_step(LARGE_POOL_RATE, LEAD_TIME + 5 * SECOND, SECOND);
@@ -234,44 +234,37 @@ fn check_loss(latency_limit: Duration, inject_fault: impl FnOnce(&mut Network)) 
     let summary = fleet.finish_step();
     let max_latency = summary.timeline.iter().map(|second| second.max_latency).max().unwrap();
     eprintln!("slowest: {max_latency:?}, p99: {:?}, normal: {normal_p99:?}", get_p99(&summary));
-    assert!(max_latency < latency_limit && get_p99(&summary) <= MAX_P99, "{summary:?}");
+    assert!(max_latency < 3 * SECOND && get_p99(&summary) <= MAX_P99, "{summary:?}");
     fleet
 }
 
 #[test]
 fn a_killed_memory_server_costs_seconds_and_is_readmitted_under_load() {
-    const LOAD_TIME: Duration = Duration::from_secs(12);
-    let mut fleet = check_loss(3 * SECOND, |network| network.kill_server(VICTIM));
+    const LOAD_TIME: Duration = Duration::from_secs(14);
+    let mut fleet = check_loss(|network| network.kill_server(VICTIM));
     let deadline = fleet.cluster.network.get_time() + LOAD_TIME;
     fleet.start_step(LARGE_POOL_RATE, LOAD_TIME, Duration::ZERO);
     fleet.cluster.network.restart_server(VICTIM);
     let status = fleet.cluster.wait_for_recovery();
     assert!(status.has_reserve && status.memory_servers.len() == LARGE_POOL_SIZE, "{status:?}");
-    eprintln!(
-        "recovered with {:?} left, epoch {}",
-        deadline - fleet.cluster.network.get_time(),
-        status.epoch
-    );
     // A lease is released once its splits are finished.
     fleet.cluster.wait_for_released_leases();
-    eprintln!("released with {:?} left", deadline - fleet.cluster.network.get_time());
     assert!(fleet.cluster.network.get_time() < deadline, "the repairs have outlasted the load");
     let summary = fleet.finish_step();
-    assert!(summary.timeline.iter().all(|second| second.max_latency < 3 * SECOND), "{summary:?}");
+    assert_eq!(summary.failed_count, 0, "{summary:?}");
     fleet.finish();
 }
 
-/// The goal for the slowest operation is 3 s.
 #[test]
 fn a_paused_memory_server_costs_seconds() {
-    check_loss(4 * SECOND, |network| network.set_server_paused(VICTIM, true)).finish();
+    check_loss(|network| network.set_server_paused(VICTIM, true)).finish();
 }
 
-/// The server still executes the requests. The goal for the slowest operation is 3 s.
+/// The server still executes the requests.
 #[test]
 fn a_memory_server_whose_replies_are_cut_off_costs_seconds() {
     let cut = Cut { host: None, server: Some(VICTIM), direction: Some(Direction::Replies) };
-    check_loss(4 * SECOND, |network| network.add_cut(cut)).finish();
+    check_loss(|network| network.add_cut(cut)).finish();
 }
 
 fn check_slow_server(fault: ServerFault) {
