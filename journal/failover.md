@@ -168,7 +168,7 @@ wait as long, probably behind the same chains of unposted leaves. Since such spl
 ## With 200 workers
 
 Simulated with 8 servers, 32 depots and 240,000 ops/s on the slow network. The sessions were back 0.35 s after a kill and 0.7 s after a pause, but
-the slowest insert took 3.2 to 6.6 s. A log of every lock attempt and retry showed six causes.
+the slowest insert took 3.2 to 6.6 s. A log of every lock attempt and retry showed five causes.
 
 | Cause | Change |
 | --- | --- |
@@ -176,8 +176,8 @@ the slowest insert took 3.2 to 6.6 s. A log of every lock attempt and retry show
 | A single write locked a tail or an old leaf, committed, unlocked it and declined the others. The leaf took one write per 100 ms. | With many workers it keeps the lock of a tail, and of a leaf that it reached by a retry. |
 | The first three workers of an epoch took 26 of 32 tails. | A worker whose home is the primary of a tail gets three round trips to lock it first. Writes wait until three quarters of the workers are back. |
 | The repair of an ended lease asked for the locks of the leaves that the backlog needed, and lost each race for them. Some inserts took 5.8 s. | It decides by reads whether a leaf is linked, and locks only one without a downlink. For 5 s it does not ask for that lock. |
-| The backlog inflated the loads, and 20 tails were handed off. A handoff declines the whole backlog of its range. | A holder below 40,000 delegated operations per second keeps the tails at its home. |
 | A write whose key was right of its leaf followed the left links, over all leaves of a depot. | It follows a link only towards its key. |
 
-Handing nothing off for the first 128 round trips of a session only moved the cost into the fifth second. Waiting only until the leaf was seen unlocked did not help the repair: the backlog arrived between its two locks. The third change also
+The backlog also inflates the loads, so about 20 tails are handed off, and each handoff declines the backlog of its range. Deferring those by 128 round trips
+only moved their cost into the fifth second, and a minimum load for a handoff raised the frames per insert above 6. Waiting only until the leaf was seen unlocked did not help the repair: the backlog arrived between its two locks. The third change also
 cut the cold start of 200 workers with warm caches from two seconds to one.

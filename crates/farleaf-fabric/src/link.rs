@@ -97,6 +97,8 @@ pub struct Link {
     is_expedited: Cell<bool>,
     replied_at: Cell<Option<Timestamp>>,
     longest_round_trip: Cell<Option<Duration>>,
+    /// The sum of the recent round trips in nanoseconds, and that of their squares.
+    round_trip_sums: Cell<[f64; 2]>,
     unsent: RefCell<VecDeque<PendingFrame>>,
     in_flight: RefCell<VecDeque<PendingFrame>>,
     error: OnceCell<LinkError>,
@@ -117,6 +119,7 @@ impl Link {
             is_expedited: Cell::new(false),
             replied_at: Cell::new(None),
             longest_round_trip: Cell::new(None),
+            round_trip_sums: Cell::default(),
             unsent: RefCell::default(),
             in_flight: RefCell::default(),
             error: OnceCell::new(),
@@ -290,13 +293,13 @@ impl Link {
         self.path.get_queueing_delay()
     }
 
-    /// Returns the moving average of the round trip, or the age of the oldest frame in flight if that
-    /// is longer.
-    pub fn get_recent_round_trip(&self) -> Duration {
+    /// Returns the mean round trip since the last call, weighted by its length, or the age of the oldest
+    /// frame in flight if that is longer. Many short frames between two stalls thus hide neither.
+    pub fn take_weighted_round_trip(&self) -> Option<Duration> {
         let age = self.get_oldest_send_time().map(|sent_at| self.shared.clock.now.get() - sent_at);
-        let average =
-            self.replied_at.get().map(|_| self.path.get_distance() + self.get_queueing_delay());
-        age.max(average).unwrap_or_default()
+        let [sum, square_sum] = self.round_trip_sums.take();
+        let mean = (sum > 0.0).then(|| Duration::from_nanos((square_sum / sum) as u64));
+        age.max(mean)
     }
 
     /// Returns the longest time that a frame has been in flight since the last call, if any has.
@@ -424,6 +427,9 @@ impl Link {
                 now,
             );
             self.longest_round_trip.update(|longest| longest.max(Some(now - pending.sent_at)));
+            let time_ns = (now.0 - pending.sent_at.0) as f64;
+            self.round_trip_sums
+                .update(|[sum, squares]| [sum + time_ns, squares + time_ns * time_ns]);
             self.path.add_sample(now.0 - pending.sent_at.0, now);
             self.due_at.set(pending.sent_at + self.shared.pacer.choose_pace(&self.path));
             let average = self.shared.round_trip_ns.get();

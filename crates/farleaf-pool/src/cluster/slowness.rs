@@ -36,6 +36,10 @@ const SAMPLES_PER_INQUIRY: u32 = 3;
 /// too if it exceeds that in this many successive samples, and is reported if it stays late without its load.
 const MAX_OVERLOAD_ROUND_TRIP: Duration = Duration::from_millis(80);
 const DISTANT_SAMPLE_COUNT: u32 = 20;
+/// A sample above this many times the median counts several times. On a fast network such a member stops
+/// nearly all reads, which wait for those ahead of them.
+const GROSS_FACTOR: u32 = 16;
+const GROSS_STEP: u32 = 4;
 /// A measurement on a new connection takes this many samples.
 const SAMPLE_COUNT: usize = 3;
 /// A candidate is compared with this many members.
@@ -145,6 +149,8 @@ impl PartialLease {
 /// How consistently each member has been late.
 struct Scores {
     values: Vec<u32>,
+    /// By member: the last sample.
+    round_trips: Vec<Duration>,
     /// By member: the successive samples in which it was late, whatever its load.
     late_counts: Vec<u32>,
     /// The same for samples above `MAX_OVERLOAD_ROUND_TRIP`.
@@ -164,7 +170,10 @@ impl Scores {
         // A worker whose callers wait for a slow member is not busy for long.
         let is_active =
             is_busy || self.values.iter().chain(&self.late_counts).any(|&score| score > 0);
-        let round_trips: Vec<_> = links.iter().map(|link| link.get_recent_round_trip()).collect();
+        for (time, link) in self.round_trips.iter_mut().zip(links) {
+            *time = link.take_weighted_round_trip().unwrap_or(*time);
+        }
+        let round_trips = &self.round_trips;
         let median = *round_trips.clone().select_nth_unstable(links.len() / 2).1;
         let limit = MIN_LATE_TIME.max(median * LATE_FACTOR);
         let is_late: Vec<_> = round_trips.iter().map(|&time| is_active && time > limit).collect();
@@ -178,7 +187,9 @@ impl Scores {
         for (member, &is_late) in is_late.iter().enumerate() {
             let is_distant = is_late && round_trips[member] > MAX_OVERLOAD_ROUND_TRIP;
             self.late_counts[member] = (self.late_counts[member] + 1) * u32::from(is_late);
-            self.distant_counts[member] = (self.distant_counts[member] + 1) * u32::from(is_distant);
+            let step = if round_trips[member] > median * GROSS_FACTOR { GROSS_STEP } else { 1 };
+            self.distant_counts[member] =
+                (self.distant_counts[member] + step) * u32::from(is_distant);
         }
         let ignores_load = fabric.has_bug(SeededBug("report-busiest"));
         for ((score, &load), is_late) in self.values.iter_mut().zip(&self.loads).zip(is_late) {
@@ -210,6 +221,7 @@ pub(super) async fn watch_for_slow_members(
     let zeros = vec![0; links.len()];
     let mut scores = Scores {
         values: zeros.clone(),
+        round_trips: vec![Duration::ZERO; links.len()],
         late_counts: zeros.clone(),
         distant_counts: zeros,
         loads: vec![0; links.len()],

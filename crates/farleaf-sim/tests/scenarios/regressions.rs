@@ -151,6 +151,10 @@ fn a_holder_drops_the_rerouted_writes_of_a_crashed_sender() {
         let mut load = Load::from_inserts(KeyOrder::Ascending, 1, 400);
         load.budget = 6000;
         load.run_for(&mut cluster, Duration::from_millis(200 + 50 * seed));
+        while workers.iter().all(|&it| cluster.get_statistics(it).delegated_served == 0) {
+            assert!(load.budget > 0, "seed {seed} has delegated no write");
+            load.run_for(&mut cluster, Duration::from_millis(10));
+        }
         let holder = cluster.find_busiest_holder();
         for sender in workers.into_iter().filter(|&worker| worker != holder) {
             cluster.kill_host(sender, Crash::Immediate);
