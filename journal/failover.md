@@ -178,6 +178,6 @@ the slowest insert took 3.2 to 6.6 s. A log of every lock attempt and retry show
 | The repair of an ended lease asked for the locks of the leaves that the backlog needed, and lost each race for them. Some inserts took 5.8 s. | It decides by reads whether a leaf is linked, and locks only one without a downlink. For 5 s it does not ask for that lock. |
 | A write whose key was right of its leaf followed the left links, over all leaves of a depot. | It follows a link only towards its key. |
 
-The backlog also inflates the loads, so about 20 tails are handed off, and each handoff declines the backlog of its range. Deferring those by 128 round trips
-only moved their cost into the fifth second, and a minimum load for a handoff raised the frames per insert above 6. Waiting only until the leaf was seen unlocked did not help the repair: the backlog arrived between its two locks. The third change also
+The backlog also inflates the loads, so about 20 tails are handed off, and each handoff declines the backlog of its range. A holder below 40,000 delegated operations per second
+therefore keeps the tails at its home, which took the slowest insert after a pause from 3.1 to 2.7 s. Deferring all handoffs by 128 round trips only moved their cost into the fifth second. Waiting only until the leaf was seen unlocked did not help the repair: the backlog arrived between its two locks. The third change also
 cut the cold start of 200 workers with warm caches from two seconds to one.

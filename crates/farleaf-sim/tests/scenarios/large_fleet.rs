@@ -338,14 +338,18 @@ fn twice_the_peak_completes_at_90_percent_of_it_and_adds_few_bytes() {
     fleet.finish();
 }
 
-/// Lets `run_slowly` slow down the busiest holder for 3 s, and checks the p99 of the others in the last one.
-fn check_slow_holder(run_slowly: impl FnOnce(&mut Cluster, HostId, Duration)) {
+/// Lets `run_slowly` slow down the busiest holder for `settling_time` and one more second, and checks the p99 of
+/// the others in that second.
+fn check_slow_holder(
+    settling_time: Duration,
+    run_slowly: impl FnOnce(&mut Cluster, HostId, Duration),
+) {
     let mut fleet = Fleet::start_loaded();
     let normal_p99 = get_p99(&fleet.run_step(USUAL_RATE, WARMUP, SECOND / 2)).min(MAX_P99);
-    fleet.start_step(USUAL_RATE, SECOND + WARMUP, SECOND);
+    fleet.start_step(USUAL_RATE, SECOND + settling_time, SECOND);
     let (index, host, _) = fleet.find_busiest_holder(SECOND);
     fleet.runner.get_fleet().set_timed(index, false);
-    run_slowly(&mut fleet.cluster, host, WARMUP + SECOND);
+    run_slowly(&mut fleet.cluster, host, settling_time + SECOND);
     let summary = fleet.finish_step();
     eprintln!("p99: {:?}, normal: {normal_p99:?}", get_p99(&summary));
     assert!(get_p99(&summary) <= 2 * normal_p99, "the normal p99 is {normal_p99:?}: {summary:?}");
@@ -353,9 +357,10 @@ fn check_slow_holder(run_slowly: impl FnOnce(&mut Cluster, HostId, Duration)) {
     fleet.finish();
 }
 
+/// Its locks are free after about 1.2 s, and the backlog of its ranges can end in the third second.
 #[test]
-fn a_holder_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_2_s() {
-    check_slow_holder(|cluster, host, duration| {
+fn a_holder_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_3_s() {
+    check_slow_holder(3 * SECOND, |cluster, host, duration| {
         cluster.network.set_host_delay(host, 600 * MILLISECOND);
         cluster.run_for(duration);
         cluster.network.set_host_delay(host, Duration::ZERO);
@@ -366,7 +371,7 @@ fn a_holder_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_2_s
 /// A CPU quota on Linux has a period of 100 ms.
 #[test]
 fn a_holder_that_runs_a_fifth_of_the_time_at_most_doubles_the_p99_of_the_others_after_2_s() {
-    check_slow_holder(|cluster, host, duration| {
+    check_slow_holder(WARMUP, |cluster, host, duration| {
         for _ in 0..duration.as_millis() / 100 {
             cluster.network.set_host_paused(host, true);
             cluster.run_for(80 * MILLISECOND);

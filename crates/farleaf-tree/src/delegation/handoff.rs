@@ -34,6 +34,8 @@ const LOAD_INTERVAL_COUNT: u32 = 8;
 /// A move must save this many operations per second, and a share of the loads that noise can explain.
 const MIN_GAIN: f32 = 5_000.0;
 const NOISE_SHARE: f32 = 0.125;
+/// A holder below this load has processor time to spare, so it keeps the tails at its home.
+const MIN_BALANCED_LOAD: f32 = 40_000.0;
 /// A worker is slow if its delay exceeds this many times the median one, and `MIN_SLOW_DELAY`.
 const SLOW_FACTOR: u32 = 8;
 const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
@@ -74,7 +76,8 @@ fn choose_successor(
         .enumerate()
         .min_by(|left, right| left.1.total_cmp(&right.1))?;
     let has_gain = cost + MIN_GAIN + holder.load * NOISE_SHARE < get_cost(&holder) - load;
-    (has_gain || holder.has_slow_home).then_some(index)
+    let has_capacity = holder.home == Some(primary) && holder.load < MIN_BALANCED_LOAD;
+    ((has_gain && !has_capacity) || holder.has_slow_home).then_some(index)
 }
 
 /// Returns the lower median, or zero.
