@@ -179,5 +179,9 @@ the slowest insert took 3.2 to 6.6 s. A log of every lock attempt and retry show
 | A write whose key was right of its leaf followed the left links, over all leaves of a depot. | It follows a link only towards its key. |
 
 The backlog also inflates the loads, so about 20 tails are handed off, and each handoff declines the backlog of its range. A holder below 40,000 delegated operations per second
-therefore keeps the tails at its home, which took the slowest insert after a pause from 3.1 to 2.7 s. Deferring all handoffs by 128 round trips only moved their cost into the fifth second. Waiting only until the leaf was seen unlocked did not help the repair: the backlog arrived between its two locks. The third change also
+therefore keeps the tails at its home. Its gain is within the noise. Deferring all handoffs by 128 round trips only moved their cost into the fifth second. Waiting only until the leaf was seen unlocked did not help the repair: the backlog arrived between its two locks. The third change also
 cut the cold start of 200 workers with warm caches from two seconds to one.
+
+With [workers in step](lockstep.md) too, p99 is back within 5 s. Over the last four builds the slowest operation took 2.1 to 2.5 s after a kill, and 2.5 to 3.3 s after
+a pause or a cut, **which misses the goal of 3 s.** The late ones are writes to the unposted leaves of a failed holder, which they reach by one lock attempt per
+left link. A readmission under that load finished in about 9 s, and its batch of moves delayed some writes by 3.1 s.

@@ -63,6 +63,8 @@ It was back after about 6 s. What failed on the way:
   out. A task now posts the repetition, and the read moves to the queue of the primary.
 - **Pings as the measure.** They wait for the pace, so with a median of 55 ms a delay of 100 ms was seldom three times that. The round trips of the
   frames that are sent anyway have no such wait.
+- **A moving average of the round trip.** A real server that was stopped for 100 of every 105 ms answered many frames quickly in between, and throughput
+  stayed below a fifth for 5 s. With the mean weighted by length, and a verdict after 1 s for a gross delay, that was 2 s.
 - **The rule for telling slow from busy,** for holders. Their busiest link leads to their own tail, so 4 of 200 workers never reached a verdict, and those
   were the ones that had to move the tails. They now adopt the verdict of the majority.
 - **Treating a holder with a slow home as a slow worker.** It dropped its tails, 200 workers raced for them on the slow server, and inserts took up to 20 s.

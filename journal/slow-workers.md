@@ -26,7 +26,7 @@ the turns of recovery proved unnecessary for the tests.
 | 4 workers, paused for 80 of every 100 ms | Within twice the normal |
 | 200 workers on the slow network, 600 ms, operations that end in the third second | 2.0 s against 0.2 to 0.3 s: the backlog ends there |
 | The same, in the fourth second | Within twice the normal |
-| 200 workers, paused for 80 of every 100 ms | 418 ms against 205 ms, which misses the target |
+| 200 workers, paused for 80 of every 100 ms | 418 ms against 205 ms at first, and 195 against 213 with the rule below |
 
 On real processes (3 memory and 5 compute servers on 8 shared cores, 400,000 operations per second, one process stopped for 80 of every
 100 ms), the insert p99 of the others from 2 s on was 631 ms. Most links had no frame in flight when the process stopped, so it never
@@ -34,7 +34,9 @@ counted as slow. With the lateness of its timers as a second measure it was 69 m
 and 28 ms, against 2.8 and 3.5 ms without the fault. The host was busy, and lookups rose from between 1 and 2.6 ms to between 5.6 and 15 ms.
 A delay of 600 ms was not measured on real processes, since the kernel had no `netem`.
 
-In the last row of the table 80 ms is below eight times the median delay, so the worker stays a holder. A factor of 3 would catch it, but also a
-holder whose processor is saturated by its own range, which no other worker would serve faster. That was not tried.
+In the last row of the table 80 ms is below eight times the median delay, so the worker stayed a holder. A factor of 3 would also catch a
+holder whose processor is saturated by its own range, which no other worker would serve faster. Late timers tell the two apart, so for them the factor is 2.
+
+With 200 workers and 600 ms of delay, the p99 of the third second was normal in two runs and 2.1 s in another, so the test still starts at 3 s.
 
 A slow worker cannot overwrite a key that others write more often than once per round trip of its own. Its write times out.
