@@ -77,3 +77,5 @@ It was back after about 6 s. What failed on the way:
 - A parent that takes downlinks is never clean, and is not relocated. Its readers still wait for the slow member.
 - A member with too little bandwidth gets its load back after 20 s, then 40 s and so on, and is slow for a few seconds each time.
 - It has not run on many machines.
+- On one machine at 5M ops/s, a server that was stopped for 100 of every 105 ms was avoided after about 2 s, and p99 was 5 ms again after 11 s. A second run
+  was overloaded before the fault, and never cleared its backlog.

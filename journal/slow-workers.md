@@ -40,3 +40,9 @@ holder whose processor is saturated by its own range, which no other worker woul
 With 200 workers and 600 ms of delay, the p99 of the third second was normal in two runs and 2.1 s in another, so the test still starts at 3 s.
 
 A slow worker cannot overwrite a key that others write more often than once per round trip of its own. Its write times out.
+
+## Open
+
+With 26 compute servers at 5M ops/s, a process that was stopped for 80 of every 100 ms fell steadily behind. In both runs the whole pool fell to 0.7M ops/s
+about 4 s later. The worker had found itself slow. One run counted 410 handoffs, 158,000 parked writes and 7,000 steps in which a worker was
+[held back](lockstep.md). The cause is not known, and the simulated tests do not show it.
