@@ -174,12 +174,6 @@ impl Fabric {
         self.shared.purposes.list_totals()
     }
 
-    /// Returns the interval for chains of expedited frames.
-    #[inline]
-    pub fn get_expedited_pace(&self) -> Duration {
-        self.shared.pacer.get_expedited_pace()
-    }
-
     /// Counts an uncommon event. The counts are metrics, and coverage marks in the simulator.
     pub fn count_event(&self, name: &'static str) {
         *self.events.borrow_mut().entry(name).or_default() += 1;

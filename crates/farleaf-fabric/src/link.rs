@@ -173,7 +173,7 @@ impl Link {
     pub fn call(&self, call: &Call) -> impl Future<Output = Result<Answer, LinkError>> + use<> {
         let mut pending = self.create_frame(None);
         postcard::to_io(call, &mut pending.request).expect("a Vec accepts every write");
-        let ticket = Ticket { frame: pending.frame.clone(), start: 0, length: u32::MAX };
+        let ticket = Ticket::new(pending.frame.clone(), 0, u32::MAX as usize);
         if self.error.get().is_none() {
             self.unsent.borrow_mut().push_back(pending);
             self.expedite();
@@ -214,7 +214,7 @@ impl Link {
         if !unsent.back().is_some_and(has_room) {
             let pending = self.create_frame(Some(0));
             if self.error.get().is_some() {
-                return Ticket { frame: pending.frame, start: 0, length: 0 };
+                return Ticket::new(pending.frame, 0, 0);
             }
             unsent.push_back(pending);
         }
@@ -234,7 +234,7 @@ impl Link {
             reply_length = verb.get_reply_length();
         }
         pending.reply_length = Some(start + reply_length);
-        Ticket { frame: pending.frame.clone(), start: start as u32, length: reply_length as u32 }
+        Ticket::new(pending.frame.clone(), start, reply_length)
     }
 
     /// Closes the link. The driver drops the connection, which ends its lease.

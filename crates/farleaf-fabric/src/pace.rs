@@ -73,14 +73,6 @@ impl Pacer {
         Duration::from_nanos(self.mean_pace_ns.get())
     }
 
-    /// An expedited frame then replaces a paced one. A long pace spares the servers, which get few
-    /// expedited frames, so half of it suffices.
-    #[inline]
-    pub(crate) fn get_expedited_pace(&self) -> Duration {
-        let pace = self.get_mean_pace();
-        pace.min(MAX_WORKER_PACE).max(pace / 2)
-    }
-
     pub(crate) fn suspend_pace(&self) -> PaceSuspension {
         PaceSuspension { _reference: self.suspensions.clone() }
     }

@@ -41,25 +41,36 @@ impl Drop for Frame {
 /// The future result of a posted verb. Dropping it does not cancel the verb.
 #[derive(Clone)]
 pub struct Ticket {
-    pub(crate) frame: Rc<Frame>,
-    pub(crate) start: u32,
-    /// `u32::MAX` stands for the whole reply body.
-    pub(crate) length: u32,
+    frame: Rc<Frame>,
+    /// The start of the result in the low half and its length in the high half. A ticket of two words is
+    /// passed in registers, and its copy does not stall on two smaller stores.
+    range: u64,
 }
 
 impl Ticket {
+    /// The result ends with the reply if `length` exceeds that.
+    #[inline(always)]
+    pub(crate) fn new(frame: Rc<Frame>, start: usize, length: usize) -> Self {
+        Self { frame, range: (length as u64) << 32 | start as u64 }
+    }
+
+    #[inline(always)]
+    fn get_start(&self) -> usize {
+        self.range as u32 as usize
+    }
+
     /// Returns a ticket for `length` bytes at `offset` of the result of this `READ`.
     #[inline]
     pub fn slice_result(&self, offset: usize, length: usize) -> Self {
-        Self { frame: self.frame.clone(), start: self.start + offset as u32, length: length as u32 }
+        Self::new(self.frame.clone(), self.get_start() + offset, length)
     }
 
     /// Returns the result if its frame has succeeded.
     #[inline]
     pub fn get_data(&self) -> Option<&[u8]> {
         let reply = self.frame.reply.get()?.as_ref().ok()?;
-        let rest = &reply[ReplyHeader::BYTES + self.start as usize..];
-        Some(&rest[..rest.len().min(self.length as usize)])
+        let rest = &reply[ReplyHeader::BYTES + self.get_start()..];
+        Some(&rest[..rest.len().min((self.range >> 32) as usize)])
     }
 
     /// Returns whether the frame has succeeded or failed. If not, the waker of `context` is woken

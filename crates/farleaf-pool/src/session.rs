@@ -216,7 +216,7 @@ impl Session {
 
     /// Posts a read of `length` bytes at `offset` of `node`. It may be torn by a concurrent write,
     /// and may precede a write of this session that has no reply yet. Reads execute in any order.
-    #[inline]
+    #[inline(always)]
     pub fn read(&self, node: NodeId, offset: usize, length: usize) -> PendingRead {
         debug_assert!(offset + length <= NODE_BYTES);
         if self.avoidance.is_member_avoided(self.get_primary_index(node))
@@ -227,7 +227,7 @@ impl Session {
         self.read_from_primary(node, offset, length)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn read_from_primary(
         &self,
         node: NodeId,

@@ -128,24 +128,17 @@ impl Admission {
     /// Returns whether a further request of `lane` may start.
     #[inline]
     pub(crate) fn admits_request(&self, lane: Lane) -> bool {
-        let limit = match lane {
-            Lane::Read => self.read_limit.get().min(self.lockstep.get_read_limit()),
-            Lane::Write => self.lockstep.get_write_limit(),
-        };
-        self.context.worker.pending.get_running_weight(lane) < limit
-    }
-
-    /// Returns whether a further write to a cold leaf may start, if the running ones read `byte_count`.
-    #[inline]
-    pub(crate) fn admits_block_write(&self, byte_count: usize) -> bool {
-        byte_count < self.read_limit.get() * (NODE_BYTES / READS_PER_LOCK_ATTEMPT)
+        let weight = self.context.worker.pending.get_running_weight(lane);
+        weight < self.lockstep.get_limit(lane)
+            && (lane == Lane::Write || weight < self.read_limit.get())
     }
 
     /// Returns the time between two polls of the mailbox, each of which starts the commits of the
-    /// contended leaves. It is zero if both are as frequent as the round trip allows.
+    /// contended leaves. It is a pace, so that the frames of a commit replace paced ones, or zero if the
+    /// round trip is longer.
     #[inline]
     pub(crate) fn get_commit_cycle(&self) -> Duration {
-        let (fabric, cycle) = (&self.context.fabric, self.context.fabric.get_expedited_pace());
+        let (fabric, cycle) = (&self.context.fabric, self.context.fabric.get_pace());
         if cycle > fabric.get_frame_round_trip() { cycle } else { Duration::ZERO }
     }
 

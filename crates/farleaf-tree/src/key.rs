@@ -167,8 +167,18 @@ pub(crate) fn interpolate(key: &[u8], low: &[u8], high: &[u8]) -> f32 {
 
 /// Copies a key or a value. `Bytes::clone` copies byte by byte, and `Bytes::from_slice` calls
 /// `memcpy`.
-#[inline]
+#[inline(always)]
 pub(crate) fn copy_bytes(bytes: &[u8]) -> Bytes {
+    // These words stay in registers. A later move of overlapping stores would wait for them.
+    if let (Some(first), Some(last), ..=INLINE_BYTES) =
+        (bytes.first_chunk::<16>(), bytes.last_chunk(), bytes.len())
+    {
+        let rest = u64::from_le_bytes(*last).unbounded_shr(8 * (INLINE_BYTES - bytes.len()) as u32);
+        let mut buffer = [0; INLINE_BYTES];
+        buffer[..16].copy_from_slice(first);
+        buffer[16..].copy_from_slice(&rest.to_le_bytes());
+        return Bytes::from_buf_and_len(buffer, bytes.len());
+    }
     join_key(bytes, &[])
 }
 

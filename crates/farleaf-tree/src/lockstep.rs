@@ -10,20 +10,22 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{Purpose, SeededBug};
+use farleaf_fabric::{Purpose, SeededBug, Timestamp};
 use farleaf_pool::Board;
 
 use crate::context::{Context, deref_to_context};
 use crate::options::WriteMode;
 use crate::pending::Lane;
 
-/// Writes to hot leaves cost few bytes, and less each the more of them run.
-const MAX_WRITE_LIMIT: usize = 16_384;
+/// The limits of a worker that is not ahead. Writes and reads then proceed at about the same pace.
+/// Writes that passed the waiting reads would do so unequally, and reads that passed the writes would ask
+/// for keys beyond the tails.
+const MAX_WRITE_LIMIT: usize = 3072;
+const MAX_READ_LIMIT: usize = 4096;
+/// The limits shrink to this share.
+const MIN_SHARE: f32 = 1.0 / 64.0;
 /// A worker with fewer requests neither waits for others nor makes them wait.
-const MIN_WRITE_LIMIT: usize = 128;
-/// The limit of reads is that of writes divided by this, so that it is reached first. Reads that ran
-/// ahead of the writes would ask for keys beyond the tails, which costs twice as much.
-const READ_LIMIT_DIVISOR: usize = 4;
+const MIN_REQUEST_COUNT: usize = 128;
 /// The interval of the updates. It is also at least a pace, and grows with the size of the board.
 const MIN_STEP: Duration = Duration::from_millis(10);
 const STEP_PER_WORKER: Duration = Duration::from_micros(150);
@@ -56,16 +58,18 @@ pub(crate) struct Lockstep {
     /// The writes to hot leaves since the last step, and the sum of their lateness.
     answer_count: Cell<u64>,
     lateness_sum_ms: Cell<u64>,
-    write_limit: Cell<usize>,
+    /// The share of the limits that this worker may use.
+    share: Cell<f32>,
+    ahead_at: Cell<Option<Timestamp>>,
 }
 
 deref_to_context!(Lockstep);
 
 impl Lockstep {
     pub(crate) fn start(context: Rc<Context>) -> Rc<Self> {
-        let (answer_count, lateness_sum_ms) = Default::default();
-        let write_limit = Cell::new(MAX_WRITE_LIMIT);
-        let lockstep = Rc::new(Self { context, answer_count, lateness_sum_ms, write_limit });
+        let (answer_count, lateness_sum_ms, ahead_at) = Default::default();
+        let share = Cell::new(1.0);
+        let lockstep = Rc::new(Self { context, answer_count, lateness_sum_ms, share, ahead_at });
         if lockstep.worker.options.write_mode == WriteMode::Delegate
             && !lockstep.fabric.has_bug(SeededBug("skip-lockstep"))
         {
@@ -74,16 +78,16 @@ impl Lockstep {
         lockstep
     }
 
-    /// Returns how many writes may run.
-    #[inline]
-    pub(crate) fn get_write_limit(&self) -> usize {
-        self.write_limit.get()
+    /// Returns whether this worker has been ahead of many late ones within `duration`.
+    pub(crate) fn was_ahead(&self, duration: Duration) -> bool {
+        self.ahead_at.get().is_some_and(|time| self.fabric.get_time() - time < duration)
     }
 
-    /// Returns the weight that the running reads may have.
+    /// Returns the weight that the running requests of `lane` may have.
     #[inline]
-    pub(crate) fn get_read_limit(&self) -> usize {
-        self.write_limit.get() / READ_LIMIT_DIVISOR
+    pub(crate) fn get_limit(&self, lane: Lane) -> usize {
+        let limit = if lane == Lane::Read { MAX_READ_LIMIT } else { MAX_WRITE_LIMIT };
+        (limit as f32 * self.share.get()) as usize
     }
 
     /// Records that a holder, which may be this worker, has applied one of its writes.
@@ -119,8 +123,8 @@ impl Lockstep {
             let request_count = pending.get_request_count();
             // A worker that only reads is not ahead of anyone.
             let is_writing = answer_count > 0 || pending.get_running_weight(Lane::Write) > 0;
-            if request_count < MIN_WRITE_LIMIT || !is_writing {
-                self.write_limit.set(MAX_WRITE_LIMIT);
+            if request_count < MIN_REQUEST_COUNT || !is_writing {
+                self.share.set(1.0);
 
                 continue;
             }
@@ -138,11 +142,12 @@ impl Lockstep {
             let reference_ms = choose_reference(values, worker_count);
 
             let halving_count = ((reference_ms as f32 - lateness_ms) / halving_ms).max(0.0);
-            let limit = (MAX_WRITE_LIMIT as f32 / halving_count.exp2()) as usize;
-            self.write_limit.set(limit.max(MIN_WRITE_LIMIT));
-            if self.get_read_limit() < pending.get_running_weight(Lane::Read)
-                || limit < pending.get_running_weight(Lane::Write)
-            {
+            if halving_count > 1.0 {
+                self.ahead_at.set(Some(fabric.get_time()));
+            }
+            self.share.set((-halving_count).exp2().max(MIN_SHARE));
+            let is_reached = |lane| self.get_limit(lane) < pending.get_running_weight(lane);
+            if halving_count > 0.0 && [Lane::Read, Lane::Write].into_iter().any(is_reached) {
                 fabric.count_event("worker_held_back");
             }
         }

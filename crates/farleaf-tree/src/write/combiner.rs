@@ -522,7 +522,13 @@ impl Combiner {
             // Operations that time out during this wait are still reported as not applied.
             self.session.wait_until_writable(state.pointer.node).await;
         }
-        guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
+        // A late write can be anywhere in its leaf.
+        let entries = &guard.node.entries;
+        entries.prefetch_newest(if state.is_tail() {
+            PREFETCHED_ENTRY_COUNT
+        } else {
+            entries.len()
+        });
         let ((mut operations, is_complete), now) =
             (self.take_batch(&state), self.fabric.get_time());
         self.decline_stale_operations(&mut operations);
