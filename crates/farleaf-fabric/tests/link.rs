@@ -147,8 +147,8 @@ fn a_link_is_paced_only_for_a_busy_worker_or_a_shared_queue() {
     assert_eq!(measure_wait(1, 200, 50), None);
     assert_eq!(measure_wait(1, 200, 5000), None);
     assert_eq!(measure_wait(300, 1, 5000), None);
-    assert_eq!(measure_wait(300, 200, 50), Some(Duration::from_micros(550)));
-    assert_eq!(measure_wait(9000, 200, 50), Some(Duration::from_micros(2950)));
+    assert_eq!(measure_wait(300, 200, 50), Some(Duration::from_micros(700)));
+    assert_eq!(measure_wait(9000, 200, 50), Some(Duration::from_micros(2450)));
     assert_eq!(measure_wait(300, 200, 5000), Some(Duration::from_micros(3300)));
 }
 

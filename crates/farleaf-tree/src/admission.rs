@@ -133,6 +133,12 @@ impl Admission {
             && (lane == Lane::Write || weight < self.read_limit.get())
     }
 
+    /// Returns whether a further write to a cold leaf may start, if the running ones read `byte_count`.
+    #[inline]
+    pub(crate) fn admits_block_write(&self, byte_count: usize) -> bool {
+        byte_count < self.read_limit.get() * (NODE_BYTES / READS_PER_LOCK_ATTEMPT)
+    }
+
     /// Returns the time between two polls of the mailbox, each of which starts the commits of the
     /// contended leaves. It is a pace, so that the frames of a commit replace paced ones, or zero if the
     /// round trip is longer.

@@ -37,20 +37,31 @@ const BACKLOG_ROUND_TRIPS: u32 = 3;
 const MAX_AGE_STEPS: u32 = 8;
 /// Nobody waits unless one in this many workers has a backlog. A few late writers cost little.
 const MIN_BACKLOG_DIVISOR: usize = 8;
-/// Nobody waits for the latest one in this many workers, whose machines may be faulty.
+/// The latest one in this many workers may have a faulty machine. The limits halve at most this often for
+/// it, and not at all once it is this late.
 const OUTLIER_DIVISOR: usize = 32;
+const MAX_OUTLIER_HALVINGS: f32 = 3.0;
+const MAX_OUTLIER_LATENESS_MS: u32 = 250;
 /// The previous estimate of the lateness counts as this many answers. It fades in `FADE_TIME`
 /// without any: a worker that is too late for the holders gets none.
 const ESTIMATE_WEIGHT: f32 = 128.0;
 const FADE_TIME: Duration = Duration::from_secs(8);
 
-/// Returns the lateness that the other workers wait for, given that of each worker with a backlog.
-fn choose_reference(mut lateness_ms: Vec<u32>, worker_count: usize) -> u32 {
+/// Returns how often the limits of a worker halve, given the lateness of each worker with a backlog.
+/// `get_lead` returns by how many halvings the worker is ahead of a lateness.
+fn count_halvings(
+    mut lateness_ms: Vec<u32>,
+    worker_count: usize,
+    get_lead: impl Fn(u32) -> f32,
+) -> f32 {
     if lateness_ms.len() < (worker_count / MIN_BACKLOG_DIVISOR).max(2) {
-        return 0;
+        return 0.0;
     }
-    lateness_ms.sort_unstable();
-    lateness_ms[lateness_ms.len() - 1 - worker_count / OUTLIER_DIVISOR]
+    lateness_ms.sort_unstable_by(|left, right| right.cmp(left));
+    let (outliers, others) = lateness_ms.split_at(worker_count.div_ceil(OUTLIER_DIVISOR));
+    let outlier = outliers.last().filter(|&&it| it < MAX_OUTLIER_LATENESS_MS);
+    let outlier_lead = outlier.map_or(0.0, |&it| get_lead(it).min(MAX_OUTLIER_HALVINGS));
+    get_lead(others[0]).max(outlier_lead).max(0.0)
 }
 
 pub(crate) struct Lockstep {
@@ -139,9 +150,9 @@ impl Lockstep {
             let exchange =
                 board.exchange_values(&self.session, value, is_late, step * MAX_AGE_STEPS);
             let values = Purpose::Hint.instrument(exchange).await;
-            let reference_ms = choose_reference(values, worker_count);
-
-            let halving_count = ((reference_ms as f32 - lateness_ms) / halving_ms).max(0.0);
+            let halving_count = count_halvings(values, worker_count, |other_ms| {
+                (other_ms as f32 - lateness_ms) / halving_ms
+            });
             if halving_count > 1.0 {
                 self.ahead_at.set(Some(fabric.get_time()));
             }
@@ -160,9 +171,14 @@ mod tests {
 
     #[test]
     fn workers_wait_neither_for_a_few_backlogs_nor_for_outliers() {
-        assert_eq!(choose_reference(vec![400], 4), 0);
-        assert_eq!(choose_reference(vec![400, 300], 26), 0);
-        assert_eq!(choose_reference(vec![10, 400, 300], 26), 400);
-        assert_eq!(choose_reference((0..200).collect(), 200), 193);
+        let count = |values: &[u32], worker_count| {
+            count_halvings(values.to_vec(), worker_count, |it| it as f32 / 10.0)
+        };
+        assert_eq!(count(&[200], 4), 0.0);
+        assert_eq!(count(&[200, 100], 26), 0.0);
+        assert_eq!(count(&[0, 400, 300], 26), 30.0);
+        assert_eq!(count(&[0, 200, 10], 26), MAX_OUTLIER_HALVINGS);
+        assert_eq!(count(&[0, 400, 10], 26), 1.0);
+        assert_eq!(count(&Vec::from_iter(3..203), 200), 19.5);
     }
 }

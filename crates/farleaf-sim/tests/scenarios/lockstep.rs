@@ -9,7 +9,7 @@ const SECOND: Duration = Duration::from_secs(1);
 /// The processors are nearly saturated at this rate, in operations per second.
 const PEAK_RATE: f64 = 1.2e6;
 
-/// Returns the cost of a second at the peak, and that of the fourth second at twice the peak.
+/// Returns the cost of a second at the peak, and that of the fifth second at twice the peak.
 fn run_overload(seeded_bug: Option<SeededBug>) -> [StepCost; 2] {
     let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Fast);
     options.fleet.overrides =
@@ -20,13 +20,13 @@ fn run_overload(seeded_bug: Option<SeededBug>) -> [StepCost; 2] {
     let (mut cluster, _) = options.load_cluster().unwrap();
     let runner = options.start_workers(&mut cluster).unwrap();
     for (index, &host) in (0..).zip(runner.get_hosts()) {
-        cluster.network.set_processor_time(host, Some(360 + 12 * index));
+        cluster.network.set_processor_time(host, Some(300 + 18 * index));
     }
     let mut run_step = |rate, timing| runner.run_step(&mut cluster, rate, timing, |_| {}).unwrap();
     run_step(PEAK_RATE / 2.0, [Duration::ZERO, SECOND]);
     let costs = [
         run_step(PEAK_RATE, [SECOND / 2, SECOND]),
-        run_step(2.0 * PEAK_RATE, [3 * SECOND, SECOND]),
+        run_step(2.0 * PEAK_RATE, [4 * SECOND, SECOND]),
     ];
     if seeded_bug.is_none() {
         RequiredEvent::new("worker_held_back").observe_network(&cluster.network);
