@@ -25,7 +25,7 @@ A link takes the longer of the two. Frames of 64 KiB and control calls skip it.
 | Frame | From | Paced |
 | --- | --- | --- |
 | The request and its doorbell | Sender | Yes |
-| The doorbells, and the rings that are due | Holder, every half pace | No |
+| The doorbells, and the rings that are due | Holder, once per pace | No |
 | The rest of the rings, if over a fifth was missed | Holder | No |
 | New leaves, if the commit splits | Holder | No |
 | The backup | Holder | No |
@@ -53,10 +53,21 @@ The factor is 2.5, and 1.75 once frames queue for 0.5 ms. With 2.5 there, the te
 | Paced | 10.0 | 8,700 | 126 | 49,300 |
 | Expedited | 4.4 | 23,800 | 89 | 49,500 |
 
-## What is left
+## One commit per pace
 
-The whole fast network sends 239,000 frames/s at 15M ops/s, where the model needs 144,000. A holder has about 12 tails, whose
-backups, new leaves and parents are on most of the 12 servers, and each cycle expedites them all.
+A holder has about 12 tails, whose backups, new leaves and parents are on most of the 12 servers, and each cycle expedites them all. With one cycle
+per pace, those frames replace paced ones. 26 simulated workers with processor time, 10M ops/s:
+
+| Pace per operation, and its bound | Cycle | Frames/s | Bytes | Writes per commit | Insert p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 2 µs, 3 ms | Half a pace | 455,000 | 441 | 7 | 5.6 |
+| 4 µs, 3 ms | Half | 270,000 | 417 | 14 | 6.7 |
+| 4 µs, 3 ms | Three quarters | 203,000 | 406 | 20 | 9.0 |
+| 4 µs, 3 ms | One | 170,000 | 398 | 26 | 9.6 |
+| 4 µs, 2.5 ms | One | 198,000 | 401 | 22 | 8.1 |
+
+The pace is now 2.5 µs per operation, up to 2.5 ms, with one cycle. 4 µs would halve the rate of a caller that waits for a few hundred results. On the
+slow network the longer cycle also finds a chunk in most rings, which brought the frames of an insert from 6.05 to under 6.
 
 ## What went wrong
 

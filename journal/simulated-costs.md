@@ -35,3 +35,9 @@ With 200 workers, a frame costs the simulator about 22 µs and an operation 8 µ
 has over 3.5%, and the simulator's own code has about a tenth. It is the production code of 200 workers on one core, probably with cold processor caches at each turn.
 Frames do not scale down with the rate, since links send until their server's queue paces them. So a test costs about 0.4 s per memory server and
 simulated second, and the tests use 4 or 8 servers. They now also use the allocator of the `farleaf-sim` program.
+
+## Processor time
+
+Without it, all workers are equally fast, and the simulator never showed [the collapse of an overload](lockstep.md). `--processor-time` charges a worker
+14 µs per frame, and by purpose 0.1 to 1 µs per verb and 1 to 10 ns per byte. These are rough shares of one profile of the parcel mix, and know nothing of
+caches. A busy worker sends and receives nothing. At 200%, 26 workers have a peak of about 4.3M ops/s, half of a real machine's.
