@@ -76,6 +76,3 @@ lock (2), a cancelled or parked write keeps its flag (2), a write starts after i
 | A route from a parent counts as a left link. | A stale route to an absorbed leaf, which enters the cache during the read |
 | The block writer takes a write that a dead holder may have on a backup. | A busy cold leaf, a timeout, and the loss of its primary |
 | A clean word of an earlier epoch counts, or a group is checked before it is copied (2). | A backup extent with old images of the same shard |
-
-One limit follows from reading. A read that a witness confirms assumes that the pool never drops both copies of a shard. `recover --force` does, so
-a worker that still has a session with exactly those two servers can read old values until it notices the silence of the others.

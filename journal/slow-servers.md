@@ -72,6 +72,18 @@ It was back after about 6 s. What failed on the way:
 - **Merging the empty rest of a relocated leaf at once.** The merge sometimes took the new leaf back.
 - **Letting a new verdict replace an old one.** The relieved member looked prompt, so the next weakest took its place, and the load came back.
 
+## A witness and a forced recovery
+
+A witness proves the epoch only if the pool never drops both copies of a shard, and `recover --force` does. In the simulator the recovery finished 70 ms
+after its change was chosen, while a worker that reached only the two missing servers still had its session. That worker read an overwritten value of a key that had
+survived. Without avoidance it read 11 to 21 of 60 keys stale too, but only in the lost ranges and after `--accept-loss`.
+
+| Option | Verdict |
+| --- | --- |
+| More witnesses | Any member can be the only survivor, the avoided one too. Each read would wait for the slowest of them. |
+| No witness | Reads wait for the slow member again, and the lost ranges stay stale. |
+| **The recovery waits until such a session has ended** (chosen) | It covers both cases and costs requests nothing. It needs clocks of about the right speed, since no message reaches that session. |
+
 ## Open
 
 - A parent that takes downlinks is never clean, and is not relocated. Its readers still wait for the slow member.

@@ -131,7 +131,8 @@ impl Avoidance {
     ///
     /// If both accept a frame, no later epoch has had a session. Such a session needs all of its members
     /// in its epoch, so both would have been evicted before either left this one. The second eviction
-    /// would have discarded the only copy of their shard.
+    /// would have discarded the only copy of their shard. Only a forced recovery does that, and it waits
+    /// for this session to end.
     #[inline]
     pub(crate) fn get_witness(&self, member: u16) -> Option<u16> {
         self.witnesses[usize::from(member)].get()

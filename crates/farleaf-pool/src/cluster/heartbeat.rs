@@ -19,6 +19,9 @@ const MIN_SILENT_ROUND_TRIPS: u32 = 20;
 const MIN_SILENT_PEAKS: u32 = 3;
 /// A longer round trip is probably a pause of this worker.
 const MAX_COUNTED_PEAK: Duration = Duration::from_secs(1);
+/// A running worker ends its session within this time of losing a member. The suspicion and the vote
+/// take one and a half silence timeouts.
+pub(super) const SESSION_END_TIME: Duration = MAX_COUNTED_PEAK.saturating_mul(2 * MIN_SILENT_PEAKS);
 /// The requests of a worker that receives no replies still renew its lease, so only the worker can
 /// end it. That must happen within the 2 s bound on locks, so this timeout does not grow.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(1);

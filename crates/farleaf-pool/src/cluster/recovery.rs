@@ -4,7 +4,7 @@
 //! proposer as the *owner*. No session starts until the owner has finished, so the owner writes nodes
 //! without locks. Another recovery replaces the owner in a new epoch, which fences the first.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use super::configuration::{Configuration, LossRecord, MIN_MEMBERS, Member, Repli
 use super::contact::{Contact, sleep_randomly};
 use super::error::{JoinError, RecoveryError};
 use super::format::claim_server;
-use super::heartbeat::TICK;
+use super::heartbeat::{SESSION_END_TIME, TICK};
 use super::joiner::Joiner;
 use super::lease::PartialLease;
 use super::metadata::wait_for_verb;
@@ -105,13 +105,20 @@ impl Recovery {
     }
 
     /// Stops all sessions and removes the missing members. Restarted ones rejoin empty.
+    ///
+    /// The new epoch does not fence a session that reaches only missing members, and two of those that
+    /// share a shard confirm its reads. If they may be running, this waits until such a session has ended.
     pub async fn acquire_pool(&self) -> Result<(), RecoveryError> {
+        let may_have_stale_session = Cell::new(false);
         let plan_change = async |survivors: &Survivors| {
             if self.is_owner(&survivors.lease.configuration) {
                 return Ok(None);
             }
-            if let Some(risk) = survivors.get_damage().risk.filter(|_| !self.accepts_risk) {
-                return Err(risk.into());
+            match survivors.get_damage().risk {
+                Some(risk) if !self.accepts_risk => return Err(risk.into()),
+                None if !survivors.lease.configuration.is_recovering() => {}
+                // The previous owner may have been interrupted during its wait.
+                _ => may_have_stale_session.set(true),
             }
             let missing = survivors.lease.list_missing();
             let successors = join_all(missing.iter().map(|&it| survivors.find_successor(it))).await;
@@ -121,7 +128,15 @@ impl Recovery {
                 successors: successors.into_iter().flatten().take(MAX_SUCCESSORS).collect(),
             }))
         };
-        self.propose_changes(plan_change).await
+        self.propose_changes(plan_change).await?;
+        let fabric = &self.joiner.fabric;
+        if may_have_stale_session.get() && !fabric.has_bug(SeededBug("recover-without-wait")) {
+            tracing::info!(
+                "waiting {SESSION_END_TIME:?} for sessions on the missing servers to end"
+            );
+            fabric.sleep(SESSION_END_TIME).await;
+        }
+        Ok(())
     }
 
     /// Replaces the loss record of the configuration. With `is_finished`, sessions start again.

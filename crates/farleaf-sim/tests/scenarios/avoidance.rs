@@ -6,7 +6,7 @@ use std::time::Duration;
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, HostId, LOCK_RECOVERY_TIME, ServerFault, ServerId};
-use farleaf_tree::{Bytes, Error, Response};
+use farleaf_tree::{Bytes, Error, RecoveryOptions, Response, recover_pool};
 
 use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
 
@@ -18,14 +18,20 @@ fn list_keys() -> impl Iterator<Item = Bytes> {
     (100..ENTRY_COUNT).step_by(1000).map(create_key)
 }
 
-/// Returns a pool in which `SLOW` has a delay, and a worker that reads its leaves from their backups.
-fn start_reader(seed: u64, seeded_bug: Option<SeededBug>) -> (Cluster, HostId) {
+/// Returns a pool in which the listed keys are `old`, and a worker that has their routes.
+fn create_loaded_pool(seed: u64, seeded_bug: Option<SeededBug>) -> (Cluster, HostId) {
     let mut options = create_options(None, 16);
     (options.server_count, options.network.seeded_bug) = (4, seeded_bug);
     let mut cluster = Cluster::new(seed, options);
     let reader = cluster.connect_worker();
     load_entries(&mut cluster, reader, 0..ENTRY_COUNT);
     execute_all(&mut cluster, reader, list_keys().map(|key| create_put(&key, b"old")));
+    (cluster, reader)
+}
+
+/// Returns a pool in which `SLOW` has a delay, and a worker that reads its leaves from their backups.
+fn start_reader(seed: u64, seeded_bug: Option<SeededBug>) -> (Cluster, HostId) {
+    let (mut cluster, reader) = create_loaded_pool(seed, seeded_bug);
     ServerFault::Delay.inject(&mut cluster.network, SLOW);
     for _ in 0..100 {
         let start = cluster.network.get_time();
@@ -156,6 +162,92 @@ fn an_evicted_member_never_answers_a_worker_that_avoids_its_partner() {
         |seed, bug| [0, 2, 3].map(|index| count_stale_values(seed, ServerId(index), bug));
     (0..4).for_each(|seed| assert_eq!(count_all(seed, None), [0; 3], "seed {seed}"));
     assert!((0..4).any(|seed| count_all(seed, Some(SeededBug("witness-is-source"))) != [0; 3]));
+}
+
+fn create_cuts(host: HostId, servers: &[ServerId]) -> Vec<Cut> {
+    let create_cut = |&server| Cut { host: Some(host), server: Some(server), direction: None };
+    servers.iter().map(create_cut).collect()
+}
+
+/// Lists the keys that `reader` can look up in spite of `cuts`.
+fn list_readable_keys(cluster: &mut Cluster, reader: HostId, cuts: &[Cut]) -> Vec<Bytes> {
+    let is_readable = |key: &Bytes| {
+        cuts.iter().for_each(|&cut| cluster.network.add_cut(cut));
+        let tag = cluster.submit(reader, create_get(key));
+        cluster.run_for(2 * MILLISECOND);
+        let is_readable = !cluster.is_pending(tag);
+        cuts.iter().for_each(|&cut| cluster.network.heal_cut(cut));
+        cluster.run_for(2 * MILLISECOND);
+        is_readable
+    };
+    list_keys().filter(is_readable).collect()
+}
+
+/// Forces a recovery without the `missing` members, which still serve `stale`, and overwrites keys. With
+/// `is_interrupted`, a second recovery takes over. Returns the number of overwritten values that `stale` reads.
+fn count_stale_values_after_recovery(
+    (mut cluster, stale): (Cluster, HostId),
+    missing: [ServerId; 2],
+    accept_loss: bool,
+    is_interrupted: bool,
+) -> usize {
+    let mut survivors = cluster.get_servers();
+    survivors.retain(|server| !missing.contains(server));
+    cluster.engine_options.memory_servers = survivors.iter().map(|it| it.get_address()).collect();
+    cluster.network.set_slowdown(SLOW, Default::default());
+    cluster.run_for(200 * MILLISECOND);
+    let stale_cuts = create_cuts(stale, &survivors);
+    let keys = list_readable_keys(&mut cluster, stale, &stale_cuts);
+
+    let start_recovery = |cluster: &mut Cluster, force| {
+        let addresses = cluster.engine_options.memory_servers.clone();
+        let options = RecoveryOptions { force, accept_loss };
+        let (host, _) = cluster.network.spawn_task(async move |fabric| {
+            recover_pool(&fabric, &addresses, options).await.unwrap()
+        });
+        create_cuts(host, &missing).into_iter().for_each(|cut| cluster.network.add_cut(cut));
+        host
+    };
+    let mut host = start_recovery(&mut cluster, true);
+    cluster.wait_until(|cluster| cluster.network.get_event_count("recovery_step_chosen") > 0);
+    stale_cuts.into_iter().for_each(|cut| cluster.network.add_cut(cut));
+    if is_interrupted {
+        cluster.run_for(MILLISECOND);
+        cluster.kill_host(host, Crash::Process);
+        host = start_recovery(&mut cluster, false);
+    }
+    cluster.wait_for_exit(&[host]);
+
+    let writer = cluster.start_worker();
+    create_cuts(writer, &missing).into_iter().for_each(|cut| cluster.network.add_cut(cut));
+    let tags = Vec::from_iter(keys.iter().map(|it| cluster.submit(writer, create_put(it, b"new"))));
+    // A write stays pending if the survivors have no room for the backup of its shard.
+    cluster.run_for(100 * MILLISECOND);
+    let mut lookups = Vec::new();
+    for (key, tag) in keys.into_iter().zip(tags) {
+        if !cluster.is_pending(tag) && cluster.wait_for_completion(tag).result.is_ok() {
+            lookups.push((key.clone(), cluster.submit(stale, create_get(&key))));
+        }
+    }
+    find_keys(&mut cluster, lookups, b"old").len()
+}
+
+/// A worker that avoids a member could read keys that have survived, and any worker those of a lost shard.
+#[test]
+fn a_forced_recovery_outlasts_the_sessions_on_the_missing_members() {
+    for (is_avoiding, is_interrupted) in [(true, false), (true, true), (false, false)] {
+        let start_worker = if is_avoiding { start_reader } else { create_loaded_pool };
+        let count_all = |seed, bug| {
+            [[0, 2], [0, 3], [2, 3]].map(|pair| {
+                let (pool, missing) = (start_worker(seed, bug), pair.map(ServerId));
+                count_stale_values_after_recovery(pool, missing, !is_avoiding, is_interrupted)
+            })
+        };
+        let case = format!("is_avoiding {is_avoiding}, is_interrupted {is_interrupted}");
+        (0..3).for_each(|seed| assert_eq!(count_all(seed, None), [0; 3], "seed {seed}, {case}"));
+        let bug = Some(SeededBug("recover-without-wait"));
+        assert!((0..3).any(|seed| count_all(seed, bug) != [0; 3]), "{case}");
+    }
 }
 
 #[test]
