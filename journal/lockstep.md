@@ -47,7 +47,7 @@ One seed each, and the rate of the third second unless a range is given. The cod
 | No handoff during a backlog (cold start into an overload) | 5.2M | 1.8M | No: the first holder keeps every range. |
 | 3,072 running writes instead of 16,384 | 4.0M to 5.5M | 5.8M to 6.2M | Yes. Writes had passed the waiting reads by the application's whole window, unequally, before the control acted. |
 
-With equal thresholds for handoffs, a real overload had 200 to 1,200 of them and completed 6.5M to 7.3M, against 7.1M to 8.8M with a higher threshold.
+With equal thresholds for handoffs, a real overload had 200 to 1,200 of them and completed 6.5M to 7.3M, against 6.6M to 8.8M with a higher threshold.
 A worker that is ahead now needs the higher one, and the latest workers do not, since they limit the rate.
 
 **One late worker held back all.** With 26 workers, a paused or throttled one was the reference, and the pool fell to 0.7M. The latest one in 32 now
