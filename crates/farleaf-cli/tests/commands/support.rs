@@ -2,9 +2,10 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::process::{Command, Output};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,7 @@ use farleaf::{Options, blocking};
 use farleaf_launcher::{Launcher, MemorySettings, Node, Process, list_addresses};
 use rustix::process::Pid;
 use serde_json::Value;
+use socket2::{Domain, Socket, Type};
 
 /// Bounds each wait, generously enough for a small, busy machine.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
@@ -83,8 +85,15 @@ pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
 /// Returns the first of `count` consecutive free loopback ports. They are below the ephemeral range,
 /// so no outgoing connection takes one before the server listens or while it restarts.
 pub fn find_free_ports(count: u16) -> u16 {
-    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut candidates = std::iter::repeat_with(|| fastrand::u16(10_000..32_000));
+    // No two tests of this process get the same port.
+    static NEXT_PORT: LazyLock<AtomicU16> = LazyLock::new(|| fastrand::u16(10_000..31_000).into());
+    // The socket does not listen, since a child of another test has a copy of it until its `exec`.
+    let is_free = |port| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.set_reuse_address(true).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, 1], port)).into()).is_ok()
+    };
+    let mut candidates = std::iter::repeat_with(|| NEXT_PORT.fetch_add(count, Ordering::Relaxed));
     candidates.find(|&first| (first..first + count).all(is_free)).unwrap()
 }
 
