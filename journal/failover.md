@@ -185,3 +185,5 @@ cut the cold start of 200 workers with warm caches from two seconds to one.
 With [workers in step](lockstep.md) too, p99 is back within 5 s. Over the last four builds the slowest operation took 2.1 to 2.5 s after a kill, and 2.5 to 3.3 s after
 a pause or a cut, **which misses the goal of 3 s.** The late ones are writes to the unposted leaves of a failed holder, which they reach by one lock attempt per
 left link. A readmission under that load finished in about 9 s, and its batch of moves delayed some writes by 3.1 s.
+
+With 3,072 running writes and one commit per pace, all three tests pass at 3 s. The margin is small, since the cause above remains.

@@ -24,8 +24,6 @@ const USUAL_RATE: f64 = 0.8 * PEAK_RATE;
 const WARMUP: Duration = Duration::from_secs(2);
 const LARGE_POOL_SIZE: usize = 8;
 const LARGE_POOL_RATE: f64 = 2.0 * USUAL_RATE;
-/// The bound on the slowest operation after a server falls silent. It misses the goal of 3 s (journal/failover.md).
-const SILENT_LOSS_LIMIT: Duration = Duration::from_secs(4);
 const VICTIM: ServerId = ServerId(4);
 
 struct Fleet {
@@ -219,7 +217,7 @@ fn the_loss_of_a_memory_server_and_a_holder_breaks_no_promise() {
 }
 
 /// Loses `VICTIM` under load, checks the time that this costs, and returns the fleet.
-fn check_loss(latency_limit: Duration, inject_fault: impl FnOnce(&mut Network)) -> Fleet {
+fn check_loss(inject_fault: impl FnOnce(&mut Network)) -> Fleet {
     const LEAD_TIME: Duration = Duration::from_millis(300);
     let (mut fleet, normal_p99) = Fleet::start_large_pool();
     fleet.start_step(LARGE_POOL_RATE, LEAD_TIME + 5 * SECOND, SECOND);
@@ -236,14 +234,14 @@ fn check_loss(latency_limit: Duration, inject_fault: impl FnOnce(&mut Network)) 
     let summary = fleet.finish_step();
     let max_latency = summary.timeline.iter().map(|second| second.max_latency).max().unwrap();
     eprintln!("slowest: {max_latency:?}, p99: {:?}, normal: {normal_p99:?}", get_p99(&summary));
-    assert!(max_latency < latency_limit && get_p99(&summary) <= MAX_P99, "{summary:?}");
+    assert!(max_latency < 3 * SECOND && get_p99(&summary) <= MAX_P99, "{summary:?}");
     fleet
 }
 
 #[test]
 fn a_killed_memory_server_costs_seconds_and_is_readmitted_under_load() {
     const LOAD_TIME: Duration = Duration::from_secs(14);
-    let mut fleet = check_loss(3 * SECOND, |network| network.kill_server(VICTIM));
+    let mut fleet = check_loss(|network| network.kill_server(VICTIM));
     let deadline = fleet.cluster.network.get_time() + LOAD_TIME;
     fleet.start_step(LARGE_POOL_RATE, LOAD_TIME, Duration::ZERO);
     fleet.cluster.network.restart_server(VICTIM);
@@ -259,14 +257,14 @@ fn a_killed_memory_server_costs_seconds_and_is_readmitted_under_load() {
 
 #[test]
 fn a_paused_memory_server_costs_seconds() {
-    check_loss(SILENT_LOSS_LIMIT, |network| network.set_server_paused(VICTIM, true)).finish();
+    check_loss(|network| network.set_server_paused(VICTIM, true)).finish();
 }
 
 /// The server still executes the requests.
 #[test]
 fn a_memory_server_whose_replies_are_cut_off_costs_seconds() {
     let cut = Cut { host: None, server: Some(VICTIM), direction: Some(Direction::Replies) };
-    check_loss(SILENT_LOSS_LIMIT, |network| network.add_cut(cut)).finish();
+    check_loss(|network| network.add_cut(cut)).finish();
 }
 
 fn check_slow_server(fault: ServerFault) {
