@@ -14,11 +14,11 @@ Each ran 2,000 seeds, then the unit tests of the pool and the tree, and the scen
 | Result | Mutants |
 | --- | --- |
 | Killed at once | 128, two of them by a run that did not end |
-| Killed by a new test | 24 |
+| Killed by a new test | 27 |
 | Their code has been removed | 4 |
 | Equivalent, or covered by a second check | 19 |
 | They cost time, or give a less precise error | 13 |
-| **Not killed, and not shown to be equivalent** | **10** |
+| **Not killed, and not shown to be equivalent** | **7** |
 
 ## Bugs
 
@@ -72,7 +72,5 @@ lock (2), a cancelled or parked write keeps its flag (2), a write starts after i
 | `Guard::unlock` ignores a pin. | A merge of a leaf that waits for its downlink. Seed 100747 failed, but only in progress. |
 | A batch that is committed singly keeps stale operations. | A full pool, a stalled allocation and a withdrawal at once |
 | A sender that ended before its first request counts as live. | The next listing corrects it, so only the 2 s bound is at risk. |
-| A write that returns from a holder, or from the block writer, gets the stamp 0 (2). | Its leaf was locked here before it began, and has a delayed write to its key. |
+| A write that returns from a holder, or from the block writer, gets the stamp 0 (2). | Its leaf was locked here before it began, and has a delayed write to its key. For the block writer that takes a merge in progress. |
 | A route from a parent counts as a left link. | A stale route to an absorbed leaf, which enters the cache during the read |
-| The block writer takes a write that a dead holder may have on a backup. | A busy cold leaf, a timeout, and the loss of its primary |
-| A clean word of an earlier epoch counts, or a group is checked before it is copied (2). | A backup extent with old images of the same shard |

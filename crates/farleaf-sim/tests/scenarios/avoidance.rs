@@ -1,9 +1,13 @@
 //! The answers of a worker that avoids a slow memory server.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
+use farleaf_pool::cluster::{Configuration, Replica, Shard, observe};
+use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, NodeId};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, HostId, LOCK_RECOVERY_TIME, ServerFault, ServerId};
 use farleaf_tree::{Bytes, Error, RecoveryOptions, Response, recover_pool};
@@ -162,6 +166,53 @@ fn an_evicted_member_never_answers_a_worker_that_avoids_its_partner() {
         |seed, bug| [0, 2, 3].map(|index| count_stale_values(seed, ServerId(index), bug));
     (0..4).for_each(|seed| assert_eq!(count_all(seed, None), [0; 3], "seed {seed}"));
     assert!((0..4).any(|seed| count_all(seed, Some(SeededBug("witness-is-source"))) != [0; 3]));
+}
+
+fn read_configuration(cluster: &mut Cluster) -> Rc<Configuration> {
+    let addresses = cluster.engine_options.memory_servers.clone();
+    cluster.run_task(async move |fabric| {
+        let lease = observe(&fabric, &addresses).await.unwrap();
+        lease.release().await;
+        lease.configuration.clone()
+    })
+}
+
+/// Copies the nodes and the clean word of the backup of `shard` into every unused extent, as if the
+/// shard had been moved away from there. Returns the server of that backup.
+fn fill_unused_extents(cluster: &Cluster, configuration: &Configuration, shard: usize) -> ServerId {
+    let Configuration { geometry, members, shards, .. } = configuration;
+    let (table, backup) = (geometry.get_first_node(shard), shards[shard].backup);
+    let list_words = |Replica { member, extent }| {
+        let memory = cluster.network.get_memory(ServerId(member.into())).unwrap();
+        let images = geometry.locate_image(extent, NodeId(table.0 + 1));
+        let images = memory.get_words(images, (GROUP_NODES as usize - 1) * NODE_BYTES).unwrap();
+        images.iter().chain(memory.get_words(geometry.locate_clean_word(extent, table), 8).unwrap())
+    };
+    for (member, extent_count) in (0..).zip(members.iter().map(|it| it.extent_count)) {
+        for replica in (0..extent_count).map(|extent| Replica { member, extent }) {
+            if shards.iter().all(|it| it.primary != replica && it.backup != replica) {
+                let pairs = list_words(backup).zip(list_words(replica));
+                pairs.for_each(|(source, target)| target.store(source.load(Relaxed), Relaxed));
+            }
+        }
+    }
+    ServerId(backup.member.into())
+}
+
+/// The new backup of a shard on `SLOW` has old images of that shard, and the clean word of their epoch.
+#[test]
+fn a_backup_serves_no_read_before_its_group_is_copied() {
+    let configuration = read_configuration(&mut start_reader(0, None).0);
+    let is_avoided = |(_, shard): &(usize, &Shard)| usize::from(shard.primary.member) == SLOW.0;
+    for (shard, _) in configuration.shards.iter().enumerate().filter(is_avoided) {
+        let (mut cluster, reader) = start_reader(0, None);
+        let backup = fill_unused_extents(&cluster, &configuration, shard);
+        execute_all(&mut cluster, reader, list_keys().map(|key| create_put(&key, b"new")));
+        cluster.network.kill_server(backup);
+        let lookups = submit_lookups(&mut cluster, reader, 20 * MILLISECOND, 150);
+        assert_eq!(find_keys(&mut cluster, lookups, b"old"), BTreeSet::new(), "shard {shard}");
+        assert!(cluster.network.get_event_count("eviction_chosen") > 0);
+    }
 }
 
 fn create_cuts(host: HostId, servers: &[ServerId]) -> Vec<Cut> {

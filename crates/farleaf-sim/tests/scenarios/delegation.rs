@@ -9,7 +9,7 @@ use farleaf_sim::{
 };
 use farleaf_tree::{Cause, Completion, Condition, Error, Request, Response, Write};
 
-use crate::support::{create_options, execute_all, get_value};
+use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
 
 #[test]
 fn only_what_a_dead_holder_had_read_has_an_unknown_outcome() {
@@ -152,6 +152,55 @@ fn a_write_that_only_a_delete_has_seen_is_applied_once() {
 fn an_unmarked_write_on_a_promoted_backup_does_not_run_again() {
     assert_eq!(count_repeated_writes(true, None), 0);
     assert!(count_repeated_writes(true, Some(SeededBug("trust-unmarked"))) > 0);
+}
+
+/// The leaf is not a tail, so the retry could be a block write. It finds the lock of a stalled rollback.
+#[test]
+fn an_unmarked_write_does_not_run_again_after_it_has_waited_for_a_rollback() {
+    let mut retried_count = 0;
+    for seed in 0..128 {
+        let mut options = create_options(None, 4);
+        options.server_count = 4;
+        let mut cluster = Cluster::new(seed / 16, options);
+        let [holder, sender, recoverer] = [(); 3].map(|()| cluster.connect_worker());
+        let (key, servers) = (create_key(1500), cluster.get_servers());
+        load_entries(&mut cluster, holder, 0..3000);
+        cluster.run_for(Duration::from_secs(1));
+        let old_value = get_value(&mut cluster, sender, &key);
+        // `holder` takes the leaf, and `sender` learns of that.
+        for step in 0..200 {
+            cluster.submit(holder, create_put(&create_key(1502), b""));
+            if step == 20 {
+                cluster.submit(sender, create_put(&create_key(1501), b""));
+            }
+            cluster.run_for(Duration::from_micros(100));
+        }
+        assert_eq!(cluster.get_pending_count(Some(sender)), 0);
+        let served_count = cluster.get_statistics(holder).delegated_served;
+        let (value, condition) = (Some(b"once"[..].into()), Condition::Always);
+        let write = Write { key, value, condition, return_previous: true };
+        let tag = cluster.submit(sender, Request::Write(write));
+        cluster.wait_until(|it| it.get_statistics(holder).delegated_served > served_count);
+        let (server, direction) = (Some(servers[seed as usize % 4]), Some(Direction::Requests));
+        cluster.network.add_cut(Cut { host: Some(holder), server, direction });
+        cluster.network.set_host_paused(sender, true);
+        cluster.run_for(Duration::from_millis(1));
+        cluster.kill_host(holder, Crash::Immediate);
+        cluster.wait_until(|it| it.network.get_event_count("lock_rolled_back") > 0);
+        cluster.network.add_cut(Cut { host: Some(recoverer), ..Cut::default() });
+        cluster.network.set_host_paused(sender, false);
+        let is_retried =
+            |it: &Cluster| it.network.get_event_count("holder_failed_before_reading") > 0;
+        cluster.wait_until(|it| is_retried(it) || !it.is_pending(tag));
+        retried_count += usize::from(is_retried(&cluster));
+        cluster.run_for(cluster.network.options.round_trip * (seed as u32 / 16 * 3));
+        cluster.network.restart_server(servers[seed as usize / 4 % 4]);
+        cluster.kill_host(recoverer, Crash::Immediate);
+        if let Ok(Response::Written { previous, .. }) = cluster.wait_for_completion(tag).result {
+            assert_eq!(previous, old_value, "seed {seed}");
+        }
+    }
+    assert!(retried_count > 0);
 }
 
 #[test]
