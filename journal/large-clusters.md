@@ -227,6 +227,92 @@ This is a reading of the counters, not a trace.
 - **Fewer frames and a larger read window did not help.** C did not recover at 5M either. Its busiest holder served 54 times the mean.
 - **The rate of a warm pool is unknown,** because `bench process` has no ramp. It should get one before the next run of this size.
 
+## Lockstep, avoidance and the smaller format
+
+**The goal of 15M ops/s at p99 150 ms was missed again, and no step met that latency.** The closest was 5M for 8 s at 156 ms. The pool now survives
+a paused server and clears that backlog, but it does not carry more. Every figure is from one run of `604ed2b` with `--ramp`, on 200 compute and 24 memory machines.
+
+Loading 3 billion entries took 73 s. The preloads took 28 s at 2.9 GB/s. They ended before each run, or in its first seconds in the run with the pause.
+The first five steps shared their processes, with 8 s of warm-up and 8 s each. The two long runs followed on the same pool, with new processes and 10 s of warm-up.
+No member was evicted without a fault, although workers reported six of them as slow.
+
+| Run | Offered | Completed per second under load | Lookup p50 / p99, ms | Insert | Scan | Bytes per operation | Frames/s | Failed attempts | Writes over the timeout |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Probe, 8 s | 10M | All | 22 / 60 | 56 / 106 | 20 / 44 | 317 | 172,000 | | |
+| | 15M | All | 22 / 64 | 58 / 154 | 22 / 50 | 314 | 170,000 | | |
+| 8 s | 3M | 3.0M | 24 / 66 | 53 / 311 | 26 / 85 | 483 | 315,000 | 0 | 0 |
+| | 5M | 5.0M | 26 / 72 | 56 / 156 | 26 / 82 | 468 | 299,000 | 0 | 0 |
+| | 7M | 6.9M for 1 s, then 2.4M to 5.0M | 4,850 / 8,126 | 3,932 / 6,881 | 2,523 / 7,995 | 743 | 227,000 | 25,000 | 12 million |
+| | 9M, 4 s late | 2.7M to 5.6M | 9,699 / 16,646 | 8,651 / 15,860 | 5,636 / 16,515 | 647 | 179,000 | 126,000 | 31 million |
+| | 12M, 13 s late, stopped | 3.3M to 5.6M | 15,466 / 19,137 | 14,549 / 18,350 | 12,976 / 19,137 | 686 | 189,000 | 0 | 19 million |
+| 60 s | 5M | 5.0M for 52 s, then 3.2M to 6.3M | 30 / 1,688 | 73 / 1,098 | 31 / 1,638 | 646 | 268,000 | 4 | 69,000 |
+| 70 s, with a paused server | 4M | See below | 48 / 5,571 | 119 / 3,834 | 58 / 5,177 | 714 | 248,000 | 183,000 | 185,000 |
+| 12 members, 500 million entries, 8 s | 2M | 2.0M | 27 / 80 | 62 / 158 | 29 / 101 | 602 | 152,000 | 0 | 6,600 |
+| | 3M | 3.0M | 31 / 85 | 72 / 203 | 31 / 103 | 501 | 140,000 | 0 | 0 |
+| | 4M | 4.0M | 31 / 91 | 71 / 270 | 31 / 110 | 489 | 136,000 | 0 | 0 |
+| Probe on those 12 | 8M | All | 22 / 74 | 58 / 250 | 22 / 64 | 319 | 99,000 | | |
+| | 12M | 98.6% | 28 / 1,000 | 68 / 1,000 | 26 / 1,000 | 311 | 84,000 | | |
+| 0.4.1, 24 members, 300 million entries, no ramp, 8 s | 3M | 3.0M | 30 / 135 | 152 / 262 | 34 / 190 | 709 | 280,000 | 1,577 | 2,677 |
+| | 4.5M | 4.5M | 34 / 170 | 154 / 291 | 39 / 227 | 693 | 260,000 | 7 | 133 |
+
+The write timeout was 3 s, and 10 s with the pause. The step at 2M is disturbed: 29 processes started up to 5 s late, and preloads took 83 of its bytes.
+Nothing above 4M was offered to 12 members, so their limit is unknown. 0.4.1 had a tenth of the entries, so the comparison is rough.
+
+No judged answer was wrong. Up to 2.5 million answers of an overloaded step could not be judged. **The full scan after all runs and the loss passed,** with 3.30 billion
+entries in 32 s and 67.8 bytes per entry. So did that of the 12 members, with 533 million. The pool of 0.4.1 was not scanned.
+
+| Step | Lookup bytes | Scan | Mailbox | Commit | Lock | Misdirected | Copy | Delegated writes per commit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3M | 108 | 191 | 95 | 47 | 0 | 23 | | 31 |
+| 5M | 123 | 186 | 78 | 44 | 0 | 27 | | 40 |
+| 7M | 94 | 257 | 54 | 139 | 15 | 163 | | 4.8 |
+| 9M | 93 | 248 | 51 | 121 | 13 | 104 | | 5.3 |
+| 5M for 60 s | 223 | 215 | 63 | 52 | 1 | 78 | | 20 |
+| 4M with the pause | 152 | 238 | 65 | 74 | 8 | 83 | 70 | 11 |
+
+| Events per second of offered load | 5M for 8 s | 7M | 5M for 60 s | 4M with the pause |
+| --- | --- | --- | --- | --- |
+| `read_stepped_left` | 10,000 | 321,000 | 82,000 | 76,000 |
+| `backup_read_served` | 40,000 | 245,000 | 75,000 | 41,000 |
+| `backup_read_repeated` | 15,000 | 152,000 | 139,000 | 52,000 |
+| `operation_retried` | 110 | 56,000 | 14,000 | 36,000 |
+| `write_parked` | 160 | 19,000 | 4,100 | 20,000 |
+| `worker_held_back` | 0 | 6,400 | 390 | 1,200 |
+| `holder_stalled` | 0 | 120 | 32 | 130 |
+
+### The paused server
+
+| Seconds after the pause | Event |
+| --- | --- |
+| Before | p99 of all operations is 160 to 520 ms per second. |
+| 0 | All 200 sessions end, and 58,000 attempts fail. 1.6M operations complete, and no second has fewer. |
+| 1 | The server is evicted, and 489 of 5,865 shards have one copy. |
+| 1 to 17 | 1.6M to 4.2M ops/s, and p99 rises to 6.3 s. |
+| 20 | **Redundancy has returned.** |
+| 21 to 29 | The backlog drains at up to 7.1M ops/s. The slowest operation takes 19 s. |
+| 30 to 47 | 4.0M ops/s, but three workers are still up to 18 s behind. |
+| 48 | p99 is back at 360 ms. |
+| 58 | Throughput falls again without a fault, 2 s before the end of the run. |
+
+The target was 3 s for the slowest operation and 5 s for p99, at three times this rate.
+
+### The probable limit, again
+
+This is a reading of the counters, not a trace.
+
+- **Neither the sum of the links nor the workers' cores are the limit.** At 5M the memory machines sent 2.0 GB/s, the busiest 1.6 times the mean, and in overload at most 2.3 GB/s.
+  They sent 4.1 GB/s for the probe. The median generator used 42% of a core at 5M, and 26% in overload.
+- **Frames cost the memory machines most of their CPU time.** They were 50% busy at every rate from 3M on, the busiest 80%, tunnels included. For the probe at 15M, with
+  170,000 frames/s instead of 300,000, they were 28% and 41% busy. Workers reported three members as slow in the first five steps.
+- **An overload still sustains itself.** Lockstep cut the lock bytes from 168 to 15, and failed attempts from millions to thousands. But a commit has 5 writes instead
+  of 40, misdirected reads take 100 to 160 bytes, and the pool completes about 4M, which is **less than the 5.5M of the earlier build** on other machines. So a short stall at 5M starts
+  a backlog. Both long runs had one without a fault, and its trigger is unknown.
+- **Reads of the backup often failed.** In the run of 60 s, 65% of them were repeated at the primary, against 28% in the short step.
+- **The long runs were worse from their first seconds.** Lookups took 223 bytes instead of 123, p99 per second was 160 to 660 ms, and the median worker had operations of 1.8 s instead of 0.5 s.
+  They came after the overload, whose stopped generators left a gap in the keys. Whether that gap or the leaves of the overload are the cause was not tested.
+  **The next campaign should run 60 s before any overload.**
+- **Single workers stay behind.** One had all the late writes of the run of 60 s, and two had all of those after the pause.
+
 ## Faults of the benchmark
 
 These reported wrong answers that were none:
