@@ -304,7 +304,7 @@ This is a reading of the counters, not a trace.
   They sent 4.1 GB/s for the probe. The median generator used 42% of a core at 5M, and 26% in overload.
 - **Frames cost the memory machines most of their CPU time.** They were 50% busy at every rate from 3M on, the busiest 80%, tunnels included. For the probe at 15M, with
   170,000 frames/s instead of 300,000, they were 28% and 41% busy. Workers reported three members as slow in the first five steps.
-- **An overload still sustains itself.** Lockstep cut the lock bytes from 168 to 15, and failed attempts from millions to thousands. But a commit has 5 writes instead
+- **An overload still sustains itself.** Against the earlier 8M, the step at 7M has 15 lock bytes instead of 168, and 25,000 failed attempts instead of 5 million. But a commit has 5 writes instead
   of 40, misdirected reads take 100 to 160 bytes, and the pool completes about 4M, which is **less than the 5.5M of the earlier build** on other machines. So a short stall at 5M starts
   a backlog. Both long runs had one without a fault, and its trigger is unknown.
 - **Reads of the backup often failed.** In the run of 60 s, 65% of them were repeated at the primary, against 28% in the short step.
