@@ -53,6 +53,15 @@ A worker that is ahead now needs the higher one, and the latest workers do not, 
 **One late worker held back all.** With 26 workers, a paused or throttled one was the reference, and the pool fell to 0.7M. The latest one in 32 now
 halves the limits at most three times, and not at all once it is 250 ms late.
 
+## Result
+
+Three alternating runs against 0.4.1 on one machine: offered 14M, the pool completes 8.7M (8.7M to 8.8M), where 0.4.1 completes 6.9M (6.5M to 7.0M) and the code before
+this change 4M to 4.8M. The highest rate within p99 10 ms is 8M for both versions. At 10M, 0.4.1 completes more: 9.9M against 8.9M.
+
+**On [200 machines](large-clusters.md) it did not help.** An overload completed about 4M, with 5 writes per commit. The workers there were 42% busy, so the limit is another one.
+
+A worker takes about 2.6 µs per operation near its limit: reads 0.6, the generator 0.4, the kernel 0.4, commits 0.35, and the rest in parts of 0.1 or less. Most samples are cache misses.
+
 ## Open
 
 - A worker that is alone in being over 500 ms late writes to leaves that nobody holds. In the simulator it then completes about 60% of its peak, and does not catch up at 80%.
