@@ -101,7 +101,7 @@ def test_an_old_pool_is_refused_with_the_steps(
     old_cluster: Cluster, arguments: str, tmp_path: Path
 ) -> None:
     message = get_refusal(old_cluster, EXECUTABLE, arguments, tmp_path)
-    assert "`farleaf dump FILE` with 0.4.1" in message
+    assert "`farleaf dump FILE` with their executable" in message
     assert "`farleaf restore FILE` with this version" in message
     assert list(tmp_path.iterdir()) == []
 
@@ -110,7 +110,7 @@ def test_the_old_version_refuses_a_new_pool(tmp_path: Path) -> None:
     with start_cluster(None) as cluster:
         for arguments in ("init", "status", "put key value", "serve --listen 127.0.0.1:0"):
             message = get_refusal(cluster, OLD_EXECUTABLE, arguments, tmp_path)
-            assert "the peer has wire version 2, and this process has wire version 1" in message
+            assert "the peer has wire version 3, and this process has wire version 1" in message
 
 
 def test_dump_and_restore_carry_every_entry_both_ways(old_cluster: Cluster, tmp_path: Path) -> None:

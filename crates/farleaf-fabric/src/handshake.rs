@@ -77,11 +77,11 @@ pub enum HandshakeError {
 /// Returns the steps that carry over the pool of a server with `peer_version`, if it is older.
 fn describe_migration(peer_version: u32) -> &'static str {
     match peer_version {
-        1 => {
+        1 | 2 => {
             ". It runs Farleaf 0.4.1 or earlier, whose pools this version cannot use. To migrate, \
              keep those memory servers running, stop all writers, and run `farleaf dump FILE` with \
-             0.4.1. Then start memory servers of this version, and run `farleaf init` and `farleaf \
-             restore FILE` with this version"
+             their executable. Then start memory servers of this version on other ports and with \
+             another --data-dir, and run `farleaf init` and `farleaf restore FILE` with this version"
         }
         _ => "",
     }

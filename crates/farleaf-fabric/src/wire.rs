@@ -6,7 +6,7 @@
 //! for a `WRITE`.
 
 /// Version of this format and of the control calls. The connection handshake compares it.
-pub const WIRE_VERSION: u32 = 2;
+pub const WIRE_VERSION: u32 = 3;
 /// Every offset and length is a multiple of this size, which is also the unit of atomicity.
 pub const WORD_BYTES: usize = 8;
 /// A `WRITE` of at most this size is applied whole or not at all when its sender fails.

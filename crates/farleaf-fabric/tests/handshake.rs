@@ -80,8 +80,11 @@ fn another_protocol_or_version_is_named() {
 }
 
 #[test]
-fn version_1_is_refused_with_the_migration_steps() {
-    let message = run_handshake("", "", |_, message| message[8] = 1).unwrap_err().to_string();
-    assert!(message.contains("`farleaf dump FILE` with 0.4.1"), "{message}");
-    assert!(message.contains("`farleaf restore FILE` with this version"), "{message}");
+fn earlier_versions_are_refused_with_the_migration_steps() {
+    for version in 1..WIRE_VERSION as u8 {
+        let error = run_handshake("", "", |_, message| message[8] = version).unwrap_err();
+        let message = error.to_string();
+        assert!(message.contains("`farleaf dump FILE` with their executable"), "{message}");
+        assert!(message.contains("`farleaf restore FILE` with this version"), "{message}");
+    }
 }

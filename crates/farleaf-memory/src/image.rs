@@ -20,7 +20,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::leases::SavedLeases;
 use crate::words::{Words, load_words, store_words};
 
-const IMAGE_VERSION: u64 = 1;
+/// It rises with the pool format too, since a server removes the image that it has loaded.
+const IMAGE_VERSION: u64 = 2;
 /// The version, the length of the manifest, and its checksum seeded with the version. Every version
 /// ends with these words.
 const TRAILER_BYTES: usize = 3 * WORD_BYTES;
@@ -37,7 +38,12 @@ const WRITEBACK_BYTES: u64 = 128 << 20;
 pub enum ImageError {
     #[error("the image is truncated or fails its checksum")]
     Damaged,
-    #[error("the image has version {version}, and this program needs version {IMAGE_VERSION}")]
+    #[error(
+        "the image has version {version}, and this program needs version {IMAGE_VERSION}. To keep \
+         its entries, start the memory servers with the executable that saved it, and run `farleaf \
+         dump FILE` with that executable. Then start memory servers of this version with another \
+         --data-dir, and run `farleaf init` and `farleaf restore FILE` with this version"
+    )]
     OtherVersion { version: u64 },
     #[error(
         "the image has a capacity of {capacity_bytes} bytes, which differs from the capacity of this \

@@ -10,7 +10,7 @@ use super::configuration::{Configuration, MAX_EXTENTS};
 use super::error::JoinError;
 
 /// Version of everything that a pool stores: metadata, tables, nodes and scratch slots.
-pub(super) const POOL_FORMAT_VERSION: u32 = 2;
+pub(super) const POOL_FORMAT_VERSION: u32 = 3;
 pub(super) const MAX_SCRATCH_SLOTS: u32 = 32_768;
 pub(super) const PROPOSAL_SLOT_COUNT: u32 = 256;
 /// Per extent: the marker word, then the copy lock word.
