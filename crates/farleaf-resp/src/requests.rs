@@ -82,12 +82,7 @@ pub(crate) fn create_key_request(command: KeysCommand, key: &[u8]) -> Request {
     let key = Bytes::from_slice(key);
     match command {
         KeysCommand::MultiGet | KeysCommand::Exists => Request::Get(key),
-        KeysCommand::Delete => Request::Write(Write {
-            key,
-            value: None,
-            condition: Condition::Present,
-            return_previous: false,
-        }),
+        KeysCommand::Delete => Request::Write(Write::for_delete(key)),
     }
 }
 

@@ -19,17 +19,13 @@ pub fn create_get(key: &[u8]) -> Request {
 
 /// Returns an unconditional store.
 pub fn create_put(key: &[u8], value: &[u8]) -> Request {
-    create_write(key, Some(Bytes::from_slice(value)))
-}
-
-/// Returns an unconditional delete.
-pub fn create_delete(key: &[u8]) -> Request {
-    create_write(key, None)
-}
-
-fn create_write(key: &[u8], value: Option<Bytes>) -> Request {
-    let key = Bytes::from_slice(key);
+    let (key, value) = (Bytes::from_slice(key), Some(Bytes::from_slice(value)));
     Request::Write(Write { key, value, condition: Condition::Always, return_previous: false })
+}
+
+/// Returns the delete that the library and the RESP server send.
+pub fn create_delete(key: &[u8]) -> Request {
+    Request::Write(Write::for_delete(Bytes::from_slice(key)))
 }
 
 impl Cluster {

@@ -41,6 +41,16 @@ pub struct Write {
     pub return_previous: bool,
 }
 
+impl Write {
+    /// Returns the delete of `key`. Its response tells in `existed` whether the key was present.
+    ///
+    /// It is unconditional, because a write whose condition fails counts as a read, and would not
+    /// stop a delayed write of an absent key.
+    pub fn for_delete(key: Bytes) -> Self {
+        Self { key, value: None, condition: Condition::Always, return_previous: false }
+    }
+}
+
 /// A range of keys. An inverted range is empty.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KeyRange {

@@ -6,6 +6,8 @@ use fastrand::Rng;
 
 use super::chains::MIN_PURGED_CHAINS;
 use super::*;
+use crate::commands::KeysCommand;
+use crate::requests::create_key_request;
 
 /// Keys that tie in the prefix of [`OrderedKey`], and keys that do not.
 const KEYS: [&[u8]; 8] = [
@@ -20,8 +22,7 @@ const KEYS: [&[u8]; 8] = [
 ];
 
 fn create_write(key: &[u8]) -> Request {
-    let key = Bytes::from_slice(key);
-    Request::Write(Write { key, value: None, condition: Condition::Always, return_previous: false })
+    create_key_request(KeysCommand::Delete, key)
 }
 
 fn generate_request(random: &mut Rng, key_count: usize) -> Request {
@@ -157,6 +158,36 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
         assert_eq!((scheduler.get_reserved_bytes(), scheduler.range_delete_count), (0, 0));
     }
     assert!(combined_count > 10_000, "combined_count is {combined_count}");
+}
+
+/// Only a write whose condition holds stops a delayed write to its key (docs/guarantees.md).
+#[test]
+fn a_combined_write_counts_as_a_write_exactly_if_one_of_its_commands_does() {
+    let is_applied = |map: &mut BTreeMap<_, _>, request: &Request| {
+        matches!(execute_request(map, request), Response::Written { applied: true, .. })
+    };
+    let delete = create_key_request(KeysCommand::Delete, KEYS[0]);
+    assert!(is_applied(&mut BTreeMap::new(), &delete), "DEL of an absent key is not a write");
+    let mut random = Rng::with_seed(1);
+    for _ in 0..20_000 {
+        let mut requests = [0; 4].map(|_| generate_request(&mut random, 1));
+        if let Some(request) = requests.get_mut(random.usize(..8)) {
+            *request = delete.clone();
+        }
+        let Request::Write(first) = &requests[0] else { continue };
+        let mut run = Some(Run::start(first));
+        for length in 2..=requests.len() {
+            run = run.and_then(|run| run.append_request(&requests[length - 1]));
+            let Some(combined) = run.map(Run::create_request) else { break };
+            for value in [None, Some(0), Some(1), Some(2)] {
+                let entry = value.map(|byte| (Bytes::new(), Bytes::from_slice(&[byte])));
+                let mut map = BTreeMap::from_iter(entry);
+                let is_write = is_applied(&mut map.clone(), &combined);
+                let expected = requests[..length].iter().any(|it| is_applied(&mut map, it));
+                assert_eq!(is_write, expected, "{value:?}, {:?}", &requests[..length]);
+            }
+        }
+    }
 }
 
 #[test]

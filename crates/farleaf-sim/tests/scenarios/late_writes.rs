@@ -156,6 +156,11 @@ fn a_delayed_write_does_not_overwrite_a_later_load_of_its_holder() {
     }
 }
 
+#[test]
+fn a_delayed_write_does_not_follow_a_later_delete_of_its_absent_key() {
+    assert_eq!(run_after_failed_write(None, create_delete(DELAYED_KEY)), None);
+}
+
 /// The retry steps in docs/guarantees.md rely on this.
 #[test]
 fn a_swap_that_changes_nothing_stops_a_delayed_write_and_a_failed_condition_does_not() {

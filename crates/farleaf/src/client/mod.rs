@@ -180,7 +180,8 @@ impl Client {
 
     /// Deletes `key`, and returns whether it was present.
     pub async fn delete(&self, key: impl AsRef<[u8]>) -> Result<bool, Error> {
-        self.write_if(copy_bytes(key), None, Condition::Present).await
+        let response = self.execute(Request::Write(Write::for_delete(copy_bytes(key)))).await?;
+        Ok(matches!(response, Response::Written { existed: true, .. }))
     }
 
     /// Changes `key` from `expected` to `new`, where `None` stands for an absent key. If the key is in
