@@ -6,6 +6,7 @@
 mod allocator;
 mod backup_reads;
 mod board;
+mod checksum_key;
 pub mod cluster;
 mod directory;
 pub mod layout;
@@ -21,6 +22,7 @@ mod table_update;
 
 pub use allocator::{Allocator, NoWritableNode, Priority, SpareNode};
 pub use board::Board;
+pub use checksum_key::ChecksumKey;
 pub use directory::Directory;
 pub use lock::{Lock, LockAttempt, PostedLock, get_lock_holder, is_lock_cached};
 pub use lock_list::Intent;

@@ -13,6 +13,7 @@ use farleaf_fabric::{
     Address, Fabric, LeaseId, Link, ReplyData, SeededBug, Sleep, Spawner, Ticket, Timestamp,
 };
 
+use crate::ChecksumKey;
 use crate::backup_reads::{BackupRead, GroupChecks};
 use crate::cluster::{Avoidance, Lease, Replica, Shard, Supervisor, wait_for_tick_within};
 use crate::directory::Directory;
@@ -165,6 +166,12 @@ impl Session {
     /// Returns the id of this session's lease.
     pub fn get_lease_id(&self) -> LeaseId {
         self.lease.id
+    }
+
+    /// Returns the key of the pool's checksums.
+    #[inline(always)]
+    pub fn get_checksum_key(&self) -> &ChecksumKey {
+        &self.lease.configuration.checksum_key
     }
 
     /// Returns the number of members.

@@ -27,5 +27,5 @@ pub async fn format_pool(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<()
         nodes.push((pointer.node, Image::encode(pointer, &node, layout).bytes));
     }
     nodes.push((ROOT.node.get_table(), table.as_bytes().to_vec()));
-    cluster::format(fabric, addresses, &nodes).await
+    cluster::format(fabric, addresses, |_| nodes).await
 }

@@ -16,6 +16,7 @@ use super::configuration::{
 use super::error::ChangeError;
 use super::metadata::MAX_SCRATCH_SLOTS;
 use super::placement::{Extents, Load, PlannedMove, choose_geometry};
+use crate::ChecksumKey;
 
 /// Bounds the time that one plan takes to compute.
 const MAX_PLANNED_MOVES: usize = 256;
@@ -48,6 +49,7 @@ impl Configuration {
     /// Returns the first configuration of a pool of `servers`.
     pub(super) fn create(
         pool_id: u64,
+        checksum_key: ChecksumKey,
         servers: &[(&str, ServerInfo)],
     ) -> Result<Self, ChangeError> {
         if servers.len() < MIN_MEMBERS {
@@ -57,6 +59,7 @@ impl Configuration {
         let mut configuration = Self {
             epoch: Epoch(1),
             pool_id,
+            checksum_key,
             geometry: choose_geometry(&capacities),
             members: Vec::new(),
             shards: Vec::new(),

@@ -5,6 +5,7 @@ use farleaf_fabric::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
 
 use super::transfers::Progress;
+use crate::ChecksumKey;
 use crate::layout::Geometry;
 
 /// With fewer members, the loss of one leaves no majority to evict it while it does not answer.
@@ -188,6 +189,8 @@ pub struct Configuration {
     pub epoch: Epoch,
     /// The identity of the pool, which never changes.
     pub pool_id: u64,
+    /// The key of all checksums over users' bytes, which never changes.
+    pub checksum_key: ChecksumKey,
     /// The shard size, which never changes.
     pub geometry: Geometry,
     /// The members. An index is valid in this epoch only.

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use farleaf_fabric::{Epoch, Fabric, Link};
 use futures::future::try_join_all;
+use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::configuration::Configuration;
@@ -11,6 +12,7 @@ use super::contact::{Contact, generate_lease_id, limit_request};
 use super::error::{FormatError, JoinError};
 use super::lease::{OpenLink, PartialLease};
 use super::metadata::{CLAIM_WORD, Record, wait_for_verb};
+use crate::ChecksumKey;
 use crate::layout::NodeId;
 
 /// Claims an empty server for `pool_id`. Returns whether it now belongs to that pool.
@@ -19,15 +21,15 @@ pub(super) async fn claim_server(link: &Link, pool_id: u64) -> Result<bool, Join
     Ok([0, pool_id].contains(&previous.get_word(0)))
 }
 
-/// Formats the servers at `addresses` as one pool, with the images of `initial_nodes` on both
-/// replicas.
+/// Formats the servers at `addresses` as one pool, with the node images that `encode_nodes` returns
+/// on both replicas.
 ///
 /// It makes one attempt. The pool is a function of the servers alone, so repeating an interrupted
 /// call resumes it, and concurrent calls for the same servers write the same bytes.
 pub async fn format(
     fabric: &Rc<Fabric>,
     addresses: &[String],
-    initial_nodes: &[(NodeId, Vec<u8>)],
+    encode_nodes: impl FnOnce(&ChecksumKey) -> Vec<(NodeId, Vec<u8>)>,
 ) -> Result<(), FormatError> {
     let connect = |address| Contact::connect(fabric, address);
     let mut contacts = try_join_all(addresses.iter().map(String::as_str).map(connect)).await?;
@@ -37,7 +39,11 @@ pub async fn format(
     }
     let servers: Vec<_> = contacts.iter().map(|c| (c.link.get_address(), c.info)).collect();
     let identity = postcard::to_stdvec(&servers).expect("a Vec accepts every write");
-    let configuration = Rc::new(Configuration::create(xxh3_64(&identity).max(1), &servers)?);
+    // Each server has drawn its incarnation from the random generator of its operating system.
+    let checksum_key = ChecksumKey::from(<[u8; 32]>::from(Sha256::digest(&identity)));
+    let initial_nodes = &encode_nodes(&checksum_key);
+    let pool_id = xxh3_64(&identity).max(1);
+    let configuration = Rc::new(Configuration::create(pool_id, checksum_key, &servers)?);
 
     let id = generate_lease_id(fabric);
     let open_lease = async |contact: &Contact| {

@@ -19,7 +19,7 @@ fn start_servers(server_count: usize) -> (Network, Vec<String>) {
 fn run_format(network: &mut Network, addresses: &[String]) -> Result<(), FormatError> {
     let addresses = addresses.to_vec();
     network.run_task(async move |fabric| {
-        format(&fabric, &addresses, &[(NodeId(1), vec![7; 64])]).await
+        format(&fabric, &addresses, |_| vec![(NodeId(1), vec![7; 64])]).await
     })
 }
 
@@ -54,8 +54,8 @@ fn formatting_resumes_after_a_crash_at_each_verb() {
         let (mut network, addresses) = start_servers(3);
         let copy = addresses.clone();
         let initial_nodes = [(NodeId(1), vec![7; 64])];
-        let (host, _) =
-            network.spawn_task(async move |fabric| format(&fabric, &copy, &initial_nodes).await);
+        let (host, _) = network
+            .spawn_task(async move |fabric| format(&fabric, &copy, |_| initial_nodes.into()).await);
         if !network
             .run_until(Duration::from_secs(1), |it| it.get_executed_verb_count(host) >= verb_count)
         {

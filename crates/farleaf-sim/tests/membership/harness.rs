@@ -174,7 +174,7 @@ impl Pool {
         let servers = (0..server_count).map(|_| network.add_server()).collect();
         let mut pool = Self { network, servers, workers: Vec::new() };
         let addresses = pool.get_addresses();
-        let format = async move |fabric| cluster::format(&fabric, &addresses, &[]).await;
+        let format = async move |fabric| cluster::format(&fabric, &addresses, |_| Vec::new()).await;
         pool.network.run_task(format).unwrap();
         pool
     }

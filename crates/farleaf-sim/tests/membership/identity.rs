@@ -16,7 +16,7 @@ fn observe_two_pools(seeded_bug: Option<SeededBug>, delay_ms: u64) -> Result<usi
     pool.servers.extend([(); 4].map(|()| pool.network.add_server()));
     let other_addresses = pool.get_addresses();
     pool.network
-        .run_task(async move |fabric| format(&fabric, &other_addresses, &[]).await)
+        .run_task(async move |fabric| format(&fabric, &other_addresses, |_| Vec::new()).await)
         .unwrap();
     pool.start_workers(1);
     pool.network.kill_server(pool.servers[4]);

@@ -109,7 +109,7 @@ impl Content {
         let mut network = Network::new(1, NetworkOptions::default());
         let addresses: Vec<_> = (0..3).map(|_| network.add_server().get_address()).collect();
         let configuration = network.run_task(async move |fabric| {
-            format(&fabric, &addresses, &initial_nodes).await.unwrap();
+            format(&fabric, &addresses, |_| initial_nodes).await.unwrap();
             observe(&fabric, &addresses).await.unwrap().configuration.clone()
         });
         Pool { network, configuration }

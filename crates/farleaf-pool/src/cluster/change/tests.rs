@@ -24,7 +24,7 @@ fn create_pool(capacities: &[u64]) -> Configuration {
         .map(|(index, &bytes)| describe_server(index, bytes))
         .collect();
     let servers: Vec<_> = servers.iter().map(|(address, info)| (address.as_str(), *info)).collect();
-    Configuration::create(1, &servers).unwrap()
+    Configuration::create(1, [1; 32].into(), &servers).unwrap()
 }
 
 fn create_admission(index: usize, capacity_bytes: u64, adds_shards: bool) -> Change {
