@@ -111,8 +111,8 @@ impl GroupCopy<'_> {
             Purpose::Replicate | Purpose::Precopy(_) | Purpose::Move(_) => {
                 table = Table::decode(&read_nodes(self.lease, self.table, 1).await?);
             }
-            // Pointers to the lost nodes remain in other nodes and in caches, and dirty extents may
-            // hold their images. So the nodes of a reset shard start at a random generation.
+            // Pointers to the lost nodes remain in other nodes and in caches. So the nodes of a reset
+            // shard start at a random generation.
             Purpose::Reset if !fabric.has_bug(SeededBug("reuse-generations")) => {
                 let generation = 1 + fabric.choose_index(Pointer::MAX_GENERATION as usize) as u32;
                 let entry = TableEntry { generation, state: NodeState::Free };
@@ -137,6 +137,13 @@ impl GroupCopy<'_> {
         if is_dirty {
             fabric.count_event("dirty_extent_zeroed");
             link.write(geometry.locate_lock(target.extent, self.table), &[0; LOCK_WORDS_BYTES]);
+        }
+        // Pointers do lead to the nodes of a lost shard, and the extent may have held that shard before.
+        if is_dirty && purpose == Purpose::Reset && !fabric.has_bug(SeededBug("keep-reset-images"))
+        {
+            for node in Table::list_nodes(self.table) {
+                link.write(geometry.locate_image(target.extent, node), &[0; NODE_BYTES]);
+            }
         }
         if !matches!(purpose, Purpose::Reset | Purpose::Clear) {
             // A freed node counts, since a stale pointer may still lead to it.
