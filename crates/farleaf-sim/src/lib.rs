@@ -15,6 +15,7 @@
 //!
 //! A broken promise is a panic, as is any failed assertion in the production code.
 
+mod allocation;
 mod benchmark;
 mod campaign;
 mod cluster;
@@ -31,6 +32,7 @@ mod runner;
 mod scale;
 mod workload;
 
+pub use allocation::take_largest_allocation_bytes;
 pub use benchmark::{
     BenchmarkOptions, BenchmarkReport, NetworkProfile, ServerFault, run_benchmark,
 };
@@ -52,4 +54,4 @@ pub use workload::{KeyOrder, Workload, WorkloadShape};
 
 /// It is here so that the tests get it too (journal/simulated-costs.md).
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocation::MeasuringAllocator = allocation::MeasuringAllocator;

@@ -110,35 +110,47 @@ pub(crate) fn encode_record_node(pointer: Pointer, next: Option<Pointer>, chunk:
     overflow::encode_node(pointer, &next.map_or(0, Pointer::to_word).to_le_bytes(), chunk)
 }
 
-/// Returns the ranges that `configuration` records, and the nodes of the record. If one of those is
-/// lost too, any key may be.
+/// A record as it was read. Decoding takes time in proportion to its size, so it is a separate step.
+#[derive(Default)]
+pub(crate) struct StoredRecord {
+    pub(crate) pointers: Vec<Pointer>,
+    chunks: Vec<Vec<u8>>,
+    has_lost_node: bool,
+}
+
+impl StoredRecord {
+    /// Returns the recorded ranges. If a node of the record is lost too, any key may be.
+    pub(crate) fn decode_ranges(&self) -> LostRanges {
+        match self.has_lost_node {
+            true => LostRanges(vec![Span { low: Bytes::new(), high: Bytes::new() }]),
+            false => LostRanges::decode(&self.chunks.concat()),
+        }
+    }
+}
+
+/// Returns the record that `configuration` names.
 pub(crate) async fn read_record(
     configuration: &Configuration,
     read_node: impl AsyncFn(NodeId) -> Result<Option<ReplyData>, JoinError>,
-) -> Result<(LostRanges, Vec<Pointer>), JoinError> {
-    let (mut bytes, mut pointers) = (Vec::new(), Vec::new());
+) -> Result<StoredRecord, JoinError> {
+    let mut record = StoredRecord::default();
     let mut word = configuration.loss_record.map_or(0, |record| record.head_word);
     while word != 0 {
         let pointer = Pointer::from_word(word);
         let image = read_node(pointer.node).await?;
         let content = image.as_ref().and_then(|image| overflow::decode_node(pointer, image));
         let Some((Ok(next), chunk)) = content.map(|(key, chunk)| (key.try_into(), chunk)) else {
-            return Ok((
-                LostRanges(vec![Span { low: Bytes::new(), high: Bytes::new() }]),
-                pointers,
-            ));
+            return Ok(StoredRecord { has_lost_node: true, ..record });
         };
-        bytes.extend_from_slice(chunk);
-        pointers.push(pointer);
+        record.chunks.push(chunk.to_vec());
+        record.pointers.push(pointer);
         word = u64::from_le_bytes(next);
     }
-    Ok((LostRanges::decode(&bytes), pointers))
+    Ok(record)
 }
 
 /// As [`read_record`], from the primaries of `lease`.
-pub(crate) async fn read_current_record(
-    lease: &Lease,
-) -> Result<(LostRanges, Vec<Pointer>), JoinError> {
+pub(crate) async fn read_current_record(lease: &Lease) -> Result<StoredRecord, JoinError> {
     let Configuration { geometry, shards, .. } = &*lease.configuration;
     let read_node = async |node| {
         let primary = shards[geometry.get_shard(node)].primary;
@@ -165,7 +177,9 @@ impl RecordCache {
         let Some(record) = record else { return Ok(None) };
         let ranges = match cached {
             Some((_, ranges)) => ranges,
-            None => Rc::new(lease.run_with_heartbeats(read_current_record(lease)).await??.0),
+            None => Rc::new(
+                lease.run_with_heartbeats(read_current_record(lease)).await??.decode_ranges(),
+            ),
         };
         self.0.replace(Some((record, ranges.clone())));
         Ok(Some(ranges))

@@ -1,5 +1,7 @@
 //! The recovery of pools that have lost all copies of some shards.
 
+mod allocations;
+
 use std::collections::{BTreeSet, HashSet};
 use std::ops::{Bound, RangeBounds};
 use std::panic::catch_unwind;
@@ -9,8 +11,8 @@ use std::time::Duration;
 
 use farleaf_fabric::{Address, Region, SeededBug};
 use farleaf_pool::cluster::{RecoveryRisk, Shard, observe};
-use farleaf_pool::layout::{NODE_BYTES, Pointer};
-use farleaf_pool::table::{NodeState, Table};
+use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, Pointer};
+use farleaf_pool::table::{NodeState, Table, TableEntry};
 use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, ServerId, WorkloadShape};
 use farleaf_tree::{
@@ -323,23 +325,8 @@ fn a_recovery_leaves_no_interrupted_commit() {
 }
 
 fn list_allocated_nodes(cluster: &mut Cluster) -> BTreeSet<Pointer> {
-    let addresses = cluster.engine_options.memory_servers.clone();
-    cluster.run_task(async move |fabric| {
-        let (lease, mut pointers) = (observe(&fabric, &addresses).await.unwrap(), BTreeSet::new());
-        let geometry = lease.configuration.geometry;
-        for (index, Shard { primary, .. }) in lease.configuration.shards.iter().enumerate() {
-            let table_node = geometry.get_first_node(index);
-            let address = geometry.locate_image(primary.extent, table_node);
-            let read = lease.links[usize::from(primary.member)].read(address, NODE_BYTES);
-            let table = Table::decode(&read.await.unwrap());
-            let entries = Table::list_nodes(table_node).map(|node| (node, table.get_entry(node)));
-            let allocated = entries.filter(|(_, entry)| entry.state != NodeState::Free);
-            pointers
-                .extend(allocated.map(|(node, it)| Pointer { node, generation: it.generation }));
-        }
-        lease.release().await;
-        pointers
-    })
+    let images = read_images(cluster, |state| state != NodeState::Free);
+    images.into_iter().map(|(pointer, _)| pointer).collect()
 }
 
 /// Returns how many pointers from before a loss lead to a node that was allocated after it.
@@ -360,4 +347,93 @@ fn count_reused_pointers(seeded_bug: Option<SeededBug>) -> usize {
 fn a_pointer_into_a_lost_shard_never_becomes_valid_again() {
     assert_eq!(count_reused_pointers(None), 0);
     assert!(count_reused_pointers(Some(SeededBug("reuse-generations"))) > 0);
+}
+
+/// Returns a key of 217 bytes. Each run of 40 keys shares its first 208 bytes.
+fn create_long_key(index: u64) -> Vec<u8> {
+    let mut random = Rng::with_seed(index / 40);
+    let middle: String = (0..200).map(|_| random.alphanumeric()).collect();
+    format!("{:06}/{middle}/{index:09}", index / 40).into()
+}
+
+#[test]
+fn a_full_pool_with_long_separators_is_recovered() {
+    let mut options = create_options(None, 7);
+    options.server_count = 12;
+    let mut cluster = Cluster::new(1, options);
+    let (worker, mut key_count) = (cluster.connect_worker(), 0);
+    loop {
+        let keys = (key_count..key_count + 200).map(create_long_key);
+        let tags: Vec<_> =
+            keys.map(|key| cluster.submit(worker, create_put(&key, &[7; 200]))).collect();
+        let results: Vec<_> =
+            tags.iter().map(|&tag| cluster.wait_for_completion(tag).result).collect();
+        if results.iter().all(Result::is_err) {
+            break;
+        }
+        key_count += 200;
+    }
+    cluster.run_for(Duration::from_secs(1));
+    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    let report = run_recovery(&mut cluster, RecoveryOptions::default());
+    assert!(report.lost_shards > 0 && report.entries > Some(key_count * 9 / 10), "{report:?}");
+    cluster.wait_for_recovery();
+    assert_eq!(Some(scan_around(&mut cluster, worker, &report.lost_ranges)), report.entries);
+    let check = cluster.check_pool();
+    assert!(check.ok && check.leaked_nodes == 0, "{check:?}");
+}
+
+/// Returns the images of the nodes whose state `is_selected`, in a pool with one group per shard.
+fn read_images(
+    cluster: &mut Cluster,
+    is_selected: fn(NodeState) -> bool,
+) -> Vec<(Pointer, Vec<u8>)> {
+    let addresses = cluster.engine_options.memory_servers.clone();
+    cluster.run_task(async move |fabric| {
+        let (lease, mut images) = (observe(&fabric, &addresses).await.unwrap(), Vec::new());
+        let geometry = lease.configuration.geometry;
+        for (index, Shard { primary, .. }) in lease.configuration.shards.iter().enumerate() {
+            let link = &lease.links[usize::from(primary.member)];
+            let table_node = geometry.get_first_node(index);
+            let address = geometry.locate_image(primary.extent, table_node);
+            let group = link.read(address, GROUP_NODES as usize * NODE_BYTES).await.unwrap();
+            let table = Table::decode(&group);
+            for (node, image) in Table::list_nodes(table_node).zip(group.chunks(NODE_BYTES).skip(1))
+            {
+                let TableEntry { generation, state } = table.get_entry(node);
+                if is_selected(state) {
+                    images.push((Pointer { node, generation }, image.to_vec()));
+                }
+            }
+        }
+        lease.release().await;
+        images
+    })
+}
+
+/// Returns how many nodes that a recovery has removed from the tree are not erased. The eviction and the
+/// readmission of a server have left images in the free extents before.
+fn count_remaining_images(seeded_bug: Option<SeededBug>) -> usize {
+    let (mut cluster, _) = create_loaded_pool(6);
+    cluster.network.options.seeded_bug = seeded_bug;
+    cluster.network.kill_server(ServerId(0));
+    cluster.run_for(Duration::from_secs(5));
+    cluster.network.restart_server(ServerId(0));
+    cluster.wait_for_recovery();
+    cluster.run_for(Duration::from_secs(10));
+    let old_nodes: HashSet<_> =
+        list_allocated_nodes(&mut cluster).iter().map(|it| it.node).collect();
+    // Without empty successors, the lost shards go to free extents of the survivors.
+    (0..2).for_each(|index| cluster.network.kill_server(ServerId(index)));
+    accept_loss(&mut cluster);
+    let mut images = read_images(&mut cluster, |state| state == NodeState::Free);
+    images
+        .retain(|(pointer, image)| old_nodes.contains(&pointer.node) && *image != [0; NODE_BYTES]);
+    images.len()
+}
+
+#[test]
+fn a_lost_shard_has_no_old_image_in_a_used_extent() {
+    assert_eq!(count_remaining_images(None), 0);
+    assert!(count_remaining_images(Some(SeededBug("keep-reset-images"))) > 0);
 }

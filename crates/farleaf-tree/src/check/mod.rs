@@ -126,7 +126,7 @@ impl<'a> Checker<'a> {
         let tables = tables.filter(|&table| self.is_in_part(table));
         self.run_rounds(tables.clone().map(Work::Table).collect()).await;
         self.run_rounds(vec![Work::Range(Rc::default())]).await;
-        for pointer in read_current_record(self.lease).await?.1 {
+        for pointer in read_current_record(self.lease).await?.pointers {
             self.mark_counted(pointer.node);
         }
         self.live_leases.replace(self.lease.list_live_leases().await?);

@@ -3,27 +3,33 @@
 //! 1. [`survey`] reads every allocated node, and finds the leaves that are provably current.
 //! 2. All other nodes are freed, including the inner nodes.
 //! 3. The key ranges without a leaf are recorded in the pool, unless their loss is accepted.
-//! 4. [`rebuild`] gives each of these ranges an empty leaf, and writes new inner levels.
+//! 4. [`rebuild`] gives each of these ranges an empty leaf, and writes the [`inner_levels`] anew.
 //!
 //! No session runs meanwhile. After a crash at any point, another run finds the same leaves and the
 //! same lost ranges.
+//!
+//! The thread that runs a step also renews its lease. So every computation, allocation and drop whose
+//! time grows with the pool lies between two leases, and each step awaits a reply per batch of nodes.
 
+mod inner_levels;
 mod rebuild;
 mod survey;
 mod tables;
 
 use std::ops::Bound;
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::{Fabric, SeededBug};
 use farleaf_pool::cluster::{LossRecord, Recovery, RecoveryError, RecoveryRisk, Survivors};
 use farleaf_pool::layout::Pointer;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use self::rebuild::rebuild_tree;
+use self::inner_levels::plan_inner_levels;
+use self::rebuild::Builder;
 use self::survey::{Survey, survey_pool};
 use self::tables::Tables;
-use crate::lost_ranges::{LostRanges, encode_record_node, read_record};
+use crate::lost_ranges::{LostRanges, StoredRecord, encode_record_node, read_record};
 use crate::request::{KeyRange, Span};
 
 /// The number of nodes that are read or written at a time.
@@ -66,9 +72,11 @@ pub async fn recover_pool(
     let recovery = Recovery::new(fabric, addresses, is_forced);
     let inspect = async |survivors: &Survivors| {
         let record = read_loss_record(survivors).await?;
-        Ok((survivors.get_damage(), survivors.get_configuration().clone(), record.0))
+        Ok((survivors.get_damage(), survivors.get_configuration().clone(), record))
     };
-    let (damage, configuration, mut lost_ranges) = recovery.inspect_pool(inspect).await?;
+    let (damage, configuration, record) = recovery.inspect_pool(inspect).await?;
+    let mut lost_ranges = record.decode_ranges();
+    refresh_clock(fabric).await;
     let mut report = RecoveryReport {
         refusal: damage.risk.filter(|_| !is_forced),
         missing_servers: damage.missing_servers,
@@ -95,9 +103,7 @@ fn convert_span(Span { low, high }: &Span) -> KeyRange {
     KeyRange { start: Bound::Included(low.clone()), end }
 }
 
-async fn read_loss_record(
-    survivors: &Survivors,
-) -> Result<(LostRanges, Vec<Pointer>), RecoveryError> {
+async fn read_loss_record(survivors: &Survivors) -> Result<StoredRecord, RecoveryError> {
     let read_node = async |node| survivors.read_nodes(node, 1).await;
     Ok(read_record(survivors.get_configuration(), read_node).await?)
 }
@@ -113,61 +119,93 @@ async fn repair_pool(
     let configuration = recovery.run_exclusively(get_configuration).await?;
     if !configuration.needs_salvage() {
         let release_record = async |survivors: &Survivors| {
-            let (lost_ranges, pointers) = read_loss_record(survivors).await?;
+            let record = read_loss_record(survivors).await?;
             if accepts_loss {
-                Tables::free_record(survivors, &pointers).await?;
+                Tables::free_record(survivors, &record.pointers).await?;
             }
-            Ok(lost_ranges)
+            Ok(record)
         };
-        let lost_ranges = recovery.run_exclusively(release_record).await?;
+        let record = recovery.run_exclusively(release_record).await?;
         recovery.commit_progress(configuration.loss_record.filter(|_| !accepts_loss), true).await?;
-        return Ok((None, lost_ranges));
+        return Ok((None, record.decode_ranges()));
     }
 
     tracing::info!("reading all surviving nodes");
     let nodes = recovery.run_exclusively(async |it| survey_pool(fabric, it, true).await).await?;
-    // This can take longer than a lease lasts without heartbeats, so it runs between two leases.
     let Survey { mut tables, leaves, unlinked, old_record, lost_ranges, entry_count } =
         nodes.select_leaves(fabric)?;
-    let write_record = async |survivors: &Survivors| {
+    let free_unlinked = async |survivors: &Survivors| {
         // The inner nodes prove that claimed leaves are linked, until the tables say so.
         tables.write_changes(survivors).await?;
-        tables.free_nodes(survivors, &unlinked).await?;
-        match accepts_loss {
-            true => Ok(None),
-            false => write_loss_record(survivors, &mut tables, &lost_ranges).await,
-        }
+        tables.free_nodes(survivors, &unlinked).await
     };
-    let record = recovery.run_exclusively(write_record).await?;
+    run_step(fabric, recovery, free_unlinked).await?;
+
+    let mut record = None;
+    if !accepts_loss {
+        tables.collect_free_nodes(&configuration);
+        let images = encode_loss_record(&mut tables, &lost_ranges)?;
+        let write_record = async |survivors: &Survivors| {
+            tables.write_changes(survivors).await?;
+            write_images(survivors, &images).await
+        };
+        run_step(fabric, recovery, write_record).await?;
+        let range_count = lost_ranges.get_spans().len() as u64;
+        record =
+            images.last().map(|(head, _)| LossRecord { head_word: head.to_word(), range_count });
+    }
     // Once the lost ranges have leaves, only the record tells them from empty ranges.
     let is_deferred = fabric.has_bug(SeededBug("record-loss-after-rebuild"));
+    refresh_clock(fabric).await;
     recovery.commit_progress(record.filter(|_| !is_deferred), false).await?;
+    recovery.run_exclusively(async |it| tables.free_nodes(it, &old_record).await).await?;
 
     tracing::info!(entry_count, leaf_count = leaves.len(), "rebuilding the tree");
-    let rebuild = async |survivors: &Survivors| {
-        tables.free_nodes(survivors, &old_record).await?;
-        rebuild_tree(survivors, &mut tables, leaves).await
-    };
-    recovery.run_exclusively(rebuild).await?;
+    tables.collect_free_nodes(&configuration);
+    let mut builder = Builder::new(&mut tables, 2 * leaves.len() + 1);
+    run_step(fabric, recovery, async |it| builder.link_leaves(it, &leaves).await).await?;
+    let mut children = builder.level;
+    drop(leaves);
+    for plan in plan_inner_levels(&children, tables.collect_free_nodes(&configuration)) {
+        let mut builder = Builder::new(&mut tables, plan.parents.len());
+        let write_parents =
+            async |it: &Survivors| builder.write_parents(it, &children, &plan).await;
+        run_step(fabric, recovery, write_parents).await?;
+        children = builder.level;
+    }
+    refresh_clock(fabric).await;
     recovery.commit_progress(record, true).await?;
     Ok((Some(entry_count), lost_ranges))
 }
 
-async fn write_loss_record(
-    survivors: &Survivors,
+/// Runs `work` under a new lease, after a computation of any duration.
+async fn run_step(
+    fabric: &Fabric,
+    recovery: &Recovery,
+    work: impl AsyncFnOnce(&Survivors) -> Result<(), RecoveryError>,
+) -> Result<(), RecoveryError> {
+    refresh_clock(fabric).await;
+    recovery.run_exclusively(work).await
+}
+
+/// The clock of `fabric` advances only between polls. A timeout that started in the poll of a long
+/// computation would count that computation, and expire at once.
+async fn refresh_clock(fabric: &Fabric) {
+    fabric.sleep(Duration::from_nanos(1)).await;
+}
+
+/// Allocates the nodes of a record, and returns their images, with the head last.
+fn encode_loss_record(
     tables: &mut Tables,
     lost_ranges: &LostRanges,
-) -> Result<Option<LossRecord>, RecoveryError> {
+) -> Result<Vec<(Pointer, Vec<u8>)>, RecoveryError> {
     let (mut next, mut images) = (None, Vec::new());
     for chunk in lost_ranges.encode_chunks().iter().rev() {
         let pointer = tables.claim_node()?;
+        tables.mark_linked(pointer);
         images.push((pointer, encode_record_node(pointer, next.replace(pointer), chunk)));
     }
-    write_images(survivors, &images).await?;
-    images.iter().for_each(|(pointer, _)| tables.mark_linked(*pointer));
-    tables.write_changes(survivors).await?;
-    let range_count = lost_ranges.get_spans().len() as u64;
-    Ok(next.map(|head| LossRecord { head_word: head.to_word(), range_count }))
+    Ok(images)
 }
 
 async fn write_images(

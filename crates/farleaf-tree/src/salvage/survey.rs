@@ -3,7 +3,7 @@
 //! A valid image proves nothing: an interrupted split leaves new leaves that were never linked, and a
 //! merge leaves frozen ones whose entries have changed since. A leaf is current if
 //!
-//! - it is not frozen, and its table or any inner node says that it was linked, or
+//! - it is not frozen, and its table, any inner node or any frozen leaf says that it was linked, or
 //! - it is the left sibling of a current leaf.
 
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ use crate::format::image::Image;
 use crate::format::node::{Child, ROOT};
 use crate::format::overflow;
 use crate::key::join_key;
-use crate::lost_ranges::LostRanges;
+use crate::lost_ranges::{LostRanges, StoredRecord};
 use crate::request::{Bytes, Span};
 
 /// The number of allocation groups, of 1 MiB each, that are read at a time.
@@ -40,20 +40,28 @@ pub(super) struct Leaf {
     is_claimed: bool,
 }
 
-/// The allocated nodes that have a valid image.
+/// The allocated nodes of one group that have a valid image.
 #[derive(Default)]
+struct GroupNodes {
+    leaves: Vec<Leaf>,
+    /// The leaves that some inner node or frozen leaf points to. Only a linked leaf is ever frozen.
+    posted_leaves: Vec<Pointer>,
+    overflow_nodes: Vec<Pointer>,
+}
+
+/// The same for all groups.
 struct ValidNodes {
     leaves: FxHashMap<Pointer, Leaf>,
-    /// The leaves that some inner node points to.
     posted_leaves: FxHashSet<Pointer>,
     overflow_nodes: FxHashSet<Pointer>,
 }
 
-/// The contents of the surviving shards.
+/// The contents of the surviving shards. They are collected inside a lease, so in B-trees: the resize
+/// of one array or hash table for the whole pool can take longer than a lease lasts.
 pub(super) struct PoolContents {
-    tables: Tables,
-    nodes: ValidNodes,
-    old_record: (LostRanges, Vec<Pointer>),
+    tables: BTreeMap<NodeId, Table>,
+    groups: BTreeMap<NodeId, GroupNodes>,
+    old_record: StoredRecord,
 }
 
 pub(super) struct Survey {
@@ -93,28 +101,31 @@ pub(super) async fn survey_pool(
     let node_count = configuration.geometry.get_first_node(configuration.shards.len()).0;
     let table_nodes = (0..node_count).step_by(GROUP_NODES as usize).map(NodeId);
     let mut groups = stream::iter(table_nodes).map(read_group).buffer_unordered(GROUP_CONCURRENCY);
-    let (mut tables, mut nodes) = (BTreeMap::new(), ValidNodes::default());
+    let (mut tables, mut nodes_by_group) = (BTreeMap::new(), BTreeMap::new());
     while let Some(group) = groups.try_next().await? {
         let Some((table_node, table, runs)) = group else { continue };
+        let mut nodes = GroupNodes::default();
         for (first, images) in runs {
             for (node, image) in (first.0..).map(NodeId).zip(images.chunks(NODE_BYTES)) {
                 nodes.add_node(node, table.get_entry(node), image);
             }
         }
+        nodes.leaves.shrink_to_fit();
+        nodes_by_group.insert(table_node, nodes);
         tables.insert(table_node, table);
     }
     let old_record = read_loss_record(survivors).await?;
-    Ok(PoolContents { tables: Tables::new(configuration, tables), nodes, old_record })
+    Ok(PoolContents { tables, groups: nodes_by_group, old_record })
 }
 
-impl ValidNodes {
+impl GroupNodes {
     fn add_node(&mut self, node: NodeId, entry: TableEntry, image: &[u8]) {
         let pointer = Pointer { node, generation: entry.generation };
         if entry.state == NodeState::Free {
             return;
         }
         if overflow::decode_node(pointer, image).is_some() {
-            self.overflow_nodes.insert(pointer);
+            self.overflow_nodes.push(pointer);
             return;
         }
         let Some((node, image)) = Image::decode_locked(pointer, image) else { return };
@@ -137,7 +148,25 @@ impl ValidNodes {
             is_claimed: entry.state != NodeState::InUse,
             span: Span { low: node.low, high: node.high },
         };
-        self.leaves.insert(pointer, leaf);
+        self.posted_leaves.extend(leaf.left.filter(|_| leaf.is_frozen));
+        self.leaves.push(leaf);
+    }
+}
+
+impl ValidNodes {
+    fn from_groups(groups: BTreeMap<NodeId, GroupNodes>) -> Self {
+        let leaf_count = groups.values().map(|group| group.leaves.len()).sum();
+        let mut nodes = Self {
+            leaves: FxHashMap::with_capacity_and_hasher(leaf_count, Default::default()),
+            posted_leaves: FxHashSet::default(),
+            overflow_nodes: FxHashSet::default(),
+        };
+        for group in groups.into_values() {
+            nodes.leaves.extend(group.leaves.into_iter().map(|leaf| (leaf.child.pointer, leaf)));
+            nodes.posted_leaves.extend(group.posted_leaves);
+            nodes.overflow_nodes.extend(group.overflow_nodes);
+        }
+        nodes
     }
 
     /// Removes the current leaves, and returns them in key order.
@@ -164,14 +193,16 @@ impl ValidNodes {
 impl PoolContents {
     /// Decides which nodes stay, and which ranges are lost.
     pub(super) fn select_leaves(self, fabric: &Fabric) -> Result<Survey, RecoveryError> {
-        let Self { mut tables, mut nodes, old_record: (old_ranges, old_record) } = self;
+        let (mut tables, mut nodes) =
+            (Tables::new(self.tables), ValidNodes::from_groups(self.groups));
+        let (old_ranges, old_record) = (self.old_record.decode_ranges(), self.old_record.pointers);
         let mut leaves = nodes.take_current_leaves(fabric);
         if let Some([a, b]) = leaves.array_windows().find(|[a, b]| a.span.overlaps(&b.span)) {
             let [first, second] = [a, b].map(|leaf| leaf.child.pointer.node.0);
             return Err(RecoveryError::OverlappingNodes { first, second });
         }
         let mut lost_spans = old_ranges.get_spans().to_vec();
-        lost_spans.extend(list_gaps(&leaves).map(|(_, gap)| gap));
+        lost_spans.extend((0..=leaves.len()).filter_map(|index| find_gap(&leaves, index)));
         let mut kept: FxHashSet<_> = old_record.iter().copied().chain([ROOT]).collect();
         let mut entry_count = 0;
         for leaf in &mut leaves {
@@ -193,17 +224,15 @@ impl PoolContents {
     }
 }
 
-/// Returns each range that none of `leaves` covers, with the index of the leaf after it.
-pub(super) fn list_gaps(leaves: &[Leaf]) -> impl Iterator<Item = (usize, Span)> {
-    (0..=leaves.len()).filter_map(|index| {
-        let low = index.checked_sub(1).map(|previous| &leaves[previous].span.high);
-        let high = leaves.get(index).map(|leaf| &leaf.span.low);
-        let is_empty = match (low, high) {
-            (Some(low), Some(high)) => low == high,
-            (Some(fence), None) | (None, Some(fence)) => fence.is_empty(),
-            (None, None) => false,
-        };
-        let copy_fence = |fence: Option<&Bytes>| fence.cloned().unwrap_or_default();
-        (!is_empty).then(|| (index, Span { low: copy_fence(low), high: copy_fence(high) }))
-    })
+/// Returns the range that no leaf covers before the one at `index`, which may be `leaves.len()`.
+pub(super) fn find_gap(leaves: &[Leaf], index: usize) -> Option<Span> {
+    let low = index.checked_sub(1).map(|previous| &leaves[previous].span.high);
+    let high = leaves.get(index).map(|leaf| &leaf.span.low);
+    let is_empty = match (low, high) {
+        (Some(low), Some(high)) => low == high,
+        (Some(fence), None) | (None, Some(fence)) => fence.is_empty(),
+        (None, None) => false,
+    };
+    let copy_fence = |fence: Option<&Bytes>| fence.cloned().unwrap_or_default();
+    (!is_empty).then(|| Span { low: copy_fence(low), high: copy_fence(high) })
 }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use farleaf_fabric::LeaseId;
 use farleaf_pool::cluster::{Configuration, RecoveryError, Survivors};
 use farleaf_pool::layout::{NodeId, Pointer};
-use farleaf_pool::table::{NodeState, Table, TableEntry};
+use farleaf_pool::table::{GROUP_CAPACITY, NodeState, Table, TableEntry};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::CONCURRENCY;
@@ -16,20 +17,29 @@ const CLAIMANT: LeaseId = LeaseId(2);
 pub(super) struct Tables {
     tables: BTreeMap<NodeId, Table>,
     changed: BTreeSet<NodeId>,
-    /// The tables that may have a free node: those with a backup, and the others. They take turns,
-    /// so that new nodes are spread over the members.
+    /// The tables that have a free node: those with a backup, and the others. They take turns, so
+    /// that new nodes are spread over the members.
     candidates: [VecDeque<NodeId>; 2],
 }
 
 impl Tables {
     /// Every table counts as changed, since an interrupted run may have written only its backup.
-    pub(super) fn new(configuration: &Configuration, tables: BTreeMap<NodeId, Table>) -> Self {
+    pub(super) fn new(tables: BTreeMap<NodeId, Table>) -> Self {
+        Self { changed: tables.keys().copied().collect(), tables, candidates: Default::default() }
+    }
+
+    /// Makes all free nodes available to [`Tables::claim_node`], and returns their number. It visits
+    /// every table, so it must run between two leases.
+    pub(super) fn collect_free_nodes(&mut self, configuration: &Configuration) -> usize {
         let Configuration { geometry, shards, .. } = configuration;
-        let mut nodes: Vec<_> = tables.keys().copied().collect();
+        let count_free = |node: &NodeId| GROUP_CAPACITY - self.tables[node].get_used_count();
+        let mut nodes: Vec<_> =
+            self.tables.keys().copied().filter(|it| count_free(it) > 0).collect();
+        let free_count = nodes.iter().map(|node| count_free(node) as usize).sum();
         nodes.sort_by_key(|node| node.0 % geometry.get_shard_nodes());
         let has_backup = |node: &NodeId| shards[geometry.get_shard(*node)].has_backup();
-        let candidates = <[_; 2]>::from(nodes.into_iter().partition(has_backup));
-        Self { changed: tables.keys().copied().collect(), tables, candidates }
+        self.candidates = <[_; 2]>::from(nodes.into_iter().partition(has_backup));
+        free_count
     }
 
     /// Frees the nodes of a loss record. Their images stay, so an interrupted run can read them again.
@@ -69,20 +79,19 @@ impl Tables {
     }
 
     pub(super) fn claim_node(&mut self) -> Result<Pointer, RecoveryError> {
-        for queue in &mut self.candidates {
-            while let Some(table_node) = queue.pop_front() {
-                let table = &self.tables[&table_node];
-                let is_free = |node: &NodeId| table.get_entry(*node).state == NodeState::Free;
-                if let Some(node) = Table::list_nodes(table_node).find(is_free) {
-                    queue.push_back(table_node);
-                    let generation = table.get_entry(node).get_next_generation();
-                    let pointer = Pointer { node, generation };
-                    self.set_state(pointer, NodeState::Claimed(CLAIMANT));
-                    return Ok(pointer);
-                }
-            }
+        let queue = self.candidates.iter_mut().find(|queue| !queue.is_empty());
+        let queue = queue.ok_or(RecoveryError::PoolFull)?;
+        let table_node = queue.pop_front().expect("the queue is not empty");
+        let table = &self.tables[&table_node];
+        if table.get_used_count() + 1 < GROUP_CAPACITY {
+            queue.push_back(table_node);
         }
-        Err(RecoveryError::PoolFull)
+        let is_free = |node: &NodeId| table.get_entry(*node).state == NodeState::Free;
+        let node =
+            Table::list_nodes(table_node).find(is_free).expect("a candidate has a free node");
+        let pointer = Pointer { node, generation: table.get_entry(node).get_next_generation() };
+        self.set_state(pointer, NodeState::Claimed(CLAIMANT));
+        Ok(pointer)
     }
 
     /// Frees nodes, and erases them first, since workers may still have pointers to them.
@@ -91,9 +100,10 @@ impl Tables {
         survivors: &Survivors,
         pointers: &[Pointer],
     ) -> Result<(), RecoveryError> {
-        let erasures = pointers.iter().map(|pointer| survivors.write_node(pointer.node, &[]));
-        stream::iter(erasures).buffer_unordered(CONCURRENCY).try_collect::<()>().await?;
-        pointers.iter().for_each(|&pointer| self.set_state(pointer, NodeState::Free));
+        for batch in pointers.chunks(CONCURRENCY) {
+            try_join_all(batch.iter().map(|it| survivors.write_node(it.node, &[]))).await?;
+            batch.iter().for_each(|&pointer| self.set_state(pointer, NodeState::Free));
+        }
         self.write_changes(survivors).await
     }
 

@@ -1,0 +1,57 @@
+//! Tests that a recovery allocates nothing in proportion to the pool while it holds a lease. Simulated
+//! programs take no time, but on real machines one such resize can outlast the lease.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_sim::{Cluster, ClusterOptions, ServerId, take_largest_allocation_bytes};
+use farleaf_tree::{Entries, RecoveryOptions, Request, recover_pool};
+
+const ENTRY_COUNT: u32 = 80_000;
+/// A frame buffer can have this size. One array of all leaves of the test is larger.
+const MAX_ALLOCATION_BYTES: usize = 1 << 20;
+
+#[test]
+fn a_recovery_makes_its_large_allocations_between_leases() {
+    let mut options = ClusterOptions { server_count: 4, ..ClusterOptions::default() };
+    (options.engine.max_node_entries, options.network.memory.capacity_bytes) = (Some(4), 128 << 20);
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    for start in (0..ENTRY_COUNT).step_by(1000) {
+        let mut entries = Entries::default();
+        (start..start + 1000).for_each(|index| entries.push(&index.to_be_bytes(), b""));
+        cluster.execute(worker, Request::Load(entries)).unwrap();
+    }
+    cluster.close_worker(worker);
+    cluster.run_for(Duration::from_secs(5));
+    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+
+    let (addresses, poll_bytes) =
+        (cluster.engine_options.memory_servers.clone(), Rc::new(Cell::new(0)));
+    let sender = poll_bytes.clone();
+    let (host, report) = cluster.network.spawn_task(async move |fabric| {
+        let mut recovery = pin!(recover_pool(&fabric, &addresses, RecoveryOptions::default()));
+        poll_fn(|context| {
+            take_largest_allocation_bytes();
+            let poll = recovery.as_mut().poll(context);
+            sender.set(sender.get().max(take_largest_allocation_bytes()));
+            poll
+        })
+        .await
+    });
+    // Indexed by whether a lease was live.
+    let mut largest_bytes = [0; 2];
+    cluster.wait_until(|Cluster { network, .. }| {
+        let table = network.get_memory(ServerId(2)).unwrap().get_lease_table(network.get_time());
+        let has_lease = table.leases.iter().any(|lease| lease.ended_for_ms.is_none());
+        let largest = &mut largest_bytes[usize::from(has_lease)];
+        *largest = poll_bytes.take().max(*largest);
+        !network.is_host_running(host)
+    });
+    assert!(report.take().unwrap().unwrap().entries > Some(0));
+    assert!(largest_bytes[0] > MAX_ALLOCATION_BYTES, "the pool is too small: {largest_bytes:?}");
+    assert!(largest_bytes[1] <= MAX_ALLOCATION_BYTES, "{largest_bytes:?}");
+}
