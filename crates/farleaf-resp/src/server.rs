@@ -125,7 +125,8 @@ impl Server {
     pub fn start(mut options: ServerOptions) -> Result<Self, StartError> {
         let timeout = options.client.get_timeout();
         options.client = (options.client.with_outcome_timeout(timeout / OUTCOME_TIMEOUT_DIVISOR))
-            .with_connect_timeout(timeout.max(MIN_CONNECT_TIMEOUT));
+            .with_connect_timeout(timeout.max(MIN_CONNECT_TIMEOUT))
+            .with_shared_pool_identity();
         options.client.validate().map_err(ConnectError::from)?;
         let secret_name = format!("a password ({PASSWORD_VARIABLE})");
         let listener =

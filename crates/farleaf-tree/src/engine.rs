@@ -115,7 +115,12 @@ pub struct Engine {
 impl Engine {
     /// Creates an engine that starts to join the pool at the first [`Engine::poll`].
     pub fn new(fabric: Rc<Fabric>, options: EngineOptions) -> Self {
-        let joiner = Rc::new(Joiner::new(fabric.clone(), options.memory_servers.clone()));
+        let identity = options.pool_identity.clone().unwrap_or_default();
+        let joiner = Rc::new(Joiner::with_identity(
+            fabric.clone(),
+            options.memory_servers.clone(),
+            identity,
+        ));
         let worker = Rc::new(WorkerState {
             pending: PendingTable::new(fabric.clone(), options.timeout, options.outcome_timeout),
             cache: RefCell::new(Cache::new(options.cache_bytes)),

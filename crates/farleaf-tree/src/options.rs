@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use farleaf_pool::cluster::PoolIdentity;
 use serde::{Deserialize, Serialize};
 
 /// What a writer does when the leaf that it needs is locked.
@@ -24,6 +25,9 @@ pub enum WriteMode {
 pub struct EngineOptions {
     /// Addresses of memory servers. One reachable member is enough to find the pool.
     pub memory_servers: Vec<String>,
+    /// Engines that have clones of one identity use one pool. Without one, an engine stays with the
+    /// first pool that it finds itself.
+    pub pool_identity: Option<PoolIdentity>,
     /// The reaction to a locked leaf.
     pub write_mode: WriteMode,
     /// Bound on the cache of inner nodes.
@@ -53,6 +57,7 @@ impl Default for EngineOptions {
     fn default() -> Self {
         Self {
             memory_servers: Vec::new(),
+            pool_identity: None,
             write_mode: WriteMode::default(),
             cache_bytes: 512 << 20,
             preload_cache: false,

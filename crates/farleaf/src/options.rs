@@ -154,6 +154,15 @@ impl Options {
         self
     }
 
+    /// Binds all workers that connect with these options, or with clones of them, to the first pool that
+    /// one of them finds. Use it for several [`Worker`](crate::Worker)s that serve as one client, since
+    /// an address can lead to another pool later. A [`Client`](crate::Client) does so by itself.
+    #[must_use]
+    pub fn with_shared_pool_identity(mut self) -> Self {
+        self.engine.pool_identity.get_or_insert_default();
+        self
+    }
+
     /// Returns the addresses of the memory servers.
     pub fn get_memory_servers(&self) -> &[String] {
         &self.engine.memory_servers

@@ -20,6 +20,7 @@ use super::heartbeat::monitor_link;
 use super::identity::{confirm_pool, is_pool_lost};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::RecordSlot;
+use super::pool_identity::PoolIdentity;
 use super::starts::KnownStarts;
 
 /// After one formatted server has answered, the others get this long.
@@ -41,6 +42,7 @@ pub(super) struct Discovery {
 pub struct Joiner {
     pub(super) fabric: Rc<Fabric>,
     seed_addresses: Vec<String>,
+    identity: PoolIdentity,
     configuration: RefCell<Option<Rc<Configuration>>>,
     installed_epoch: Cell<Epoch>,
     pub(super) known_starts: KnownStarts,
@@ -66,12 +68,22 @@ pub struct Joiner {
 impl Joiner {
     /// Creates a joiner. One reachable member among `addresses` is enough to find the pool.
     pub fn new(fabric: Rc<Fabric>, addresses: Vec<String>) -> Self {
+        Self::with_identity(fabric, addresses, PoolIdentity::default())
+    }
+
+    /// Creates a joiner that uses the same pool as all others with a clone of `identity`.
+    pub fn with_identity(
+        fabric: Rc<Fabric>,
+        addresses: Vec<String>,
+        identity: PoolIdentity,
+    ) -> Self {
         Self {
             fabric,
             seed_addresses: addresses,
             configuration: RefCell::default(),
             installed_epoch: Cell::default(),
-            known_starts: KnownStarts::default(),
+            known_starts: KnownStarts::new(identity.clone()),
+            identity,
             verdicts: Verdicts::default(),
             suspect: RefCell::default(),
             abandoned_leases: RefCell::default(),
@@ -153,6 +165,7 @@ impl Joiner {
     /// Remembers a chosen configuration that this worker has stored and raises the members to.
     pub(super) fn record_installation(&self, configuration: Rc<Configuration>) {
         self.installed_epoch.set(configuration.epoch);
+        self.identity.record_configuration(&configuration);
         self.configuration.replace(Some(configuration));
     }
 
@@ -211,8 +224,19 @@ impl Joiner {
         self.releases.replace(self.abandoned_leases.take().into_iter().map(post_release).collect());
     }
 
+    /// Learns what the other users of the identity know of the pool.
+    fn load_shared_state(&self) {
+        self.known_starts.load_shared_starts();
+        let epoch = self.configuration.borrow().as_ref().map_or(Epoch(0), |it| it.epoch);
+        if let Some(configuration) = self.identity.find_later_configuration(epoch) {
+            self.configuration.replace(Some(Rc::new(configuration)));
+            self.has_seen_pool.set(true);
+        }
+    }
+
     /// Connects to the known servers, and reads the configuration if it has changed.
     pub(super) async fn discover_pool(&self) -> Result<Discovery, JoinError> {
+        self.load_shared_state();
         let mut contacts = self.survey_servers().await?;
         self.release_abandoned_leases(&contacts);
         let known = self.configuration.borrow().clone();
@@ -272,20 +296,17 @@ impl Joiner {
             self.has_seen_damage.set(true);
             return Err(JoinError::DamagedConfiguration { address, epoch });
         };
-        let known_pool_id = self.configuration.borrow().as_ref().map(|known| known.pool_id);
-        match known_pool_id {
-            Some(pool_id) if pool_id == configuration.pool_id => {}
-            Some(_) => return Err(JoinError::OtherPool { address }),
-            None => {
-                let confirmation =
-                    confirm_pool(&self.fabric, &self.seed_addresses, &configuration, contacts);
-                let heartbeats =
-                    monitor_link(&self.fabric, lease_id, &contact.link, || Duration::MAX);
-                match select(pin!(confirmation), pin!(heartbeats)).await {
-                    Either::Left((result, _)) => result?,
-                    Either::Right((end, _)) => return Err(end.into()),
-                }
+        if self.configuration.borrow().is_none() {
+            let confirmation =
+                confirm_pool(&self.fabric, &self.seed_addresses, &configuration, contacts);
+            let heartbeats = monitor_link(&self.fabric, lease_id, &contact.link, || Duration::MAX);
+            match select(pin!(confirmation), pin!(heartbeats)).await {
+                Either::Left((result, _)) => result?,
+                Either::Right((end, _)) => return Err(end.into()),
             }
+        }
+        if !self.identity.record_configuration(&configuration) {
+            return Err(JoinError::OtherPool { address });
         }
         Ok((Rc::new(configuration), slot))
     }

@@ -16,6 +16,7 @@ use super::contact::Contact;
 use super::error::JoinError;
 use super::lease::PartialLease;
 use super::metadata::{locate_start_record, wait_for_verb};
+use super::pool_identity::PoolIdentity;
 
 /// The bits of a record that come from the incarnation. They tell it from the record of an earlier
 /// member with the same slot.
@@ -52,14 +53,34 @@ pub(super) struct OutdatedRecord<'a> {
     latest: u64,
 }
 
-/// For each incarnation, the latest start that one worker knows to be recorded.
-#[derive(Default)]
-pub(super) struct KnownStarts(RefCell<BTreeMap<Incarnation, u64>>);
+/// The starts that one worker knows to be recorded.
+pub(super) struct KnownStarts {
+    identity: PoolIdentity,
+    /// By incarnation: the latest start that this worker has used or found in a record.
+    own: RefCell<BTreeMap<Incarnation, u64>>,
+    /// The used starts of `identity`, as of the last [`KnownStarts::load_shared_starts`].
+    shared: RefCell<BTreeMap<Incarnation, u64>>,
+}
 
 impl KnownStarts {
+    pub(super) fn new(identity: PoolIdentity) -> Self {
+        Self { identity, own: RefCell::default(), shared: RefCell::default() }
+    }
+
+    /// Learns the starts that the other workers of the client have used. Only a list of starts that
+    /// is requested afterwards may be judged: an earlier one can lack a start that followed it.
+    pub(super) fn load_shared_starts(&self) {
+        self.shared.borrow_mut().clone_from(&self.identity.lock_state().used_starts);
+    }
+
     /// Returns whether the server of `contact` is known to run from an old image.
     pub(super) fn is_old_image(&self, contact: &Contact) -> bool {
-        self.0.borrow().get(&contact.info.incarnation).is_some_and(|&it| contact.starts.lacks(it))
+        [&self.own, &self.shared].iter().any(|known| {
+            known
+                .borrow()
+                .get(&contact.info.incarnation)
+                .is_some_and(|&it| contact.starts.lacks(it))
+        })
     }
 
     /// Returns whether the server of `contact` has the contents of `incarnation`, as far as is known.
@@ -89,7 +110,7 @@ impl KnownStarts {
                 let (word, latest) =
                     (table.get_word(member.start_slot.into()), starts.get_latest());
                 if starts.lacks(word) && !lease.fabric.has_bug(SeededBug("trust-old-image")) {
-                    self.0.borrow_mut().insert(member.incarnation, word);
+                    self.own.borrow_mut().insert(member.incarnation, word);
                     has_mismatch = true;
                 } else if word != latest && lease.members[index].is_some() {
                     let address = locate_start_record(member.start_slot);
@@ -122,9 +143,16 @@ impl KnownStarts {
             return Ok(());
         }
         // If every server is restored from a copy, only the running workers can tell.
+        let used_starts = &mut self.identity.lock_state().used_starts;
         for (index, _) in lease.list_links() {
-            let latest = starts[index].as_ref().expect("an open member has answered").get_latest();
-            self.0.borrow_mut().insert(lease.configuration.members[index].incarnation, latest);
+            let starts = starts[index].as_ref().expect("an open member has answered");
+            let incarnation = lease.configuration.members[index].incarnation;
+            if used_starts.get(&incarnation).is_some_and(|&used| starts.lacks(used)) {
+                // Another worker has used a start meanwhile. The next attempt compares a newer list.
+                return Err(JoinError::Reconfiguring);
+            }
+            used_starts.insert(incarnation, starts.get_latest());
+            self.own.borrow_mut().insert(incarnation, starts.get_latest());
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ mod harness;
 mod identity;
 mod load;
 mod moves;
+mod pool_identity;
 mod random;
 mod restarts;
 mod slowness;

@@ -1,9 +1,9 @@
 //! The threads that run a [`Worker`] each for the callers of one client.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 use std::{array, io, thread};
 
 use farleaf_tree::{Cause, Completion, Error, Request};
@@ -15,12 +15,17 @@ use super::lane::{Outcome, RELAY_TIMEOUT, SlotIndex};
 use super::saturation::SaturationMonitor;
 use crate::{ConnectError, Options, Worker};
 
+/// After a thread has failed to join, the next one starts no sooner than this.
+const ADDITION_RETRY_DELAY: Duration = Duration::from_secs(1);
+
 /// The worker threads of a client, and those that it may still add.
 pub(super) struct ThreadGroup {
     pub(super) options: Options,
     inboxes: Vec<Inbox>,
     /// The leading inboxes that callers use.
     active_count: AtomicUsize,
+    /// When the next thread may be added. It is `None` while one is joining.
+    next_addition_at: Mutex<Option<Instant>>,
 }
 
 /// Shared by the threads of a group, and so dropped when the last one exits.
@@ -30,9 +35,10 @@ impl ThreadGroup {
     pub(super) fn new(options: &Options, max_count: usize) -> Self {
         let create_inbox = |_| Inbox::new(options.engine.max_pending);
         Self {
-            options: options.clone(),
+            options: options.clone().with_shared_pool_identity(),
             inboxes: (0..max_count).map(create_inbox).collect(),
             active_count: AtomicUsize::new(options.thread_count),
+            next_addition_at: Mutex::new(Some(Instant::now())),
         }
     }
 
@@ -57,16 +63,32 @@ impl ThreadGroup {
         receiver.await.map_err(|_| io::Error::other("the thread panicked"))?
     }
 
-    /// Starts the thread at `index` in the background, and gives it requests once it has joined.
+    /// Starts the thread at `index` in the background, and gives it requests once it has joined. It does
+    /// nothing if that thread runs or is joining, or has just failed to join.
     fn add_thread(self: &Arc<Self>, index: usize, exit_sender: ExitSender) {
-        let log_failure =
-            |error: ConnectError| tracing::warn!(%error, "cannot add a worker thread");
-        let group = self.clone();
-        let spawning = self.clone().spawn_thread(index, exit_sender, move |result| match result {
-            Ok(()) => group.active_count.store(index + 1, Ordering::Release),
-            Err(error) => log_failure(error),
-        });
-        spawning.unwrap_or_else(|error| log_failure(error.into()));
+        let is_due = |at: &mut Instant| *at <= Instant::now() && self.get_inboxes().len() == index;
+        if self.lock_next_addition().take_if(is_due).is_some() {
+            let group = self.clone();
+            let report = move |result| group.finish_addition(index, result);
+            let spawning = self.clone().spawn_thread(index, exit_sender, report);
+            spawning.unwrap_or_else(|error| self.finish_addition(index, Err(error.into())));
+        }
+    }
+
+    fn finish_addition(&self, index: usize, result: Result<(), ConnectError>) {
+        let mut next_addition_at = Instant::now();
+        match result {
+            Ok(()) => self.active_count.store(index + 1, Ordering::Release),
+            Err(error) => {
+                tracing::warn!(%error, "cannot add a worker thread");
+                next_addition_at += ADDITION_RETRY_DELAY;
+            }
+        }
+        *self.lock_next_addition() = Some(next_addition_at);
+    }
+
+    fn lock_next_addition(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.next_addition_at.lock().expect("no thread panics while it reads the clock")
     }
 
     fn spawn_thread(
@@ -97,7 +119,7 @@ impl ThreadGroup {
                 let now = callers.complete_requests(&mut worker)?;
                 // The process may have lost cores since it connected.
                 let has_core = || index + 1 < self.options.get_max_thread_count();
-                if monitor.take_if(|monitor| monitor.record_turn(now) && has_core()).is_some() {
+                if monitor.as_mut().is_some_and(|monitor| monitor.record_turn(now)) && has_core() {
                     self.add_thread(index + 1, exit_sender.clone());
                 }
             }
@@ -235,13 +257,60 @@ impl<'a> Callers<'a> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use farleaf_tree::{Bytes, Response};
     use futures::executor::block_on;
 
     use super::*;
-    use crate::testing::TestCluster;
+    use crate::testing::{TestCluster, clear_cached_addresses, override_lookup};
+
+    /// Requests the thread at `index` as a saturated worker does, until it has joined.
+    fn wait_for_addition(group: &Arc<ThreadGroup>, index: usize, exit_sender: &ExitSender) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while group.get_inboxes().len() <= index {
+            assert!(Instant::now() < deadline, "thread {index} was not added");
+            group.add_thread(index, exit_sender.clone());
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    /// Makes `name` lead to the first server of `cluster`, with no cached address.
+    fn point_name_at(name: &str, cluster: &TestCluster) {
+        let address = cluster.get_addresses()[0].parse().unwrap();
+        override_lookup(name, move || Ok(vec![address]));
+        clear_cached_addresses(name);
+    }
+
+    fn start_group(options: &Options) -> (Arc<ThreadGroup>, ExitSender) {
+        let group = Arc::new(ThreadGroup::new(options, 2));
+        let exit_sender = Arc::new(oneshot::channel().0);
+        block_on(group.clone().start_thread(0, exit_sender.clone())).unwrap();
+        (group, exit_sender)
+    }
+
+    #[test]
+    fn an_added_thread_stays_with_the_pool_when_its_address_leads_to_another() {
+        let (name, clusters) = ("repointed.invalid:7400", [(); 2].map(|()| TestCluster::start()));
+        let writer = crate::blocking::Client::connect(&clusters[0].get_options()).unwrap();
+        writer.put("", "value").unwrap();
+        point_name_at(name, &clusters[0]);
+        let (group, exit_sender) = start_group(&Options::new([name]));
+        point_name_at(name, &clusters[1]);
+        wait_for_addition(&group, 1, &exit_sender);
+        let reply = group.get_inboxes()[1].submit_request(0, Request::Get(Bytes::new()));
+        assert_eq!(block_on(reply), Ok(Response::Value(Some(Bytes::from_slice(b"value")))));
+        group.close();
+    }
+
+    #[test]
+    fn a_failed_addition_is_repeated_after_a_delay() {
+        let cluster = TestCluster::start();
+        let (group, exit_sender) = start_group(&cluster.get_options());
+        let failed_at = Instant::now();
+        group.finish_addition(1, Err(io::Error::other("no file descriptor").into()));
+        wait_for_addition(&group, 1, &exit_sender);
+        assert!(failed_at.elapsed() >= ADDITION_RETRY_DELAY);
+        group.close();
+    }
 
     #[test]
     fn an_added_thread_serves_requests_and_exits_with_the_group() {
@@ -250,11 +319,7 @@ mod tests {
         let (exit_sender, exit) = oneshot::channel();
         let exit_sender = Arc::new(exit_sender);
         block_on(group.clone().start_thread(0, exit_sender.clone())).unwrap();
-        group.add_thread(1, exit_sender.clone());
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while group.get_inboxes().len() < 2 && Instant::now() < deadline {
-            thread::sleep(Duration::from_millis(10));
-        }
+        wait_for_addition(&group, 1, &exit_sender);
         let reply = group.get_inboxes()[1].submit_request(0, Request::Get(Bytes::new()));
         assert_eq!(block_on(reply), Ok(Response::Value(None)));
 
