@@ -1,5 +1,6 @@
 //! The HTTP endpoints `/metrics` and `/ready`.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
@@ -13,9 +14,9 @@ use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 
+/// A further connection closes the oldest, so that idle ones cannot delay a readiness probe.
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// A connection serves one request, within this time.
@@ -73,14 +74,20 @@ impl Drop for HttpServer {
 }
 
 async fn accept_connections(listener: TcpListener, endpoints: Arc<impl Endpoints>) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
+    let mut tasks = VecDeque::<AbortHandle>::new();
+    loop {
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
+        tasks.retain(|task| !task.is_finished());
+        if tasks.len() == MAX_CONNECTIONS
+            && let Some(oldest) = tasks.pop_front()
+        {
+            oldest.abort();
+        }
         let endpoints = endpoints.clone();
-        tokio::spawn(async move {
+        let task = tokio::spawn(async move {
             let service =
                 service_fn(|request| create_response(&*endpoints, request.uri().path().to_owned()));
             let connection = http1::Builder::new()
@@ -89,8 +96,10 @@ async fn accept_connections(listener: TcpListener, endpoints: Arc<impl Endpoints
                 .serve_connection(TokioIo::new(stream), service);
             // A failure concerns only this client.
             let _ = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
-            drop(permit);
         });
+        tasks.push_back(task.abort_handle());
+        // A request that has already arrived is read before later connections can close its own.
+        tokio::task::yield_now().await;
     }
 }
 

@@ -1,6 +1,6 @@
 //! Start, shutdown, readiness and metrics.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farleaf::testing::TestCluster;
 use farleaf_resp::{Server, ServerOptions, StartError};
@@ -79,6 +79,16 @@ fn metrics_sum_all_threads_and_hold_no_key() {
     }
     assert!(!page.contains("private"));
     assert!(fetch_page(&fixture, "/other").starts_with("HTTP/1.1 404"));
+}
+
+#[test]
+fn idle_connections_do_not_delay_the_readiness_probe() {
+    let fixture = start_with_metrics();
+    let address = fixture.server.get_metrics_address().unwrap();
+    let started_at = Instant::now();
+    let _idle_clients = [0; 100].map(|_| RawClient::connect(address));
+    assert!(fetch_page(&fixture, "/ready").starts_with("HTTP/1.1 "));
+    assert!(started_at.elapsed() < Duration::from_secs(10), "the probe waited for their timeout");
 }
 
 #[test]
