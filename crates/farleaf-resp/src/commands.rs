@@ -100,6 +100,10 @@ pub(crate) enum Refusal {
          use a pipeline without a transaction"
     )]
     Transaction,
+    #[error("EXECABORT Transaction discarded because Farleaf does not support MULTI")]
+    AbortedTransaction,
+    #[error("ERR Farleaf does not support CLIENT REPLY, and closes the connection")]
+    ReplySuppression,
     #[error("NOAUTH Authentication required.")]
     NotAuthenticated,
     #[error("WRONGPASS invalid username-password pair or user is disabled.")]

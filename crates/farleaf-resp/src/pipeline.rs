@@ -21,6 +21,8 @@ use crate::session::Session;
 const RANGE_WEIGHT: usize = 32;
 /// No command starts while the pending ones have reserved this much memory.
 const MAX_OPERATION_BYTES: usize = 64 << 20;
+/// Neither the write buffer of a client nor TCP divides a pipeline of fewer bytes.
+const MIN_DIVIDED_BYTES: usize = 512;
 
 /// The bounds on the buffers of a connection.
 pub(crate) struct Limits {
@@ -83,6 +85,8 @@ pub(crate) struct Pipeline {
     /// The command at the start of the input and the index of its next key, while it has more keys
     /// than the window has room for.
     remaining_keys: Option<(KeysCommand, usize)>,
+    /// The size of the commands since the connection was last idle.
+    burst_length: usize,
     /// The commands that begin within this many bytes of input fail with `expiry_cause`.
     expired_length: usize,
     expiry_cause: Cause,
@@ -101,6 +105,7 @@ impl Pipeline {
             replies: Replies::default(),
             estimate: SizeEstimate::default(),
             remaining_keys: None,
+            burst_length: 0,
             expired_length: 0,
             expiry_cause: Cause::Timeout,
             command_count: 0,
@@ -198,10 +203,15 @@ impl Pipeline {
             if room.free_bytes == 0 {
                 return StopReason::GrantUsed;
             }
+            if self.is_idle() {
+                self.burst_length = 0;
+            }
             match self.start_operation(input, room, turn) {
                 Ok(true) => {}
                 Ok(false) => return StopReason::GrantUsed,
                 Err(refusal) => {
+                    // Such a client would take each later reply for that of another command.
+                    self.is_closed |= refusal == Refusal::ReplySuppression;
                     self.push_error(refusal, turn.buffer);
                     room.take_bytes(turn.buffer.len());
                 }
@@ -210,6 +220,7 @@ impl Pipeline {
                 self.parser.reset();
                 *input = &input[length..];
                 self.expired_length = self.expired_length.saturating_sub(length);
+                self.burst_length += length;
                 self.command_count += 1;
             }
         }
@@ -251,7 +262,9 @@ impl Pipeline {
         max_length: usize,
         has_unread_commands: bool,
     ) {
-        self.replies.encode_complete(&mut self.scheduler, has_unread_commands, output, max_length);
+        let may_continue = has_unread_commands
+            || (self.session.resends_pipelines && self.burst_length >= MIN_DIVIDED_BYTES);
+        self.replies.encode_complete(&mut self.scheduler, may_continue, output, max_length);
     }
 
     pub(crate) fn shrink_buffers(&mut self) {

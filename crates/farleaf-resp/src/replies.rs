@@ -75,11 +75,12 @@ impl Replies {
     }
 
     /// Appends to `output` each reply that is complete and follows no incomplete one, until `output`
-    /// has `max_length` bytes. `scheduler` has the results of the operations in order.
+    /// has `max_length` bytes. `scheduler` has the results of the operations in order. The pipeline
+    /// `may_continue` with commands that have not started.
     pub(crate) fn encode_complete(
         &mut self,
         scheduler: &mut Scheduler,
-        has_unread_commands: bool,
+        may_continue: bool,
         output: &mut Vec<u8>,
         max_length: usize,
     ) {
@@ -108,7 +109,7 @@ impl Replies {
             };
             if let Err(error) = outcome {
                 let precedes_writes =
-                    self.is_oldest_first && (has_unread_commands || scheduler.may_apply_write());
+                    self.is_oldest_first && (may_continue || scheduler.may_apply_write());
                 write_failure(&mut Encoder { bytes: output, protocol }, &error, precedes_writes);
             }
             self.queue.pop_front();

@@ -17,9 +17,11 @@ pub(crate) struct Session {
     name: Vec<u8>,
     pub(crate) protocol: Protocol,
     pub(crate) is_authenticated: bool,
-    /// A client sends `MULTI` and its commands before it reads the refusal. Running them would
-    /// apply a transaction without atomicity.
+    /// `MULTI` is accepted, and its commands and `EXEC` are refused. After an error for `MULTI`, go-redis
+    /// up to 9.23 reads no further reply, and takes those of the transaction for its next commands.
     is_in_transaction: bool,
+    /// Whether the client has announced a library that resends a pipeline after `TRYAGAIN`.
+    pub(crate) resends_pipelines: bool,
 }
 
 impl Session {
@@ -30,6 +32,7 @@ impl Session {
             protocol: Protocol::default(),
             is_authenticated: shared.options.password.is_none(),
             is_in_transaction: false,
+            resends_pipelines: false,
         }
     }
 
@@ -87,13 +90,16 @@ impl Session {
                 return Err(Refusal::Invalid("DB index is out of range: SELECT accepts only 0"));
             }
             (LocalCommand::Select | LocalCommand::Quit, _) => encoder.write_status("OK"),
-            (LocalCommand::Discard, _) if self.is_in_transaction => {
-                self.is_in_transaction = false;
-                encoder.write_status("OK");
-            }
-            (LocalCommand::Multi | LocalCommand::Exec | LocalCommand::Discard, _) => {
-                self.is_in_transaction = command == LocalCommand::Multi;
+            (LocalCommand::Exec | LocalCommand::Discard, _) if !self.is_in_transaction => {
                 return Err(Refusal::Transaction);
+            }
+            (LocalCommand::Exec, _) => {
+                self.is_in_transaction = false;
+                return Err(Refusal::AbortedTransaction);
+            }
+            (LocalCommand::Multi | LocalCommand::Discard, _) => {
+                self.is_in_transaction = command == LocalCommand::Multi;
+                encoder.write_status("OK");
             }
         }
         Ok(())
@@ -129,24 +135,30 @@ impl Session {
             Some(b"3") => Protocol::Resp3,
             Some(_) => return Err(Refusal::UnknownProtocol),
         };
-        let mut name = None;
+        let (mut credentials, mut name) = (None, None);
         while let Some(option) = options.next() {
             // The message quotes no argument, since any of them could be the password.
             let mut take_operand = || options.next().ok_or(Refusal::WrongArity("hello"));
             if is_keyword(option, "AUTH") {
-                self.authenticate(take_operand()?, take_operand()?, shared)?;
+                credentials = Some((take_operand()?, take_operand()?));
             } else if is_keyword(option, "SETNAME") {
-                name = Some(take_operand()?);
+                name = Some(check_name(take_operand()?)?);
             } else {
                 return Err(Refusal::Invalid(
                     "syntax error: the options of HELLO are AUTH and SETNAME",
                 ));
             }
         }
+        // Every argument is checked first, because a refused command changes nothing.
+        if let Some((user, password)) = credentials {
+            self.authenticate(user, password, shared)?;
+        }
         if !self.is_authenticated {
             return Err(Refusal::NotAuthenticated);
         }
-        name.map(|name| self.set_name(name)).transpose()?;
+        if let Some(name) = name {
+            name.clone_into(&mut self.name);
+        }
         self.protocol = protocol;
         Ok(())
     }
@@ -176,10 +188,17 @@ impl Session {
                 encoder.write_optional_bulk(Some(&*self.name).filter(|name| !name.is_empty()))
             }
             (b"SETNAME", 3) => {
-                self.set_name(arguments.get(2))?;
+                check_name(arguments.get(2))?.clone_into(&mut self.name);
                 encoder.write_status("OK");
             }
-            (b"SETINFO", 4) => encoder.write_status("OK"),
+            (b"SETINFO", 4) => {
+                self.resends_pipelines |= is_keyword(arguments.get(2), "LIB-NAME")
+                    && arguments.get(3).starts_with(b"go-redis");
+                encoder.write_status("OK");
+            }
+            (b"REPLY", 3) if !is_keyword(arguments.get(2), "ON") => {
+                return Err(Refusal::ReplySuppression);
+            }
             (b"ID" | b"GETNAME" | b"SETNAME" | b"SETINFO", _) => {
                 return Err(Refusal::WrongArity("client"));
             }
@@ -187,16 +206,15 @@ impl Session {
         }
         Ok(())
     }
+}
 
-    fn set_name(&mut self, name: &[u8]) -> Result<(), Refusal> {
-        if name.len() > MAX_NAME_BYTES || !name.iter().all(u8::is_ascii_graphic) {
-            return Err(Refusal::Invalid(
-                "a client name is at most 1024 printable characters without spaces",
-            ));
-        }
-        name.clone_into(&mut self.name);
-        Ok(())
+fn check_name(name: &[u8]) -> Result<&[u8], Refusal> {
+    if name.len() > MAX_NAME_BYTES || !name.iter().all(u8::is_ascii_graphic) {
+        return Err(Refusal::Invalid(
+            "a client name is at most 1024 printable characters without spaces",
+        ));
     }
+    Ok(name)
 }
 
 /// Compares digests, so that the time reveals neither the content nor the length of `expected`.

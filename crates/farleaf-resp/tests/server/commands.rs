@@ -78,8 +78,10 @@ fn a_refused_command_names_its_cause_and_changes_nothing() {
         (&format!("RANGE @{} +", "00".repeat(257)), key_error),
         ("RANGE - + LIMIT 0", "-ERR LIMIT needs a positive integer"),
         ("RANGE - + LIMIT -1", "-ERR LIMIT needs a positive integer"),
-        ("MULTI", "-ERR Farleaf does not support MULTI"),
+        ("MULTI", "+OK"),
         ("SET k x", "-ERR Farleaf does not support MULTI"),
+        ("MULTI", "-ERR Farleaf does not support MULTI"),
+        ("EXEC", "-EXECABORT Transaction discarded because Farleaf does not support MULTI"),
         ("EXEC", "-ERR Farleaf does not support MULTI"),
         ("RANGE - +", r#"*[$-1 *["k" "v"]]"#),
     ]);

@@ -5,4 +5,5 @@ mod limits;
 mod operation;
 mod pipelines;
 mod sessions;
+mod stock_clients;
 mod support;

@@ -53,6 +53,8 @@ fn a_password_guards_every_command() {
         ("AUTH secre", "-WRONGPASS"),
         ("AUTH admin secret", "-WRONGPASS"),
         ("HELLO 3 AUTH default other", "-WRONGPASS"),
+        ("HELLO 2 AUTH default secret OTHER", "-ERR syntax error"),
+        ("HELLO 2 AUTH default secret SETNAME 'a b'", "-ERR a client name"),
         ("GET k", "-NOAUTH"),
         ("AUTH secret", "+OK"),
         ("GET k", "$-1"),

@@ -1,0 +1,65 @@
+//! The ways in which stock clients read replies and resend commands.
+
+use std::time::Duration;
+
+use crate::support::*;
+
+/// Reads as `txPipelineReadQueued` of go-redis 9.23 does.
+#[test]
+fn a_client_that_stops_reading_at_an_error_for_multi_stays_in_step() {
+    let fixture = Fixture::start();
+    let mut client = fixture.connect();
+    client.run_command("SET k v");
+    client.send("MULTI\r\nSET k a\r\nSET k b\r\nEXEC\r\n");
+    if !client.receive_reply().starts_with('-') {
+        assert!((0..3).all(|_| client.receive_reply().contains("does not support MULTI")));
+    }
+    client.check_script(&[("GET k", r#""v""#)]);
+}
+
+#[test]
+fn a_client_that_expects_no_reply_gets_none_for_a_later_command() {
+    let fixture = Fixture::start();
+    for mode in ["OFF", "SKIP"] {
+        let mut client = fixture.connect();
+        client.send(format!("CLIENT REPLY {mode}\r\nSET k v\r\nQUIT\r\n"));
+        let replies = client.read_until_close();
+        assert!(replies.starts_with("-ERR") && replies.lines().count() == 1, "{replies}");
+    }
+    fixture.connect().check_script(&[("GET k", "$-1")]);
+}
+
+/// Returns the reply to the first command of a pipeline whose other commands are delayed until then.
+fn fail_first_command(library_name: &str, value_length: usize) -> String {
+    let mut fixture = Fixture::start_with(|options| {
+        options.client = options.client.clone().with_timeout(Duration::from_millis(200));
+    });
+    let mut client = fixture.connect();
+    client.check_script(&[(&format!("CLIENT SETINFO LIB-NAME {library_name}"), "+OK")]);
+    (0..3).for_each(|index| fixture.cluster.stop_server(index));
+    client.run_command(&format!("SET k {}", "v".repeat(value_length)))
+}
+
+#[test]
+fn go_redis_gets_tryagain_only_for_a_pipeline_that_is_too_short_to_be_divided() {
+    assert!(fail_first_command("go-redis(,go1.24.0)", 4096).starts_with("-UNKNOWN this command"));
+    assert!(fail_first_command("go-redis(,go1.24.0)", 100).starts_with("-TRYAGAIN "));
+}
+
+#[test]
+#[should_panic(expected = "known issue: go-redis would resend a pipeline")]
+fn go_redis_with_disabled_identity_gets_no_tryagain_within_a_divided_pipeline() {
+    let is_resent = fail_first_command("unknown", 4096).starts_with("-TRYAGAIN ");
+    assert!(!is_resent, "known issue: go-redis would resend a pipeline whose later writes apply");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a resent write runs twice")]
+fn a_write_that_is_resent_after_its_reply_was_lost_runs_once() {
+    let fixture = Fixture::start();
+    let (mut first, mut second) = (fixture.connect(), fixture.connect());
+    first.send("SET k v NX\r\n");
+    wait_until(|| second.run_command("EXISTS k") == ":1");
+    drop(first);
+    assert!(second.run_command("SET k v NX") != "$-1", "known issue: a resent write runs twice");
+}
