@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use farleaf_fabric::{ReplyData, SeededBug};
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{Configuration, JoinError, Lease, LossRecord};
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 
@@ -106,8 +107,18 @@ impl LostRanges {
     }
 }
 
-pub(crate) fn encode_record_node(pointer: Pointer, next: Option<Pointer>, chunk: &[u8]) -> Vec<u8> {
-    overflow::encode_node(pointer, &next.map_or(0, Pointer::to_word).to_le_bytes(), chunk)
+pub(crate) fn encode_record_node(
+    checksum_key: &ChecksumKey,
+    pointer: Pointer,
+    next: Option<Pointer>,
+    chunk: &[u8],
+) -> Vec<u8> {
+    overflow::encode_node(
+        checksum_key,
+        pointer,
+        &next.map_or(0, Pointer::to_word).to_le_bytes(),
+        chunk,
+    )
 }
 
 /// A record as it was read. Decoding takes time in proportion to its size, so it is a separate step.
@@ -138,7 +149,9 @@ pub(crate) async fn read_record(
     while word != 0 {
         let pointer = Pointer::from_word(word);
         let image = read_node(pointer.node).await?;
-        let content = image.as_ref().and_then(|image| overflow::decode_node(pointer, image));
+        let content = image
+            .as_ref()
+            .and_then(|image| overflow::decode_node(&configuration.checksum_key, pointer, image));
         let Some((Ok(next), chunk)) = content.map(|(key, chunk)| (key.try_into(), chunk)) else {
             return Ok(StoredRecord { has_lost_node: true, ..record });
         };

@@ -2,6 +2,7 @@
 
 mod allocation;
 mod avoidance;
+mod checksums;
 mod concurrent_loads;
 mod congestion;
 mod costs;

@@ -7,6 +7,7 @@ use super::*;
 use crate::entries::Entries;
 use crate::format::image::Layout;
 use crate::format::node::Node;
+use crate::format::tests::KEY;
 use crate::format::view::View;
 
 fn create_pointer(number: u32) -> Pointer {
@@ -22,7 +23,7 @@ fn encode_parent(pointer: Pointer, fences: &[Bytes], number: u32) -> Image {
     }
     let node =
         Node { level: 1, low: lows[0].clone(), high: high.clone(), entries, ..Node::default() };
-    Image::encode(pointer, &node, Layout::plan_any_size(&node).unwrap())
+    Image::encode(&KEY, pointer, &node, Layout::plan_any_size(&node).unwrap())
 }
 
 /// Returns keys with long common prefixes, zero bytes, and keys that are prefixes of others.
@@ -48,7 +49,7 @@ fn routes_agree_with_the_latest_blocks_that_were_inserted() {
                 keys[start..].iter().step_by(step).take(random.usize(2..80)).cloned().collect();
             let pointer = create_pointer(random.u32(..2));
             let image = encode_parent(pointer, &fences, number);
-            let view = View::from_start(pointer, &image.bytes);
+            let view = View::from_start(&KEY, pointer, &image.bytes);
             let blocks: Vec<_> =
                 view.iterate_inner_blocks().filter(|_| random.u8(..4) > 0).collect();
             cache.insert_blocks(Child::new(pointer, view.geometry), blocks.iter().copied());
@@ -91,7 +92,7 @@ fn a_leaf_of_timestamp_keys_takes_under_17_bytes_even_after_refreshes() {
             (0..=240).map(|index| create_fence(number * 240 + index)).collect();
         let pointer = create_pointer(number as u32);
         let image = encode_parent(pointer, &fences, 0);
-        let view = View::from_start(pointer, &image.bytes);
+        let view = View::from_start(&KEY, pointer, &image.bytes);
         let parent = Child::new(pointer, view.geometry);
         cache.insert_blocks(parent, view.iterate_inner_blocks());
         cache.insert_blocks(parent, view.iterate_inner_blocks().skip(number as usize % 16).take(2));

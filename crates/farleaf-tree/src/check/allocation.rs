@@ -5,7 +5,6 @@ use farleaf_pool::layout::{GROUP_NODES, NodeId, Pointer};
 use farleaf_pool::table::{NodeState, Table};
 use farleaf_pool::{get_lock_holder, wait_for_reply};
 use futures::{StreamExt, stream};
-use rapidhash::v3::rapidhash_v3;
 
 use super::{Checker, Problem, ProblemKind, Work};
 use crate::format::image::Image;
@@ -50,7 +49,7 @@ impl Checker<'_> {
             self.add_finding(
                 &work,
                 Problem::new(ProblemKind::Table, node, description),
-                rapidhash_v3(&image),
+                self.get_checksum_key().hash_body(&image),
             );
         }
         if let Some((backup_image, backup_locks)) = backup_reads {
@@ -132,11 +131,12 @@ impl Checker<'_> {
     /// Returns whether a parent, a sibling or a leaf refers to `pointer`, or `None` if the search
     /// met a node that does not fit.
     async fn check_linked(&self, pointer: Pointer) -> Option<bool> {
-        let decode = |image: &[u8]| match overflow::decode_node(pointer, image) {
-            Some((key, _)) => Some(Position::OverflowNode { key: Bytes::from_slice(key) }),
-            None => Image::decode_locked(pointer, image)
-                .map(|(node, _)| Position::TreeNode { level: node.level, high: node.high }),
-        };
+        let decode =
+            |image: &[u8]| match overflow::decode_node(self.get_checksum_key(), pointer, image) {
+                Some((key, _)) => Some(Position::OverflowNode { key: Bytes::from_slice(key) }),
+                None => Image::decode_locked(self.get_checksum_key(), pointer, image)
+                    .map(|(node, _)| Position::TreeNode { level: node.level, high: node.high }),
+            };
         let (image, position) = self.read_stable(pointer.node, decode).await;
         match position {
             None => (*self.read_primary(pointer.node).await == *image).then_some(false),

@@ -57,7 +57,8 @@ impl Checker<'_> {
         let is_own = self.is_in_part(span.pointer.node);
         let (mut pointer, mut high) = (span.pointer, span.bounds.high.clone());
         loop {
-            let decode = |image: &[u8]| Image::decode_locked(pointer, image);
+            let decode =
+                |image: &[u8]| Image::decode_locked(self.get_checksum_key(), pointer, image);
             let read = self.read_linked(&work, pointer, is_own, decode, |a, b| a.0 == b.0);
             let Some((node, image)) = read.await else { return };
             // A merge may explain a wrong fence or link, but it never restores the same links.
@@ -150,15 +151,16 @@ impl Checker<'_> {
             let (length, pointers) = overflow::decode_reference(leaf.entries.get_value(index));
             let check_chunk = async |(position, pointer): (usize, Pointer)| {
                 let decode = |image: &[u8]| {
-                    let (key, chunk) = overflow::decode_node(pointer, image)?;
-                    Some((Bytes::from_slice(key), chunk.len(), rapidhash::v3::rapidhash_v3(chunk)))
+                    let (key, chunk) =
+                        overflow::decode_node(self.get_checksum_key(), pointer, image)?;
+                    Some((Bytes::from_slice(key), chunk.to_vec()))
                 };
-                let Some((stored_key, chunk_length, _)) =
+                let Some((stored_key, chunk)) =
                     self.read_linked(work, pointer, true, decode, PartialEq::eq).await
                 else {
                     return;
                 };
-                let capacity = overflow::get_chunk_capacity(key);
+                let (chunk_length, capacity) = (chunk.len(), overflow::get_chunk_capacity(key));
                 let expected_length = length.saturating_sub(position * capacity).min(capacity);
                 if (&stored_key[..], chunk_length) != (key, expected_length) {
                     let description = format!(

@@ -2,11 +2,11 @@
 
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{ReplyData, Ticket};
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{Replica, Shard};
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use farleaf_pool::table::{ENTRY_BYTES, TableEntry, get_entry_offset};
 use farleaf_pool::wait_for_reply;
-use rapidhash::v3::rapidhash_v3;
 
 use super::{Checker, Problem, ProblemKind, Work};
 use crate::format::image::Image;
@@ -16,6 +16,10 @@ use crate::format::node::Node;
 const MAX_TORN_READS: usize = 8;
 
 impl Checker<'_> {
+    pub(super) fn get_checksum_key(&self) -> &ChecksumKey {
+        &self.lease.configuration.checksum_key
+    }
+
     pub(super) fn get_shard(&self, node: NodeId) -> Shard {
         let configuration = &self.lease.configuration;
         configuration.shards[configuration.geometry.get_shard(node)]
@@ -82,7 +86,12 @@ impl Checker<'_> {
     pub(super) async fn read_node(&self, pointer: Pointer) -> Option<Node> {
         self.is_addressable(pointer.node).then_some(())?;
         Some(
-            self.read_stable(pointer.node, |image| Image::decode_locked(pointer, image)).await.1?.0,
+            self.read_stable(pointer.node, |image| {
+                Image::decode_locked(self.get_checksum_key(), pointer, image)
+            })
+            .await
+            .1?
+            .0,
         )
     }
 
@@ -112,7 +121,7 @@ impl Checker<'_> {
             let description = format!("the primary is not a valid node of generation {generation}");
             let problem = Problem::new(ProblemKind::UnreadableNode, node, description);
             match self.is_at_rest(node, &image).await {
-                true => self.add_finding(work, problem, rapidhash_v3(&image)),
+                true => self.add_finding(work, problem, self.get_checksum_key().hash_body(&image)),
                 false => self.add_inconclusive_finding(work, problem),
             }
             return None;
@@ -155,7 +164,8 @@ impl Checker<'_> {
         let backup_image = wait_for_reply(self.read_image(self.get_shard(node).backup, node)).await;
         if !is_equal(&backup_image) && self.is_at_rest(node, image).await {
             let description = "the replicas differ, and the node is not locked";
-            let evidence = rapidhash_v3(image) ^ rapidhash_v3(&backup_image).rotate_left(1);
+            let evidence = self.get_checksum_key().hash_body(image)
+                ^ self.get_checksum_key().hash_body(&backup_image).rotate_left(1);
             self.add_finding(
                 work,
                 Problem::new(ProblemKind::ReplicaMismatch, node, description),

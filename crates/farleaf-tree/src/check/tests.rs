@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farleaf_fabric::Address;
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{Configuration, Replica, format};
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::table::{NodeState, Table, TableEntry};
@@ -26,6 +28,10 @@ const RIGHT_PARENT: u32 = 258;
 const LEAVES: [u32; 4] = [3, 259, 4, 260];
 const CHUNKS: [u32; 2] = [5, 261];
 const UNUSED: u32 = 6;
+
+/// The network has a fixed seed, so every pool here has this key.
+static KEY: LazyLock<ChecksumKey> =
+    LazyLock::new(|| Pool::format(Vec::new()).configuration.checksum_key.clone());
 
 fn point_to(node: u32) -> Pointer {
     Pointer { node: NodeId(node), generation: 1 }
@@ -78,7 +84,8 @@ impl Content {
             (LEAVES[3], last_leaf),
         ];
         let chunks = CHUNKS.into_iter().zip(LARGE_VALUE.chunks(overflow::get_chunk_capacity(b"z")));
-        let encode = |(node, chunk)| (node, overflow::encode_node(point_to(node), b"z", chunk));
+        let encode =
+            |(node, chunk)| (node, overflow::encode_node(&KEY, point_to(node), b"z", chunk));
         Self { nodes: nodes.into(), images: chunks.map(encode).collect(), states: BTreeMap::new() }
     }
 
@@ -94,7 +101,7 @@ impl Content {
     fn format_pool(mut self) -> Pool {
         for (&id, node) in &self.nodes {
             let layout = Layout::plan_any_size(node).unwrap();
-            self.images.insert(id, Image::encode(point_to(id), node, layout).bytes);
+            self.images.insert(id, Image::encode(&KEY, point_to(id), node, layout).bytes);
         }
         let mut tables = BTreeMap::<NodeId, Table>::new();
         for &node in self.images.keys() {
@@ -105,14 +112,7 @@ impl Content {
         let tables = tables.into_iter().map(|(node, table)| (node, table.as_bytes().to_vec()));
         let nodes = self.images.into_iter().map(|(node, image)| (NodeId(node), image));
         let initial_nodes: Vec<_> = nodes.chain(tables).collect();
-
-        let mut network = Network::new(1, NetworkOptions::default());
-        let addresses: Vec<_> = (0..3).map(|_| network.add_server().get_address()).collect();
-        let configuration = network.run_task(async move |fabric| {
-            format(&fabric, &addresses, |_| initial_nodes).await.unwrap();
-            observe(&fabric, &addresses).await.unwrap().configuration.clone()
-        });
-        Pool { network, configuration }
+        Pool::format(initial_nodes)
     }
 }
 
@@ -122,6 +122,16 @@ struct Pool {
 }
 
 impl Pool {
+    fn format(initial_nodes: Vec<(NodeId, Vec<u8>)>) -> Self {
+        let mut network = Network::new(1, NetworkOptions::default());
+        let addresses: Vec<_> = (0..3).map(|_| network.add_server().get_address()).collect();
+        let configuration = network.run_task(async move |fabric| {
+            format(&fabric, &addresses, |_| initial_nodes).await.unwrap();
+            observe(&fabric, &addresses).await.unwrap().configuration.clone()
+        });
+        Self { network, configuration }
+    }
+
     /// Returns the primary and the backup of `node`.
     fn get_replicas(&self, node: u32) -> [Replica; 2] {
         let shard = self.configuration.shards[self.configuration.geometry.get_shard(NodeId(node))];
@@ -251,7 +261,7 @@ fn wrong_entries_are_found() {
             let leaf = create_leaf("m", "t", Some(LEAVES[1]), &keys);
             content
                 .images
-                .insert(LEAVES[2], Image::encode(point_to(LEAVES[2]), &leaf, layout).bytes);
+                .insert(LEAVES[2], Image::encode(&KEY, point_to(LEAVES[2]), &leaf, layout).bytes);
         });
         pool.expect_problem(ProblemKind::Entries, LEAVES[2]);
     }
@@ -271,7 +281,7 @@ fn dangling_links_are_found() {
 #[test]
 fn wrong_overflow_nodes_are_found() {
     for (key, length) in [(b"y", 917), (b"z", 916)] {
-        let image = overflow::encode_node(point_to(CHUNKS[1]), key, &LARGE_VALUE[..length]);
+        let image = overflow::encode_node(&KEY, point_to(CHUNKS[1]), key, &LARGE_VALUE[..length]);
         format_changed(|it| _ = it.images.insert(CHUNKS[1], image))
             .expect_problem(ProblemKind::Overflow, CHUNKS[1]);
     }
@@ -325,7 +335,7 @@ fn unlinked_nodes_are_leaks() {
         content.nodes.insert(UNUSED, create_leaf("f", "m", Some(LEAVES[0]), &["g"]));
         content
             .images
-            .insert(UNUSED + 1, overflow::encode_node(point_to(UNUSED + 1), b"z", b"old"));
+            .insert(UNUSED + 1, overflow::encode_node(&KEY, point_to(UNUSED + 1), b"z", b"old"));
         content.images.insert(UNUSED + 2, vec![0; 8]);
     };
     assert_eq!(format_changed(add_unlinked).expect_problem(ProblemKind::Leak, 0).leaked_nodes, 3);

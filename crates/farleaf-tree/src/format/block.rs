@@ -10,9 +10,10 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::Pointer;
 
-use super::checksum::{CHECKSUM_BYTES, compute_checksum, hash_prefix};
+use super::checksum::{CHECKSUM_BYTES, compute_checksum};
 use super::descriptor::{
     Descriptor, EXPLICIT, FIRST, FROZEN, LAST, LONG_DESCRIPTOR_BYTES, MAX_BLOCK_BYTES,
     MAX_ENTRY_COUNT, MAX_LONG_SUFFIX_CODE, MAX_LONG_TAG_CODE, MAX_PREFIX_LENGTH, REVERSED,
@@ -65,17 +66,32 @@ impl<'a> Block<'a> {
     /// Returns whether the block is whole, is not retired, belongs at `offset` of the node `pointer`,
     /// and either stores its prefix or shares it with `key`.
     #[inline(always)]
-    pub(crate) fn is_valid(&self, pointer: Pointer, offset: usize, key: &[u8]) -> bool {
-        self.check_validity(pointer, offset, key) == Validity::Valid
+    pub(crate) fn is_valid(
+        &self,
+        checksum_key: &ChecksumKey,
+        pointer: Pointer,
+        offset: usize,
+        key: &[u8],
+    ) -> bool {
+        self.check_validity(checksum_key, pointer, offset, key) == Validity::Valid
     }
 
     #[inline(always)]
-    pub(super) fn check_validity(&self, pointer: Pointer, offset: usize, key: &[u8]) -> Validity {
+    pub(super) fn check_validity(
+        &self,
+        checksum_key: &ChecksumKey,
+        pointer: Pointer,
+        offset: usize,
+        key: &[u8],
+    ) -> Validity {
         let Some(prefix) = self.get_padded_prefix(key).get(..self.get_prefix_length()) else {
             return Validity::Invalid;
         };
         let body = &self.get_bytes()[CHECKSUM_BYTES..];
-        match compute_checksum(pointer, offset, body) ^ hash_prefix(prefix) ^ self.get_checksum() {
+        match compute_checksum(checksum_key, pointer, offset, body)
+            ^ checksum_key.hash_prefix(prefix)
+            ^ self.get_checksum()
+        {
             0 => Validity::Valid,
             u64::MAX => Validity::Retired,
             _ => Validity::Invalid,
@@ -279,7 +295,7 @@ pub(super) struct BlockPosition {
 
 /// Encodes a block of `leaf` for a reader that has asked the holder of the lock. It covers `probe` and
 /// the next entries in the direction of a scan from there. Its checksum is void.
-pub(crate) fn encode_excerpt(leaf: &Node, probe: Probe<'_>) -> Vec<u8> {
+pub(crate) fn encode_excerpt(checksum_key: &ChecksumKey, leaf: &Node, probe: Probe<'_>) -> Vec<u8> {
     const MAX_EXTRA_COUNT: usize = 16;
     const MAX_BYTES: usize = 2048;
     debug_assert!(leaf.level == 0 && leaf.covers(probe), "leaf covers probe");
@@ -297,7 +313,12 @@ pub(crate) fn encode_excerpt(leaf: &Node, probe: Probe<'_>) -> Vec<u8> {
         BlockPlan::new(leaf, start..end, fences, BlockPosition::default(), max_bytes)
     });
     let mut bytes = Vec::new();
-    plan.expect("two entries fit in a block").encode(Pointer::from_word(0), 0, &mut bytes);
+    plan.expect("two entries fit in a block").encode(
+        checksum_key,
+        Pointer::from_word(0),
+        0,
+        &mut bytes,
+    );
     bytes
 }
 
@@ -375,7 +396,13 @@ impl<'a> BlockPlan<'a> {
 
     /// Appends the block as it is stored at `offset` of the node `pointer`, padded to whole words.
     #[inline]
-    pub(super) fn encode(&self, pointer: Pointer, offset: usize, target: &mut Vec<u8>) {
+    pub(super) fn encode(
+        &self,
+        checksum_key: &ChecksumKey,
+        pointer: Pointer,
+        offset: usize,
+        target: &mut Vec<u8>,
+    ) {
         let Self { node, fences, descriptor, .. } = *self;
         let (start, prefix_length) = (target.len(), usize::from(descriptor.prefix_length));
         let prefix = &fences[0][..prefix_length];
@@ -400,7 +427,8 @@ impl<'a> BlockPlan<'a> {
         let length = usize::from(descriptor.length);
         assert_eq!(target.len() - start, length, "a block has the length of its plan");
         let (checksum, body) = target[start..].split_at_mut(CHECKSUM_BYTES);
-        let word = compute_checksum(pointer, offset, body) ^ hash_prefix(prefix);
+        let word = compute_checksum(checksum_key, pointer, offset, body)
+            ^ checksum_key.hash_prefix(prefix);
         checksum.copy_from_slice(&word.to_le_bytes());
         append_leading(target, &[0; 64], length.next_multiple_of(8) - length);
     }

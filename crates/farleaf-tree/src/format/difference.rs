@@ -10,6 +10,7 @@
 
 use std::ops::Range;
 
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::Patch;
 use farleaf_pool::layout::Pointer;
 use smallvec::SmallVec;
@@ -86,8 +87,14 @@ impl Difference {
     }
 
     /// Adds the forecast of the tail `pointer`, unless it would overwrite a block.
-    pub(crate) fn add_forecast(&mut self, pointer: Pointer, forecast: &Forecast) {
-        self.forecast = self.has_forecast_room.then(|| Box::new(forecast.encode(pointer)));
+    pub(crate) fn add_forecast(
+        &mut self,
+        checksum_key: &ChecksumKey,
+        pointer: Pointer,
+        forecast: &Forecast,
+    ) {
+        self.forecast =
+            self.has_forecast_room.then(|| Box::new(forecast.encode(checksum_key, pointer)));
     }
 
     /// Seeds a bug in the simulator.
@@ -113,7 +120,12 @@ impl Image {
     }
 
     /// Returns what to write so that `new` replaces this image, or `None` if they are equal.
-    pub(crate) fn compute_difference(&self, pointer: Pointer, new: &Self) -> Option<Difference> {
+    pub(crate) fn compute_difference(
+        &self,
+        checksum_key: &ChecksumKey,
+        pointer: Pointer,
+        new: &Self,
+    ) -> Option<Difference> {
         let old = &self.layout;
         let has_forecast_room = [old, &new.layout]
             .iter()
@@ -126,7 +138,8 @@ impl Image {
             let offset = old.geometry.get_offset(slot);
             let is_retired = || {
                 let [low, _] = old.get_fences(old.get_slot(slot));
-                self.get_block(slot).check_validity(pointer, offset, low) == Validity::Retired
+                self.get_block(slot).check_validity(checksum_key, pointer, offset, low)
+                    == Validity::Retired
             };
             if !(*is_kept || self.has_retired_block && is_retired()) {
                 difference.retired.push((offset as u16, (!self.get_checksum(slot)).to_le_bytes()));
@@ -135,8 +148,9 @@ impl Image {
         let has_new_header = self.bytes[..HEADER_BYTES] != new.bytes[..HEADER_BYTES];
         // The changes of an inner node, and those that come with a new header, depend on each other.
         let is_atomic = has_new_header || level > 0;
-        let is_changed =
-            |&slot: &usize| !is_kept[slot] || self.get_checksum(slot) != new.get_checksum(slot);
+        let is_changed = |&slot: &usize| {
+            !is_kept[slot] || self.get_block(slot).get_bytes() != new.get_block(slot).get_bytes()
+        };
         let changed: SmallVec<[usize; MAX_SLOT_COUNT + 2]> =
             (0..new.layout.get_block_count()).filter(is_changed).collect();
         let last_dependent = changed.iter().rfind(|&&slot| is_atomic || !is_kept[slot]);
@@ -158,6 +172,7 @@ impl Image {
     /// what to write. Returns `None`, having changed nothing, if the leaf needs a new layout.
     pub(crate) fn splice(
         &mut self,
+        checksum_key: &ChecksumKey,
         pointer: Pointer,
         leaf: &Node,
         keys: [&[u8]; 2],
@@ -190,7 +205,7 @@ impl Image {
             let offset = layout.geometry.get_offset(*slot);
             block.clear();
             block.reserve(layout.geometry.get_stride() + 2 * SHORT_BYTES);
-            plan.encode(pointer, offset, &mut block);
+            plan.encode(checksum_key, pointer, offset, &mut block);
             let range = offset..offset + block.len();
             self.bytes.resize(self.bytes.len().max(range.end), 0);
             // A commit always writes, even if its operations restore the bytes.

@@ -8,6 +8,7 @@
 
 use std::ops::RangeInclusive;
 
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::{NodeId, Pointer};
 use smallvec::SmallVec;
 
@@ -97,7 +98,7 @@ pub(crate) struct Forecast {
 }
 
 impl Forecast {
-    pub(crate) fn encode(&self, tail: Pointer) -> [u8; FORECAST_BYTES] {
+    pub(crate) fn encode(&self, checksum_key: &ChecksumKey, tail: Pointer) -> [u8; FORECAST_BYTES] {
         assert!((1..=MAX_EXTENT_COUNT).contains(&self.extents.len()));
         let mut bytes = [0; FORECAST_BYTES];
         let (fixed, extents) = bytes[CHECKSUM_BYTES..].split_at_mut(FIXED_BYTES);
@@ -118,13 +119,13 @@ impl Forecast {
             target[8..10].copy_from_slice(&((extent.span >> shift) as u16).to_le_bytes());
             target[10..].copy_from_slice(&[shift as u8, extent.leaf_count]);
         }
-        seal_record(tail, FORECAST_OFFSET, &mut bytes);
+        seal_record(checksum_key, tail, FORECAST_OFFSET, &mut bytes);
         bytes
     }
 
     /// Returns the forecast in `bytes`, which were read at [`FORECAST_OFFSET`] of `tail`.
-    pub(crate) fn decode(tail: Pointer, bytes: &[u8]) -> Option<Self> {
-        let body = open_record(tail, FORECAST_OFFSET, bytes.get(..FORECAST_BYTES)?)?;
+    pub(crate) fn decode(checksum_key: &ChecksumKey, tail: Pointer, bytes: &[u8]) -> Option<Self> {
+        let body = open_record(checksum_key, tail, FORECAST_OFFSET, bytes.get(..FORECAST_BYTES)?)?;
         let (fixed, extents) = body.split_first_chunk::<FIXED_BYTES>()?;
         let [.., prefix_length, code, leaf_entry_count, leaf_capacity] = *fixed;
         let decode_extent = |bytes: &[u8; EXTENT_BYTES]| {

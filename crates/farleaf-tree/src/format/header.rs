@@ -1,5 +1,6 @@
 //! The header of a node: its left link, and where its blocks are. It says nothing about entries.
 
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::Pointer;
 
 use super::checksum::{CHECKSUM_BYTES, open_record, seal_record};
@@ -36,8 +37,12 @@ pub(crate) struct Header<'a> {
 impl<'a> Header<'a> {
     /// Returns the header at the start of `bytes`, if it is whole and of the generation of `pointer`.
     #[inline]
-    pub(crate) fn validate(pointer: Pointer, bytes: &'a [u8]) -> Option<Self> {
-        let body = open_record(pointer, 0, bytes.get(..HEADER_BYTES)?)?;
+    pub(crate) fn validate(
+        checksum_key: &ChecksumKey,
+        pointer: Pointer,
+        bytes: &'a [u8],
+    ) -> Option<Self> {
+        let body = open_record(checksum_key, pointer, 0, bytes.get(..HEADER_BYTES)?)?;
         let (link, rest) = body.split_first_chunk::<8>()?;
         let (&[level, code, first_slot, flags, low_length, ..], low) =
             rest.split_first_chunk::<8>()?;
@@ -54,7 +59,12 @@ impl<'a> Header<'a> {
         })
     }
 
-    pub(super) fn encode(pointer: Pointer, node: &Node, layout: &Layout) -> [u8; HEADER_BYTES] {
+    pub(super) fn encode(
+        checksum_key: &ChecksumKey,
+        pointer: Pointer,
+        node: &Node,
+        layout: &Layout,
+    ) -> [u8; HEADER_BYTES] {
         let low = &node.low[..node.low.len().min(LOW_BYTES)];
         let flags = u8::from(node.is_frozen) * FROZEN
             + u8::from(layout.is_reversed) * REVERSED
@@ -65,7 +75,7 @@ impl<'a> Header<'a> {
         words[1] = node.left.map_or([0; 8], Child::encode);
         words[2] = [node.level, code as u8, first_slot as u8, flags, low.len() as u8, 0, 0, 0];
         bytes[HEADER_BYTES - LOW_BYTES..][..low.len()].copy_from_slice(low);
-        seal_record(pointer, 0, &mut bytes);
+        seal_record(checksum_key, pointer, 0, &mut bytes);
         bytes
     }
 

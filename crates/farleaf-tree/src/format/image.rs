@@ -1,5 +1,6 @@
 //! Conversion between a [`Node`] and its bytes.
 
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 
 use super::block::{Block, Validity};
@@ -24,28 +25,39 @@ pub(crate) struct Image {
 }
 
 impl Image {
-    pub(crate) fn encode(pointer: Pointer, node: &Node, layout: Layout) -> Self {
+    pub(crate) fn encode(
+        checksum_key: &ChecksumKey,
+        pointer: Pointer,
+        node: &Node,
+        layout: Layout,
+    ) -> Self {
         let (block_count, geometry) = (layout.get_block_count(), layout.geometry);
         assert_eq!(layout.boundaries[block_count].index, node.entries.len(), "layout is of node");
         let mut bytes = Vec::with_capacity(NODE_BYTES + 2 * SHORT_BYTES);
-        bytes.extend_from_slice(&Header::encode(pointer, node, &layout));
+        bytes.extend_from_slice(&Header::encode(checksum_key, pointer, node, &layout));
         for slot in 0..block_count {
             let (index, offset) = (layout.get_slot(slot), geometry.get_offset(slot));
             let indexes = [index, index + 1].map(|index| layout.boundaries[index].index);
             let plan = layout.plan_block(node, index, indexes).expect("the block fits its slot");
             bytes.resize(offset, 0);
-            plan.encode(pointer, offset, &mut bytes);
+            plan.encode(checksum_key, pointer, offset, &mut bytes);
         }
         Self { bytes, has_retired_block: false, layout, forecast: None }
     }
 
     /// Decodes a whole node that was read under its lock. Returns `None` if the node is not a tree
     /// node of that generation.
-    pub(crate) fn decode_locked(pointer: Pointer, bytes: &[u8]) -> Option<(Node, Self)> {
-        let (node, layout, has_retired_block) = decode_blocks(pointer, bytes)?;
+    pub(crate) fn decode_locked(
+        checksum_key: &ChecksumKey,
+        pointer: Pointer,
+        bytes: &[u8],
+    ) -> Option<(Node, Self)> {
+        let (node, layout, has_retired_block) = decode_blocks(checksum_key, pointer, bytes)?;
         let length = layout.geometry.get_offset(layout.get_block_count()).min(bytes.len());
-        let forecast =
-            bytes.get(FORECAST_OFFSET..).and_then(|it| Forecast::decode(pointer, it)).map(Box::new);
+        let forecast = bytes
+            .get(FORECAST_OFFSET..)
+            .and_then(|it| Forecast::decode(checksum_key, pointer, it))
+            .map(Box::new);
         Some((node, Self { bytes: bytes[..length].to_vec(), has_retired_block, layout, forecast }))
     }
 
@@ -100,14 +112,22 @@ impl Image {
 
 /// Decodes a whole node that was read without its lock. Its blocks may be of different commits.
 /// Returns `None` if it is torn, has a retired block, or is not a tree node of that generation.
-pub(crate) fn decode_node(pointer: Pointer, bytes: &[u8]) -> Option<Node> {
-    let (node, _, has_retired_block) = decode_blocks(pointer, bytes)?;
+pub(crate) fn decode_node(
+    checksum_key: &ChecksumKey,
+    pointer: Pointer,
+    bytes: &[u8],
+) -> Option<Node> {
+    let (node, _, has_retired_block) = decode_blocks(checksum_key, pointer, bytes)?;
     (!has_retired_block).then_some(node)
 }
 
 /// Returns the node, its layout, and whether a block is retired.
-fn decode_blocks(pointer: Pointer, bytes: &[u8]) -> Option<(Node, Layout, bool)> {
-    let header = Header::validate(pointer, bytes)?;
+fn decode_blocks(
+    checksum_key: &ChecksumKey,
+    pointer: Pointer,
+    bytes: &[u8],
+) -> Option<(Node, Layout, bool)> {
+    let header = Header::validate(checksum_key, pointer, bytes)?;
     let Header { geometry, level, left, is_reversed, is_irregular, .. } = header;
     let (mut is_frozen, mut has_retired_block) = (header.is_frozen, false);
     let mut boundaries = Vec::with_capacity(geometry.get_slot_count() + 1);
@@ -117,7 +137,7 @@ fn decode_blocks(pointer: Pointer, bytes: &[u8]) -> Option<(Node, Layout, bool)>
         let offset = geometry.get_offset(slot);
         let block =
             Block::parse(bytes.get(offset..)?).filter(|it| it.len() <= geometry.get_stride())?;
-        match block.check_validity(pointer, offset, &fence) {
+        match block.check_validity(checksum_key, pointer, offset, &fence) {
             Validity::Valid => {}
             Validity::Retired => has_retired_block = true,
             Validity::Invalid => return None,

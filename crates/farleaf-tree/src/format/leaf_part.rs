@@ -1,5 +1,6 @@
 //! Changing one block of a locked leaf, and if need be its neighbors, without the rest of it.
 
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::Patch;
 use farleaf_pool::layout::Pointer;
 use smallvec::SmallVec;
@@ -56,7 +57,10 @@ impl LeafPart {
     #[inline]
     pub(crate) fn decode(header: &[u8], view: &View<'_>, key: &[u8]) -> Option<Self> {
         // A block can be valid at the offset of a slot of an outdated geometry, which has another size.
-        let geometry = view.header.or_else(|| Header::validate(view.pointer, header))?.geometry;
+        let geometry = view
+            .header
+            .or_else(|| Header::validate(view.checksum_key, view.pointer, header))?
+            .geometry;
         (view.geometry == Some(geometry)).then_some(())?;
         let (slot, block) = view.find_block(Probe::at(key))?;
         Self::decode_block(view, slot, block, key)
@@ -92,13 +96,13 @@ impl LeafPart {
 
     /// Returns the one write that stores the entries, or `None` if they no longer fit in the block.
     #[inline]
-    pub(crate) fn encode(&self) -> Option<PartDifference> {
+    pub(crate) fn encode(&self, checksum_key: &ChecksumKey) -> Option<PartDifference> {
         let (Node { low, high, entries, .. }, max_bytes) = (&self.node, self.get_max_bytes());
         let plan =
             BlockPlan::new(&self.node, 0..entries.len(), [low, high], self.position, max_bytes)?;
         let offset = self.geometry.get_offset(self.slot);
         let mut bytes = Vec::with_capacity(max_bytes + 2 * SHORT_BYTES);
-        plan.encode(self.pointer, offset, &mut bytes);
+        plan.encode(checksum_key, self.pointer, offset, &mut bytes);
         Some(PartDifference { retired: SmallVec::new(), offset: offset as u16, bytes })
     }
 
@@ -192,7 +196,12 @@ impl LeafPart {
         let mut bytes = Vec::with_capacity(block_count * max_bytes + 2 * SHORT_BYTES);
         for (index, &indexes) in cuts.array_windows().enumerate() {
             bytes.resize(index * max_bytes, 0);
-            plan_block(index, indexes)?.encode(self.pointer, offset + bytes.len(), &mut bytes);
+            plan_block(index, indexes)?.encode(
+                view.checksum_key,
+                self.pointer,
+                offset + bytes.len(),
+                &mut bytes,
+            );
         }
         let retire = |part: &&Self| {
             (self.geometry.get_offset(part.slot) as u16, (!part.checksum).to_le_bytes())

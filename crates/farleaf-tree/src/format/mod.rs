@@ -33,6 +33,6 @@ mod sizing;
 pub(crate) mod spacing;
 pub(crate) mod split;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 pub(crate) mod varint;
 pub(crate) mod view;

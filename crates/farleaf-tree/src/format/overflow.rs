@@ -4,6 +4,7 @@
 //! key, and one chunk of the value. The key lets recovery tell whether the node is linked. The
 //! leaf stores a *reference*: the length of the value in 4 bytes, then a pointer for each chunk.
 
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 
 use super::checksum::{CHECKSUM_BYTES, open_record, seal_record};
@@ -22,21 +23,30 @@ pub(crate) fn get_node_length(key: &[u8], chunk_length: usize) -> usize {
     (HEADER_BYTES + key.len() + chunk_length).next_multiple_of(8)
 }
 
-pub(crate) fn encode_node(pointer: Pointer, key: &[u8], chunk: &[u8]) -> Vec<u8> {
+pub(crate) fn encode_node(
+    checksum_key: &ChecksumKey,
+    pointer: Pointer,
+    key: &[u8],
+    chunk: &[u8],
+) -> Vec<u8> {
     let lengths = [key, chunk].map(|bytes| (bytes.len() as u16).to_le_bytes());
     let mut image = [&[0; CHECKSUM_BYTES][..], lengths.as_flattened(), key, chunk].concat();
-    seal_record(pointer, CHECKSUM_DOMAIN, &mut image);
+    seal_record(checksum_key, pointer, CHECKSUM_DOMAIN, &mut image);
     image.resize(get_node_length(key, chunk.len()), 0);
     image
 }
 
 /// Returns the key and the chunk, if `image` is an overflow node of that generation.
-pub(crate) fn decode_node(pointer: Pointer, image: &[u8]) -> Option<(&[u8], &[u8])> {
+pub(crate) fn decode_node<'a>(
+    checksum_key: &ChecksumKey,
+    pointer: Pointer,
+    image: &'a [u8],
+) -> Option<(&'a [u8], &'a [u8])> {
     let [key_low, key_high, chunk_low, chunk_high] = *image.get(CHECKSUM_BYTES..)?.first_chunk()?;
     let key_length = usize::from(u16::from_le_bytes([key_low, key_high]));
     let chunk_length = usize::from(u16::from_le_bytes([chunk_low, chunk_high]));
     let record = image.get(..HEADER_BYTES + key_length + chunk_length)?;
-    let body = open_record(pointer, CHECKSUM_DOMAIN, record)?;
+    let body = open_record(checksum_key, pointer, CHECKSUM_DOMAIN, record)?;
     Some(body[HEADER_BYTES - CHECKSUM_BYTES..].split_at(key_length))
 }
 

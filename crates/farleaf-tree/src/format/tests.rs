@@ -1,13 +1,15 @@
 //! Seeded properties of the node format.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::Patch;
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use fastrand::Rng;
 
 use super::block::{Block, encode_excerpt};
-use super::checksum::{CHECKSUM_BYTES, compute_checksum, hash_prefix};
+use super::checksum::{CHECKSUM_BYTES, compute_checksum};
 use super::forecast::{Forecast, LeafExtent};
 use super::geometry::{HEADER_BYTES, SlotGeometry};
 use super::image::{Image, Layout, decode_node};
@@ -21,6 +23,8 @@ use crate::key::{Probe, interpolate};
 use crate::request::{Bytes, MAX_KEY_BYTES};
 
 const POINTER: Pointer = Pointer { node: NodeId(7), generation: 3 };
+pub(crate) static KEY: LazyLock<ChecksumKey> =
+    LazyLock::new(|| std::array::from_fn(|it| it as u8).into());
 
 /// Returns a leaf of any size whose keys share a prefix of random length.
 fn generate_leaf(random: &mut Rng) -> Node {
@@ -60,7 +64,7 @@ fn store_image(image: &Image) -> Vec<u8> {
 fn list_answers(memory: &[u8], key: &[u8]) -> Vec<Option<Vec<u8>>> {
     let find_answer = |offset: usize| {
         let block = Block::parse(&memory[offset..])?;
-        (block.locate_probe(Probe::at(key)).is_eq() && block.is_valid(POINTER, offset, key))
+        (block.locate_probe(Probe::at(key)).is_eq() && block.is_valid(&KEY, POINTER, offset, key))
             .then(|| block.find_value(key).map(|value| value.bytes.to_vec()))
     };
     (HEADER_BYTES..NODE_BYTES).step_by(8).filter_map(find_answer).collect()
@@ -90,8 +94,8 @@ fn measure_load(node: &Node) -> (f32, f32) {
     let parts = split_node(node, &SplitHint { is_load: true, ..SplitHint::default() }, None);
     let (leaf_count, mut entry_count, mut hit_count) = (parts.len() - 2, 0, 0);
     for (leaf, layout) in parts.into_iter().skip(1).take(leaf_count) {
-        let memory = store_image(&Image::encode(POINTER, &leaf, layout));
-        let view = View::from_start(POINTER, &memory);
+        let memory = store_image(&Image::encode(&KEY, POINTER, &leaf, layout));
+        let view = View::from_start(&KEY, POINTER, &memory);
         let geometry = view.geometry.unwrap();
         for (key, _) in leaf.entries.iter() {
             let position = interpolate(key, &leaf.low, &leaf.high);
@@ -125,7 +129,7 @@ fn an_excerpt_covers_its_probe_and_has_the_entries_of_its_range() {
         let keys = leaf.entries.iter().map(|(key, _)| key).step_by(17);
         for key in keys.flat_map(|key| [key, &key[..key.len() * 9 / 10]]).chain([&[][..]]) {
             let probe = Probe { key, is_below: random.bool() };
-            let bytes = encode_excerpt(&leaf, probe);
+            let bytes = encode_excerpt(&KEY, &leaf, probe);
             let (block, mut entries) = (Block::parse(&bytes).unwrap(), Entries::default());
             block.copy_entries(key, 0..block.get_entry_count(), false, &mut entries);
             let (low, high) = (block.get_low(key), block.get_high(key));
@@ -144,13 +148,13 @@ fn blocks_are_changed_without_the_rest_of_their_leaf() {
         let is_tail = seed % 4 == 0;
         let node = if is_tail { generate_run(20, || 1.0) } else { generate_leaf(&mut random) };
         let (mut leaf, layout) = split_if_needed(node).remove(0);
-        let mut memory = store_image(&Image::encode(POINTER, &leaf, layout));
+        let mut memory = store_image(&Image::encode(&KEY, POINTER, &leaf, layout));
         for _ in 0..12 {
             let Some(index) = random.choice(0..leaf.entries.len()) else { break };
             let index = if is_tail { leaf.entries.len() - 1 } else { index };
             let mut key = leaf.entries.get_key(index).to_vec();
             key.extend((is_tail || random.bool() && key.len() < MAX_KEY_BYTES).then_some(0));
-            let view = View::from_start(POINTER, &memory);
+            let view = View::from_start(&KEY, POINTER, &memory);
             let Some(mut part) = LeafPart::decode(&memory, &view, &key) else { continue };
             let (mut changed, value) = (leaf.clone(), &[5; 64][..random.usize(..32)]);
             for entries in [&mut changed.entries, &mut part.node.entries] {
@@ -159,7 +163,7 @@ fn blocks_are_changed_without_the_rest_of_their_leaf() {
                     Err(index) => entries.insert(index, &key, StoredValue::from_inline(value)),
                 }
             }
-            let Some(difference) = part.encode().or_else(|| part.encode_with_neighbors(&view))
+            let Some(difference) = part.encode(&KEY).or_else(|| part.encode_with_neighbors(&view))
             else {
                 continue;
             };
@@ -193,9 +197,9 @@ fn a_forecast_maps_keys_to_leaves_and_leaves_to_indexes() {
         leaf_capacity: 130,
         extents: [create_extent(700, 1000, 3), create_extent(20, 500, 2)].into_iter().collect(),
     };
-    let bytes = forecast.encode(POINTER);
-    assert_eq!(Forecast::decode(POINTER, &bytes).as_ref(), Some(&forecast));
-    assert_eq!(Forecast::decode(Pointer { generation: 4, ..POINTER }, &bytes), None);
+    let bytes = forecast.encode(&KEY, POINTER);
+    assert_eq!(Forecast::decode(&KEY, POINTER, &bytes).as_ref(), Some(&forecast));
+    assert_eq!(Forecast::decode(&KEY, Pointer { generation: 4, ..POINTER }, &bytes), None);
     assert_eq!(
         [9500, 10_000, 12_500, 13_750, 15_000].map(|it| forecast.get_position(it)),
         [-0.5, 0.0, 2.5, 4.5, 7.0]
@@ -215,9 +219,9 @@ fn parts_of_a_split_tile_the_range_and_survive_encoding() {
         for (part, layout) in split_if_needed(node.clone()) {
             assert_eq!(part.low, low, "seed {seed}");
             assert!(part.entries.iter().all(|(key, _)| part.covers(Probe::at(key))), "seed {seed}");
-            let memory = store_image(&Image::encode(POINTER, &part, layout));
-            assert_eq!(decode_node(POINTER, &memory).as_ref(), Some(&part), "seed {seed}");
-            assert_eq!(decode_node(Pointer { generation: 4, ..POINTER }, &memory), None);
+            let memory = store_image(&Image::encode(&KEY, POINTER, &part, layout));
+            assert_eq!(decode_node(&KEY, POINTER, &memory).as_ref(), Some(&part), "seed {seed}");
+            assert_eq!(decode_node(&KEY, Pointer { generation: 4, ..POINTER }, &memory), None);
             joined.entries.extend_from(&part.entries, 0..part.entries.len());
             low = part.high;
         }
@@ -236,9 +240,11 @@ fn at_most_one_valid_block_covers_a_key_during_a_commit() {
             let index = random.usize(..new.entries.len());
             new.entries.remove(index..index + 1);
         }
-        let old_image = Image::encode(POINTER, &old, old_layout);
-        let new_image = Image::encode(POINTER, &new, Layout::plan_any_size(&new).unwrap());
-        let Some(difference) = old_image.compute_difference(POINTER, &new_image) else { continue };
+        let old_image = Image::encode(&KEY, POINTER, &old, old_layout);
+        let new_image = Image::encode(&KEY, POINTER, &new, Layout::plan_any_size(&new).unwrap());
+        let Some(difference) = old_image.compute_difference(&KEY, POINTER, &new_image) else {
+            continue;
+        };
         apply_patches(
             &mut store_image(&old_image),
             difference.list_patches(&new_image),
@@ -259,7 +265,7 @@ fn apply_patches<'a>(
     let keys = old.entries.iter().chain(new.entries.iter()).map(|(key, _)| key);
     let changed: Vec<_> = keys.filter(|key| find_value(old, key) != find_value(new, key)).collect();
     for patch in patches {
-        let (survivor, _) = Image::decode_locked(POINTER, memory).unwrap();
+        let (survivor, _) = Image::decode_locked(&KEY, POINTER, memory).unwrap();
         let is_unchanged = |(key, _): &(&[u8], &[u8])| !changed.contains(key);
         assert!(
             survivor
@@ -283,7 +289,7 @@ fn apply_patches<'a>(
             }
         }
     }
-    assert_eq!(decode_node(POINTER, memory).as_ref(), Some(new));
+    assert_eq!(decode_node(&KEY, POINTER, memory).as_ref(), Some(new));
     for (key, value) in new.entries.iter().step_by(9) {
         assert_eq!(list_answers(memory, key), [Some(value.to_vec())]);
     }
@@ -316,14 +322,14 @@ fn generate_structure_change(random: &mut Rng) -> Option<[Node; 2]> {
 }
 
 fn encode_image(node: &Node) -> Image {
-    Image::encode(POINTER, node, Layout::plan(node, None).unwrap())
+    Image::encode(&KEY, POINTER, node, Layout::plan(node, None).unwrap())
 }
 
 /// Returns the memory of a node before the writes that make it `new`, and after each of them.
 fn list_states(memory: &[u8], new: &Image) -> Vec<Vec<u8>> {
-    let (_, old) = Image::decode_locked(POINTER, memory).unwrap();
+    let (_, old) = Image::decode_locked(&KEY, POINTER, memory).unwrap();
     let mut states = vec![memory.to_vec()];
-    for patch in old.compute_difference(POINTER, new).unwrap().list_patches(new) {
+    for patch in old.compute_difference(&KEY, POINTER, new).unwrap().list_patches(new) {
         let mut state = states[states.len() - 1].clone();
         state[patch.offset..][..patch.bytes.len()].copy_from_slice(patch.bytes);
         states.push(state);
@@ -341,11 +347,11 @@ fn a_change_of_the_structure_is_one_write_and_revives_no_retired_block() {
         let (memory, image) = (store_image(&encode_image(&old)), encode_image(&new));
         let states = list_states(&memory, &image);
         let (last, interrupted) = states.split_last().unwrap();
-        assert_eq!(decode_node(POINTER, last).as_ref(), Some(&new), "seed {seed}");
+        assert_eq!(decode_node(&KEY, POINTER, last).as_ref(), Some(&new), "seed {seed}");
         for state in &interrupted[1..] {
             retired_count += 1;
-            assert_eq!(Image::decode_locked(POINTER, state).unwrap().0, old, "seed {seed}");
-            assert_eq!(decode_node(POINTER, state), None, "seed {seed}");
+            assert_eq!(Image::decode_locked(&KEY, POINTER, state).unwrap().0, old, "seed {seed}");
+            assert_eq!(decode_node(&KEY, POINTER, state), None, "seed {seed}");
             // The next holder repeats the commit.
             let repeated = list_states(state, &image);
             assert_eq!(repeated.last(), Some(last), "seed {seed}");
@@ -362,7 +368,7 @@ fn a_torn_read_never_joins_a_link_and_blocks_that_do_not_fit() {
         for (first, second) in [(0, 1), (1, 0)] {
             for offset in (HEADER_BYTES..NODE_BYTES).step_by(8) {
                 let memory = [&images[first][..offset], &images[second][offset..]].concat();
-                let Some(node) = decode_node(POINTER, &memory) else { continue };
+                let Some(node) = decode_node(&KEY, POINTER, &memory) else { continue };
                 let list_keys = |node: &Node| {
                     node.entries.iter().map(|(key, _)| key.to_vec()).collect::<Vec<_>>()
                 };
@@ -389,7 +395,7 @@ fn splices_of_a_growing_run_keep_the_image_whole() {
             prefers_reversed: seed % 2 == 1,
             ..Node::default()
         };
-        let mut image = Image::encode(POINTER, &leaf, Layout::plan(&leaf, None).unwrap());
+        let mut image = Image::encode(&KEY, POINTER, &leaf, Layout::plan(&leaf, None).unwrap());
         let (mut memory, lateness) = (store_image(&image), random.u64(1..400));
         for step in 0..250 {
             let old = leaf.clone();
@@ -407,18 +413,19 @@ fn splices_of_a_growing_run_keep_the_image_whole() {
                     ),
                 }
             }
-            let mut difference = image.splice(POINTER, &leaf, [&keys[0], &keys[keys.len() - 1]]);
+            let mut difference =
+                image.splice(&KEY, POINTER, &leaf, [&keys[0], &keys[keys.len() - 1]]);
             splice_count += usize::from(difference.is_some());
             if difference.is_none() {
                 let Some(layout) = Layout::plan(&leaf, None) else { break };
-                let new_image = Image::encode(POINTER, &leaf, layout);
-                difference =
-                    std::mem::replace(&mut image, new_image).compute_difference(POINTER, &image);
+                let new_image = Image::encode(&KEY, POINTER, &leaf, layout);
+                difference = std::mem::replace(&mut image, new_image)
+                    .compute_difference(&KEY, POINTER, &image);
             }
             let frozen = Node { is_frozen: true, ..leaf.clone() };
             let frozen_image =
-                Image::encode(POINTER, &frozen, image.reuse_layout(&frozen).unwrap());
-            assert_eq!(decode_node(POINTER, &frozen_image.bytes), Some(frozen));
+                Image::encode(&KEY, POINTER, &frozen, image.reuse_layout(&frozen).unwrap());
+            assert_eq!(decode_node(&KEY, POINTER, &frozen_image.bytes), Some(frozen));
             if let Some(difference) = difference {
                 apply_patches(
                     &mut memory,
@@ -438,7 +445,7 @@ fn parsers_survive_damaged_bytes_with_a_valid_checksum() {
     for seed in 0..4000 {
         let mut random = Rng::with_seed(seed);
         let (node, layout) = split_if_needed(generate_leaf(&mut random)).remove(0);
-        let image = Image::encode(POINTER, &node, layout);
+        let image = Image::encode(&KEY, POINTER, &node, layout);
         let mut memory = store_image(&image);
         for _ in 0..random.usize(1..4) {
             memory[HEADER_BYTES + random.usize(CHECKSUM_BYTES..48)] = random.u8(..);
@@ -446,36 +453,71 @@ fn parsers_survive_damaged_bytes_with_a_valid_checksum() {
         if let Some(block) = Block::parse(&memory[HEADER_BYTES..]) {
             let prefix = block.get_padded_prefix(&node.low).get(..block.get_prefix_length());
             let checksum =
-                compute_checksum(POINTER, HEADER_BYTES, &block.get_bytes()[CHECKSUM_BYTES..])
-                    ^ hash_prefix(prefix.unwrap_or_default());
+                compute_checksum(&KEY, POINTER, HEADER_BYTES, &block.get_bytes()[CHECKSUM_BYTES..])
+                    ^ KEY.hash_prefix(prefix.unwrap_or_default());
             memory[HEADER_BYTES..][..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
         }
-        decoded_count += usize::from(Image::decode_locked(POINTER, &memory).is_some());
-        let view = View::from_start(POINTER, &memory);
+        decoded_count += usize::from(Image::decode_locked(&KEY, POINTER, &memory).is_some());
+        let view = View::from_start(&KEY, POINTER, &memory);
         let value = view.find_block(Probe::at(b"")).and_then(|(_, block)| block.find_value(b""));
         _ = (value, view.find_adjacent_slot(Probe::below(b"q"), 3.0), view.get_high());
-        assert_eq!(overflow::decode_node(POINTER, &memory), None);
+        assert_eq!(overflow::decode_node(&KEY, POINTER, &memory), None);
     }
     assert!((1..4000).contains(&decoded_count));
 }
 
+/// One of these endings made rapidhash, the checksum of pool format 2, ignore all bytes before it.
+#[test]
+fn no_value_makes_a_torn_overflow_node_valid() {
+    for remainder in 0..=112_u64 {
+        let ending = [(0x8bb8_4b93_962e_acc9 ^ remainder).to_le_bytes(), [0; 8]].concat();
+        let [old, new] = [1, 2].map(|byte| {
+            overflow::encode_node(&KEY, POINTER, b"key", &[&[byte; 2000][..], &ending].concat())
+        });
+        let torn = [&new[..1000], &old[1000..]].concat();
+        assert!(overflow::decode_node(&KEY, POINTER, &new).is_some());
+        assert!(overflow::decode_node(&KEY, POINTER, &torn).is_none(), "remainder {remainder}");
+    }
+}
+
+#[test]
+fn a_changed_block_is_written_even_if_its_checksum_is_the_same() {
+    let mut node = generate_run(1, || 1.0);
+    let old = encode_image(&node);
+    node.entries.replace_value(0, StoredValue::from_inline(&[4; 16]));
+    let mut new = encode_image(&node);
+    let checksum = HEADER_BYTES..HEADER_BYTES + CHECKSUM_BYTES;
+    new.bytes[checksum.clone()].copy_from_slice(&old.bytes[checksum]);
+    assert!(old.compute_difference(&KEY, POINTER, &new).is_some());
+}
+
+#[test]
+fn a_node_is_valid_under_its_own_checksum_key_only() {
+    let memory = store_image(&encode_image(&generate_run(1, || 1.0)));
+    let other_key = ChecksumKey::from([1; 32]);
+    assert!(decode_node(&KEY, POINTER, &memory).is_some());
+    assert!(View::from_start(&other_key, POINTER, &memory).header.is_none());
+    let block = Block::parse(&memory[HEADER_BYTES..]).unwrap();
+    assert!(!block.is_valid(&other_key, POINTER, HEADER_BYTES, b""));
+}
+
 /// Stored pools depend on these bytes.
 #[test]
-fn format_version_2_has_fixed_bytes() {
+fn format_version_3_has_fixed_bytes() {
     let left = Some(Child::new(Pointer { node: NodeId(5), generation: 2 }, SlotGeometry::new(3)));
     let (low, high) = (Bytes::from_slice(b"ka"), Bytes::from_slice(b"kz"));
     let mut node = Node { low, high, left, geometry: SlotGeometry::new(1), ..Node::default() };
     node.entries.push(b"kb", b"1");
     node.entries.push(b"kc", b"22");
-    let image = Image::encode(POINTER, &node, Layout::plan(&node, None).unwrap());
+    let image = Image::encode(&KEY, POINTER, &node, Layout::plan(&node, None).unwrap());
     let descriptor: u64 = 0b11 << 1 | 2 << 6 | 1 << 13 | 1 << 21 | 1 << 30 | 2 << 39 | 25 << 52;
     let expected: &[&[u8]] = &[
-        &[50, 2, 51, 98, 239, 206, 133, 122],
+        &[182, 174, 9, 79, 162, 166, 198, 230],
         &[5, 0, 0, 0, 2, 0, 0, 3 << 2],
         &[0, 1, 0, 0, 2, 0, 0, 0],
         b"ka",
         &[0; 22],
-        &[71, 244, 84, 164, 232, 22, 34, 170],
+        &[28, 54, 221, 219, 133, 163, 190, 101],
         &descriptor.to_le_bytes(),
         b"az",
         b"\x02b1\x04c22",
@@ -484,7 +526,7 @@ fn format_version_2_has_fixed_bytes() {
     assert_eq!(image.bytes, expected.concat());
 
     node.entries.replace_value(0, StoredValue::from_inline(b"11"));
-    let image = Image::encode(POINTER, &node, Layout::plan(&node, None).unwrap());
+    let image = Image::encode(&KEY, POINTER, &node, Layout::plan(&node, None).unwrap());
     let short: u32 = 1 | 0b11 << 1 | 2 << 5 | 1 << 9 | 1 << 14 | 1 << 17 | 1 << 20 | 2 << 25;
     let expected: &[&[u8]] = &[&short.to_le_bytes(), b"az", b"b11c22", &[0; 4]];
     assert_eq!(image.bytes[HEADER_BYTES + CHECKSUM_BYTES..], expected.concat());

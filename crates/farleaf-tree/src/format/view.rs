@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::Pointer;
 
 use super::block::Block;
@@ -15,6 +16,7 @@ use crate::request::Bytes;
 /// Some bytes of a node. Its header and its blocks may be of different commits.
 #[derive(Clone, Copy)]
 pub(crate) struct View<'a> {
+    pub(crate) checksum_key: &'a ChecksumKey,
     pub(crate) pointer: Pointer,
     pub(crate) header: Option<Header<'a>>,
     /// That of the header, or else the one that the reader has assumed.
@@ -26,15 +28,25 @@ pub(crate) struct View<'a> {
 impl<'a> View<'a> {
     /// Creates a view of `bytes`, which were read at `offset` of `child`.
     #[inline(always)]
-    pub(crate) fn new(child: Child, offset: usize, bytes: &'a [u8]) -> Self {
-        let header = if offset == 0 { Header::validate(child.pointer, bytes) } else { None };
+    pub(crate) fn new(
+        checksum_key: &'a ChecksumKey,
+        child: Child,
+        offset: usize,
+        bytes: &'a [u8],
+    ) -> Self {
+        let header =
+            if offset == 0 { Header::validate(checksum_key, child.pointer, bytes) } else { None };
         let geometry = header.map_or(child.geometry, |header| Some(header.geometry));
-        Self { pointer: child.pointer, header, geometry, offset, bytes }
+        Self { checksum_key, pointer: child.pointer, header, geometry, offset, bytes }
     }
 
     /// Creates a view of the first bytes of the node `pointer`.
-    pub(crate) fn from_start(pointer: Pointer, bytes: &'a [u8]) -> Self {
-        Self::new(Child::new(pointer, None), 0, bytes)
+    pub(crate) fn from_start(
+        checksum_key: &'a ChecksumKey,
+        pointer: Pointer,
+        bytes: &'a [u8],
+    ) -> Self {
+        Self::new(checksum_key, Child::new(pointer, None), 0, bytes)
     }
 
     #[inline]
@@ -54,15 +66,16 @@ impl<'a> View<'a> {
     #[inline(always)]
     pub(crate) fn get_block(&self, slot: usize, key: &[u8]) -> Option<Block<'a>> {
         let (offset, block) = self.parse_block(slot)?;
-        block.is_valid(self.pointer, offset, key).then_some(block)
+        block.is_valid(self.checksum_key, self.pointer, offset, key).then_some(block)
     }
 
     /// Returns the block in `slot`, if it is valid and covers `probe`.
     #[inline(always)]
     pub(crate) fn get_covering_block(&self, slot: usize, probe: Probe<'_>) -> Option<Block<'a>> {
         let (offset, block) = self.parse_block(slot)?;
-        (block.locate_probe(probe).is_eq() && block.is_valid(self.pointer, offset, probe.key))
-            .then_some(block)
+        (block.locate_probe(probe).is_eq()
+            && block.is_valid(self.checksum_key, self.pointer, offset, probe.key))
+        .then_some(block)
     }
 
     /// Returns the valid block that covers `probe`, and its slot.

@@ -25,7 +25,9 @@ pub(crate) struct LocalLatch {
 impl LocalLatch {
     /// Attaches a lock that has just been taken, with the whole `image` of its node.
     pub(crate) fn attach_image(self, lock: Lock, image: &[u8]) -> LockOutcome {
-        let Some((node, image)) = Image::decode_locked(self.state.pointer, image) else {
+        let checksum_key = self.table.session.get_checksum_key();
+        let Some((node, image)) = Image::decode_locked(checksum_key, self.state.pointer, image)
+        else {
             return LockOutcome::Gone;
         };
         self.table.inbox.expect_contention();
@@ -81,7 +83,8 @@ impl Guard {
 
     /// Discards the changes since the last commit, and returns the node that had them.
     pub(crate) fn restore_node(&mut self) -> Node {
-        let restored = Image::decode_locked(self.0.state.pointer, &self.image.bytes);
+        let checksum_key = self.0.table.session.get_checksum_key();
+        let restored = Image::decode_locked(checksum_key, self.0.state.pointer, &self.image.bytes);
         std::mem::replace(&mut self.node, restored.expect("the image was decoded before").0)
     }
 

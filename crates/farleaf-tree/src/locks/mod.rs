@@ -156,7 +156,10 @@ impl LockTable {
         }
         self.wait_for_yield(&latch.state).await;
         let LockAttempt { lock, image } = self.session.try_lock(pointer.node, NODE_BYTES).await;
-        lock.map(|_| Image::decode_locked(pointer, &image).map(|(node, _)| node))
+        lock.map(|_| {
+            Image::decode_locked(self.session.get_checksum_key(), pointer, &image)
+                .map(|(node, _)| node)
+        })
     }
 
     /// Returns the latch of a node that this worker neither has locked nor waits for.

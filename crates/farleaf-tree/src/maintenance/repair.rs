@@ -62,8 +62,11 @@ impl Repairer for TreeRepairer {
     fn repair_node(self: Rc<Self>, pointer: Pointer) -> LocalBoxFuture<'static, bool> {
         Box::pin(async move {
             let image = self.session.read(pointer.node, 0, NODE_BYTES).wait().await;
-            let Some((key, _)) = overflow::decode_node(pointer, &image) else {
-                if let Some(leaf) = decode_node(pointer, &image).filter(|node| node.level == 0)
+            let Some((key, _)) =
+                overflow::decode_node(self.session.get_checksum_key(), pointer, &image)
+            else {
+                if let Some(leaf) = decode_node(self.session.get_checksum_key(), pointer, &image)
+                    .filter(|node| node.level == 0)
                     && let Some(is_linked) = self.repair_leaf(pointer, &leaf).await
                 {
                     return is_linked;

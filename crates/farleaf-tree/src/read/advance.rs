@@ -34,7 +34,7 @@ pub(super) fn advance_operation(
         None => bytes.get(FORECAST_OFFSET..).filter(|_| read.main.window.is_whole_node()),
     };
     later.last().inspect(|next| next.main.read.prefetch_data());
-    let view = read.main.window.create_view(bytes);
+    let view = read.main.window.create_view(locator.session.get_checksum_key(), bytes);
     locator.record_read(read, &view, forecast_bytes, job.get_probe());
     let outcome = use_view(locator, job, progress, read, &view);
     let read = reads.pop().expect("the read has been used");

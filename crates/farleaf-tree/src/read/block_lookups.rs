@@ -115,8 +115,9 @@ impl BlockLookups {
     /// Answers the first of `lookups` whose blocks have arrived.
     #[inline]
     fn poll_queue(&self, lookups: &mut VecDeque<BlockLookup>, context: &mut task::Context<'_>) {
+        let checksum_key = self.locator.session.get_checksum_key();
         while let Some(lookup) = lookups.front() {
-            let Some(view) = lookup.read.poll_view(context) else {
+            let Some(view) = lookup.read.poll_view(checksum_key, context) else {
                 // A read that now waits for a slow primary must not block those behind it.
                 match lookups.pop_front_if(|lookup| lookup.read.read.is_repeated()) {
                     Some(lookup) => self.continue_lookup(lookup),

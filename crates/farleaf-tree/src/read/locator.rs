@@ -60,7 +60,9 @@ impl Locator {
         probe: Probe<'_>,
     ) {
         if read.role == Role::Tail || forecast_bytes.is_some() {
-            let forecast = forecast_bytes.map(|bytes| Forecast::decode(view.pointer, bytes));
+            let forecast = forecast_bytes.map(|bytes| {
+                Forecast::decode(self.session.get_checksum_key(), view.pointer, bytes)
+            });
             if !self.tails.borrow_mut().record_read(self, view, forecast, probe, read.sent_at)
                 && read.role == Role::Tail
             {

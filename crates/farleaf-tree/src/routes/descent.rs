@@ -80,7 +80,7 @@ impl Routes {
         let receive = async move {
             let data = read.wait().await;
             routes.inner_reads.0.borrow_mut().remove(&window);
-            let view = window.create_view(&data);
+            let view = window.create_view(routes.session.get_checksum_key(), &data);
             let parent = Child::new(view.pointer, view.geometry);
             routes.worker.cache.borrow_mut().insert_blocks(parent, view.iterate_inner_blocks());
             data
@@ -116,7 +116,11 @@ impl Routes {
         if let Some(window) = self.guess_parent_window(probe) {
             *round_trips += 1;
             let data = self.read_inner(window).await;
-            if let Some((1, route)) = find_route_in_view(&window.create_view(&data), probe, false) {
+            if let Some((1, route)) = find_route_in_view(
+                &window.create_view(self.session.get_checksum_key(), &data),
+                probe,
+                false,
+            ) {
                 return route;
             }
         }
@@ -160,8 +164,10 @@ impl Routes {
         loop {
             *round_trips += 1;
             let data = self.read_inner(Window::for_node(Child::new(pointer, None))).await;
-            let (view, is_via_link) =
-                (View::from_start(pointer, &data), std::mem::take(&mut follows_link));
+            let (view, is_via_link) = (
+                View::from_start(self.session.get_checksum_key(), pointer, &data),
+                std::mem::take(&mut follows_link),
+            );
             let is_linked = is_via_link || view.header.is_some_and(|header| !header.is_frozen);
             let route = match view.find_left(probe) {
                 // The node moves left faster than links can be followed. Its first child leads to

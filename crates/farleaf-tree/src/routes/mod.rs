@@ -65,7 +65,11 @@ impl Routes {
 
     /// Reads a whole node without its lock. Returns `None` if it is being changed or has been reused.
     pub(crate) async fn read_node(&self, pointer: Pointer) -> Option<Node> {
-        decode_node(pointer, &self.session.read(pointer.node, 0, NODE_BYTES).wait().await)
+        decode_node(
+            self.session.get_checksum_key(),
+            pointer,
+            &self.session.read(pointer.node, 0, NODE_BYTES).wait().await,
+        )
     }
 
     /// Reads the value of a reference. Returns `None` if it was replaced and its nodes reused.
@@ -78,7 +82,9 @@ impl Routes {
         let mut value = Vec::with_capacity(length);
         for (pointer, read) in pointers.enumerate().map(post_read).collect::<Vec<_>>() {
             let image = read.wait().await;
-            let Some((_, chunk)) = overflow::decode_node(pointer, &image) else {
+            let Some((_, chunk)) =
+                overflow::decode_node(self.session.get_checksum_key(), pointer, &image)
+            else {
                 self.fabric.count_event("overflow_value_replaced");
                 return None;
             };

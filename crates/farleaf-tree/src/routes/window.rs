@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::task::Context;
 
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::NODE_BYTES;
 use farleaf_pool::{PendingRead, Session};
 
@@ -67,8 +68,12 @@ impl Window {
 
     /// Returns the view of `bytes`, which were read from this window.
     #[inline(always)]
-    pub(crate) fn create_view<'a>(&self, bytes: &'a [u8]) -> View<'a> {
-        View::new(self.child, self.start.into(), bytes)
+    pub(crate) fn create_view<'a>(
+        &self,
+        checksum_key: &'a ChecksumKey,
+        bytes: &'a [u8],
+    ) -> View<'a> {
+        View::new(checksum_key, self.child, self.start.into(), bytes)
     }
 }
 
@@ -89,7 +94,11 @@ impl WindowRead {
 
     /// As [`PendingRead::poll_data`].
     #[inline(always)]
-    pub(crate) fn poll_view(&self, context: &mut Context<'_>) -> Option<View<'_>> {
-        Some(self.window.create_view(self.read.poll_data(context)?))
+    pub(crate) fn poll_view<'a>(
+        &'a self,
+        checksum_key: &'a ChecksumKey,
+        context: &mut Context<'_>,
+    ) -> Option<View<'a>> {
+        Some(self.window.create_view(checksum_key, self.read.poll_data(context)?))
     }
 }

@@ -21,6 +21,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, SeededBug};
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{LossRecord, Recovery, RecoveryError, RecoveryRisk, Survivors};
 use farleaf_pool::layout::Pointer;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -144,7 +145,7 @@ async fn repair_pool(
     let mut record = None;
     if !accepts_loss {
         tables.collect_free_nodes(&configuration);
-        let images = encode_loss_record(&mut tables, &lost_ranges)?;
+        let images = encode_loss_record(&configuration.checksum_key, &mut tables, &lost_ranges)?;
         let write_record = async |survivors: &Survivors| {
             tables.write_changes(survivors).await?;
             write_images(survivors, &images).await
@@ -162,12 +163,13 @@ async fn repair_pool(
 
     tracing::info!(entry_count, leaf_count = leaves.len(), "rebuilding the tree");
     tables.collect_free_nodes(&configuration);
-    let mut builder = Builder::new(&mut tables, 2 * leaves.len() + 1);
+    let mut builder = Builder::new(&configuration.checksum_key, &mut tables, 2 * leaves.len() + 1);
     run_step(fabric, recovery, async |it| builder.link_leaves(it, &leaves).await).await?;
     let mut children = builder.level;
     drop(leaves);
     for plan in plan_inner_levels(&children, tables.collect_free_nodes(&configuration)) {
-        let mut builder = Builder::new(&mut tables, plan.parents.len());
+        let mut builder =
+            Builder::new(&configuration.checksum_key, &mut tables, plan.parents.len());
         let write_parents =
             async |it: &Survivors| builder.write_parents(it, &children, &plan).await;
         run_step(fabric, recovery, write_parents).await?;
@@ -196,6 +198,7 @@ async fn refresh_clock(fabric: &Fabric) {
 
 /// Allocates the nodes of a record, and returns their images, with the head last.
 fn encode_loss_record(
+    checksum_key: &ChecksumKey,
     tables: &mut Tables,
     lost_ranges: &LostRanges,
 ) -> Result<Vec<(Pointer, Vec<u8>)>, RecoveryError> {
@@ -203,7 +206,10 @@ fn encode_loss_record(
     for chunk in lost_ranges.encode_chunks().iter().rev() {
         let pointer = tables.claim_node()?;
         tables.mark_linked(pointer);
-        images.push((pointer, encode_record_node(pointer, next.replace(pointer), chunk)));
+        images.push((
+            pointer,
+            encode_record_node(checksum_key, pointer, next.replace(pointer), chunk),
+        ));
     }
     Ok(images)
 }

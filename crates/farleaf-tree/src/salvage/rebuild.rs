@@ -1,6 +1,7 @@
 //! Links the current leaves into a tree. A leaf is rewritten only if it is next to a lost range, is
 //! frozen, or has lost a value.
 
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{RecoveryError, Survivors};
 use farleaf_pool::layout::Pointer;
 use futures::future::try_join_all;
@@ -18,6 +19,7 @@ pub(super) type Level = Vec<(Bytes, Child)>;
 
 /// Writes the nodes of one level.
 pub(super) struct Builder<'a> {
+    checksum_key: &'a ChecksumKey,
     tables: &'a mut Tables,
     /// The nodes that are added so far.
     pub(super) level: Level,
@@ -28,9 +30,13 @@ pub(super) struct Builder<'a> {
 
 impl<'a> Builder<'a> {
     /// Allocates room for `max_node_count` nodes, so that no resize happens inside a lease.
-    pub(super) fn new(tables: &'a mut Tables, max_node_count: usize) -> Self {
+    pub(super) fn new(
+        checksum_key: &'a ChecksumKey,
+        tables: &'a mut Tables,
+        max_node_count: usize,
+    ) -> Self {
         let level = Level::with_capacity(max_node_count);
-        Self { tables, level, new_images: Vec::new(), replaced_images: Vec::new() }
+        Self { checksum_key, tables, level, new_images: Vec::new(), replaced_images: Vec::new() }
     }
 
     /// Writes the parents of `children`. A level of one node is the root.
@@ -107,7 +113,7 @@ impl<'a> Builder<'a> {
             Some(pointer) => (&mut self.replaced_images, pointer),
             None => (&mut self.new_images, self.tables.claim_node()?),
         };
-        let image = Image::encode(pointer, &node, layout);
+        let image = Image::encode(self.checksum_key, pointer, &node, layout);
         self.level.push((node.low, image.create_child(pointer)));
         images.push((pointer, image.bytes));
         Ok(())
@@ -142,7 +148,9 @@ async fn read_if_changing(
         return Ok(None);
     }
     let image = survivors.read_nodes(leaf.child.pointer.node, 1).await?;
-    let content = image.and_then(|image| Image::decode_locked(leaf.child.pointer, &image));
+    let checksum_key = &survivors.get_configuration().checksum_key;
+    let content =
+        image.and_then(|image| Image::decode_locked(checksum_key, leaf.child.pointer, &image));
     let (mut node, image) = content.expect("the leaf has not changed since the survey");
     node.is_frozen = false;
     for (key, _) in &leaf.references {

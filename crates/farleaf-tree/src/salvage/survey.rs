@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use farleaf_fabric::{Fabric, SeededBug};
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{RecoveryError, Survivors};
 use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 use farleaf_pool::table::{NodeState, Table, TableEntry};
@@ -107,7 +108,7 @@ pub(super) async fn survey_pool(
         let mut nodes = GroupNodes::default();
         for (first, images) in runs {
             for (node, image) in (first.0..).map(NodeId).zip(images.chunks(NODE_BYTES)) {
-                nodes.add_node(node, table.get_entry(node), image);
+                nodes.add_node(&configuration.checksum_key, node, table.get_entry(node), image);
             }
         }
         nodes.leaves.shrink_to_fit();
@@ -119,16 +120,24 @@ pub(super) async fn survey_pool(
 }
 
 impl GroupNodes {
-    fn add_node(&mut self, node: NodeId, entry: TableEntry, image: &[u8]) {
+    fn add_node(
+        &mut self,
+        checksum_key: &ChecksumKey,
+        node: NodeId,
+        entry: TableEntry,
+        image: &[u8],
+    ) {
         let pointer = Pointer { node, generation: entry.generation };
         if entry.state == NodeState::Free {
             return;
         }
-        if overflow::decode_node(pointer, image).is_some() {
+        if overflow::decode_node(checksum_key, pointer, image).is_some() {
             self.overflow_nodes.push(pointer);
             return;
         }
-        let Some((node, image)) = Image::decode_locked(pointer, image) else { return };
+        let Some((node, image)) = Image::decode_locked(checksum_key, pointer, image) else {
+            return;
+        };
         let indexes = 0..node.entries.len();
         if node.level > 0 {
             let children = indexes.filter(|_| node.level == 1).map(|index| node.get_child(index));

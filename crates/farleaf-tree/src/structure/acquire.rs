@@ -129,7 +129,9 @@ impl Structure {
             };
             let mut left = None;
             let is_left_of_image = |image: &[u8]| {
-                left = View::from_start(pointer, image).find_left(probe).map(|(_, left)| left);
+                left = View::from_start(self.session.get_checksum_key(), pointer, image)
+                    .find_left(probe)
+                    .map(|(_, left)| left);
                 left.is_some()
             };
             match self.lock_node_unless(pointer, class, is_left_of_image).await {

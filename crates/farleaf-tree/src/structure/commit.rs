@@ -158,7 +158,8 @@ impl Structure {
         let pointer = guard.get_state().pointer;
         let LockedNode { node, image, .. } = &mut **guard;
         let fits = self.worker.options.max_node_entries.is_none_or(|max| node.entries.len() <= max);
-        (fits && !image.has_retired_block).then(|| image.splice(pointer, node, keys))?
+        (fits && !image.has_retired_block)
+            .then(|| image.splice(self.session.get_checksum_key(), pointer, node, keys))?
     }
 
     /// Replaces `guard.image` and runs step 1. Returns what to write, or `None` after a cancellation.
@@ -185,8 +186,9 @@ impl Structure {
         for (new, _) in commit.new_nodes.iter().filter(|(new, _)| new.node.level > 0) {
             commit.adoptions.extend(self.adopt_merges(new).await);
         }
-        let image = Image::encode(pointer, &guard.node, layout);
-        let difference = guard.image.compute_difference(pointer, &image);
+        let image = Image::encode(self.session.get_checksum_key(), pointer, &guard.node, layout);
+        let difference =
+            guard.image.compute_difference(self.session.get_checksum_key(), pointer, &image);
         guard.image = image;
         Ok(Some(difference))
     }
@@ -279,7 +281,9 @@ impl Structure {
             // Writes that cancel out change no block, but their answers show each other's effects.
             return wait_for_write(prerequisite).await;
         };
-        commit.forecast.as_ref().inspect(|forecast| difference.add_forecast(pointer, forecast));
+        commit.forecast.as_ref().inspect(|forecast| {
+            difference.add_forecast(self.session.get_checksum_key(), pointer, forecast)
+        });
         if self.fabric.has_bug(SeededBug("keep-moved-blocks")) {
             difference.forget_retirements();
         }

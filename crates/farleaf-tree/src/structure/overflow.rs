@@ -64,10 +64,11 @@ impl OverflowStore {
         let chunks = value.chunks(get_chunk_capacity(key));
         let _permit = self.node_permits.acquire(chunks.len()).await;
         let spares = self.allocator.allocate(chunks.len(), Priority::Growth).await?;
+        let checksum_key = self.context.session.get_checksum_key();
         let images: Vec<_> = spares
             .iter()
             .zip(chunks)
-            .map(|(spare, chunk)| encode_node(spare.pointer, key, chunk))
+            .map(|(spare, chunk)| encode_node(checksum_key, spare.pointer, key, chunk))
             .collect();
         let writes: Vec<_> =
             spares.iter().zip(&images).map(|(spare, image)| (&spare.lock, &image[..])).collect();

@@ -172,7 +172,8 @@ impl Splitter {
         let spares = planned.into_iter().filter_map(|spare| spare.or_else(|| allocated.next()));
         for ((mut node, layout), spare) in parts.into_iter().zip(spares) {
             node.left = left.replace(layout.create_child(spare.pointer));
-            let image = Image::encode(spare.pointer, &node, layout);
+            let image =
+                Image::encode(self.session.get_checksum_key(), spare.pointer, &node, layout);
             let permit = permit.as_mut().map(|permit| permit.split_off(1));
             new_nodes.push(NewNode { spare, node, image, permit });
         }

@@ -201,6 +201,7 @@ impl BatchCommitter {
                 // The leaf covers the probe before its commit. A split may move it out of the next
                 // image, and a reader that followed it there could be moved on for ever.
                 results[index] = OperationResult::Block(encode_excerpt(
+                    self.session.get_checksum_key(),
                     &guard.node,
                     operation.action.get_probe(),
                 ));

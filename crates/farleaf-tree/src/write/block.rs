@@ -309,7 +309,9 @@ impl BlockWriter {
         let (session, node) = (&self.session, lock.get_node());
         let Some(write) = self.worker.pending.get_write(request.id) else { return };
         let is_alone = !latch.state.is_reserved.get() && session.can_commit(node);
-        let edit = is_alone.then(|| edit_blocks(header, &window.create_view(bytes), &write));
+        let edit = is_alone.then(|| {
+            edit_blocks(header, &window.create_view(session.get_checksum_key(), bytes), &write)
+        });
         drop(write);
         let Some((result, difference)) = edit.flatten() else {
             return self.load_leaf(request, latch, lock, window, bytes);
@@ -381,7 +383,7 @@ fn edit_blocks(
     }
     let value = write.value.as_deref().map(StoredValue::from_inline);
     LeafChanges::default().store_value(&mut part.node, position, &write.key, value);
-    let difference = part.encode().or_else(|| part.encode_with_neighbors(view))?;
+    let difference = part.encode(view.checksum_key).or_else(|| part.encode_with_neighbors(view))?;
     let min_bytes = part.get_max_bytes() as f32 * MIN_BLOCK_FILL;
     (value.is_some() || difference.get_byte_count() as f32 >= min_bytes)
         .then_some((result, Some(difference)))

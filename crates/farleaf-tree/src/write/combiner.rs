@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Notify, Purpose, Ticket};
+use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::{get_lock_holder, is_lock_cached};
 use rustc_hash::FxHashMap;
@@ -281,7 +282,8 @@ impl Combiner {
                 && self.can_delegate_to(holder)
                 && let Some((image, high)) = header.get_data().zip(self.find_high_fence(state))
             {
-                let (span, link) = read_fences(state.pointer, image, Some(high));
+                let (span, link) =
+                    read_fences(self.session.get_checksum_key(), state.pointer, image, Some(high));
                 self.divert_queue(state, Some(holder), span, link);
                 continue;
             }
@@ -306,7 +308,8 @@ impl Combiner {
                     return Some(guard);
                 }
                 LockOutcome::Busy { holder, image } => {
-                    let fences = read_fences(state.pointer, &image, high);
+                    let fences =
+                        read_fences(self.session.get_checksum_key(), state.pointer, &image, high);
                     drop(image);
                     let wait = self.handle_busy_leaf(state, holder, fences, attempt);
                     if Box::pin(Purpose::Lock.instrument(wait)).await {
@@ -588,11 +591,12 @@ impl Combiner {
 /// Returns the range and the left link of a leaf, as far as its possibly torn `image` shows them.
 /// `high` is its high fence, if that is known.
 fn read_fences(
+    checksum_key: &ChecksumKey,
     pointer: Pointer,
     image: &[u8],
     high: Option<Bytes>,
 ) -> (Option<Span>, Option<LeftLink>) {
-    let view = View::from_start(pointer, image);
+    let view = View::from_start(checksum_key, pointer, image);
     let span =
         view.get_low().zip(high.or_else(|| view.get_high())).map(|(low, high)| Span { low, high });
     (span, view.get_low().zip(view.header.and_then(|header| header.left)))
