@@ -11,7 +11,7 @@ use crate::memory::Memory;
 
 /// The name of the image in `DIRECTORY/PORT`.
 pub const IMAGE_FILE_NAME: &str = "image";
-/// The name of the image until it is complete and synced.
+/// The name of the image until it is complete and synced, and while it is removed. It is never loaded.
 const PARTIAL_FILE_NAME: &str = "image.partial";
 const LOCK_FILE_NAME: &str = "lock";
 /// These threads mostly wait for the disk, so their number does not depend on the cores.
@@ -25,6 +25,8 @@ pub(crate) struct ImageDirectory {
     serving_lock: Option<File>,
     /// The directory itself, locked until the image is saved. The next server waits for it.
     _saving_lock: File,
+    /// The image is complete, so a repeated save only syncs its name, and needs no room for a second one.
+    is_written: bool,
 }
 
 impl ImageDirectory {
@@ -51,7 +53,12 @@ impl ImageDirectory {
             tracing::info!("waiting until the previous server has saved its image");
             saving_lock.lock()?;
         }
-        Ok(Self { path, serving_lock: Some(serving_lock), _saving_lock: saving_lock })
+        Ok(Self {
+            path,
+            serving_lock: Some(serving_lock),
+            _saving_lock: saving_lock,
+            is_written: false,
+        })
     }
 
     /// This also removes the rest of an interrupted save.
@@ -102,13 +109,21 @@ impl ImageDirectory {
     }
 
     /// Removes the image durably. After the first write it is old, and a crash must not bring it back.
+    /// An error leaves it in its place, unless the file system refuses that too.
     pub(crate) fn remove_image(&self) -> io::Result<()> {
-        let path = self.get_image_path();
-        let result = match fs::remove_file(&path) {
+        let (path, partial_path) = (self.get_image_path(), self.path.join(PARTIAL_FILE_NAME));
+        let result = match fs::rename(&path, &partial_path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-            result => result.and_then(|()| sync_directory(&self.path)),
+            Err(error) => Err(error),
+            Ok(()) => sync_directory(&self.path)
+                .and_then(|()| fs::remove_file(&partial_path))
+                .inspect_err(|_| _ = fs::rename(&partial_path, &path)),
         };
         result.map_err(|error| add_context(error, "cannot remove", &path))
+    }
+
+    pub(crate) fn has_image(&self) -> bool {
+        self.get_image_path().exists()
     }
 
     /// Lets the next server wait for the image instead of failing.
@@ -117,16 +132,20 @@ impl ImageDirectory {
     }
 
     /// Saves `memory`, and returns when the image is durable.
-    pub(crate) fn save_image(&self, memory: &Memory) -> io::Result<()> {
+    pub(crate) fn save_image(&mut self, memory: &Memory) -> io::Result<()> {
         let (path, partial_path) = (self.get_image_path(), self.path.join(PARTIAL_FILE_NAME));
         let started_at = Instant::now();
-        let write_file = || {
-            create_directory(&self.path)?;
-            let file = create_file(&partial_path)?;
-            let byte_count = memory.save_image(&file, SAVE_THREAD_COUNT)?;
-            file.sync_all()?;
-            fs::rename(&partial_path, &path)?;
-            sync_directory(&self.path).map(|()| byte_count)
+        let mut write_file = || {
+            if !(self.is_written && self.has_image()) {
+                create_directory(&self.path)?;
+                let file = create_file(&partial_path)?;
+                memory.save_image(&file, SAVE_THREAD_COUNT)?;
+                file.sync_all()?;
+                fs::rename(&partial_path, &path)?;
+                self.is_written = true;
+            }
+            sync_directory(&self.path)?;
+            fs::metadata(&path).map(|metadata| metadata.len())
         };
         let byte_count = write_file().map_err(|error| {
             // Other servers may share the disk.

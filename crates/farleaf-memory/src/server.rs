@@ -15,6 +15,8 @@ use crate::image_directory::{IMAGE_FILE_NAME, ImageDirectory};
 use crate::memory::{Memory, MemoryOptions};
 use crate::metrics::MemoryEndpoints;
 
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(5);
+
 /// The settings of a [`Server`].
 #[derive(Clone, Debug)]
 pub struct ServerOptions {
@@ -130,14 +132,19 @@ impl Server {
         }
         let start_http = |listener| HttpServer::start(listener, MemoryEndpoints(shared.clone()));
         let http_server = http_listener.map(start_http).transpose()?;
-        directory.iter().try_for_each(ImageDirectory::remove_image)?;
-        let acceptor = socket.listen().and_then(|listener| {
+        let acceptor = directory.iter().try_for_each(ImageDirectory::remove_image);
+        let acceptor = acceptor.and_then(|()| socket.listen()).and_then(|listener| {
             Acceptor::start(listener, inboxes, shared.options.max_connections, b"")
         });
         let mut server = Self { address, memory, acceptor: None, threads, http_server, directory };
         match acceptor {
             Ok(acceptor) => server.acceptor = Some(acceptor),
-            Err(error) => return server.stop_and_save().and(Err(error)),
+            Err(error) => {
+                if !server.directory.as_ref().is_some_and(ImageDirectory::has_image) {
+                    server.stop_and_save_with_retries();
+                }
+                return Err(error);
+            }
         }
         Ok(server)
     }
@@ -164,8 +171,18 @@ impl Server {
         self.directory.iter_mut().for_each(ImageDirectory::release_serving_lock);
         self.stop_serving();
         self.memory.clear_poison();
-        let directory = self.directory.as_ref().filter(|_| self.memory.is_formatted());
+        let directory = self.directory.as_mut().filter(|_| self.memory.is_formatted());
         directory.map_or(Ok(()), |directory| directory.save_image(&self.memory))
+    }
+
+    /// Repeats [`Server::stop_and_save`] until it succeeds. The memory may be the last copy, and one
+    /// full disk can fail the saves of all servers.
+    pub fn stop_and_save_with_retries(&mut self) {
+        while let Err(error) = self.stop_and_save() {
+            let pid = std::process::id();
+            tracing::error!(%error, "trying again in {SAVE_RETRY_DELAY:?}; `kill -KILL {pid}` discards the memory");
+            thread::sleep(SAVE_RETRY_DELAY);
+        }
     }
 
     /// Closes every connection and frees the memory. To its clients, this is a crash.

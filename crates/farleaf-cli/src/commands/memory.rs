@@ -14,8 +14,6 @@ use crate::panics;
 use crate::secrets::TokenArguments;
 use crate::signals::StopSignals;
 
-const SAVE_RETRY_DELAY: Duration = Duration::from_secs(5);
-
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
     /// The address to listen on. Port 0 chooses a free port
@@ -65,14 +63,8 @@ impl Arguments {
         })?;
         announce_addresses(server.get_address(), server.get_metrics_address());
         signals.wait_for_signal();
-        // The memory may be the last copy, and one full disk can fail the saves of all servers.
-        while let Err(error) = server.stop_and_save() {
-            tracing::error!(%error, "trying again in {SAVE_RETRY_DELAY:?}; a second signal discards the memory");
-            if signals.wait_with_timeout(SAVE_RETRY_DELAY) {
-                server.stop_and_save()?;
-                break;
-            }
-        }
+        // Further signals have no effect, since one stop can arrive as several.
+        server.stop_and_save_with_retries();
         ensure!(!panics::has_panicked(), "stopped after a panic");
         Ok(())
     }

@@ -13,7 +13,7 @@ use farleaf_launcher::{MemorySettings, Node, Process};
 use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 use tempfile::TempDir;
 
-use crate::sandbox::refuse_page_release;
+use crate::sandbox::{refuse_page_release, refuse_sync};
 use crate::support::*;
 
 const KEY_COUNT: usize = 20_000;
@@ -218,8 +218,26 @@ fn a_server_keeps_its_memory_until_a_failed_save_can_be_repeated() {
     pool.pool.nodes.iter_mut().for_each(|node| node.terminate());
     wait_until("every save has failed", || !partial_paths.iter().any(|path| path.exists()));
     assert!(!pool.locate_image(0).exists());
+    // One stop can arrive as several signals: from a supervisor, from `up`, and at the death of `up`.
+    partial_paths.iter().for_each(|path| fs::write(path, "").unwrap());
+    pool.pool.nodes.iter_mut().for_each(|node| node.terminate());
+    wait_until("every save has failed again", || !partial_paths.iter().any(|path| path.exists()));
     limit_file_size(None);
     pool.pool.nodes.iter_mut().for_each(|node| assert!(node.wait_for_exit().unwrap().success()));
+    pool.start_servers(&[0, 1, 2]);
+    pool.assert_entries("first");
+}
+
+#[test]
+fn a_start_whose_sync_fails_leaves_the_image() {
+    let mut pool = SavingPool::start(3);
+    pool.stop_servers(&[0, 1, 2]);
+    for node in &pool.pool.nodes {
+        let mut command =
+            create_command(&["memory", "--capacity=64MiB", "--listen", node.get_address()]);
+        refuse_sync(command.env("FARLEAF_DATA_DIR", pool.directory.path()));
+        command.expect_failure(1, "cannot remove");
+    }
     pool.start_servers(&[0, 1, 2]);
     pool.assert_entries("first");
 }

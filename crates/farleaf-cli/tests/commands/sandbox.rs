@@ -19,6 +19,11 @@ pub fn refuse_page_release(command: &mut Command) {
     refuse_call(command, libc::SYS_madvise, SeccompCmpOp::Eq, libc::MADV_DONTNEED as u64);
 }
 
+/// Makes every `fsync` fail.
+pub fn refuse_sync(command: &mut Command) {
+    refuse_call(command, libc::SYS_fsync, SeccompCmpOp::Ge, 0);
+}
+
 /// Makes `system_call` fail with `EOPNOTSUPP` if its third argument matches `value`.
 fn refuse_call(command: &mut Command, system_call: i64, operator: SeccompCmpOp, value: u64) {
     let condition = SeccompCondition::new(2, SeccompCmpArgLen::Dword, operator, value).unwrap();
