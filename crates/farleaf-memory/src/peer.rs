@@ -12,7 +12,7 @@ use crate::connection::{Connection, Request};
 use crate::execution::{Execution, Step};
 use crate::server::Shared;
 
-/// A connection is not read while this many bytes of its complete frames wait.
+/// A connection is neither read nor parsed while its complete frames and their records take this many bytes.
 const MAX_DELAYED_BYTES: usize = 256 << 10;
 /// A connection executes no frame while this many bytes of its replies are unsent.
 const MAX_UNSENT_BYTES: usize = 256 << 10;
@@ -59,7 +59,12 @@ impl Peer {
 
     /// Returns whether [`Peer::receive_frames`] may make progress without another event.
     pub(crate) fn can_receive(&self) -> bool {
-        self.socket.is_readable() && self.delayed_length < MAX_DELAYED_BYTES
+        self.socket.is_readable() && self.has_room()
+    }
+
+    fn has_room(&self) -> bool {
+        self.delayed_length + self.delayed.len() * size_of::<(Timestamp, Request)>()
+            < MAX_DELAYED_BYTES
     }
 
     /// Returns when [`Peer::execute_frames`] has work, unless that depends on an event.
@@ -93,9 +98,16 @@ impl Peer {
             result?;
             self.handshake = None;
         }
-        let earliest = shared.read_clock() + shared.options.latency;
-        while let Some(request) =
-            Request::parse(&shared.memory, &self.socket.get_input()[self.delayed_length..])?
+        self.parse_frames(shared, shared.read_clock())
+    }
+
+    /// Validates and delays the complete frames of the input, as far as there is room.
+    fn parse_frames(&mut self, shared: &Shared, now: Timestamp) -> PeerResult {
+        let earliest = now + shared.options.latency;
+        while self.handshake.is_none()
+            && self.has_room()
+            && let Some(request) =
+                Request::parse(&shared.memory, &self.socket.get_input()[self.delayed_length..])?
         {
             let jitter_ns = fastrand::u64(..=shared.options.jitter.as_nanos() as u64);
             self.delayed_length += request.get_length();
@@ -113,6 +125,7 @@ impl Peer {
         output: &mut Vec<u8>,
     ) -> PeerResult {
         output.clear();
+        let had_room = self.has_room();
         while output.len() + self.socket.get_unsent_length() < MAX_UNSENT_BYTES
             && let Some((due_at, request)) = self.delayed.front_mut()
             && *due_at <= now
@@ -140,7 +153,8 @@ impl Peer {
             self.socket.consume_input(request.get_length());
             self.delayed.pop_front();
         }
-        Ok(self.socket.send(output)?)
+        self.socket.send(output)?;
+        if had_room { Ok(()) } else { self.parse_frames(shared, now) }
     }
 
     /// Enforces the timeouts of the handshake and the lease.
