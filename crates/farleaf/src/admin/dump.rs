@@ -1,8 +1,10 @@
 //! Copies the entries of a pool to a dump file and back.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Seek, SeekFrom};
-use std::os::unix::fs::OpenOptionsExt as _;
+use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt as _};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, SyncSender};
@@ -74,8 +76,8 @@ pub fn dump(
     dump_cancellable(options, path, &AtomicBool::new(false), report_progress)
 }
 
-/// As [`dump`], and fails with [`AdminError::Cancelled`] after the current page once `is_cancelled`
-/// is set. With that, a signal handler removes the unfinished file on every file system.
+/// As [`dump`], and fails with [`AdminError::Cancelled`] after the current page or the sync once
+/// `is_cancelled` is set. With that, a signal handler removes the unfinished file on every file system.
 pub fn dump_cancellable(
     options: &Options,
     path: &Path,
@@ -83,6 +85,10 @@ pub fn dump_cancellable(
     mut report_progress: impl FnMut(DumpSize),
 ) -> Result<DumpSize, AdminError> {
     let describe_failure = |error: io::Error| describe_file_error(path, error);
+    let check_cancellation = || match is_cancelled.load(Ordering::Relaxed) {
+        true => Err(AdminError::Cancelled),
+        false => Ok(()),
+    };
     let target_path = resolve_target(path).map_err(describe_failure)?;
     let client = blocking::Client::connect(options)?;
     let file = AtomicWriteFile::options()
@@ -98,11 +104,12 @@ pub fn dump_cancellable(
         let written = page.iter().try_for_each(|(key, value)| writer.write_entry(key, value));
         written.map_err(describe_failure)?;
         report_progress(writer.position.into());
-        if is_cancelled.load(Ordering::Relaxed) {
-            return Err(AdminError::Cancelled);
-        }
+        check_cancellation()?;
     }
     let size = writer.finish().map_err(describe_failure)?.into();
+    // The sync can take most of the time, and the commit cannot be undone.
+    file.sync_all().map_err(describe_failure)?;
+    check_cancellation()?;
     file.commit().map_err(describe_failure)?;
     report_progress(size);
     Ok(size)
@@ -113,8 +120,18 @@ pub fn dump_cancellable(
 fn resolve_target(path: &Path) -> io::Result<PathBuf> {
     match require_regular_file(path) {
         Ok(()) => path.canonicalize(),
-        Err(error) if error.kind() == ErrorKind::NotFound => std::path::absolute(path),
-        Err(error) => Err(error),
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        // The volume of its target may not be mounted.
+        Err(_) if path.is_symlink() => {
+            Err(io::Error::other("the target of the symbolic link does not exist"))
+        }
+        // `Path` ignores the `/` or `/.` at the end of the name of a directory.
+        Err(error) => match path.file_name() {
+            Some(name) if path.as_os_str().as_bytes().ends_with(name.as_bytes()) => {
+                std::path::absolute(path)
+            }
+            _ => Err(error),
+        },
     }
 }
 
@@ -135,9 +152,11 @@ pub fn restore(
     path: &Path,
     mut report_progress: impl FnMut(RestoreProgress),
 ) -> Result<DumpSize, AdminError> {
-    require_regular_file(path).map_err(|error| describe_file_error(path, error))?;
+    // The file is opened once, since another may take its name meanwhile.
+    let file = require_regular_file(path).and_then(|()| File::open(path));
+    let file = &file.map_err(|error| describe_file_error(path, error))?;
     let client = blocking::Client::connect(options)?;
-    let (blocks, size) = verify_file(path, &mut report_progress)
+    let (blocks, size) = verify_file(file, &mut report_progress)
         .map_err(|error| describe_file_error(path, error))?;
 
     let has_failed = &AtomicBool::new(false);
@@ -147,7 +166,7 @@ pub fn restore(
         for range in blocks.chunks(blocks.len().div_ceil(range_count).max(1)) {
             let (loader, sender) = (ChunkLoader::new(client.as_async()), sender.clone());
             scope.spawn(move || {
-                let loading = load_blocks(loader, path, range, has_failed, &sender);
+                let loading = load_blocks(loader, file, path, range, has_failed, &sender);
                 if let Err(error) = block_on(loading) {
                     has_failed.store(true, Ordering::Relaxed);
                     sender.send(Err(error)).ok();
@@ -164,12 +183,11 @@ pub fn restore(
     })
 }
 
-/// Returns the positions of the data blocks and the size of the file.
+/// Returns the start and the end of each data block, and the size of the file.
 fn verify_file(
-    path: &Path,
+    file: &File,
     report_progress: &mut impl FnMut(RestoreProgress),
-) -> Result<(Vec<Position>, DumpSize), DumpFileError> {
-    let file = File::open(path)?;
+) -> Result<(Vec<Range<Position>>, DumpSize), DumpFileError> {
     let total_byte_count = file.metadata()?.len();
     let mut reader = DumpReader::new(file)?;
     let mut blocks = Vec::new();
@@ -181,27 +199,43 @@ fn verify_file(
         if !is_data {
             return Ok((blocks, reader.position.into()));
         }
-        blocks.push(position);
+        blocks.push(position..reader.position);
     }
 }
 
-/// Loads the consecutive `blocks`, and sends the entry count of each to `progress`.
+/// Reads a file that other threads read too.
+struct FileCursor<'a> {
+    file: &'a File,
+    offset: u64,
+}
+
+impl Read for FileCursor<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(buffer, self.offset).inspect(|&length| self.offset += length as u64)
+    }
+}
+
+/// Loads the consecutive `blocks` of `file`, and sends the entry count of each to `progress`.
 async fn load_blocks(
     mut loader: ChunkLoader<'_>,
+    file: &File,
     path: &Path,
-    blocks: &[Position],
+    blocks: &[Range<Position>],
     has_failed: &AtomicBool,
     progress: &SyncSender<Result<u64, AdminError>>,
 ) -> Result<(), AdminError> {
-    let open_file = || {
-        let mut file = File::open(path)?;
-        file.seek(SeekFrom::Start(blocks[0].offset))?;
-        io::Result::Ok(DumpReader::resume(file, blocks[0]))
-    };
-    let mut reader = open_file().map_err(|error| describe_file_error(path, error))?;
-    for _ in blocks.iter().take_while(|_| !has_failed.load(Ordering::Relaxed)) {
-        let entries = reader.read_entries().map_err(|error| describe_file_error(path, error))?;
-        let entries = entries.unwrap_or_default();
+    let start = blocks[0].start;
+    let mut reader = DumpReader::resume(FileCursor { file, offset: start.offset }, start);
+    for block in blocks.iter().take_while(|_| !has_failed.load(Ordering::Relaxed)) {
+        let entries = match reader.read_entries() {
+            // A position includes the checksum of the block before it.
+            Ok(Some(entries)) if reader.position == block.end => entries,
+            Err(DumpFileError::Io(error)) => return Err(describe_file_error(path, error)),
+            _ => {
+                let error = io::Error::other("the file has changed since it was verified");
+                return Err(describe_file_error(path, error));
+            }
+        };
         let entry_count = entries.len() as u64;
         loader.submit_chunk(entries).await.map_err(|failure| AdminError::Load(failure.error))?;
         progress.send(Ok(entry_count)).ok();

@@ -114,6 +114,54 @@ fn a_damaged_dump_changes_nothing() {
 }
 
 #[test]
+fn a_restore_loads_the_file_that_it_has_verified() {
+    let (source, target) = (start_cluster(64), start_cluster(64));
+    let directory = tempfile::tempdir().unwrap();
+    let [path, empty_path] = ["index.dump", "empty.dump"].map(|name| directory.path().join(name));
+    admin::dump(&source.get_options(), &empty_path, |_| {}).unwrap();
+    connect_client(&source.get_options()).put("key", "value").unwrap();
+    admin::dump(&source.get_options(), &path, |_| {}).unwrap();
+    let [intact, empty] = [&path, &empty_path].map(|path| fs::read(path).unwrap());
+    let restore_with = |change_file: &dyn Fn()| {
+        admin::restore(&target.get_options(), &path, |progress| {
+            if matches!(progress, RestoreProgress::Verifying { byte_count, total_byte_count } if byte_count == total_byte_count)
+            {
+                change_file();
+            }
+        })
+    };
+    let error = restore_with(&|| fs::write(&path, &empty).unwrap()).unwrap_err();
+    assert!(error.to_string().contains("changed"), "{error}");
+
+    fs::write(&path, intact).unwrap();
+    restore_with(&|| fs::rename(&empty_path, &path).unwrap()).unwrap();
+    assert_pool_is_clean(&target, 1);
+}
+
+#[test]
+fn a_dump_that_is_cancelled_after_its_last_page_keeps_the_previous_file() {
+    let (cluster, directory) = (TestCluster::start(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("index.dump");
+    fs::write(&path, "previous").unwrap();
+    let result = admin::dump_cancellable(&cluster.get_options(), &path, &true.into(), |_| {});
+    assert!(matches!(result, Err(AdminError::Cancelled)), "{result:?}");
+    assert_eq!(fs::read(&path).unwrap(), b"previous");
+}
+
+#[test]
+fn a_dump_replaces_neither_a_link_without_a_target_nor_a_missing_directory() {
+    let (cluster, directory) = (TestCluster::start(), tempfile::tempdir().unwrap());
+    let link = directory.path().join("index.dump");
+    std::os::unix::fs::symlink(directory.path().join("volume/index.dump"), &link).unwrap();
+    for path in
+        [link.clone(), directory.path().join("missing/"), directory.path().join("missing/.")]
+    {
+        admin::dump(&cluster.get_options(), &path, |_| {}).unwrap_err();
+    }
+    assert!(link.is_symlink() && fs::read_dir(&directory).unwrap().count() == 1);
+}
+
+#[test]
 fn a_failed_dump_keeps_the_previous_file() {
     let mut cluster = start_cluster(64);
     let options = cluster.get_options().with_timeout(std::time::Duration::from_secs(1));
