@@ -256,8 +256,10 @@ fn print_text(mut bytes: &[u8], table: &TextTable, output: &mut Vec<u8>) {
 fn find_printable_character(bytes: &[u8]) -> Option<&[u8]> {
     let encoded = bytes.get(..bytes[0].leading_ones() as usize)?;
     let character = str::from_utf8(encoded).ok()?.chars().next()?;
-    // `escape_debug` expands every character that is not printable on its own.
-    (character.escape_debug().len() == 1).then_some(encoded)
+    // `escape_debug` expands every character that is not printable on its own. The Hangul fillers
+    // are the only default-ignorable code points that it takes for letters.
+    let is_filler = matches!(character, '\u{115f}' | '\u{1160}' | '\u{3164}' | '\u{ffa0}');
+    (character.escape_debug().len() == 1 && !is_filler).then_some(encoded)
 }
 
 #[cfg(test)]

@@ -1,8 +1,10 @@
 //! Structured logs on standard error.
 
 use std::io::{self, IsTerminal};
+use std::time::SystemTime;
 
 use clap::{Args, ValueEnum};
+use serde_json::json;
 use tracing::level_filters::LevelFilter;
 
 use crate::output_queue::STANDARD_ERROR;
@@ -26,6 +28,18 @@ pub(crate) struct LogArguments {
 }
 
 impl LogArguments {
+    /// Prints the error that ends the process, at every log level.
+    pub(crate) fn print_error(&self, error: &anyhow::Error) {
+        let message = format!("{error:#}");
+        STANDARD_ERROR.push_line(match self.log_format {
+            LogFormat::Text => format!("error: {message}"),
+            LogFormat::Json => {
+                let timestamp = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
+                json!({"timestamp": timestamp, "level": "ERROR", "message": message}).to_string()
+            }
+        });
+    }
+
     pub(crate) fn install_subscriber(&self, default_level: LevelFilter) {
         let queue = *STANDARD_ERROR;
         let subscriber = tracing_subscriber::fmt()

@@ -45,7 +45,7 @@ fn main() -> ExitCode {
         // The reader of standard output, such as `head`, has all that it asked for.
         Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            STANDARD_ERROR.push_line(format_args!("error: {error:#}"));
+            log.print_error(&error);
             if error.is::<UsageError>() { ExitCode::from(2) } else { ExitCode::FAILURE }
         }
     };

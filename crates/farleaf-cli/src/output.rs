@@ -40,6 +40,15 @@ pub(crate) fn print_line(text: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
 }
 
+/// Prints the result of a change that has taken effect, so that a failure to print it is only a warning.
+pub(crate) fn print_outcome(text: impl Display) {
+    if let Err(error) = writeln!(io::stdout(), "{text}")
+        && error.kind() != io::ErrorKind::BrokenPipe
+    {
+        tracing::warn!(%error, "the command has succeeded, but cannot print its result: {text}");
+    }
+}
+
 /// Prints the addresses of a server, without blocking or failing.
 pub(crate) fn announce_addresses(address: SocketAddr, metrics_address: Option<SocketAddr>) {
     STANDARD_OUTPUT.push_line(format_args!("listening on {address}"));

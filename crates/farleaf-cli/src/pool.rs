@@ -25,7 +25,15 @@ pub(crate) struct PoolArguments {
 
 impl PoolArguments {
     pub(crate) fn create_options(&self) -> Result<Options> {
-        let mut options = Options::new(&self.memory).with_timeout(self.timeout);
+        self.complete_options(Options::new(&self.memory))
+    }
+
+    pub(crate) fn create_options_with_threads(&self, thread_count: usize) -> Result<Options> {
+        self.complete_options(Options::new(&self.memory).with_threads(thread_count))
+    }
+
+    fn complete_options(&self, options: Options) -> Result<Options> {
+        let mut options = options.with_timeout(self.timeout);
         if let Some(token) = self.token.read_token()? {
             options = options.with_token(token.expose_secret());
         }
@@ -47,7 +55,7 @@ impl PoolArguments {
         thread_count: usize,
         action: impl FnOnce(&blocking::Client) -> Result<T>,
     ) -> Result<T> {
-        let client = blocking::Client::connect(&self.create_options()?.with_threads(thread_count))?;
+        let client = blocking::Client::connect(&self.create_options_with_threads(thread_count)?)?;
         let result = action(&client);
         client.close();
         result

@@ -12,7 +12,6 @@ use farleaf::TOKEN_VARIABLE;
 use farleaf_fabric::Token;
 
 const MAX_FILE_BYTES: u64 = 4096;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Debug, Args)]
 pub(crate) struct TokenArguments {
@@ -42,5 +41,5 @@ fn read_secret_file(path: &Path) -> Result<Token> {
     File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
     ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
     ensure!(!bytes.contains(&0), "the file holds a zero byte; save the secret as UTF-8 text");
-    Token::new(bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes)).context("the file is empty")
+    Token::new(bytes).context("the file is empty")
 }

@@ -57,15 +57,17 @@ impl StopSignals {
 }
 
 /// Runs `action` with a flag that `SIGHUP`, `SIGINT` and `SIGTERM` set. Such a signal ends the process
-/// when `action` returns.
-pub(crate) fn defer_termination<T>(action: impl FnOnce(&AtomicBool) -> T) -> io::Result<T> {
+/// when `action` fails. If it succeeds, the signal came too late to cancel it.
+pub(crate) fn defer_termination<T, E>(
+    action: impl FnOnce(&AtomicBool) -> Result<T, E>,
+) -> io::Result<Result<T, E>> {
     let (is_signalled, last_signal) = (Arc::<AtomicBool>::default(), Arc::<AtomicUsize>::default());
     for signal in [SIGHUP, SIGINT, SIGTERM].into_iter().filter(|&signal| !is_ignored(signal)) {
         flag::register_usize(signal, last_signal.clone(), signal as usize)?;
         flag::register(signal, is_signalled.clone())?;
     }
     let result = action(&is_signalled);
-    if is_signalled.load(Ordering::SeqCst) {
+    if result.is_err() && is_signalled.load(Ordering::SeqCst) {
         low_level::emulate_default_handler(last_signal.load(Ordering::SeqCst) as i32)?;
     }
     Ok(result)

@@ -36,10 +36,11 @@ const SERVER_LABEL: &[u8] = b"farleaf server";
 pub struct Token(Arc<[u8]>);
 
 impl Token {
-    /// Creates a token from `secret` without its surrounding ASCII whitespace, such as the line end
-    /// of a file. Returns `None` if nothing remains.
+    /// Creates a token from `secret` without a byte order mark and its surrounding ASCII whitespace,
+    /// such as the line end of a file. Returns `None` if nothing remains.
     pub fn new(secret: impl AsRef<[u8]>) -> Option<Self> {
-        let secret = secret.as_ref().trim_ascii();
+        let secret = secret.as_ref();
+        let secret = secret.strip_prefix("\u{feff}".as_bytes()).unwrap_or(secret).trim_ascii();
         (!secret.is_empty()).then(|| Self(secret.into()))
     }
 

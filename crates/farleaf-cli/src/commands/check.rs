@@ -26,7 +26,7 @@ pub(crate) struct Arguments {
 
 impl Arguments {
     pub(crate) fn run(self) -> Result<ExitCode> {
-        let options = self.pool.create_options()?.with_threads(self.threads.get());
+        let options = self.pool.create_options_with_threads(self.threads.get())?;
         let report = admin::check_pool_part(&options, self.share.0, self.share.1)?;
         self.output.print_verdict(&report, describe_report(&report), report.ok)
     }

@@ -13,7 +13,7 @@ use farleaf::{Bytes, KeyRange, MAX_VALUE_BYTES, keys};
 
 use crate::arguments::UsageError;
 use crate::encoding::{Encoding, KeyFormat};
-use crate::output::print_line;
+use crate::output::print_outcome;
 use crate::pool::PoolArguments;
 
 /// A shorter scan ends before its pages are large enough to be read in parallel.
@@ -47,6 +47,22 @@ struct RangeArguments {
 }
 
 impl RangeArguments {
+    /// An unset shell variable must not widen a delete. An empty `--before` selects no key.
+    fn refuse_empty_start(&self, format: &KeyFormat) -> Result<(), UsageError> {
+        // In a tuple, the empty text can be a field that has bytes.
+        let empty_key = format.parse_key("".as_ref()).unwrap_or_default();
+        for (name, text) in [("prefix", &self.prefix), ("from", &self.from), ("after", &self.after)]
+        {
+            let key = text.as_ref().map(|text| format.parse_key(text)).transpose()?;
+            if key.is_some_and(|key| key.is_empty() || key == empty_key) {
+                return Err(UsageError(format!(
+                    "--{name} is empty; leave it out to start at the lowest key, or use --all for every key"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     fn parse_range(&self, format: &KeyFormat) -> Result<KeyRange, UsageError> {
         let parse =
             |key: &Option<OsString>| key.as_ref().map(|key| format.parse_key(key)).transpose();
@@ -118,6 +134,10 @@ pub(crate) struct PutArguments {
 
 impl PutArguments {
     pub(crate) fn run(self) -> Result<()> {
+        self.write_value().map_err(add_outcome)
+    }
+
+    fn write_value(self) -> Result<()> {
         let key = self.formats.key_format.parse_key(&self.key)?;
         let value = match &self.value_file {
             Some(path) => read_value(path)
@@ -135,6 +155,13 @@ impl PutArguments {
             Ok(())
         })
     }
+}
+
+/// Makes the message of a failed write begin with its outcome. An error names it unless it precedes the write.
+fn add_outcome(error: anyhow::Error) -> anyhow::Error {
+    let may_have_applied = error.downcast_ref().is_some_and(farleaf::Error::may_have_applied);
+    let has_outcome = may_have_applied || error.to_string().starts_with("not applied");
+    if has_outcome { error } else { error.context("not applied") }
 }
 
 fn read_value(path: &Path) -> Result<Bytes> {
@@ -169,24 +196,22 @@ pub(crate) struct DeleteArguments {
 
 impl DeleteArguments {
     pub(crate) fn run(self) -> Result<()> {
+        self.delete_keys().map_err(add_outcome)
+    }
+
+    fn delete_keys(self) -> Result<()> {
         let format = &self.formats.key_format;
         let key_count = if let Some(key) = &self.key {
             let key = format.parse_key(key)?;
             self.pool.run_with_client(|client| Ok(u64::from(client.delete(key)?)))?
         } else {
+            self.range.refuse_empty_start(format)?;
             let range = self.range.parse_range(format)?;
-            // An unset shell variable must not empty the index.
-            let has_no_start = matches!(
-                &range.start, Bound::Included(key) | Bound::Excluded(key) if key.is_empty()
-            );
-            if has_no_start && range.end == Bound::Unbounded && !self.all {
-                let message = "an empty bound selects every key; use --all for that";
-                return Err(UsageError(message.to_owned()).into());
-            }
             self.pool
                 .run_with_threads(self.threads.get(), |client| Ok(client.bulk_delete(range)?))?
         };
-        print_line(key_count)
+        print_outcome(key_count);
+        Ok(())
     }
 }
 

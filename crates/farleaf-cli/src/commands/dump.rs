@@ -9,7 +9,7 @@ use clap::Args;
 use farleaf::admin::{self, DumpSize, RestoreProgress};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-use crate::output::print_line;
+use crate::output::print_outcome;
 use crate::pool::PoolArguments;
 use crate::signals::defer_termination;
 
@@ -26,14 +26,15 @@ pub(crate) struct DumpArguments {
 
 impl DumpArguments {
     pub(crate) fn run(self) -> Result<()> {
-        let options = self.pool.create_options()?.with_threads(self.threads.get());
+        let options = self.pool.create_options_with_threads(self.threads.get())?;
         let bar = create_bar("{spinner} dumping: {bytes}, {bytes_per_sec}, {elapsed}");
         // Without `O_TMPFILE` the unfinished file has a name, and must be removed.
         let size = defer_termination(|is_cancelled| {
             let report_progress = move |size: DumpSize| bar.set_position(size.byte_count);
             admin::dump_cancellable(&options, &self.file, is_cancelled, report_progress)
         })??;
-        print_summary("dumped", size)
+        print_summary("dumped", size);
+        Ok(())
     }
 }
 
@@ -50,7 +51,7 @@ pub(crate) struct RestoreArguments {
 
 impl RestoreArguments {
     pub(crate) fn run(self) -> Result<()> {
-        let options = self.pool.create_options()?.with_threads(self.threads.get());
+        let options = self.pool.create_options_with_threads(self.threads.get())?;
         let bar = create_bar("{msg:9} {wide_bar} {percent:>3}%, {eta} left");
         let size = admin::restore(&options, &self.file, move |progress| {
             let (phase, position, length) = match progress {
@@ -68,7 +69,8 @@ impl RestoreArguments {
             }
             bar.set_position(position);
         })?;
-        print_summary("restored", size)
+        print_summary("restored", size);
+        Ok(())
     }
 }
 
@@ -78,6 +80,6 @@ fn create_bar(template: &str) -> ProgressBar {
     ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear)
 }
 
-fn print_summary(action: &str, DumpSize { entry_count, byte_count }: DumpSize) -> Result<()> {
-    print_line(format!("{action} {entry_count} entries ({})", ByteSize(byte_count)))
+fn print_summary(action: &str, DumpSize { entry_count, byte_count }: DumpSize) {
+    print_outcome(format!("{action} {entry_count} entries ({})", ByteSize(byte_count)));
 }

@@ -50,8 +50,9 @@ impl Arguments {
     pub(crate) fn run(self) -> Result<()> {
         let default_threads =
             usize::from(thread::available_parallelism()?).min(MAX_DEFAULT_THREADS);
-        let client = (self.pool.create_options()?)
-            .with_threads(self.threads.map_or(default_threads, usize::from))
+        let client = self
+            .pool
+            .create_options_with_threads(self.threads.map_or(default_threads, usize::from))?
             .with_cache_bytes(self.cache as usize)
             .with_cache_preload(true);
         let defaults = ServerOptions::new(self.listen, client.clone());

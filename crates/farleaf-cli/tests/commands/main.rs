@@ -6,6 +6,7 @@ mod data;
 mod launchers;
 mod losses;
 mod maintenance;
+mod outcomes;
 mod overload;
 mod refusals;
 mod restarts;
