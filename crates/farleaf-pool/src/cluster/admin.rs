@@ -51,17 +51,29 @@ pub async fn drain_server(
     addresses: &[String],
     address: &str,
 ) -> Result<(), AdminError> {
-    drain_member(&Joiner::new(fabric.clone(), addresses.to_vec()), address, false).await
+    let (joiner, mut was_known) = (Joiner::new(fabric.clone(), addresses.to_vec()), false);
+    let plan_step = async |lease: &Lease| {
+        if std::mem::replace(&mut was_known, true) && !is_known(lease, address) {
+            return Ok(Step::Done);
+        }
+        plan_drain(lease, address)
+    };
+    run_steps(&joiner, plan_step).await
 }
 
 /// Adds the server at `new_address` without adding shards, and drains the one at `old_address`.
 /// The room that is reserved for a lost server remains. Repeating a finished replacement succeeds.
+///
+/// It fails if the new server is evicted before the end, and then starts no further drain.
 pub async fn replace_server(
     fabric: &Rc<Fabric>,
     addresses: &[String],
     old_address: &str,
     new_address: &str,
 ) -> Result<(), AdminError> {
+    if old_address == new_address {
+        return Err(ChangeError::SameAddress { address: old_address.to_owned() }.into());
+    }
     let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
     let plan_step = async |lease: &Lease| {
         if !is_known(lease, old_address) && !is_replaced(lease, old_address, new_address).await {
@@ -73,9 +85,17 @@ pub async fn replace_server(
         }
     };
     run_steps(&joiner, plan_step).await?;
-    drain_member(&joiner, old_address, true).await?;
-    // An evicted server leaves nothing to drain, and the new one gets its share by rebalancing.
-    run_steps(&joiner, async |lease| Ok(wait_for_plan(lease))).await
+    let plan_step = async |lease: &Lease| {
+        if lease.configuration.find_address(new_address).is_none() {
+            return Err(ChangeError::ReplacementEvicted { address: new_address.to_owned() }.into());
+        }
+        // An evicted server leaves nothing to drain, and the new one gets its share by rebalancing.
+        match is_known(lease, old_address) {
+            true => plan_drain(lease, old_address),
+            false => Ok(wait_for_plan(lease)),
+        }
+    };
+    run_steps(&joiner, plan_step).await
 }
 
 /// Returns whether the new server is a member, and `old_address` is not another name of a member.
@@ -113,27 +133,14 @@ async fn plan_addition(
     }
 }
 
-/// An `address` that the pool does not know has left it if `was_known`, and is an error otherwise.
-async fn drain_member(
-    joiner: &Joiner,
-    address: &str,
-    mut was_known: bool,
-) -> Result<(), AdminError> {
-    let plan_step = async |lease: &Lease| {
-        let configuration = &lease.configuration;
-        if was_known && !is_known(lease, address) {
-            return Ok(Step::Done);
-        }
-        was_known = true;
-        if configuration.find_address(address).is_some_and(|m| configuration.members[m].is_draining)
-        {
-            return Ok(Step::Wait);
-        }
-        let change = Change::Drain { address: address.to_owned() };
-        configuration.apply(&change)?;
-        Ok(Step::Propose(change))
-    };
-    run_steps(joiner, plan_step).await
+fn plan_drain(lease: &Lease, address: &str) -> Result<Step, AdminError> {
+    let configuration = &lease.configuration;
+    if configuration.find_address(address).is_some_and(|it| configuration.members[it].is_draining) {
+        return Ok(Step::Wait);
+    }
+    let change = Change::Drain { address: address.to_owned() };
+    configuration.apply(&change)?;
+    Ok(Step::Propose(change))
 }
 
 /// Holds one lease per epoch, and consults `plan_step` in each once its transfers are complete.
@@ -148,8 +155,13 @@ async fn run_steps(
             upkeep.wait_for_transfers().await;
             loop {
                 match plan_step(&lease).await? {
-                    Step::Done => return Ok(()),
-                    Step::Wait => joiner.fabric.sleep(TICK).await,
+                    // An accepted change, such as an eviction, could undo the result.
+                    Step::Done
+                        if !lease.to_partial().has_accepted_change().await.unwrap_or(true) =>
+                    {
+                        return Ok(());
+                    }
+                    Step::Done | Step::Wait => joiner.fabric.sleep(TICK).await,
                     Step::Propose(change) => {
                         upkeep.propose_change(change);
                         return std::future::pending().await;

@@ -140,6 +140,16 @@ pub enum ChangeError {
     ScratchMismatch { address: String },
     #[error("{address} is not the address of a member of the pool")]
     NotMember { address: String },
+    #[error(
+        "memory server {address} cannot replace itself: a server that starts at the address of an \
+         evicted one is readmitted by the compute servers, or by `farleaf add` without --replace"
+    )]
+    SameAddress { address: String },
+    #[error(
+        "the new memory server {address} was evicted during the replacement: keep the old server \
+         running, restart the new one, and repeat the command"
+    )]
+    ReplacementEvicted { address: String },
     #[error("memory server {address} is still draining")]
     DrainRunning { address: String },
     #[error("the other memory servers have no room for the shards of {address}")]

@@ -8,5 +8,6 @@ mod load;
 mod moves;
 mod pool_identity;
 mod random;
+mod replacement;
 mod restarts;
 mod slowness;

@@ -1,0 +1,39 @@
+//! A replacement succeeds only if the new server is a member at its end.
+
+use std::time::Duration;
+
+use farleaf_pool::cluster::{ChangeError, replace_server};
+use farleaf_sim::ServerId;
+
+use crate::harness::Pool;
+
+#[test]
+fn a_replacement_fails_and_keeps_the_old_server_if_the_new_one_is_lost() {
+    let mut pool = Pool::with_workers(1, 4, 2);
+    let (addresses, new_server) = (pool.get_addresses(), pool.network.add_server());
+    let address = new_server.get_address();
+    let replace = async move |fabric| {
+        replace_server(&fabric, &addresses, "memory-0", &new_server.get_address()).await
+    };
+    let (host, result) = pool.network.spawn_task(replace);
+    pool.wait_for_workers(|_, worker| {
+        worker.get_configuration().is_some_and(|it| it.members[0].is_draining)
+    });
+    pool.network.kill_server(new_server);
+    assert!(pool.network.run_until(Duration::from_secs(30), |it| !it.is_host_running(host)));
+    assert_eq!(result.take(), Some(Err(ChangeError::ReplacementEvicted { address }.into())));
+    assert!(pool.wait_until_stable(4).has_reserve);
+    pool.check_writes();
+}
+
+#[test]
+fn a_server_does_not_replace_itself() {
+    let mut pool = Pool::with_workers(1, 4, 2);
+    pool.network.restart_server(ServerId(0));
+    let addresses = pool.get_addresses();
+    let replace =
+        async move |fabric| replace_server(&fabric, &addresses, "memory-0", "memory-0").await;
+    let error = ChangeError::SameAddress { address: "memory-0".to_owned() };
+    assert_eq!(pool.network.run_task(replace), Err(error.into()));
+    assert!(pool.wait_until_stable(4).has_reserve);
+}
