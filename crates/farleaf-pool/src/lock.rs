@@ -184,6 +184,13 @@ impl Session {
     /// holds, so discarding it is safe. During a re-replication the copier writes the same bytes.
     async fn roll_back(&self, node: NodeId, image: &[u8]) {
         self.fabric.count_event("lock_rolled_back");
+        let configuration = &self.lease.configuration;
+        // An evicted backup may hold the commit too, and a recovery would take an uncopied group from it.
+        if configuration.has_former_backup(configuration.geometry.get_shard(node))
+            && !self.fabric.has_bug(SeededBug("roll-back-before-copy"))
+        {
+            self.wait_until_writable(node).await;
+        }
         if !self.fabric.has_bug(SeededBug("steal-without-rollback")) {
             let patches = [Patch::new(0, image)];
             wait_for_reply(self.write_patches(self.get_shard(node).backup, node, patches)).await;

@@ -8,6 +8,8 @@ use farleaf_fabric::Epoch;
 
 const BALLOT_BITS: u32 = 24;
 pub(super) const MAX_BALLOT: u32 = (1 << BALLOT_BITS) - 1;
+/// Every member promises this ballot before the first session after an eviction. No proposer owns it.
+pub(super) const SESSION_BALLOT: u32 = 1 << (BALLOT_BITS - 1);
 
 /// The state of one acceptor in one epoch. Ballot 0 means none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

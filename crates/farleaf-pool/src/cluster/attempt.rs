@@ -342,7 +342,10 @@ impl<'a> Attempt<'a> {
         let repairs =
             try_join_all(lease.list_links().map(|(_, link)| record.write_if_absent(link)));
         let (_, is_changing, ()) =
-            futures::try_join!(repairs, lease.has_accepted_change(), self.check_starts(&lease))?;
+            futures::try_join!(repairs, lease.prevent_reinstatement(), self.check_starts(&lease))?;
+        if is_changing {
+            lease.finish_possible_reinstatement(self.joiner).await?;
+        }
         let lease = Lease { is_changing, ..lease.to_complete().expect("no member is missing") };
         check_slots(&lease).await?;
         Ok(lease)

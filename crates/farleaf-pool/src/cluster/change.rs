@@ -1,5 +1,6 @@
 //! The values that consensus chooses, and the configuration that follows from each.
 
+mod former;
 mod recovery;
 
 use std::collections::BTreeSet;
@@ -31,6 +32,8 @@ const MAX_STAGED_SHARDS: usize = 2048;
 pub(super) enum Change {
     /// Removes a member. Its proposer has seen a complete backup for each of its primaries.
     Evict { address: String },
+    /// Reverses the eviction that began this epoch. Its ballot proves that the epoch has no session.
+    Reinstate,
     /// Adds an empty server. With `adds_shards`, its capacity becomes new shards.
     Admit { address: String, info: ServerInfo, adds_shards: bool },
     /// Starts to empty the member at `address`, or forgets that evicted address.
@@ -43,6 +46,17 @@ pub(super) enum Change {
     Recover { owner: u64, missing_mask: u128, successors: Vec<Successor> },
     /// A step of the owner, which has seen every transfer complete.
     ContinueRecovery { loss_record: Option<LossRecord>, is_finished: bool },
+}
+
+impl Change {
+    /// Returns whether this change of `configuration` removes `member` with its replicas.
+    pub(super) fn removes_member(&self, configuration: &Configuration, member: usize) -> bool {
+        match self {
+            Self::Evict { address } => configuration.members[member].address == *address,
+            Self::Recover { missing_mask, .. } => missing_mask >> member & 1 == 1,
+            _ => false,
+        }
+    }
 }
 
 impl Configuration {
@@ -71,6 +85,7 @@ impl Configuration {
             transfers: Vec::new(),
             staged_shards: Vec::new(),
             evicted_addresses: Vec::new(),
+            former_members: Vec::new(),
             is_rebalancing: false,
             is_growing: false,
         };
@@ -88,6 +103,7 @@ impl Configuration {
         next.epoch = self.get_next_epoch();
         match change {
             Change::Evict { address } => next.evict_member(address)?,
+            Change::Reinstate => next.reinstate_member(),
             Change::Admit { address, info, adds_shards } => {
                 next.finish_transfers();
                 next.transfers.clear();
@@ -133,6 +149,7 @@ impl Configuration {
         if next.transfers.is_empty() && is_planned {
             next.plan_transfers();
         }
+        next.update_former_members();
         Ok(next)
     }
 
@@ -141,7 +158,8 @@ impl Configuration {
     }
 
     fn add_member(&mut self, address: &str, info: &ServerInfo) -> Result<(), ChangeError> {
-        let is_free = |slot: &u8| self.members.iter().all(|member| member.start_slot != *slot);
+        let members = self.members.iter().chain(self.former_members.iter().map(|it| &it.member));
+        let is_free = |slot: &u8| members.clone().all(|member| member.start_slot != *slot);
         let start_slot = (0..=u8::MAX).find(is_free).expect("there are fewer members than slots");
         let member = Member::new(address, info, self.geometry, start_slot);
         let address = address.to_owned();
@@ -203,6 +221,8 @@ impl Configuration {
     /// Promotes the backups of a lost member, and cancels every move and drain.
     fn evict_member(&mut self, address: &str) -> Result<(), ChangeError> {
         let member = self.find_address(address).expect("only a member is suspected");
+        self.forget_replaced_replicas(member);
+        self.record_former_member(member, false);
         self.transfers.retain(|transfer| {
             transfer.purpose == Purpose::Replicate
                 && self.shards[transfer.shard].get_role(member).is_none()
@@ -245,6 +265,8 @@ impl Configuration {
 
     /// Applies and removes every transfer that is not a precopy.
     fn finish_transfers(&mut self) {
+        let finished: BTreeSet<_> = self.transfers.iter().map(|transfer| transfer.shard).collect();
+        self.forget_former_replicas(|shard| finished.contains(&shard));
         for transfer in self.transfers.extract_if(.., |transfer| !transfer.is_precopy()) {
             match transfer.purpose {
                 Purpose::Move(Role::Primary) => {

@@ -157,11 +157,41 @@ impl Transfer {
         matches!(self.purpose, Purpose::Precopy(_))
     }
 
+    /// Returns whether the target is already a replica of the shard.
+    pub(super) fn fills_replica(&self) -> bool {
+        matches!(self.purpose, Purpose::Replicate | Purpose::Reset)
+    }
+
     /// Returns the move that follows a precopy.
     pub(super) fn to_move(self) -> Option<Self> {
         let Purpose::Precopy(role) = self.purpose else { return None };
         Some(Self { purpose: Purpose::Move(role), ..self })
     }
+}
+
+/// A replica on a [`FormerMember`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct FormerReplica {
+    pub(super) shard: usize,
+    pub(super) extent: u32,
+    pub(super) role: Role,
+    /// The epoch of the transfer that was filling it. It then has only the groups with that marker.
+    pub(super) transfer_epoch: Option<Epoch>,
+    /// Whether it is a backup that may hold a commit which the shard has rolled back. That happens only
+    /// while the shard has no new backup.
+    pub(super) may_be_ahead: bool,
+}
+
+/// A removed member, with its replicas of the shards that may not have two complete copies again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct FormerMember {
+    pub(super) member: Member,
+    /// The first epoch without it.
+    pub(super) epoch: Epoch,
+    /// Whether a recovery has given its data up.
+    pub(super) is_abandoned: bool,
+    /// In shard order.
+    pub(super) replicas: Vec<FormerReplica>,
 }
 
 /// An unfinished recovery.
@@ -209,6 +239,8 @@ pub struct Configuration {
     pub(super) staged_shards: Vec<Shard>,
     /// Servers at these addresses are admitted again when they answer.
     pub(super) evicted_addresses: Vec<String>,
+    /// In order of removal.
+    pub(super) former_members: Vec<FormerMember>,
     /// Whether replicas are moved until the members are equally full.
     pub(super) is_rebalancing: bool,
     /// Whether shards are staged after rebalancing, to use the capacity of an added server.
@@ -241,6 +273,15 @@ impl Configuration {
         }
         let is_present = |replica: &Replica| !is_missing(replica.get_member_index());
         replicas.into_iter().map(|replicas| replicas.into_iter().find(is_present)).collect()
+    }
+
+    /// Returns whether a recovery could take the uncopied groups of `shard` from a former backup.
+    pub(crate) fn has_former_backup(&self, shard: usize) -> bool {
+        self.former_members.iter().any(|FormerMember { replicas, .. }| {
+            let replica =
+                replicas.binary_search_by_key(&shard, |it| it.shard).map(|it| replicas[it]);
+            replica.is_ok_and(|it| it.role == Role::Backup && !it.may_be_ahead)
+        })
     }
 
     pub(super) fn find_member(&self, incarnation: Incarnation) -> Option<usize> {

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use farleaf_fabric::Link;
 use futures::future::{try_join, try_join_all};
 
-use super::acceptor::{AcceptorState, MAX_BALLOT, find_latest_accepted};
+use super::acceptor::{AcceptorState, MAX_BALLOT, SESSION_BALLOT, find_latest_accepted};
 use super::change::Change;
 use super::configuration::Configuration;
 use super::contact::raise_epoch;
@@ -29,11 +29,24 @@ impl PartialLease {
         try_join_all(self.list_links().map(|(_, link)| read_word(link, ACCEPTOR_WORD))).await
     }
 
-    /// Returns whether a member has accepted a change. Such a change is completed promptly: an
-    /// eviction that surfaced much later, beside a real loss, would be a second loss.
-    pub(super) async fn has_accepted_change(&self) -> Result<bool, JoinError> {
+    /// Returns the state of each open member.
+    pub(super) async fn read_acceptor_states(&self) -> Result<Vec<AcceptorState>, JoinError> {
         let decode = |word| AcceptorState::decode(word, self.configuration.epoch);
-        Ok(self.read_acceptor_words().await?.into_iter().map(decode).any(|s| s.has_accepted()))
+        Ok(self.read_acceptor_words().await?.into_iter().map(decode).collect())
+    }
+
+    /// Returns the changes that the open members have accepted. Any of them may be installed later.
+    pub(super) async fn read_accepted_changes(&self) -> Result<Vec<Change>, JoinError> {
+        let states = self.list_links().zip(self.read_acceptor_states().await?);
+        let reads = states.filter(|(_, state)| state.has_accepted()).map(|((_, link), state)| {
+            RecordSlot::for_proposal(self.configuration.epoch, state.accepted).read(link)
+        });
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+
+    /// Returns whether a member has accepted a change. Such a change is completed promptly.
+    pub(super) async fn has_accepted_change(&self) -> Result<bool, JoinError> {
+        Ok(self.read_acceptor_states().await?.into_iter().any(AcceptorState::has_accepted))
     }
 
     /// As [`PartialLease::decide_next`], and raises the epochs. It returns an error once the next
@@ -100,7 +113,9 @@ impl PartialLease {
                 self.fabric.count_event("accepted_change_adopted");
                 RecordSlot::for_proposal(epoch, state.accepted).read(link).await?
             }
-            None => change.cloned(),
+            None => {
+                change.filter(|it| **it != Change::Reinstate || ballot < SESSION_BALLOT).cloned()
+            }
         };
         let Some(change) = change else { return Ok(None) };
         let record = RecordSlot::for_proposal(epoch, ballot).encode(&change);
@@ -160,6 +175,7 @@ fn swap_word(
 fn get_event_name(change: &Change) -> &'static str {
     match change {
         Change::Evict { .. } => "eviction_chosen",
+        Change::Reinstate => "reinstatement_chosen",
         Change::Admit { .. } => "admission_chosen",
         Change::Drain { .. } => "drain_chosen",
         Change::Advance | Change::StartMoves { .. } => "advance_chosen",

@@ -23,7 +23,7 @@ use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 use crate::table::{NodeState, Table, TableEntry};
 
 const CHUNK_NODES: usize = 64;
-const LOCK_WORDS_BYTES: usize = GROUP_NODES as usize * WORD_BYTES;
+pub(super) const LOCK_WORDS_BYTES: usize = GROUP_NODES as usize * WORD_BYTES;
 /// Tells a group marker from a lease id.
 const MARKER_BIT: u64 = 1 << 63;
 /// Turns the group marker of a precopy into the mark of a writer.
@@ -146,10 +146,7 @@ impl GroupCopy<'_> {
             }
         }
         if !matches!(purpose, Purpose::Reset | Purpose::Clear) {
-            // A freed node counts, since a stale pointer may still lead to it.
-            let is_used = |node: &NodeId| table.get_entry(*node).generation != 0;
-            let nodes: Vec<_> = Table::list_nodes(self.table).filter(is_used).collect();
-            post_copies(self.lease, target, &nodes).await?;
+            post_copies(self.lease, target, &list_used_nodes(self.table, &table)).await?;
         }
         Ok(())
     }
@@ -200,8 +197,18 @@ async fn post_copies(lease: &Lease, replica: Replica, nodes: &[NodeId]) -> Resul
         get_link(lease, replica).write(address, &read_nodes(lease, chunk[0], chunk.len()).await?);
         Ok(())
     };
-    let chunks = nodes.chunk_by(|a, b| a.0 + 1 == b.0).flat_map(|run| run.chunks(CHUNK_NODES));
-    try_join_all(chunks.map(copy_chunk)).await.map(drop)
+    try_join_all(split_chunks(nodes).map(copy_chunk)).await.map(drop)
+}
+
+/// Returns the nodes that `table`, the image of `table_node`, has ever allocated. A freed node counts,
+/// since a stale pointer may still lead to it.
+pub(super) fn list_used_nodes(table_node: NodeId, table: &Table) -> Vec<NodeId> {
+    Table::list_nodes(table_node).filter(|&node| table.get_entry(node).generation != 0).collect()
+}
+
+/// Splits `nodes`, which ascend, into runs of consecutive nodes that one verb copies.
+pub(super) fn split_chunks(nodes: &[NodeId]) -> impl Iterator<Item = &[NodeId]> {
+    nodes.chunk_by(|a, b| a.0 + 1 == b.0).flat_map(|run| run.chunks(CHUNK_NODES))
 }
 
 async fn read_nodes(
@@ -219,7 +226,7 @@ fn get_link(lease: &Lease, replica: Replica) -> &Link {
     &lease.links[replica.get_member_index()]
 }
 
-fn get_group_marker(transfer: &Transfer) -> u64 {
+pub(super) fn get_group_marker(transfer: &Transfer) -> u64 {
     transfer.get_marker() | MARKER_BIT
 }
 

@@ -89,8 +89,9 @@ impl PartialLease {
                     Ok(change) => self.install_next(joiner, Some(&change)).await?,
                     Err(refusal @ JoinError::CannotEvict(_)) => {
                         error = refusal;
-                        if self.has_accepted_change().await? {
-                            self.install_next(joiner, None).await?;
+                        let change = self.prepare_reinstatement(joiner).await?;
+                        if change.is_some() || self.has_accepted_change().await? {
+                            self.install_next(joiner, change.as_ref()).await?;
                         }
                     }
                     Err(error) => return Err(error),

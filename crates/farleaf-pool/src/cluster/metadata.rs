@@ -135,6 +135,12 @@ impl Record {
         RecordSlot::for_configuration(configuration.epoch).encode(configuration)
     }
 
+    /// Returns whether `configuration` fits its slot.
+    pub(super) fn can_store(configuration: &Configuration) -> bool {
+        let body = postcard::to_stdvec(configuration).expect("a Vec accepts every write");
+        HEADER_BYTES + body.len() <= CONFIGURATION_SLOT_BYTES
+    }
+
     /// Posts the body and then the header, so that a header implies its body.
     pub(super) fn write(&self, link: &Link) -> Ticket {
         link.write(self.address.add_offset(HEADER_BYTES as u64), &self.body);

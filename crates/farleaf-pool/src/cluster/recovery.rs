@@ -22,6 +22,7 @@ use super::heartbeat::{SESSION_END_TIME, TICK};
 use super::joiner::Joiner;
 use super::lease::PartialLease;
 use super::metadata::wait_for_verb;
+use super::restoration::FormerCopies;
 use super::transfers::Transfers;
 use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId};
 
@@ -68,6 +69,7 @@ pub struct Survivors {
     errors: Vec<Option<JoinError>>,
     /// By shard: its complete replica.
     sources: Vec<Option<Replica>>,
+    former_copies: FormerCopies,
 }
 
 impl Recovery {
@@ -96,10 +98,16 @@ impl Recovery {
         let run_as_owner = async |survivors: &Survivors| {
             self.verify_ownership(survivors)?;
             let lease = survivors.lease.to_complete().expect("no member is missing");
+            if let Some(address) = survivors.former_copies.unreachable_address.clone() {
+                self.verify_acceptance(RecoveryRisk::UnreachableCopy { address })?;
+            }
+            survivors.former_copies.restore_groups(&lease).await?;
             Transfers::new(Rc::new(lease)).complete_all().await?;
             let Survivors { lease, errors, .. } = survivors;
             let sources = lease.configuration.shards.iter().map(|it| Some(it.primary)).collect();
-            work(&Survivors { lease: lease.clone(), errors: errors.clone(), sources }).await
+            let (lease, errors) = (lease.clone(), errors.clone());
+            work(&Survivors { lease, errors, sources, former_copies: FormerCopies::default() })
+                .await
         };
         self.inspect_pool(run_as_owner).await
     }
@@ -114,13 +122,17 @@ impl Recovery {
             if self.is_owner(&survivors.lease.configuration) {
                 return Ok(None);
             }
-            match survivors.get_damage().risk {
-                Some(risk) if !self.accepts_risk => return Err(risk.into()),
-                None if !survivors.lease.configuration.is_recovering() => {}
-                // The previous owner may have been interrupted during its wait.
-                _ => may_have_stale_session.set(true),
+            let (lease, risk) = (&survivors.lease, survivors.get_damage().risk);
+            // The previous owner may have been interrupted during its wait.
+            if risk.is_some() || lease.configuration.is_recovering() {
+                may_have_stale_session.set(true);
             }
-            let missing = survivors.lease.list_missing();
+            risk.map_or(Ok(()), |risk| self.verify_acceptance(risk))?;
+            let reinstatement = lease.prepare_reinstatement(&self.joiner).await?;
+            if reinstatement.is_some() {
+                return Ok(reinstatement);
+            }
+            let missing = lease.list_missing();
             let successors = join_all(missing.iter().map(|&it| survivors.find_successor(it))).await;
             Ok(Some(Change::Recover {
                 owner: self.owner,
@@ -158,6 +170,10 @@ impl Recovery {
             }
         };
         self.propose_changes(plan_change).await
+    }
+
+    fn verify_acceptance(&self, risk: RecoveryRisk) -> Result<(), RecoveryRisk> {
+        self.accepts_risk.then_some(()).ok_or(risk)
     }
 
     fn is_owner(&self, configuration: &Configuration) -> bool {
@@ -231,12 +247,24 @@ impl Recovery {
             if errors.iter().all(Option::is_some) {
                 return Err(errors[0].clone().expect("every member has an error"));
             }
-            let progress = lease.read_progress(&lease.configuration.transfers);
-            let progress = lease.run_with_heartbeats(progress).await??;
-            Ok(lease.configuration.find_sources(&progress, |member| errors[member].is_some()))
+            let find_copies = async {
+                let progress = lease.read_progress(&lease.configuration.transfers).await?;
+                let sources =
+                    lease.configuration.find_sources(&progress, |it| errors[it].is_some());
+                // Only the new backup of a shard knows which groups have taken writes.
+                let is_restorable = |&index: &usize| {
+                    let shard = lease.configuration.shards[index];
+                    sources[index].is_none()
+                        && (!shard.has_backup()
+                            || errors[shard.backup.get_member_index()].is_none())
+                };
+                let lost_shards = (0..sources.len()).filter(is_restorable).collect();
+                Ok((sources, FormerCopies::connect(&lease, &lost_shards).await?))
+            };
+            lease.run_with_heartbeats(find_copies).await?
         };
         match find_sources.await {
-            Ok(sources) => Ok(Survivors { lease, errors, sources }),
+            Ok((sources, former_copies)) => Ok(Survivors { lease, errors, sources, former_copies }),
             Err(error) => {
                 lease.release().await;
                 Err(error)
@@ -261,12 +289,12 @@ impl Survivors {
         };
         let replicas = lost_shards.clone().flat_map(|(shard, _)| [shard.primary, shard.backup]);
         let unreachable = replicas.map(Replica::get_member_index).find(is_unreachable);
+        let unreachable =
+            unreachable.map(get_address).or_else(|| self.former_copies.unreachable_address.clone());
         // A change is stored on all members but one, so two survivors would know of a later epoch.
         let survivors: Vec<_> = self.lease.list_links().map(|(member, _)| member).collect();
         let risk = match (unreachable, &survivors[..]) {
-            (Some(member), _) => {
-                Some(RecoveryRisk::UnreachableCopy { address: get_address(member) })
-            }
+            (Some(address), _) => Some(RecoveryRisk::UnreachableCopy { address }),
             (None, &[member]) if members.len() >= MIN_MEMBERS => {
                 Some(RecoveryRisk::SingleSurvivor { address: get_address(member) })
             }

@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use super::contact::Contact;
 use super::error::JoinError;
 use super::lease::PartialLease;
-use super::metadata::{locate_start_record, wait_for_verb};
+use super::metadata::{locate_start_record, read_word, wait_for_verb};
 use super::pool_identity::PoolIdentity;
 
 /// The bits of a record that come from the incarnation. They tell it from the record of an earlier
@@ -42,6 +42,20 @@ impl Starts {
     /// descend.
     fn lacks(&self, record: u64) -> bool {
         (record ^ self.get_latest()) & INCARNATION_MASK == 0 && !self.0.contains(&record)
+    }
+
+    /// Returns whether the open members of `lease` prove that the former member with `start_slot` has
+    /// every write that it ever took.
+    pub(super) async fn check_recorded(
+        &self,
+        lease: &PartialLease,
+        start_slot: u8,
+    ) -> Result<bool, JoinError> {
+        let address = locate_start_record(start_slot);
+        let records =
+            try_join_all(lease.list_links().map(|(_, it)| read_word(it, address))).await?;
+        Ok(records.iter().any(|it| self.0.contains(it))
+            && !records.iter().any(|&it| self.lacks(it)))
     }
 }
 

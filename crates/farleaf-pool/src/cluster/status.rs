@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::attempt::{Attempt, Mode};
+use super::change::Change;
 use super::configuration::{MIN_MEMBERS, Purpose};
 use super::contact::{count_live_leases, list_leases, sleep_randomly};
 use super::error::JoinError;
@@ -73,7 +74,8 @@ pub struct Status {
     pub shards: u64,
     /// Size of one copy of a shard.
     pub shard_bytes: u64,
-    /// Shards with fewer than two complete and reachable replicas.
+    /// Shards with fewer than two complete and reachable replicas. A member whose removal has been
+    /// accepted does not count.
     pub degraded_shards: u64,
     /// Shards without a complete copy on a member that answers.
     pub lost_shards: u64,
@@ -146,14 +148,17 @@ async fn read_status(
     let shard_tables = configuration.geometry.get_shard_nodes() / GROUP_NODES;
     let stride = (shards.len() * shard_tables as usize).div_ceil(max_table_count).max(1);
     let slow_member = lease.find_slow_member().await?;
-    let (table, progress, has_accepted_change, used_counts) = futures::try_join!(
+    let (table, progress, accepted_changes, used_counts) = futures::try_join!(
         list_leases(link),
         lease.read_progress(transfers),
-        lease.has_accepted_change(),
+        lease.read_accepted_changes(),
         try_join_all((0..shards.len()).map(|shard| count_used_nodes(lease, shard, stride))),
     )?;
 
-    let is_missing = |member: u16| errors[usize::from(member)].is_some();
+    let is_missing = |member: u16| {
+        let is_removed = |change: &Change| change.removes_member(configuration, member.into());
+        errors[usize::from(member)].is_some() || accepted_changes.iter().any(is_removed)
+    };
     let is_lost = |member: usize| {
         errors[member].as_ref().is_some_and(|error| *error != JoinError::Reconfiguring)
     };
@@ -224,7 +229,7 @@ async fn read_status(
         copying_shards,
         copied_shards,
         moving_shards,
-        is_reconfiguring: has_accepted_change || configuration.has_unfinished_plan(),
+        is_reconfiguring: !accepted_changes.is_empty() || configuration.has_unfinished_plan(),
         has_reserve: load.has_reserve(),
         used_bytes: 2
             * (used_counts.iter().sum::<u64>() * NODE_BYTES as u64)

@@ -1,6 +1,7 @@
 //! The recovery of pools that have lost all copies of some shards.
 
 mod allocations;
+mod former_members;
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::{Bound, RangeBounds};
@@ -165,7 +166,7 @@ fn a_write_between_two_losses_survives_in_an_incomplete_backup() {
     cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
     let keys: Vec<_> = (0..ENTRY_COUNT / 2).step_by(10).map(create_key).collect();
     execute_all(&mut cluster, worker, keys.iter().map(|key| create_put(key, b"new")));
-    cluster.network.restart_server(ServerId(1));
+    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
     assert!(!run_recovery(&mut cluster, RecoveryOptions::default()).lost_ranges.is_empty());
     for key in &keys {
         assert_eq!(get_value(&mut cluster, worker, key).as_deref(), Some(&b"new"[..]));

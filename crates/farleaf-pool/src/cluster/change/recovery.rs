@@ -32,10 +32,13 @@ impl Configuration {
         let member_count = self.members.len();
         let is_missing = |member: usize| member < member_count && missing_mask >> member & 1 == 1;
         let lacks = |shard: &Shard, role| is_missing(shard.get_replica(role).get_member_index());
+        for member in (0..member_count).filter(|&member| is_missing(member)) {
+            self.record_former_member(member, true);
+        }
         self.is_growing |= !std::mem::take(&mut self.staged_shards).is_empty();
         self.transfers.retain_mut(|transfer| {
-            let is_kept = matches!(transfer.purpose, Purpose::Replicate | Purpose::Reset)
-                && !is_missing(transfer.target.get_member_index());
+            let is_kept =
+                transfer.fills_replica() && !is_missing(transfer.target.get_member_index());
             if is_kept && lacks(&self.shards[transfer.shard], Role::Primary) {
                 // The marker stays, so a complete backup keeps its content.
                 (transfer.purpose, transfer.is_dirty) = (Purpose::Reset, true);
@@ -61,6 +64,9 @@ impl Configuration {
             let members = (0..self.members.len()).filter(|&member| !is_missing(member));
             let member = extents.find_emptiest(members).ok_or(ChangeError::NoRoomForLostShards)?;
             let primary = self.add_transfer(&mut extents, shard, Purpose::Reset, member);
+            // A restoration from a former member may be interrupted, and its nodes must then be erased.
+            self.transfers.last_mut().expect("a reset has a transfer").is_dirty |=
+                !self.shards[shard].has_backup();
             self.shards[shard] = Shard { primary, backup: primary };
         }
         for member in (0..member_count).rev().filter(|&member| is_missing(member)) {

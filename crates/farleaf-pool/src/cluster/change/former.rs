@@ -1,0 +1,97 @@
+//! The replicas that a configuration remembers on removed members, and the reversal of an eviction.
+
+use std::collections::BTreeSet;
+
+use crate::cluster::configuration::{
+    Configuration, FormerMember, FormerReplica, MAX_EVICTED_ADDRESSES, Purpose, Replica, Role,
+    Transfer,
+};
+use crate::cluster::metadata::Record;
+
+impl Configuration {
+    /// Remembers the replicas of `member`, which the shards and the transfers still name.
+    pub(super) fn record_former_member(&mut self, member: usize, is_abandoned: bool) {
+        let mut transfer_epochs = vec![None; self.shards.len()];
+        for transfer in self.transfers.iter().filter(|it| it.fills_replica()) {
+            if transfer.target.get_member_index() == member {
+                transfer_epochs[transfer.shard] = Some(transfer.epoch);
+            }
+        }
+        let describe_replica = |(shard, transfer_epoch): (usize, _)| {
+            let role = self.shards[shard].get_role(member)?;
+            let extent = self.shards[shard].get_replica(role).extent;
+            Some(FormerReplica { shard, extent, role, transfer_epoch, may_be_ahead: false })
+        };
+        let replicas = transfer_epochs.into_iter().enumerate().filter_map(describe_replica);
+        let (member, replicas) = (self.members[member].clone(), replicas.collect());
+        self.former_members.push(FormerMember {
+            member,
+            epoch: self.epoch,
+            is_abandoned,
+            replicas,
+        });
+    }
+
+    /// Forgets the former replicas of each shard for which `is_obsolete` holds. They must go together,
+    /// since only a later one tells which groups of an earlier one have changed.
+    pub(super) fn forget_former_replicas(&mut self, is_obsolete: impl Fn(usize) -> bool) {
+        for former in &mut self.former_members {
+            former.replicas.retain(|replica| !is_obsolete(replica.shard));
+        }
+        self.former_members.retain(|former| !former.replicas.is_empty());
+    }
+
+    /// Forgets the former replicas of the shards whose primary is on `member`. Their backups are complete,
+    /// and lose their transfers.
+    pub(super) fn forget_replaced_replicas(&mut self, member: usize) {
+        let is_primary: Vec<_> =
+            self.shards.iter().map(|shard| shard.primary.get_member_index() == member).collect();
+        self.forget_former_replicas(|shard| is_primary[shard]);
+    }
+
+    /// Keeps the former replicas of the shards that change no group without a marker in this epoch.
+    pub(super) fn update_former_members(&mut self) {
+        let filled: BTreeSet<_> =
+            self.transfers.iter().filter(|it| it.fills_replica()).map(|it| it.shard).collect();
+        // The owner of a salvage also writes to shards without a backup.
+        let is_read_only: Vec<_> =
+            self.shards.iter().map(|it| !it.has_backup() && !self.needs_salvage()).collect();
+        self.forget_former_replicas(|shard| !filled.contains(&shard) && !is_read_only[shard]);
+        for replica in self.former_members.iter_mut().flat_map(|former| &mut former.replicas) {
+            replica.may_be_ahead |=
+                replica.role == Role::Backup && !filled.contains(&replica.shard);
+        }
+        while !self.former_members.is_empty()
+            && (self.former_members.len() > MAX_EVICTED_ADDRESSES || !Record::can_store(self))
+        {
+            self.former_members.remove(0);
+        }
+    }
+
+    /// Returns the member whose eviction has led to this configuration, if it had a replica.
+    pub(in crate::cluster) fn find_just_evicted(&self) -> Option<&FormerMember> {
+        self.former_members.last().filter(|it| it.epoch == self.epoch && !self.is_recovering())
+    }
+
+    /// Gives the last former member its replicas back, and frees the extents that its eviction assigned.
+    pub(super) fn reinstate_member(&mut self) {
+        let FormerMember { member, epoch, replicas, .. } =
+            self.former_members.pop().expect("the proposer has found the evicted member");
+        for transfer in self.transfers.extract_if(.., |transfer| transfer.epoch == epoch) {
+            self.shards[transfer.shard].backup = self.shards[transfer.shard].primary;
+        }
+        for FormerReplica { shard, extent, role, transfer_epoch, .. } in replicas {
+            let target = Replica { member: self.members.len() as u16, extent };
+            match role {
+                Role::Primary => self.shards[shard].primary = target,
+                Role::Backup => self.shards[shard].backup = target,
+            }
+            let purpose = Purpose::Replicate;
+            let create_transfer =
+                |epoch| Transfer { shard, purpose, target, epoch, is_dirty: true };
+            self.transfers.extend(transfer_epoch.map(create_transfer));
+        }
+        self.evicted_addresses.retain(|evicted| *evicted != member.address);
+        self.members.push(member);
+    }
+}

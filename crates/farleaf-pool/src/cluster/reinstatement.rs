@@ -1,0 +1,81 @@
+//! Reverses an eviction that no session has used.
+//!
+//! An eviction can be chosen long before it is installed, and another member may be lost by then. The
+//! evicted member then has the only copy of some shards, and that copy is exact until a session starts.
+//!
+//! Paxos orders the two events. A session first has every member promise [`SESSION_BALLOT`], and starts
+//! only if none has accepted a value. [`Change::Reinstate`] is proposed only in a lower ballot.
+
+use farleaf_fabric::{Link, SeededBug};
+use futures::future::try_join_all;
+
+use super::acceptor::{AcceptorState, SESSION_BALLOT};
+use super::change::Change;
+use super::contact::Contact;
+use super::error::JoinError;
+use super::heartbeat::get_silence_timeout;
+use super::joiner::Joiner;
+use super::lease::PartialLease;
+use super::metadata::{ACCEPTOR_WORD, read_word, wait_for_verb};
+
+impl PartialLease {
+    /// As [`PartialLease::has_accepted_change`]. If it returns `false` for a lease on all members, no
+    /// reinstatement is ever chosen in this epoch.
+    pub(super) async fn prevent_reinstatement(&self) -> Result<bool, JoinError> {
+        if self.configuration.find_just_evicted().is_none()
+            || self.fabric.has_bug(SeededBug("reinstate-after-session"))
+        {
+            return self.has_accepted_change().await;
+        }
+        let promises = self.list_links().map(|(_, link)| self.promise_session_ballot(link));
+        Ok(try_join_all(promises).await?.into_iter().any(AcceptorState::has_accepted))
+    }
+
+    async fn promise_session_ballot(&self, link: &Link) -> Result<AcceptorState, JoinError> {
+        let (epoch, mut word) = (self.configuration.epoch, read_word(link, ACCEPTOR_WORD).await?);
+        loop {
+            let state = AcceptorState::decode(word, epoch);
+            let Some(promised) = state.promise_ballot(SESSION_BALLOT) else { return Ok(state) };
+            let swap = link.compare_and_swap(ACCEPTOR_WORD, word, promised.encode(epoch));
+            let previous_word = wait_for_verb(link, swap).await?.get_word(0);
+            if std::mem::replace(&mut word, previous_word) == previous_word {
+                return Ok(promised);
+            }
+        }
+    }
+
+    /// Installs the accepted change and fails, if that change could be a reinstatement. The lease is
+    /// open on all members, and has no session.
+    pub(super) async fn finish_possible_reinstatement(
+        &self,
+        joiner: &Joiner,
+    ) -> Result<(), JoinError> {
+        if self.configuration.find_just_evicted().is_none() {
+            return Ok(());
+        }
+        self.report_drained();
+        self.install_accepted_change(joiner, None).await?;
+        Err(JoinError::Reconfiguring)
+    }
+
+    /// Returns [`Change::Reinstate`] if this epoch began with an eviction, has had no session, and the
+    /// evicted member answers. Its starts are verified once it is a member again.
+    pub(super) async fn prepare_reinstatement(
+        &self,
+        joiner: &Joiner,
+    ) -> Result<Option<Change>, JoinError> {
+        let Some(former) = self.configuration.find_just_evicted() else { return Ok(None) };
+        let states = self.read_acceptor_states().await?;
+        if states.iter().any(|state| state.promised >= SESSION_BALLOT) {
+            return Ok(None);
+        }
+        let connect = Contact::connect(&self.fabric, &former.member.address);
+        let contact =
+            self.fabric.run_with_timeout(get_silence_timeout(&self.fabric), connect).await;
+        let is_intact = |contact: Contact| {
+            joiner.known_starts.is_member(&contact, former.member.incarnation)
+                && contact.info.epoch < former.epoch
+        };
+        Ok(contact.is_some_and(|it| it.is_ok_and(is_intact)).then_some(Change::Reinstate))
+    }
+}

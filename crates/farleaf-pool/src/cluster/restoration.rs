@@ -1,0 +1,185 @@
+//! Fills the groups of lost shards from the replicas on former members.
+//!
+//! A group takes no write until it is on the new backup. So a group that the new backup lacks is as the
+//! former member has it, apart from the commits that were in flight when that member was removed:
+//!
+//! - A former backup can be ahead. No rollback discards such a commit before its group is copied, so it
+//!   may still take effect.
+//! - A former primary can be behind in the nodes that are locked on it, and readers may have seen the
+//!   later version. Those nodes are lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use farleaf_fabric::{Link, SeededBug};
+use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::configuration::{FormerMember, FormerReplica, Purpose, Role, Transfer};
+use super::contact::{Contact, generate_lease_id, limit_request};
+use super::copy::{
+    LOCK_WORDS_BYTES, get_group_marker, list_incomplete_groups, list_used_nodes, split_chunks,
+};
+use super::error::JoinError;
+use super::lease::{Lease, OpenLink, PartialLease};
+use super::metadata::{read_word, wait_for_verb};
+use crate::layout::{NODE_BYTES, NodeId};
+use crate::table::Table;
+
+/// The number of groups, of 1 MiB each, that are copied at a time.
+const GROUP_CONCURRENCY: usize = 8;
+
+/// The former members that had a replica of a lost shard.
+#[derive(Clone, Default)]
+pub(super) struct FormerCopies {
+    /// By former member: its connection, if it still has the contents with which it was removed.
+    contacts: Vec<Option<Contact>>,
+    /// The address of one that does not answer.
+    pub(super) unreachable_address: Option<String>,
+}
+
+impl FormerCopies {
+    /// Connects to each former member that had a replica of one of `lost_shards`. No group of those may
+    /// have taken a write on a missing member of `lease`.
+    pub(super) async fn connect(
+        lease: &PartialLease,
+        lost_shards: &BTreeSet<usize>,
+    ) -> Result<Self, JoinError> {
+        let former_members = &lease.configuration.former_members;
+        let connect = async |former: &FormerMember| {
+            let is_lost = |replica: &FormerReplica| lost_shards.contains(&replica.shard);
+            (!former.is_abandoned && former.replicas.iter().any(is_lost)).then_some(())?;
+            Some(Contact::connect(&lease.fabric, &former.member.address).await)
+        };
+        let results = join_all(former_members.iter().map(connect)).await;
+        let mut copies = Self { contacts: vec![None; results.len()], unreachable_address: None };
+        // The shards for which an earlier former member can still be of use.
+        let mut open_shards = lost_shards.clone();
+        for (index, result) in results.into_iter().enumerate().rev() {
+            let FormerMember { member, epoch, replicas, .. } = &former_members[index];
+            let is_needed =
+                |it: &FormerReplica| open_shards.contains(&it.shard) && !it.may_be_ahead;
+            match result.filter(|_| replicas.iter().any(is_needed)) {
+                Some(Err(_)) => copies.unreachable_address = Some(member.address.clone()),
+                Some(Ok(contact))
+                    if contact.info.incarnation == member.incarnation
+                        && contact.info.epoch < *epoch
+                        && contact.starts.check_recorded(lease, member.start_slot).await? =>
+                {
+                    copies.contacts[index] = Some(contact)
+                }
+                _ => {}
+            }
+            for replica in replicas {
+                // As in `find_source`.
+                let is_usable = copies.contacts[index].is_some() && !replica.may_be_ahead;
+                if is_usable == replica.transfer_epoch.is_none() {
+                    open_shards.remove(&replica.shard);
+                }
+            }
+        }
+        Ok(copies)
+    }
+
+    /// Completes each group of a [`Purpose::Reset`] transfer that has a current copy. Only the owner of
+    /// a recovery may call this, so it takes no copy lock.
+    pub(super) async fn restore_groups(&self, lease: &Lease) -> Result<(), JoinError> {
+        if self.contacts.iter().all(Option::is_none) {
+            return Ok(());
+        }
+        let (fabric, id) = (&lease.fabric, generate_lease_id(&lease.fabric));
+        let open_link = async |contact: &Option<Contact>| {
+            let Some(contact) = contact else { return Ok(None) };
+            let slot =
+                limit_request(fabric, &contact.get_address(), contact.open_lease(id)).await?;
+            Ok::<_, JoinError>(Some(OpenLink { link: contact.link.clone(), slot }))
+        };
+        // The links of this lease are indexed like the former members.
+        let members = try_join_all(self.contacts.iter().map(open_link)).await?;
+        let sources = PartialLease { id, members, ..lease.to_partial() };
+        let result = sources.run_with_heartbeats(restore_shards(lease, &sources)).await;
+        sources.release().await;
+        result?
+    }
+}
+
+/// A former replica, with the link to its server if that is usable.
+type Source<'a> = (FormerReplica, Option<&'a Rc<Link>>);
+
+async fn restore_shards(lease: &Lease, sources: &PartialLease) -> Result<(), JoinError> {
+    let mut by_shard = BTreeMap::<usize, Vec<Source>>::new();
+    for (index, former) in lease.configuration.former_members.iter().enumerate().rev() {
+        for &replica in &former.replicas {
+            by_shard.entry(replica.shard).or_default().push((replica, sources.get_link(index)));
+        }
+    }
+    // The reset of a dirty extent erases what an interrupted restoration has left.
+    let is_restorable = |it: &&Transfer| it.purpose == Purpose::Reset && it.is_dirty;
+    for transfer in lease.configuration.transfers.iter().filter(is_restorable) {
+        let Some(candidates) = by_shard.get(&transfer.shard) else { continue };
+        let restore = async |table| match find_source(lease, transfer, candidates, table).await? {
+            Some((replica, link)) => restore_group(lease, transfer, replica, link, table).await,
+            None => Ok(()),
+        };
+        let tables = stream::iter(list_incomplete_groups(lease, transfer).await?).map(Ok);
+        tables.try_for_each_concurrent(GROUP_CONCURRENCY, restore).await?;
+    }
+    Ok(())
+}
+
+/// Returns the first of `candidates`, which are ordered from the latest, that has the group of `table`.
+/// Only the target of a transfer knows whether the group has taken writes, so an unusable one ends the search.
+async fn find_source<'a>(
+    lease: &Lease,
+    transfer: &Transfer,
+    candidates: &[Source<'a>],
+    table: NodeId,
+) -> Result<Option<(FormerReplica, &'a Link)>, JoinError> {
+    for &(replica, link) in candidates {
+        let (link, epoch) = match (link.filter(|_| !replica.may_be_ahead), replica.transfer_epoch) {
+            (Some(link), Some(epoch)) => (link, epoch),
+            (Some(link), None) => return Ok(Some((replica, link))),
+            (None, Some(_)) => break,
+            (None, None) => continue,
+        };
+        let address = lease.configuration.geometry.locate_copy_word(replica.extent, table);
+        if read_word(link, address).await? == get_group_marker(&Transfer { epoch, ..*transfer }) {
+            return Ok(Some((replica, link)));
+        }
+    }
+    Ok(None)
+}
+
+/// Copies the group of `table` from `source` to the target of `transfer`, and then sets its marker.
+async fn restore_group(
+    lease: &Lease,
+    transfer: &Transfer,
+    source: FormerReplica,
+    source_link: &Link,
+    table: NodeId,
+) -> Result<(), JoinError> {
+    let (geometry, extent) = (lease.configuration.geometry, transfer.target.extent);
+    let read = |address, length| wait_for_verb(source_link, source_link.read(address, length));
+    let locks = read(geometry.locate_lock(source.extent, table), LOCK_WORDS_BYTES).await?;
+    // Either version of a locked table is true, since it records only steps that have happened.
+    let table_image = read(geometry.locate_image(source.extent, table), NODE_BYTES).await?;
+    let link = &lease.links[transfer.target.get_member_index()];
+    let nodes = list_used_nodes(table, &Table::decode(&table_image));
+    let copy_chunk = async |chunk: &[NodeId]| {
+        let images = read(geometry.locate_image(source.extent, chunk[0]), chunk.len() * NODE_BYTES);
+        link.write(geometry.locate_image(extent, chunk[0]), &images.await?);
+        Ok::<_, JoinError>(())
+    };
+    try_join_all(split_chunks(&nodes).map(copy_chunk)).await?;
+    if source.role == Role::Primary && !lease.fabric.has_bug(SeededBug("restore-locked-nodes")) {
+        for &node in nodes.iter().filter(|it| locks.get_word((it.0 - table.0) as usize) != 0) {
+            link.write(geometry.locate_image(extent, node), &[0; NODE_BYTES]);
+        }
+    }
+    link.write(geometry.locate_image(extent, table), &table_image);
+    link.write(geometry.locate_lock(extent, table), &[0; LOCK_WORDS_BYTES]);
+    let marker = get_group_marker(transfer);
+    wait_for_verb(link, link.write_word(geometry.locate_copy_word(extent, table), marker)).await?;
+    lease.fabric.count_event("group_restored");
+    Ok(())
+}

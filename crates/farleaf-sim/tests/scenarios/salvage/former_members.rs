@@ -1,0 +1,198 @@
+//! The copies on an evicted member, when another member is lost before they are replaced.
+
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+use farleaf_fabric::SeededBug;
+use farleaf_pool::cluster::RecoveryRisk;
+use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent, ServerId};
+use farleaf_tree::{Error, RecoveryOptions, Response};
+use fastrand::Rng;
+
+use super::run_recovery;
+use crate::support::*;
+
+const ENTRY_COUNT: u64 = 2000;
+const EVICTED: ServerId = ServerId(0);
+const LOST: ServerId = ServerId(1);
+
+/// Returns a pool whose re-replication takes about a second, and its only worker.
+fn create_pool(seed: u64, server_count: usize, bug: Option<SeededBug>) -> (Cluster, HostId) {
+    let mut options = create_options(Some(8), 270);
+    options.server_count = server_count;
+    (options.network.jitter_percent, options.network.seeded_bug) = (100, bug);
+    let mut cluster = Cluster::new(seed, options);
+    let worker = cluster.connect_worker();
+    (0..ENTRY_COUNT).step_by(50).for_each(|it| load_entries(&mut cluster, worker, it..it + 50));
+    cluster.run_for(Duration::from_secs(1));
+    (cluster, worker)
+}
+
+fn wait_for_eviction(cluster: &mut Cluster, worker: HostId) {
+    let lease = cluster.get_lease(worker);
+    cluster.wait_until(|cluster| {
+        cluster.network.get_event_count("eviction_chosen") > 0
+            && cluster.get_lease(worker).is_some_and(|it| Some(it) != lease)
+    });
+}
+
+/// Reads every key, which the history records. Returns how many of them are in a lost range.
+fn read_all_keys(cluster: &mut Cluster, worker: HostId) -> usize {
+    let submit = |index| cluster.submit(worker, create_get(&create_key(index)));
+    let tags: Vec<_> = (0..ENTRY_COUNT).map(submit).collect();
+    let is_lost = |&tag: &u64| match cluster.wait_for_completion(tag).result {
+        Ok(Response::Value(Some(_))) => false,
+        Err(Error::DataLost) => true,
+        other => panic!("a lookup returned {other:?}"),
+    };
+    tags.iter().copied().filter(is_lost).count()
+}
+
+/// Returns a pool without a worker, in which the eviction of a running member is chosen and not installed.
+fn create_pending_eviction(server_count: usize) -> Cluster {
+    let (mut cluster, worker) = create_pool(1, server_count, None);
+    cluster.network.set_server_paused(EVICTED, true);
+    cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
+    cluster.kill_host(worker, Crash::Immediate);
+    cluster.network.set_server_paused(EVICTED, false);
+    cluster.run_for(Duration::from_secs(2));
+    cluster
+}
+
+#[test]
+fn status_counts_the_shards_of_a_pending_eviction_as_degraded() {
+    let status = create_pending_eviction(4).get_status().unwrap();
+    let member = &status.memory_servers[EVICTED.0];
+    assert_eq!(status.epoch, 1);
+    assert_eq!(status.degraded_shards, member.primary_shards + member.backup_shards);
+}
+
+#[test]
+fn the_pool_survives_a_crash_beside_a_pending_eviction() {
+    let mut event = RequiredEvent::new("reinstatement_chosen");
+    for (server_count, is_restarted) in [(3, true), (4, true), (4, false), (6, false)] {
+        let mut cluster = create_pending_eviction(server_count);
+        match is_restarted {
+            true => cluster.network.restart_server(LOST),
+            false => cluster.network.kill_server(LOST),
+        }
+        let worker = cluster.connect_worker();
+        assert_eq!(read_all_keys(&mut cluster, worker), 0);
+        if !is_restarted {
+            cluster.network.restart_server(LOST);
+        }
+        assert_eq!(cluster.finish().entries, ENTRY_COUNT);
+        event.observe_network(&cluster.network);
+    }
+}
+
+#[test]
+fn a_recovery_reverses_a_pending_eviction() {
+    let mut cluster = create_pending_eviction(4);
+    cluster.network.restart_server(LOST);
+    let report = run_recovery(&mut cluster, RecoveryOptions::default());
+    assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
+    cluster.connect_worker();
+    assert_eq!(cluster.finish().entries, ENTRY_COUNT);
+}
+
+/// Returns whether a write after an eviction is still there once another member has been silent.
+fn check_write_after_eviction(bug: Option<SeededBug>) -> bool {
+    let (mut cluster, worker) = create_pool(1, 4, bug);
+    cluster.network.set_server_paused(EVICTED, true);
+    wait_for_eviction(&mut cluster, worker);
+    let keys: Vec<_> = (0..ENTRY_COUNT).step_by(50).map(create_key).collect();
+    execute_all(&mut cluster, worker, keys.iter().map(|key| create_put(key, b"new")));
+    cluster.network.set_server_paused(LOST, true);
+    cluster.network.set_server_paused(EVICTED, false);
+    cluster.run_for(Duration::from_secs(5));
+    cluster.network.set_server_paused(LOST, false);
+    cluster.run_for(Duration::from_secs(1));
+    keys.iter().all(|key| get_value(&mut cluster, worker, key).as_deref() == Some(b"new"))
+}
+
+#[test]
+fn an_eviction_is_not_reversed_after_a_session() {
+    assert!(check_write_after_eviction(None));
+    assert!(!check_write_after_eviction(Some(SeededBug("reinstate-after-session"))));
+}
+
+#[test]
+fn a_recovery_takes_the_uncopied_groups_from_the_image_of_an_evicted_member() {
+    let (mut cluster, worker) = create_pool(1, 4, None);
+    let image = cluster.network.stop_server(EVICTED);
+    wait_for_eviction(&mut cluster, worker);
+    let keys = (0..ENTRY_COUNT / 4).step_by(10).map(create_key);
+    execute_all(&mut cluster, worker, keys.map(|key| create_put(&key, b"new")));
+    cluster.network.restart_server(LOST);
+    let report = run_recovery(&mut cluster, RecoveryOptions::default());
+    let address = EVICTED.get_address();
+    assert_eq!(report.refusal, Some(RecoveryRisk::UnreachableCopy { address }));
+    assert!(!report.lost_ranges.is_empty());
+
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    let report = run_recovery(&mut cluster, RecoveryOptions::default());
+    assert_eq!((report.entries, report.lost_ranges), (Some(ENTRY_COUNT), Vec::new()));
+    assert_eq!(read_all_keys(&mut cluster, worker), 0);
+    assert_eq!(cluster.finish().entries, ENTRY_COUNT);
+    RequiredEvent::new("group_restored").observe_network(&cluster.network);
+}
+
+#[test]
+fn a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image() {
+    let (mut cluster, worker) = create_pool(1, 4, None);
+    let image = cluster.network.stop_server(EVICTED);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    cluster.run_for(Duration::from_secs(1));
+    let keys = (0..ENTRY_COUNT).map(create_key);
+    execute_all(&mut cluster, worker, keys.map(|key| create_put(&key, b"new")));
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.network.get_event_count("eviction_chosen"), 0);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    wait_for_eviction(&mut cluster, worker);
+    cluster.network.restart_server(LOST);
+    run_recovery(&mut cluster, RecoveryOptions::default());
+    assert!(read_all_keys(&mut cluster, worker) > 0);
+    cluster.check_history();
+}
+
+/// Stops a member and the only worker during its commits. Another worker reads every key, and then a
+/// second member is lost. Checks the history, and returns how many keys are lost.
+fn interrupt_commits(seed: u64, bug: Option<SeededBug>) -> usize {
+    let mut random = Rng::with_seed(seed);
+    let (mut cluster, worker) = create_pool(seed, 4, bug);
+    for index in (0..ENTRY_COUNT).step_by(40) {
+        cluster.submit(worker, create_put(&create_key(index), b"new"));
+    }
+    cluster.run_verbs(worker, random.u64(100..600));
+    let image = cluster.network.stop_server(EVICTED);
+    cluster.kill_host(worker, Crash::Immediate);
+    let worker = cluster.connect_worker();
+    cluster.wait_until(|cluster| {
+        let is_recovered = cluster.network.get_event_count("lease_rolled_back") > 0;
+        is_recovered || cluster.network.get_event_count("shard_replicated") > 20
+    });
+    cluster.settle_killed_requests();
+    read_all_keys(&mut cluster, worker);
+    cluster.network.restart_server(LOST);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    run_recovery(&mut cluster, RecoveryOptions::default());
+    let lost_count = read_all_keys(&mut cluster, worker);
+    assert!(cluster.check_pool().ok);
+    cluster.check_history();
+    lost_count
+}
+
+#[test]
+fn commits_in_flight_at_the_eviction_change_no_answer() {
+    for seed in 0..12 {
+        // At most the leaves of the interrupted commits are lost, of a sixth of the keys at stake.
+        let lost_count = interrupt_commits(seed, None);
+        assert!(lost_count <= ENTRY_COUNT as usize / 20, "seed {seed}: {lost_count}");
+    }
+    for bug in [SeededBug("restore-locked-nodes"), SeededBug("roll-back-before-copy")] {
+        let is_caught = |seed| catch_unwind(|| interrupt_commits(seed, Some(bug))).is_err();
+        assert!((0..100).any(is_caught), "no seed catches {bug:?}");
+    }
+}

@@ -1,0 +1,30 @@
+# `recover` ignored the intact image of an evicted server
+
+**Found by** a review of [restarts](restarts.md), and shown by a model-run test on real processes.
+
+**Symptom.** One server stopped gracefully and was evicted. Another crashed before the re-replication ended. Both restarted, and
+`recover` listed 14 to 21% of the keys as lost, although the first image had them.
+
+**Cause.** The configuration forgot the extents of an evicted member.
+
+**Fix.** It [keeps them](bug-pending-eviction.md). A group takes no write until it is on the new backup, so `recover` fills each group that the
+backup lacks from the former member, and refuses without `--force` while that one does not answer. The exceptions:
+
+| Case | Danger | Treatment |
+| --- | --- | --- |
+| It was evicted for an old image | Old values | Its starts must include the one that the members have recorded. |
+| It was the backup of a commit in flight | The primary rolls a split back and frees the new leaf. The former copy still links to it. | A rollback first has its group copied, so the former copy of that group is never used. |
+| It was the primary of a commit in flight | Readers have seen the commit on the promoted backup. | Nodes that are locked on it are not restored, and their ranges are listed as lost. |
+| The new backup was removed too | Nobody knows which groups took writes. | Its own copy words decide if it answers. Otherwise the shard is lost. |
+| The shard had no room for a new backup | A rollback cannot wait for a copy. | A former backup of such a shard is not used. A former primary is. |
+
+A locked leaf may well be current, since an idle holder looks like one whose commit reached only the backup. Telling them apart needs a
+record of each commit on a third server, or reads that wait for the copy of their group. Neither was built.
+
+**Cost.** After an eviction, the rollback of a lock waits for the copy of 1 MiB if the lost server was its backup. Writes to that node waited for it anyway.
+Nothing changes in a pool without a former member.
+
+**Limit.** If a shard has no room for a backup, the returning server is that room. It is reset before the shard is copied to it.
+
+**Tests.** `scenarios/salvage/former_members.rs`: `a_recovery_takes_the_uncopied_groups_from_the_image_of_an_evicted_member`,
+`a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image`, `commits_in_flight_at_the_eviction_change_no_answer`.
