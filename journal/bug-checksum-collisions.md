@@ -20,9 +20,19 @@ for the stored bytes and the omitted prefix. The pool format is 3.
 
 These are the best of five loops on one core of a busy AMD EPYC. An unkeyed cryptographic hash is no alternative: at 64 bits, a collision takes 2^32 steps.
 
-**Other hashes of users' bytes.** The stamps of `write_order.rs` and the dependencies of the RESP scheduler are keyed by a hash, but a collision only makes a
+**Other hashes of users' bytes.** XXH3 has such inputs too, so three more checksums changed.
+
+| Checksum | What chosen bytes hid | Now |
+| --- | --- | --- |
+| Mailbox chunk | A torn read | PolymurHash under the pool's key |
+| Image segment | Two exchanged bytes | PolymurHash, seeded with the server's incarnation (image version 2) |
+| Dump block | Any damage to the next 8 bytes | SHA-256 (dump version 2) |
+
+Earlier versions refuse any byte that is added to a dump of version 1, so a stronger checksum needs a new version. `dump --format-version 1` keeps the way back open.
+The stamps of `write_order.rs` and the dependencies of the RESP scheduler are keyed by a hash, but a collision only makes a
 write wait as it would for one to the same key.
 
 **Cost.** About 5 ns per block that is read or written, and a dump and restore for existing pools.
 
-**Tests.** The scenarios in `checksums.rs`, `no_value_makes_a_torn_overflow_node_valid` and `a_changed_block_is_written_even_if_its_checksum_is_the_same`.
+**Tests.** The scenarios in `checksums.rs`, `no_value_makes_a_torn_overflow_node_valid`, `a_changed_block_is_written_even_if_its_checksum_is_the_same`,
+`no_payload_makes_a_torn_chunk_valid`, `no_content_hides_damage` and `no_value_hides_damage_from_the_default_version`.

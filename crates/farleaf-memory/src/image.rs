@@ -14,8 +14,9 @@ use std::{io, panic, thread};
 
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Epoch, Incarnation, Region, StartId};
+use polymur_hash::PolymurHash;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::leases::SavedLeases;
 use crate::words::{Words, load_words, store_words};
@@ -65,6 +66,14 @@ pub(crate) struct SavedControl {
     pub(crate) scratch_slot_bytes: u32,
 }
 
+impl SavedControl {
+    /// Segments hold users' bytes, which could be chosen to hide damage from a fixed function. The
+    /// incarnation is random, and no user sees it.
+    fn create_segment_hash(&self) -> PolymurHash {
+        PolymurHash::from_u64_seed(self.incarnation.0)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     region_word_counts: [usize; 3],
@@ -88,6 +97,7 @@ impl Segment {
     fn write(
         mut self,
         regions: &[Words; 3],
+        hash: &PolymurHash,
         file: &File,
         file_length: &AtomicU64,
         buffer: &mut Vec<u8>,
@@ -101,7 +111,7 @@ impl Segment {
             }
         }
         let Some(length) = NonZeroU64::new(buffer.len() as u64) else { return Ok(None) };
-        self.checksum = xxh3_64(buffer);
+        self.checksum = hash.hash(&buffer);
         self.file_offset = file_length.fetch_add(length.get(), Relaxed);
         file.write_all_at(buffer, self.file_offset)?;
         // The first call starts the writeback, so the disk works while other segments are copied. The
@@ -115,6 +125,7 @@ impl Segment {
     fn read(
         &self,
         regions: &[Words; 3],
+        hash: &PolymurHash,
         file: &File,
         buffer: &mut Vec<u8>,
     ) -> Result<(), ImageError> {
@@ -126,7 +137,7 @@ impl Segment {
         let pages = words.chunks(PAGE_WORDS).enumerate().filter(is_stored).map(|(_, page)| page);
         buffer.resize(pages.clone().map(size_of_val).sum(), 0);
         read_bytes(file, self.file_offset, buffer)?;
-        if xxh3_64(buffer) != self.checksum {
+        if hash.hash(&buffer) != self.checksum {
             return Err(ImageError::Damaged);
         }
         let page_data = buffer.chunks(PAGE_WORDS * WORD_BYTES);
@@ -151,9 +162,9 @@ pub(crate) fn write_image(
         })
     };
     let segments: Vec<_> = word_ranges.flat_map(split_range).collect();
-    let file_length = AtomicU64::new(0);
+    let (file_length, hash) = (AtomicU64::new(0), control.create_segment_hash());
     let written = map_segments(&segments, thread_count, |segment, buffer| {
-        segment.clone().write(regions, file, &file_length, buffer)
+        segment.clone().write(regions, &hash, file, &file_length, buffer)
     })?;
     let manifest = Manifest {
         region_word_counts: regions.each_ref().map(|words| words.len()),
@@ -182,7 +193,10 @@ pub(crate) fn read_image(
         let capacity_bytes = (region_word_counts[Region::Data as usize] * WORD_BYTES) as u64;
         return Err(ImageError::OtherSize { capacity_bytes });
     }
-    map_segments(&segments, thread_count, |segment, buffer| segment.read(regions, file, buffer))?;
+    let hash = control.create_segment_hash();
+    map_segments(&segments, thread_count, |segment, buffer| {
+        segment.read(regions, &hash, file, buffer)
+    })?;
     Ok(control)
 }
 

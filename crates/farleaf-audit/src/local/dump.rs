@@ -8,7 +8,7 @@ use super::cluster::COMPUTE_SERVER_COUNT;
 use crate::encoding::{ALL_KEYS, Key, Namespace, ValueId};
 use crate::history::{Clock, Operation, Outcome, Request};
 
-const HEADER: &[u8] = b"FARLEAF-DUMP\x01\0\0\0";
+const HEADER: &[u8] = b"FARLEAF-DUMP\x02\0\0\0";
 const CHECKSUM_BYTES: usize = 8;
 
 /// Runs `command`, which dumps the pool to `path`, and returns the dump as a scan of all keys.

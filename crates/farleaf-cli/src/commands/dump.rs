@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use clap::Args;
+use clap::{Args, value_parser};
 use farleaf::admin::{self, DumpSize, RestoreProgress};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
@@ -17,6 +17,9 @@ use crate::signals::defer_termination;
 pub(crate) struct DumpArguments {
     /// The file to write. It is replaced only once the dump is complete
     file: PathBuf,
+    /// The format of the file. Farleaf 0.4.1 and earlier read only version 1, whose checksum is weaker
+    #[arg(long, value_name = "N", default_value = "2", value_parser = value_parser!(u32).range(1..=2))]
+    format_version: u32,
     /// The number of workers that read in parallel
     #[arg(long, value_name = "N", default_value = "4")]
     threads: NonZeroUsize,
@@ -27,11 +30,12 @@ pub(crate) struct DumpArguments {
 impl DumpArguments {
     pub(crate) fn run(self) -> Result<()> {
         let options = self.pool.create_options_with_threads(self.threads.get())?;
+        let version = self.format_version.try_into()?;
         let bar = create_bar("{spinner} dumping: {bytes}, {bytes_per_sec}, {elapsed}");
         // Without `O_TMPFILE` the unfinished file has a name, and must be removed.
         let size = defer_termination(|is_cancelled| {
             let report_progress = move |size: DumpSize| bar.set_position(size.byte_count);
-            admin::dump_cancellable(&options, &self.file, is_cancelled, report_progress)
+            admin::dump_with_version(&options, &self.file, version, is_cancelled, report_progress)
         })??;
         print_summary("dumped", size);
         Ok(())

@@ -22,12 +22,16 @@ const ADDRESSES: [Address; 4] = [
 ];
 const DATA: [u8; 8192] = [7; 8192];
 
-/// Returns a server in epoch 3 with `DATA` at `ADDRESSES`, live lease 1 and revoked id 2.
 fn create_image() -> Vec<u8> {
+    create_image_with(&DATA)
+}
+
+/// Returns a server in epoch 3 with `data` at `ADDRESSES`, live lease 1 and revoked id 2.
+fn create_image_with(data: &[u8]) -> Vec<u8> {
     let memory = create_memory();
     connect(&memory).run_call(Call::RaiseEpoch { incarnation: INCARNATION, epoch: Epoch(3) });
     let mut client = connect(&memory).with_lease(1);
-    ADDRESSES.iter().for_each(|&address| client.write_bytes(address, &DATA));
+    ADDRESSES.iter().for_each(|&address| client.write_bytes(address, data));
     client.run_call(Call::Revoke { lease: LeaseId(2) });
     client.run_call(Call::SetReady);
     assert!(memory.is_ready());
@@ -90,6 +94,23 @@ fn a_truncated_or_corrupted_image_gives_an_empty_server() {
         for address in ADDRESSES {
             assert!(client.read_bytes(address, DATA.len()) == [0; DATA.len()], "seed {seed}");
         }
+    }
+}
+
+/// The high halves of these words cancel constants of XXH3, the checksum of image version 1. It then
+/// depends only on the sum of their low halves.
+#[test]
+fn no_content_hides_damage() {
+    let mut data = DATA;
+    data[..8].copy_from_slice(b"\0\0\0\0\x23\xa4\x4b\xbe");
+    data[64..72].copy_from_slice(b"\x01\0\0\0\xf7\x21\xad\x1c");
+    let intact_image = create_image_with(&data);
+    let offsets = (0..intact_image.len()).filter(|&it| intact_image[it..].starts_with(&data[..72]));
+    assert_eq!(offsets.clone().count(), ADDRESSES.len());
+    for offset in offsets {
+        let mut image = intact_image.clone();
+        image.swap(offset, offset + 64);
+        assert!(matches!(load_image(&image).1, Err(ImageError::Damaged)), "offset {offset}");
     }
 }
 

@@ -16,7 +16,7 @@ use futures_lite::future::block_on;
 use serde::Serialize;
 
 use super::AdminError;
-use super::dump_format::{DumpFileError, DumpReader, DumpWriter, Position};
+use super::dump_format::{DumpFileError, DumpReader, DumpVersion, DumpWriter, Position};
 use crate::client::ChunkLoader;
 use crate::{Options, blocking};
 
@@ -82,6 +82,17 @@ pub fn dump_cancellable(
     options: &Options,
     path: &Path,
     is_cancelled: &AtomicBool,
+    report_progress: impl FnMut(DumpSize),
+) -> Result<DumpSize, AdminError> {
+    dump_with_version(options, path, DumpVersion::default(), is_cancelled, report_progress)
+}
+
+/// As [`dump_cancellable`], in the format `version`.
+pub fn dump_with_version(
+    options: &Options,
+    path: &Path,
+    version: DumpVersion,
+    is_cancelled: &AtomicBool,
     mut report_progress: impl FnMut(DumpSize),
 ) -> Result<DumpSize, AdminError> {
     let describe_failure = |error: io::Error| describe_file_error(path, error);
@@ -98,7 +109,7 @@ pub fn dump_cancellable(
         .open(target_path);
     let file = file.map_err(describe_failure)?;
 
-    let mut writer = DumpWriter::new(file.as_file()).map_err(describe_failure)?;
+    let mut writer = DumpWriter::new(file.as_file(), version).map_err(describe_failure)?;
     let mut scan = client.scan(..);
     while let Some(page) = scan.next_page().map_err(AdminError::Scan)? {
         let written = page.iter().try_for_each(|(key, value)| writer.write_entry(key, value));

@@ -1,15 +1,15 @@
-//! The dump file format, version 1. `docs/formats.md` specifies it.
+//! The dump file format. `docs/formats.md` specifies it.
 //!
-//! A file is a header, data blocks and an end block. The checksum of each block is seeded with the
+//! A file is a header, data blocks and an end block. The checksum of each block includes the
 //! previous checksum, so blocks cannot be dropped, repeated or reordered unnoticed.
 
 use std::io::{self, ErrorKind, Read, Write};
 
 use farleaf_tree::{Entries, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MAGIC: [u8; 12] = *b"FARLEAF-DUMP";
-const VERSION: u32 = 1;
 const FILE_HEADER_BYTES: u64 = 16;
 /// Payload length and entry count, 4 bytes each.
 const BLOCK_HEADER_BYTES: usize = 8;
@@ -20,6 +20,41 @@ const ENTRY_HEADER_BYTES: usize = 6;
 const TARGET_BLOCK_BYTES: usize = 1 << 20;
 const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 
+/// The format version of a dump file. The versions differ only in their checksum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum DumpVersion {
+    /// The only one that Farleaf 0.4.1 and earlier read. Chosen values can hide damage from its checksum.
+    Version1 = 1,
+    /// Its checksum is SHA-256.
+    #[default]
+    Version2 = 2,
+}
+
+impl TryFrom<u32> for DumpVersion {
+    type Error = DumpFileError;
+
+    fn try_from(number: u32) -> Result<Self, DumpFileError> {
+        match number {
+            1 => Ok(Self::Version1),
+            2 => Ok(Self::Version2),
+            _ => Err(DumpFileError::UnsupportedVersion(number)),
+        }
+    }
+}
+
+impl DumpVersion {
+    fn compute_checksum(self, previous_checksum: u64, block: &[u8]) -> u64 {
+        match self {
+            Self::Version1 => xxh3_64_with_seed(block, previous_checksum),
+            Self::Version2 => {
+                let hasher = Sha256::new_with_prefix(previous_checksum.to_le_bytes());
+                u64::from_le_bytes(hasher.chain_update(block).finalize().as_chunks().0[0])
+            }
+        }
+    }
+}
+
 /// Why a dump file cannot be read.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -27,7 +62,7 @@ const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 pub enum DumpFileError {
     #[error("not a Farleaf dump")]
     WrongMagic,
-    #[error("the dump has format version {0}, and this program reads version {VERSION}")]
+    #[error("the dump has format version {0}, and this program reads versions 1 and 2")]
     UnsupportedVersion(u32),
     #[error("the dump is truncated in the block at byte {offset}")]
     Truncated { offset: u64 },
@@ -44,16 +79,19 @@ pub(super) struct Position {
     /// The number of entries before the block.
     pub(super) entry_count: u64,
     previous_checksum: u64,
+    version: DumpVersion,
 }
 
 impl Position {
-    const FIRST: Self = Self { offset: FILE_HEADER_BYTES, entry_count: 0, previous_checksum: 0 };
+    fn create_first(version: DumpVersion) -> Self {
+        Self { offset: FILE_HEADER_BYTES, entry_count: 0, previous_checksum: 0, version }
+    }
 
     /// Moves past `block`, which is a block header and its payload, and returns its checksum.
     fn advance(&mut self, block: &[u8], entry_count: u32) -> u64 {
         self.offset += (block.len() + CHECKSUM_BYTES) as u64;
         self.entry_count += u64::from(entry_count);
-        self.previous_checksum = xxh3_64_with_seed(block, self.previous_checksum);
+        self.previous_checksum = self.version.compute_checksum(self.previous_checksum, block);
         self.previous_checksum
     }
 }
@@ -66,11 +104,11 @@ pub(super) struct DumpWriter<W> {
 }
 
 impl<W: Write> DumpWriter<W> {
-    pub(super) fn new(mut output: W) -> io::Result<Self> {
+    pub(super) fn new(mut output: W, version: DumpVersion) -> io::Result<Self> {
         output.write_all(&MAGIC)?;
-        output.write_all(&VERSION.to_le_bytes())?;
+        output.write_all(&(version as u32).to_le_bytes())?;
         let block = vec![0; BLOCK_HEADER_BYTES];
-        Ok(Self { output, position: Position::FIRST, block, block_entry_count: 0 })
+        Ok(Self { output, position: Position::create_first(version), block, block_entry_count: 0 })
     }
 
     /// Appends an entry. Keys must ascend strictly.
@@ -123,10 +161,7 @@ impl<R: Read> DumpReader<R> {
         input.by_ref().take(FILE_HEADER_BYTES).read_to_end(&mut header)?;
         let version = header.strip_prefix(&MAGIC).ok_or(DumpFileError::WrongMagic)?;
         let version = version.try_into().map_err(|_| DumpFileError::Truncated { offset: 0 })?;
-        match u32::from_le_bytes(version) {
-            VERSION => Ok(Self::resume(input, Position::FIRST)),
-            version => Err(DumpFileError::UnsupportedVersion(version)),
-        }
+        Ok(Self::resume(input, Position::create_first(u32::from_le_bytes(version).try_into()?)))
     }
 
     /// Continues with `input`, which is at `position`.
@@ -223,6 +258,17 @@ mod tests {
         \x03\0\0\0\0\0\0\0\
         \xf8\x13\x1a\xeb\x1b\x8b\x17\x0b";
 
+    /// The checksums are from Python's `hashlib`.
+    const VERSION_2_FILE: &[u8] = b"FARLEAF-DUMP\x02\0\0\0\
+        \x1a\0\0\0\x03\0\0\0\
+        \0\0\0\0\0\0\
+        \x01\0\x03\0\0\0aone\
+        \x03\0\x01\0\0\0a\0\xff\0\
+        \x74\xb7\x34\x2e\x71\x7d\xcc\x47\
+        \x08\0\0\0\0\0\0\0\
+        \x03\0\0\0\0\0\0\0\
+        \x0d\xe4\x74\x49\xdc\xac\x1e\x73";
+
     fn create_fixture_entries() -> Entries {
         let mut entries = Entries::default();
         entries.push(b"", b"");
@@ -232,8 +278,12 @@ mod tests {
     }
 
     fn write_file(entries: &Entries) -> Vec<u8> {
+        write_version(entries, DumpVersion::default())
+    }
+
+    fn write_version(entries: &Entries, version: DumpVersion) -> Vec<u8> {
         let mut file = Vec::new();
-        let mut writer = DumpWriter::new(&mut file).unwrap();
+        let mut writer = DumpWriter::new(&mut file, version).unwrap();
         entries.iter().for_each(|(key, value)| writer.write_entry(key, value).unwrap());
         assert_eq!(writer.finish().unwrap().offset, file.len() as u64);
         file
@@ -247,26 +297,46 @@ mod tests {
     }
 
     #[test]
-    fn reads_and_writes_version_1() {
-        assert_eq!(write_file(&create_fixture_entries()), VERSION_1_FILE);
-        assert_eq!(read_file(VERSION_1_FILE).unwrap(), create_fixture_entries());
+    fn reads_and_writes_both_versions() {
+        let entries = create_fixture_entries();
+        assert_eq!(write_version(&entries, DumpVersion::Version1), VERSION_1_FILE);
+        assert_eq!(write_file(&entries), VERSION_2_FILE);
+        for file in [VERSION_1_FILE, VERSION_2_FILE] {
+            assert_eq!(read_file(file).unwrap(), entries);
+        }
         assert_eq!(read_file(&write_file(&Entries::default())).unwrap(), Entries::default());
+    }
+
+    fn count_accepted_bit_flips(intact_file: &[u8]) -> usize {
+        let is_accepted = |bit: &usize| {
+            let mut file = intact_file.to_vec();
+            file[bit / 8] ^= 1 << (bit % 8);
+            read_file(&file).is_ok()
+        };
+        (0..intact_file.len() * 8).filter(is_accepted).count()
+    }
+
+    /// The first half of this value cancels a constant of XXH3, which then ignores the second.
+    #[test]
+    fn no_value_hides_damage_from_the_default_version() {
+        let mut entries = Entries::default();
+        entries.push(b"id", b"\xde\xd4\x6d\xe9\x83\x90\x97\xdb12345678");
+        assert_eq!(count_accepted_bit_flips(&write_version(&entries, DumpVersion::Version1)), 64);
+        assert_eq!(count_accepted_bit_flips(&write_file(&entries)), 0);
     }
 
     #[test]
     fn refuses_every_truncation_bit_flip_and_extension() {
-        for length in 0..VERSION_1_FILE.len() {
-            let error = read_file(&VERSION_1_FILE[..length]).unwrap_err();
-            assert!(length < MAGIC.len() || matches!(error, DumpFileError::Truncated { .. }));
+        for file in [VERSION_1_FILE, VERSION_2_FILE] {
+            for length in 0..file.len() {
+                let error = read_file(&file[..length]).unwrap_err();
+                assert!(length < MAGIC.len() || matches!(error, DumpFileError::Truncated { .. }));
+            }
+            assert_eq!(count_accepted_bit_flips(file), 0);
+            assert!(read_file(&[file, b"\n"].concat()).is_err());
         }
-        for bit in 0..VERSION_1_FILE.len() * 8 {
-            let mut file = VERSION_1_FILE.to_vec();
-            file[bit / 8] ^= 1 << (bit % 8);
-            assert!(read_file(&file).is_err(), "bit {bit}");
-        }
-        assert!(read_file(&[VERSION_1_FILE, b"\n"].concat()).is_err());
-        let error = read_file(b"FARLEAF-DUMP\x02\0\0\0").unwrap_err();
-        assert!(matches!(error, DumpFileError::UnsupportedVersion(2)));
+        let error = read_file(b"FARLEAF-DUMP\x03\0\0\0").unwrap_err();
+        assert!(matches!(error, DumpFileError::UnsupportedVersion(3)));
     }
 
     #[test]
@@ -292,7 +362,7 @@ mod tests {
         let mut accepted_count = 0;
         for _ in 0..200_000 {
             let mut file = Vec::new();
-            let mut writer = DumpWriter::new(&mut file).unwrap();
+            let mut writer = DumpWriter::new(&mut file, DumpVersion::default()).unwrap();
             for (key, value) in create_fixture_entries().iter() {
                 writer.write_entry(key, value).unwrap();
             }

@@ -29,8 +29,10 @@ pub use farleaf_pool::cluster::{
 use farleaf_tree::CheckOptions;
 pub use farleaf_tree::{CheckReport, Problem, ProblemKind, RecoveryOptions, RecoveryReport};
 
-pub use self::dump::{DumpSize, RestoreProgress, dump, dump_cancellable, restore};
-pub use self::dump_format::DumpFileError;
+pub use self::dump::{
+    DumpSize, RestoreProgress, dump, dump_cancellable, dump_with_version, restore,
+};
+pub use self::dump_format::{DumpFileError, DumpVersion};
 use crate::options::validate_address;
 use crate::transport::Driver;
 use crate::{ConnectError, Error, Options, OptionsError};
