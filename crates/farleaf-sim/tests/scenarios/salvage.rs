@@ -359,7 +359,7 @@ fn create_long_key(index: u64) -> Vec<u8> {
 
 #[test]
 fn a_full_pool_with_long_separators_is_recovered() {
-    let mut options = create_options(None, 7);
+    let mut options = create_options(None, 16);
     options.server_count = 12;
     let mut cluster = Cluster::new(1, options);
     let (worker, mut key_count) = (cluster.connect_worker(), 0);
