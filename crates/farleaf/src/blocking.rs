@@ -14,7 +14,10 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-use futures_lite::future::block_on;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
 
 use crate::client::ExitWatcher;
 use crate::{
@@ -35,6 +38,26 @@ struct ExitGuard(ExitWatcher);
 impl Drop for ExitGuard {
     fn drop(&mut self) {
         block_on(self.0.wait_if_dropped());
+    }
+}
+
+struct ThreadWaker(Thread);
+
+impl Wake for ThreadWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+/// Runs `future` on this thread. The executors of `futures` and `futures-lite` use a thread-local, and so
+/// abort the process when the destructor of another thread-local calls them.
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    let (waker, mut future) = (Waker::from(Arc::new(ThreadWaker(thread::current()))), pin!(future));
+    loop {
+        match future.as_mut().poll(&mut Context::from_waker(&waker)) {
+            Poll::Ready(output) => return output,
+            Poll::Pending => thread::park(),
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Deletes a large range with all worker threads.
 
+use std::time::Instant;
+
 use farleaf_tree::{Cause, Error, KeyRange, Request, Response};
 use futures::future::join_all;
 
@@ -11,10 +13,8 @@ impl Client {
     /// As [`Client::delete_range`], and divides a large range among the worker threads. That takes a
     /// few more round trips, and pays from about 100,000 entries on.
     pub async fn bulk_delete(&self, range: impl IntoKeyRange) -> Result<u64, Error> {
-        let (mut rest, mut key_count) = (Some(range.into_key_range()), 0);
-        while let Some(range) = rest.take() {
-            let parts;
-            (parts, rest) = self.cut_parts(range).await;
+        let mut key_count = 0;
+        for parts in self.plan_rounds(range.into_key_range()).await {
             let replies = (parts.into_iter().enumerate())
                 .map(|(index, part)| self.submit_request(index, Request::DeleteRange(part)));
             let mut errors = Vec::new();
@@ -32,14 +32,27 @@ impl Client {
         Ok(key_count)
     }
 
-    /// Returns at most one part of `range` per thread, and the rest.
-    async fn cut_parts(&self, mut range: KeyRange) -> (Vec<KeyRange>, Option<KeyRange>) {
-        let threads = self.get_inboxes();
-        let fences = threads[0].request_fences(range.clone(), false).await.unwrap_or_default();
-        let groups = fences.chunks(fences.len().div_ceil(threads.len()).max(1));
-        let cuts = groups.filter_map(|group| cut_at_key(&mut range, group.last()?.clone(), false));
-        let parts: Vec<_> = cuts.collect();
-        if parts.is_empty() { (vec![range], None) } else { (parts, Some(range)) }
+    /// Divides `rest` into rounds of about one part per thread, in ascending order.
+    ///
+    /// The plan is complete before the first delete, so new keys add no round. It is made from the end
+    /// of the range, since ascending inserts add fences ahead of an ascending listing. The timeout
+    /// bounds it against descending inserts.
+    async fn plan_rounds(&self, mut rest: KeyRange) -> Vec<Vec<KeyRange>> {
+        let (threads, started_at) = (self.get_inboxes(), Instant::now());
+        let mut rounds = Vec::new();
+        while started_at.elapsed() < self.0.threads.options.engine.timeout {
+            let fences = threads[0].request_fences(rest.clone(), true).await.unwrap_or_default();
+            let groups = fences.chunks(fences.len().div_ceil(threads.len()).max(1));
+            let cuts =
+                groups.filter_map(|group| cut_at_key(&mut rest, group.last()?.clone(), true));
+            match cuts.collect::<Vec<_>>() {
+                parts if parts.is_empty() => break,
+                parts => rounds.push(parts),
+            }
+        }
+        rounds.push(vec![rest]);
+        rounds.reverse();
+        rounds
     }
 }
 

@@ -4,6 +4,7 @@ mod admin;
 mod client;
 mod concurrency;
 mod dns;
+mod lifecycle;
 mod model;
 mod space;
 
