@@ -1,11 +1,12 @@
-//! The rate of inserts at a contended tail, on both sides of the largest inline value.
+//! The cost of writes to a contended leaf whose values are not inline.
 
 use std::time::Duration;
 
 use farleaf_sim::Cluster;
 use farleaf_sim::requests::create_put;
+use farleaf_tree::{Bytes, Condition, Request, Write};
 
-use crate::support::{create_key, create_options};
+use crate::support::{create_key, create_options, execute_all};
 
 const ROUND_TRIP: Duration = Duration::from_millis(1);
 const WORKER_COUNT: usize = 8;
@@ -44,4 +45,26 @@ fn values_of_1025_bytes_reach_a_third_of_the_rate_of_1024_bytes() {
         overflow_rate >= inline_rate / 3.0,
         "{overflow_rate:.0} inserts/s with 1,025 bytes, and {inline_rate:.0} with 1,024 bytes"
     );
+}
+
+#[test]
+fn concurrent_swaps_of_a_large_value_read_it_once_per_commit() {
+    let mut options = create_options(None, 64);
+    options.network.round_trip = ROUND_TRIP;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    let create_value = |number: u8| Bytes::from_slice(&[number; 2000]);
+    let create_swap = |expected: u8, value: Option<Bytes>| {
+        let (key, condition) =
+            (create_key(0), Condition::Equals(create_value(expected)[..].into()));
+        Request::Write(Write { key, value, condition, return_previous: true })
+    };
+    cluster.execute(worker, create_put(&create_key(0), &create_value(0))).unwrap();
+    // Each of the first swaps expects the value that another one stores, possibly in the same commit.
+    let swaps = (0..10).map(|number| create_swap(number, Some(create_value(number + 1))));
+    let started_at = cluster.network.get_time();
+    execute_all(&mut cluster, worker, swaps.chain((0..1000).map(|_| create_swap(99, None))));
+    let elapsed = cluster.network.get_time() - started_at;
+    assert!(elapsed < 200 * ROUND_TRIP, "the swaps took {elapsed:?}");
+    cluster.finish();
 }

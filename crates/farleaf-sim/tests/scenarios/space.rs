@@ -51,3 +51,24 @@ fn a_full_pool_serves_reads_and_deletes_and_survives_a_lost_server() {
     cluster.network.restart_server(lost);
     cluster.finish();
 }
+
+/// A refusal plans a whole split, which can take milliseconds, and no heartbeat is sent during a poll.
+#[test]
+fn a_worker_returns_to_its_driver_between_refused_inserts() {
+    let mut cluster = Cluster::new(1, create_options(None, 4));
+    let worker = cluster.connect_worker();
+    cluster.fill_pool(worker);
+    let inserts = (0..2000).map(|index| create_put(&create_key(index), &[7; 100]));
+    let tags: Vec<_> = inserts.map(|insert| cluster.submit(worker, insert)).collect();
+    let (mut refusal_count, mut max_refusals_per_poll) =
+        (cluster.network.get_event_count("pool_full"), 0);
+    cluster.wait_until(|cluster| {
+        let earlier_count =
+            std::mem::replace(&mut refusal_count, cluster.network.get_event_count("pool_full"));
+        max_refusals_per_poll = max_refusals_per_poll.max(refusal_count - earlier_count);
+        cluster.get_pending_count(None) == 0
+    });
+    let results = tags.into_iter().map(|tag| cluster.wait_for_completion(tag).result);
+    assert!(results.filter(|result| *result == Err(Error::PoolFull)).count() > 1000);
+    assert!(max_refusals_per_poll <= 4, "max_refusals_per_poll is {max_refusals_per_poll}");
+}

@@ -1,5 +1,7 @@
 //! One batch of operations on a locked leaf: it is applied, committed and answered together.
 
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use crate::context::{Context, deref_to_context};
 use crate::delegation::{ParkedWrites, Responder};
 use crate::entries::StoredValue;
 use crate::format::block::encode_excerpt;
+use crate::format::node::Node;
 use crate::format::overflow::MAX_INLINE_BYTES;
 use crate::key::{compare_keys, count_common_bytes, get_coordinate};
 use crate::locks::{Guard, HotRange};
@@ -45,6 +48,9 @@ pub(super) enum BatchError {
 
 /// The reference to the new value of a write, if that is large.
 type Reference = Option<Result<Vec<u8>, NoWritableNode>>;
+
+/// Large values by their references.
+type LargeValues<'a> = BTreeMap<Vec<u8>, Cow<'a, [u8]>>;
 
 pub(super) struct BatchCommitter {
     pub(super) context: Rc<Context>,
@@ -183,6 +189,11 @@ impl BatchCommitter {
         if operations.iter().any(|operation| get_large_value(operation).is_some()) {
             references = Box::pin(self.write_large_values(operations)).await;
         }
+        let mut large_values = LargeValues::new();
+        if operations.iter().filter_map(Operation::get_write).any(needs_value) {
+            large_values =
+                Box::pin(self.read_large_values(&guard.node, operations, &references)).await;
+        }
         let (stamp, mut parked) = (self.structure.locks.order.get_stamp(), Vec::new());
         // The loop replaces each of these results.
         let mut results = vec![OperationResult::NoWritableNode; operations.len()];
@@ -208,16 +219,12 @@ impl BatchCommitter {
                 continue;
             };
             let position = guard.node.entries.search_key(&write.key);
-            let mut large_value = None;
-            if let Ok(found) = position
-                && let stored = guard.node.entries.get_stored(found)
-                && stored.is_reference
-                && needs_value(write)
-            {
-                large_value = Some(Box::pin(self.read_large_value(&write.key, stored.bytes)).await);
-            }
+            let stored = position.ok().map(|found| guard.node.entries.get_stored(found));
+            let large_value = stored
+                .filter(|stored| stored.is_reference && needs_value(write))
+                .map(|stored| &large_values[stored.bytes][..]);
             let reference = references.get_mut(index).and_then(Option::take);
-            let values = (large_value.as_deref(), reference);
+            let values = (large_value, reference);
             match self.apply_write(
                 guard,
                 (operation, write, buckets[index]),
@@ -229,6 +236,7 @@ impl BatchCommitter {
                 Outcome::Parked(bucket) => parked.push((index, bucket)),
             }
         }
+        drop(large_values);
         if !parked.is_empty() {
             self.park_operations(operations, &mut results, parked, stamp);
         }
@@ -308,6 +316,31 @@ impl BatchCommitter {
             Some(self.structure.overflow.write_value(key, value).await)
         };
         join_all(operations.iter().map(write_value)).await
+    }
+
+    /// Returns every large value that a write of `operations` may need: those of `node`, which are each
+    /// read once and all at once, and the new ones of `references`.
+    async fn read_large_values<'a>(
+        &self,
+        node: &Node,
+        operations: &'a [Operation],
+        references: &[Reference],
+    ) -> LargeValues<'a> {
+        let writes =
+            operations.iter().filter_map(Operation::get_write).filter(|it| needs_value(it));
+        let positions = writes.filter_map(|write| node.entries.search_key(&write.key).ok());
+        let positions: BTreeSet<_> =
+            positions.filter(|&position| node.entries.get_stored(position).is_reference).collect();
+        let read_value = async |position| {
+            let (key, reference) =
+                (node.entries.get_key(position), node.entries.get_value(position));
+            (reference.to_vec(), Cow::Owned(self.read_large_value(key, reference).await))
+        };
+        let old_values = join_all(positions.into_iter().map(read_value)).await;
+        let new_values = operations.iter().zip(references).filter_map(|(operation, reference)| {
+            Some((reference.clone()?.ok()?, Cow::Borrowed(get_large_value(operation)?.1)))
+        });
+        new_values.chain(old_values).collect()
     }
 
     /// Reads the value of a reference in a locked leaf. That fails only if the lock has been lost,

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Notify, Purpose, Ticket};
+use farleaf_fabric::{LeaseId, Notify, Purpose, Semaphore, Ticket};
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::{get_lock_holder, is_lock_cached};
@@ -67,6 +67,8 @@ pub(super) struct Combiner {
     busy_share: Cell<f32>,
     misrouted: RefCell<VecDeque<(Vec<Operation>, Option<LeftLink>)>>,
     misrouted_added: Notify,
+    /// Lets one refused write per poll be followed by the next one.
+    refusal_permit: Rc<Semaphore>,
 }
 
 deref_to_context!(Combiner);
@@ -84,6 +86,7 @@ impl Combiner {
             busy_share: Cell::new(1.0),
             misrouted: RefCell::default(),
             misrouted_added: Notify::default(),
+            refusal_permit: Semaphore::new(1),
         })
     }
 
@@ -571,7 +574,11 @@ impl Combiner {
                         self.committer
                             .responder
                             .deliver_result(operation.origin, OperationResult::NoWritableNode);
-                    })
+                    });
+                    // A refusal plans a split and awaits no reply, so a run of them would keep the
+                    // driver from sending heartbeats. The clock advances only between polls.
+                    let _permit = self.refusal_permit.acquire(1).await;
+                    self.fabric.sleep(Duration::from_nanos(1)).await;
                 }
             }
         }
