@@ -4,11 +4,15 @@
 //! fewest.
 
 mod acceptor;
+mod activity;
+mod byte_queue;
 mod http;
 mod listener;
 mod socket;
 
 pub use acceptor::{Acceptor, Inbox, InboxSender, create_inbox};
+pub use activity::Activity;
+pub use byte_queue::ByteQueue;
 pub use http::{Endpoints, HttpServer};
 pub use listener::{BoundSocket, bind_listener};
 pub use socket::Socket;

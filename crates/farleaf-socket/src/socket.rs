@@ -1,6 +1,5 @@
 //! A non-blocking TCP connection with buffers, for an edge-triggered event loop.
 
-use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
@@ -14,10 +13,12 @@ use rustix::net::{RecvFlags, recv};
 use socket2::{SockRef, TcpKeepalive};
 
 use crate::acceptor::Permit;
+use crate::activity::{Activity, read_activity};
+use crate::byte_queue::ByteQueue;
 
 /// The least room that the input buffer offers to one `recv`.
 const MIN_READ_BYTES: usize = 16 << 10;
-/// [`Socket::shrink_buffers`] keeps this much of each buffer.
+/// [`Socket::shrink_buffers`] keeps this much of the input buffer.
 const RETAINED_BYTES: usize = 128 << 10;
 /// The kernel probes a connection that was idle this long, and closes it if the peer is gone.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
@@ -28,11 +29,14 @@ pub struct Socket {
     peer_address: SocketAddr,
     input: Vec<u8>,
     consumed_length: usize,
-    unsent: VecDeque<u8>,
+    unsent: ByteQueue,
+    /// The bytes that the kernel has taken.
+    sent_count: u64,
     is_readable: bool,
     is_writable: bool,
     /// The end of the stream has arrived, and raises no further event.
     has_hangup: bool,
+    is_broken: bool,
     is_at_end: bool,
     _permit: Permit,
 }
@@ -48,10 +52,12 @@ impl Socket {
             stream: TcpStream::from_std(stream),
             input: Vec::new(),
             consumed_length: 0,
-            unsent: VecDeque::new(),
+            unsent: ByteQueue::default(),
+            sent_count: 0,
             is_readable: false,
             is_writable: true,
             has_hangup: false,
+            is_broken: false,
             is_at_end: false,
             _permit: permit,
         })
@@ -71,6 +77,7 @@ impl Socket {
     #[inline]
     pub fn handle_event(&mut self, event: &Event) {
         self.has_hangup |= event.is_read_closed() || event.is_error();
+        self.is_broken |= event.is_error();
         self.is_readable |= event.is_readable() || self.has_hangup;
         self.is_writable |= event.is_writable() || event.is_write_closed();
     }
@@ -137,22 +144,25 @@ impl Socket {
     /// Sends `bytes`, and buffers what the kernel does not take.
     pub fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
         let mut sent_length = 0;
-        if self.unsent.is_empty() && self.is_writable && !bytes.is_empty() {
+        if self.get_unsent_length() == 0 && self.is_writable && !bytes.is_empty() {
             sent_length = write_once(&self.stream, bytes)?;
+            self.sent_count += sent_length as u64;
             self.is_writable = sent_length == bytes.len();
         }
-        self.unsent.extend(&bytes[sent_length..]);
+        self.unsent.push_bytes(&bytes[sent_length..]);
         Ok(())
     }
 
     /// Sends buffered bytes while the kernel takes them.
     #[inline]
     pub fn flush(&mut self) -> io::Result<()> {
-        while self.is_writable && !self.unsent.is_empty() {
-            let bytes = self.unsent.as_slices().0;
+        while self.is_writable
+            && let Some(bytes) = self.unsent.get_front()
+        {
             let sent_length = write_once(&self.stream, bytes)?;
             self.is_writable = sent_length == bytes.len();
-            self.unsent.drain(..sent_length);
+            self.sent_count += sent_length as u64;
+            self.unsent.consume_front(sent_length);
         }
         Ok(())
     }
@@ -165,13 +175,30 @@ impl Socket {
     /// Returns the number of buffered bytes that the kernel has not taken.
     #[inline]
     pub fn get_unsent_length(&self) -> usize {
-        self.unsent.len()
+        self.unsent.get_length()
     }
 
     /// Returns whether the end of the stream has arrived, perhaps behind bytes that were not received.
     #[inline]
     pub fn has_hangup(&self) -> bool {
         self.has_hangup
+    }
+
+    /// Returns whether the connection was reset or has timed out. Earlier bytes can still be received.
+    #[inline]
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
+    /// Returns the number of bytes that the kernel has taken for sending.
+    #[inline]
+    pub fn get_sent_count(&self) -> u64 {
+        self.sent_count
+    }
+
+    /// Asks the kernel about the peer, with one system call.
+    pub fn read_activity(&self) -> io::Result<Activity> {
+        read_activity(&self.stream)
     }
 
     /// Returns the number of bytes that have arrived in the kernel and were not received.
@@ -182,29 +209,23 @@ impl Socket {
     /// Returns the memory that the buffers take.
     #[inline]
     pub fn get_capacity_bytes(&self) -> usize {
-        self.input.capacity() + self.unsent.capacity()
+        self.input.capacity() + self.unsent.get_capacity_bytes()
     }
 
-    /// Shrinks each buffer that is less than a quarter full to its content.
+    /// Shrinks the input buffer to its content, if it is less than a quarter full.
     pub fn release_buffers(&mut self) {
         if self.get_input().len() * 4 < self.input.capacity() {
             self.input = self.get_input().to_vec();
             self.consumed_length = 0;
         }
-        if self.unsent.len() * 4 < self.unsent.capacity() {
-            self.unsent.shrink_to_fit();
-        }
     }
 
-    /// Frees the memory that a burst left in empty buffers.
+    /// Frees the memory that a burst left in an empty input buffer.
     pub fn shrink_buffers(&mut self) {
         if self.get_input().is_empty() {
             self.input.clear();
             self.input.shrink_to(RETAINED_BYTES);
             self.consumed_length = 0;
-        }
-        if self.unsent.is_empty() {
-            self.unsent.shrink_to(RETAINED_BYTES);
         }
     }
 }

@@ -1,0 +1,38 @@
+//! What the kernel knows about the peer of a TCP connection, also from while this process was paused.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
+
+/// The recent events of a connection. Durations have the resolution of the kernel's tick.
+#[derive(Clone, Copy)]
+pub struct Activity {
+    /// The sent bytes that the peer has acknowledged. A closed socket acknowledges no further one.
+    pub acknowledged_count: u64,
+    /// The time since data was last sent, or since the handshake if none was.
+    pub send_idle_duration: Duration,
+    /// The time from the last data of the peer to its last segment, such as the end of its stream.
+    pub hangup_delay: Duration,
+}
+
+#[expect(unsafe_code, reason = "neither socket2 nor rustix has TCP_INFO")]
+pub(crate) fn read_activity(socket: impl AsFd) -> io::Result<Activity> {
+    // SAFETY: `tcp_info` consists of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (descriptor, mut length) =
+        (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    let buffer = (&raw mut info).cast();
+    // SAFETY: the kernel writes at most `length` bytes to `info`.
+    if unsafe {
+        libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, buffer, &mut length)
+    } < 0
+    {
+        return Err(io::Error::last_os_error());
+    }
+    let hangup_delay_ms = info.tcpi_last_data_recv.saturating_sub(info.tcpi_last_ack_recv);
+    Ok(Activity {
+        acknowledged_count: info.tcpi_bytes_acked,
+        send_idle_duration: Duration::from_millis(info.tcpi_last_data_sent.into()),
+        hangup_delay: Duration::from_millis(hangup_delay_ms.into()),
+    })
+}
