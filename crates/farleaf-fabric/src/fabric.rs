@@ -44,6 +44,7 @@ pub struct Fabric {
     first_lookup_ends: RefCell<BTreeMap<String, Timestamp>>,
     events: RefCell<BTreeMap<&'static str, u64>>,
     enabled_bug: Cell<Option<SeededBug>>,
+    task_interruption_permille: Cell<u32>,
 }
 
 impl Fabric {
@@ -58,6 +59,7 @@ impl Fabric {
             first_lookup_ends: RefCell::default(),
             events: RefCell::default(),
             enabled_bug: Cell::new(None),
+            task_interruption_permille: Cell::new(0),
         })
     }
 
@@ -194,6 +196,25 @@ impl Fabric {
     #[cfg(feature = "seeded-bugs")]
     pub fn enable_bug(&self, bug: SeededBug) {
         self.enabled_bug.set(Some(bug));
+    }
+
+    /// Makes each [`TaskSet`](crate::TaskSet) leave ready tasks for its next poll, at `permille` of the
+    /// points where it may. `permille` must be less than 1,000.
+    #[cfg(feature = "seeded-bugs")]
+    pub fn set_task_interruption_permille(&self, permille: u32) {
+        self.task_interruption_permille.set(permille);
+    }
+
+    /// It is constant `false` without the `seeded-bugs` feature.
+    #[inline]
+    pub(crate) fn interrupts_tasks(&self) -> bool {
+        cfg!(feature = "seeded-bugs") && self.task_interruption_permille.get() > 0
+    }
+
+    #[inline]
+    pub(crate) fn draw_task_interruption(&self) -> bool {
+        self.interrupts_tasks()
+            && self.random.borrow_mut().u32(..1000) < self.task_interruption_permille.get()
     }
 
     /// For the driver: moves the clock forward and wakes the timers that are due.

@@ -9,16 +9,18 @@ use futures::StreamExt;
 use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 
+use crate::Fabric;
+
 /// A set of tasks. Dropping the set cancels them all.
-#[derive(Default)]
 pub struct TaskSet {
+    fabric: Rc<Fabric>,
     running: FuturesUnordered<LocalBoxFuture<'static, ()>>,
     spawner: Spawner,
 }
 
 /// Adds tasks to a [`TaskSet`].
 ///
-/// Spawning wakes nobody: a task that is spawned from outside the set starts at the next
+/// Spawning wakes nobody: a task that is spawned from outside the set is scheduled by the next
 /// [`TaskSet::poll_tasks`].
 #[derive(Clone, Default)]
 pub struct Spawner(Rc<RefCell<Vec<LocalBoxFuture<'static, ()>>>>);
@@ -31,21 +33,53 @@ impl Spawner {
 }
 
 impl TaskSet {
+    /// Creates an empty set for the thread of `fabric`.
+    pub fn new(fabric: Rc<Fabric>) -> Self {
+        Self { fabric, running: FuturesUnordered::new(), spawner: Spawner::default() }
+    }
+
     /// Returns a handle that adds tasks to this set.
     pub fn get_spawner(&self) -> Spawner {
         self.spawner.clone()
     }
 
-    /// Runs the tasks that are ready. The waker of `context` is woken when more are.
+    /// Runs tasks that are ready. The waker of `context` is woken when more are.
+    ///
+    /// It returns early after two tasks that have woken themselves. Frames can therefore leave, and
+    /// replies arrive, before a task that is ready or has just been spawned runs.
     pub fn poll_tasks(&mut self, context: &mut Context<'_>) {
         loop {
-            self.running.extend(self.spawner.0.borrow_mut().drain(..));
+            let mut spawned = self.spawner.0.borrow_mut();
+            match self.fabric.interrupts_tasks() {
+                true => {
+                    self.running.extend(spawned.drain(..).map(|it| add_yields(it, &self.fabric)))
+                }
+                false => self.running.extend(spawned.drain(..)),
+            }
+            drop(spawned);
+            if self.fabric.draw_task_interruption() {
+                return context.waker().wake_by_ref();
+            }
             while let Poll::Ready(Some(())) = self.running.poll_next_unpin(context) {}
             if self.spawner.0.borrow().is_empty() {
                 return;
             }
         }
     }
+}
+
+/// Makes `task` wake itself at random, which ends [`TaskSet::poll_tasks`] between any two tasks.
+fn add_yields(
+    mut task: LocalBoxFuture<'static, ()>,
+    fabric: &Rc<Fabric>,
+) -> LocalBoxFuture<'static, ()> {
+    let fabric = fabric.clone();
+    Box::pin(poll_fn(move |context| {
+        if fabric.draw_task_interruption() {
+            context.waker().wake_by_ref();
+        }
+        task.as_mut().poll(context)
+    }))
 }
 
 impl Drop for TaskSet {

@@ -179,6 +179,12 @@ impl Session {
         self.lease.links.len()
     }
 
+    /// Returns whether `node` is in a shard of the pool.
+    pub fn has_node(&self, node: NodeId) -> bool {
+        let configuration = &self.lease.configuration;
+        configuration.geometry.get_shard(node) < configuration.shards.len()
+    }
+
     /// Returns the index of the member that holds the primary replica of `node`.
     #[inline]
     pub fn get_primary_index(&self, node: NodeId) -> usize {

@@ -64,6 +64,9 @@ pub struct NetworkOptions {
     pub interleave_permille: u32,
     /// Reads and writes, per thousand, that copy their words in several steps.
     pub torn_permille: u32,
+    /// Points, per thousand, at which hosts that start from now on leave ready tasks for a later poll.
+    /// Their frames leave meanwhile.
+    pub task_interruption_permille: u32,
     /// Hosts hold frames back as the TCP driver does. Otherwise every frame leaves at once.
     pub batches_frames: bool,
     /// Without one, messages never queue.
@@ -82,6 +85,7 @@ impl Default for NetworkOptions {
             late_permille: 0,
             interleave_permille: 0,
             torn_permille: 0,
+            task_interruption_permille: 0,
             batches_frames: false,
             server_link: None,
 

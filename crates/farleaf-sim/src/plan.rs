@@ -89,9 +89,10 @@ impl Plan {
             LinkSpeed { message_time: Duration::from_micros(20), bytes_per_second: 5_000_000 };
         let server_link = (random.u8(..6) == 0).then_some(slow_link);
         engine.avoids_random_members = random.u8(..3) == 0;
+        let task_interruption_permille = choose(random, &[0, 0, 50, 400]);
         Self {
             cluster: ClusterOptions {
-                network: NetworkOptions { server_link, ..network },
+                network: NetworkOptions { server_link, task_interruption_permille, ..network },
                 server_count,
                 engine,
             },

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use farleaf_fabric::{Fabric, Spawner};
+use farleaf_fabric::{Fabric, LeaseId, Notify, Spawner};
 use farleaf_pool::Session;
 use farleaf_pool::layout::Pointer;
 
@@ -38,6 +38,8 @@ pub(crate) struct Context {
     pub(crate) is_closing: Cell<bool>,
     /// This worker is much slower than the others, so it should not make them wait.
     pub(crate) is_slow: Cell<bool>,
+    is_aborted: Cell<bool>,
+    aborted: Notify,
 }
 
 impl Context {
@@ -50,7 +52,31 @@ impl Context {
             session,
             is_closing: false.into(),
             is_slow: false.into(),
+            is_aborted: false.into(),
+            aborted: Notify::default(),
         })
+    }
+
+    /// Has the session ended like a failed one. Its tasks may run until then.
+    pub(crate) fn abort_session(&self) {
+        self.is_aborted.set(true);
+        self.aborted.notify_all();
+    }
+
+    /// Waits for [`Context::abort_session`].
+    pub(crate) async fn wait_until_aborted(&self) {
+        self.aborted.wait_until(|| self.is_aborted.get()).await;
+    }
+
+    /// Aborts the session, because `peer` has broken the mailbox protocol. The outcomes of the writes
+    /// that were sent to it are unknown, and its own are settled as after a crash of this worker.
+    #[cold]
+    pub(crate) fn report_invalid_message(&self, peer: LeaseId) {
+        if !self.is_aborted.get() {
+            self.fabric.count_event("invalid_message_received");
+            tracing::error!(peer = peer.0, "ending the session after an invalid mailbox message");
+        }
+        self.abort_session();
     }
 
     /// Returns whether this worker may keep contended leaves, and serve the other workers on them.

@@ -254,7 +254,7 @@ impl Engine {
             self.worker.cache.replace(Cache::new(self.worker.options.cache_bytes));
             self.worker.is_preloaded.set(false);
         }
-        let tasks = TaskSet::default();
+        let tasks = TaskSet::new(self.fabric.clone());
         let supervisor = Supervisor::new(self.joiner.clone(), lease.clone());
         let session = Session::start(lease.clone(), supervisor.clone(), tasks.get_spawner());
         let layers = Layers::start(self.worker.clone(), session, previous_lease);
@@ -364,7 +364,7 @@ async fn drain_writes(layers: Rc<Layers>, supervisor: Rc<Supervisor>) {
     supervisor.report_drained();
 }
 
-/// Returns when the lease has ended, the session has closed gracefully, or it delays other workers.
+/// Returns when the lease has ended, or the session has closed gracefully or must be aborted.
 async fn supervise_session(
     layers: Rc<Layers>,
     supervisor: Rc<Supervisor>,
@@ -377,8 +377,8 @@ async fn supervise_session(
             layers.fabric.count_event("close_timed_out");
         }
     };
-    let (close, balance) = (pin!(close), pin!(layers.balancer.balance_periodically()));
-    if let Either::Right((end, _)) = select(select(close, balance), pin!(supervisor.run())).await
+    let (close, abort) = (pin!(close), pin!(layers.wait_for_abort()));
+    if let Either::Right((end, _)) = select(select(close, abort), pin!(supervisor.run())).await
         && !layers.is_closing.get()
         && end != SessionEnd::Reconfiguration
     {

@@ -13,12 +13,14 @@
 //! | `Reader` | Lookups and scans |
 //! | `maintenance` | Loads, range deletes, compaction and repair |
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::task;
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_pool::{Allocator, Inbox, Outbox, Session};
+use futures::future::select;
 
 use crate::admission::{Admission, MIN_CONTENDING_WORKERS};
 use crate::context::{Context, WorkerState, deref_to_context};
@@ -46,7 +48,7 @@ pub(crate) struct Layers {
     pub(crate) locks: Rc<LockTable>,
     pub(crate) routes: Rc<Routes>,
     reader: Rc<Reader>,
-    pub(crate) balancer: Balancer,
+    balancer: Balancer,
     allocator: Rc<Allocator>,
     inbox: Rc<Inbox>,
     outbox: Rc<Outbox>,
@@ -67,7 +69,7 @@ impl Layers {
     ) -> Rc<Self> {
         let context = Context::new(worker, session.clone());
         let allocator = Allocator::start(session.clone());
-        let (inbox, outbox) = (Rc::new(Inbox::new(session.clone())), Outbox::start(session));
+        let (inbox, outbox) = (Inbox::start(session.clone()), Outbox::start(session));
         let routes = Routes::new(context.clone());
         let admission = Admission::new(context.clone());
         let locks = LockTable::start(context.clone(), admission.clone(), inbox.clone());
@@ -184,6 +186,11 @@ impl Layers {
                     .spawn(Purpose::Commit.instrument(load_entries(self.structure.clone(), id)));
             }
         }
+    }
+
+    /// Returns when the session must end at once: it delays other workers, or one has sent invalid bytes.
+    pub(crate) async fn wait_for_abort(&self) {
+        select(pin!(self.balancer.balance_periodically()), pin!(self.wait_until_aborted())).await;
     }
 
     /// Forgets the requests that have timed out.

@@ -11,7 +11,14 @@ use farleaf_pool::layout::Pointer;
 use crate::format::varint::{push_string, push_varint, take_string, take_varint};
 use crate::key::copy_bytes;
 use crate::operation::{Action, OperationResult, Redirect};
-use crate::request::{Condition, Span, Write};
+use crate::request::{Condition, MAX_KEY_BYTES, MAX_VALUE_BYTES, Span, Write};
+
+/// No message is longer, so more bytes than this that do not decode are invalid.
+pub(crate) const MAX_MESSAGE_BYTES: usize = 2 * MAX_VALUE_BYTES + MAX_KEY_BYTES + 64;
+/// A fence can be one byte longer than a key.
+const MAX_FENCE_BYTES: usize = MAX_KEY_BYTES + 1;
+/// The lateness of one tick is a sum over the writes that one sender has pending.
+const MAX_LATENESS_MS: u64 = u32::MAX as u64;
 
 const KIND_MASK: u8 = 7;
 const WRITE: u8 = 0;
@@ -114,6 +121,26 @@ fn take_word(stream: &mut &[u8]) -> Option<u64> {
 }
 
 impl RequestMessage {
+    /// Returns whether the fields of a decoded message are within their limits.
+    #[inline]
+    pub(crate) fn is_valid(&self) -> bool {
+        match self {
+            Self::Operation { action: Action::Write(write), .. } => {
+                let expected_length = match &write.condition {
+                    Condition::Equals(expected) => expected.len(),
+                    _ => 0,
+                };
+                let value_length = write.value.as_ref().map_or(0, |value| value.len());
+                write.key.len() <= MAX_KEY_BYTES
+                    && value_length.max(expected_length) <= MAX_VALUE_BYTES
+            }
+            Self::Operation { action: Action::Read { key, .. }, .. } => {
+                key.len() <= MAX_FENCE_BYTES
+            }
+            Self::Release(_) | Self::Echo(_) | Self::Withdrawal(_) | Self::Status(_) => true,
+        }
+    }
+
     pub(crate) fn encode(&self, stream: &mut Vec<u8>) {
         match *self {
             Self::Operation { ref action, is_redirected } => {
@@ -170,6 +197,22 @@ impl RequestMessage {
 }
 
 impl AnswerMessage {
+    /// As [`RequestMessage::is_valid`].
+    #[inline]
+    pub(crate) fn is_valid(&self) -> bool {
+        match self {
+            Self::Tick { lateness_ms, .. } => *lateness_ms <= MAX_LATENESS_MS,
+            Self::Result { result: OperationResult::Declined(redirect), .. } => match redirect {
+                Redirect::Successor(successor) => {
+                    successor.1.low.len().max(successor.1.high.len()) <= MAX_FENCE_BYTES
+                }
+                Redirect::LockBelow(key) => key.len() <= MAX_FENCE_BYTES,
+                Redirect::Lock | Redirect::Retry => true,
+            },
+            Self::Result { .. } => true,
+        }
+    }
+
     #[inline]
     pub(crate) fn encode(&self, stream: &mut Vec<u8>) {
         let (step, result) = match *self {

@@ -65,8 +65,8 @@ pub struct Inbox {
 
 impl Inbox {
     /// Creates an inbox. It receives only during [`Inbox::poll_doorbells`].
-    pub fn new(session: Rc<Session>) -> Self {
-        Self {
+    pub fn start(session: Rc<Session>) -> Rc<Self> {
+        Rc::new(Self {
             home: session.directory.get_own_home(),
             session,
             senders: RefCell::default(),
@@ -81,7 +81,7 @@ impl Inbox {
             contended_at: Cell::default(),
             is_sleeping: Cell::default(),
             activated: Notify::default(),
-        }
+        })
     }
 
     fn get_link(&self) -> &Link {

@@ -79,6 +79,9 @@ struct Member {
 pub struct Outbox {
     session: Rc<Session>,
     peers: RefCell<FxHashMap<LeaseId, Rc<Peer>>>,
+    /// The peers whose streams have ended, each with its home, for as long as that lists them. A second
+    /// pair of streams would have the same identity, and take the old answers for its own.
+    former_peers: RefCell<FxHashMap<LeaseId, usize>>,
     members: Vec<Member>,
     ended: RefCell<VecDeque<PeerEnd>>,
     peer_ended: Notify,
@@ -91,6 +94,7 @@ impl Outbox {
             members: (0..session.get_member_count()).map(|_| Member::default()).collect(),
             session,
             peers: RefCell::default(),
+            former_peers: RefCell::default(),
             ended: RefCell::default(),
             peer_ended: Notify::default(),
         });
@@ -123,13 +127,25 @@ impl Outbox {
     /// Returns whether `lease` is not known to have ended.
     pub fn is_peer_usable(&self, lease: LeaseId) -> bool {
         self.peers.borrow().get(&lease).is_none_or(|peer| !peer.is_ending.get())
+            && !self.is_former_peer(lease)
+    }
+
+    fn is_former_peer(&self, lease: LeaseId) -> bool {
+        self.former_peers.borrow().contains_key(&lease)
+            && !self.session.fabric.has_bug(SeededBug("reopen-ended-stream"))
     }
 
     fn create_peer(self: &Rc<Self>, lease: LeaseId) -> Rc<Peer> {
         self.session.mailbox_space.has_peers.set(true);
         let (is_suspect, is_ending, state) = Default::default();
         let peer = Rc::new(Peer { lease, is_suspect, is_ending, state });
-        self.session.spawner.spawn(self.clone().locate_peer(peer.clone()));
+        if self.is_former_peer(lease) {
+            peer.is_suspect.set(true);
+            peer.is_ending.set(true);
+            self.report_end(PeerEnd { peer: lease, answers: Vec::new(), consumed_offset: 0 });
+        } else {
+            self.session.spawner.spawn(self.clone().locate_peer(peer.clone()));
+        }
         peer
     }
 
@@ -265,7 +281,11 @@ impl Outbox {
 
     async fn watch_peers(self: Rc<Self>) {
         loop {
-            self.session.directory.updated.wait().await;
+            let directory = &self.session.directory;
+            directory.updated.wait().await;
+            // A released lease is never listed again, so `locate_peer` creates no stream for it.
+            let is_listed = |id, home| directory.get_slot(home, id).is_some();
+            self.former_peers.borrow_mut().retain(|&id, &mut home| is_listed(id, home));
             self.peers.borrow().values().for_each(|peer| self.check_peer(peer));
         }
     }
@@ -288,6 +308,7 @@ impl Outbox {
         peer.state.borrow_mut().writer = StreamWriter::from_offset(state.writer.get_end_offset());
         let mut position = state.writer.written_position;
         if let Some([requests, answers]) = state.streams.filter(|_| position > 0) {
+            self.former_peers.borrow_mut().insert(peer.lease, requests.member);
             let link = requests.get_link(session);
             let offset_read = link.read(requests.locate_consumed_offset(session), WORD_BYTES);
             let doorbell = wait_for_reply(link.read(answers.locate_doorbell(session), WORD_BYTES));
@@ -303,11 +324,15 @@ impl Outbox {
             }
             state.writer.free_ring(session, requests.member);
         }
-        self.ended.borrow_mut().push_back(PeerEnd {
+        self.report_end(PeerEnd {
             peer: peer.lease,
             answers: state.reader.unconsumed,
             consumed_offset: state.writer.find_offset(position),
         });
+    }
+
+    fn report_end(&self, end: PeerEnd) {
+        self.ended.borrow_mut().push_back(end);
         self.peer_ended.notify_all();
     }
 }

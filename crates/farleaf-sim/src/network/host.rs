@@ -16,6 +16,8 @@ use super::{Channel, Direction, Event, HostId, Network, Pipe, ServerId};
 
 /// A program that wakes itself this often while no time passes is in a busy loop.
 const MAX_POLLS_PER_INSTANT: usize = 100_000;
+/// Interrupted tasks continue within this percentage of a round trip.
+const MAX_INTERRUPTION_PERCENT: u32 = 150;
 
 #[derive(Default)]
 struct WakeFlag(AtomicBool);
@@ -69,6 +71,7 @@ impl Network {
         if let Some(bug) = self.options.seeded_bug {
             fabric.enable_bug(bug);
         }
+        fabric.set_task_interruption_permille(self.options.task_interruption_permille);
         self.hosts.push(Host {
             program: Some(Box::pin(create_program(fabric.clone()))),
             fabric,
@@ -159,7 +162,13 @@ impl Network {
             return self.wake_host(id);
         }
         if host.wake_flag.0.load(Relaxed) {
-            return self.wake_host(id);
+            if !self.draw_permille(self.options.task_interruption_permille) {
+                return self.wake_host(id);
+            }
+            // As in the TCP driver, frames leave and replies arrive while tasks are ready.
+            self.send_requests(id);
+            let delay = self.draw_delay(MAX_INTERRUPTION_PERCENT);
+            return self.schedule_host(id, self.now + delay);
         }
         self.send_requests(id);
         let host = &self.hosts[id.0];

@@ -12,7 +12,9 @@ use super::peer::{Peer, Sent};
 use crate::context::{Context, deref_to_context};
 use crate::key::Probe;
 use crate::lockstep::Lockstep;
-use crate::message::{AnswerMessage, RequestMessage, WorkerStatus, encode_action, encode_write};
+use crate::message::{
+    AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus, encode_action, encode_write,
+};
 use crate::operation::{Operation, OperationResult, Origin, Redirect};
 use crate::pending::RequestId;
 use crate::request::{Bytes, Cause, Span};
@@ -156,37 +158,51 @@ impl Delegator {
         retries: &mut Vec<Operation>,
     ) -> (usize, bool) {
         let (mut rest, mut consumed_count, mut is_echo_requested) = (bytes, 0, false);
-        let now = self.fabric.get_time();
         while let Some(message) = AnswerMessage::decode(&mut rest) {
-            consumed_count = bytes.len() - rest.len();
-            match message {
-                AnswerMessage::Tick { step, needs_echo, lateness_ms } => {
+            match Some(message).filter(AnswerMessage::is_valid) {
+                Some(AnswerMessage::Tick { step, needs_echo, lateness_ms }) => {
                     self.lockstep.record_lateness(lateness_ms);
-                    peer.unechoed_count += step;
+                    peer.unechoed_count = peer.unechoed_count.saturating_add(step);
                     is_echo_requested |= needs_echo;
                 }
-                AnswerMessage::Result { sequence_step, result } => {
-                    if let OperationResult::Written { .. } = result {
-                        self.lockstep.record_answer();
-                    }
-                    match (
-                        peer.take_answered(sequence_step, now).expect("an answer has its request"),
-                        result,
-                    ) {
-                        (sent, OperationResult::Declined(redirect)) => {
-                            retries.extend(self.handle_decline(holder, sent, redirect))
-                        }
-                        (Sent::Request(id), result) => {
-                            Origin::Request(id).complete_locally(self, result)
-                        }
-                        (Sent::Operation(operation), result) => {
-                            operation.origin.complete_locally(self, result)
-                        }
-                    }
+                Some(AnswerMessage::Result { sequence_step, result })
+                    if let Some(sent) =
+                        peer.take_answered(sequence_step, &result, &self.session) =>
+                {
+                    retries.extend(self.handle_result(holder, sent, result));
+                }
+                _ => {
+                    self.report_invalid_message(holder);
+                    break;
                 }
             }
+            consumed_count = bytes.len() - rest.len();
+        }
+        if bytes.len() - consumed_count > MAX_MESSAGE_BYTES {
+            self.report_invalid_message(holder);
         }
         (consumed_count, is_echo_requested)
+    }
+
+    /// Completes `sent`, or returns it if it needs a new route.
+    #[inline]
+    fn handle_result(
+        &self,
+        holder: LeaseId,
+        sent: Sent,
+        result: OperationResult,
+    ) -> Option<Operation> {
+        if let OperationResult::Written { .. } = result {
+            self.lockstep.record_answer();
+        }
+        match (sent, result) {
+            (sent, OperationResult::Declined(redirect)) => {
+                return self.handle_decline(holder, sent, redirect);
+            }
+            (Sent::Request(id), result) => Origin::Request(id).complete_locally(self, result),
+            (Sent::Operation(operation), result) => operation.origin.complete_locally(self, result),
+        }
+        None
     }
 
     /// Returns the operation of `sent`, unless its request has timed out.

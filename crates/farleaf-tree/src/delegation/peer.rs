@@ -6,8 +6,9 @@ use std::time::Duration;
 use farleaf_fabric::Timestamp;
 use farleaf_pool::Session;
 
+use crate::format::block::Block;
 use crate::message::{RequestMessage, WorkerStatus};
-use crate::operation::{Operation, Origin};
+use crate::operation::{Operation, OperationResult, Origin};
 use crate::pending::RequestId;
 
 /// An operation that awaits its answer.
@@ -15,6 +16,26 @@ pub(super) enum Sent {
     /// The first attempt of a write, which the table of pending requests holds anyway.
     Request(RequestId),
     Operation(Box<Operation>),
+}
+
+impl Sent {
+    /// Returns whether `result` is a possible answer to this operation.
+    #[inline]
+    fn accepts_result(&self, result: &OperationResult, session: &Session) -> bool {
+        let read = match self {
+            Self::Operation(operation) if !operation.is_write() => Some(&operation.action),
+            _ => None,
+        };
+        match result {
+            OperationResult::Declined(_) => true,
+            OperationResult::Written { .. } | OperationResult::NoWritableNode => read.is_none(),
+            OperationResult::Block(bytes) => {
+                read.zip(Block::parse(bytes)).is_some_and(|(action, block)| {
+                    block.is_excerpt_for(action.get_probe(), |node| session.has_node(node))
+                })
+            }
+        }
+    }
 }
 
 struct SentOperation {
@@ -64,14 +85,23 @@ impl Peer {
         self.sent.push_back(Some(SentOperation { sent, stream_offset, sent_at }));
     }
 
-    /// Removes the operation that is `sequence_step` after the previously answered one.
+    /// Removes the operation that is `sequence_step` after the previously answered one. Returns `None`
+    /// and changes nothing if there is none, or `result` does not fit it.
     #[inline]
-    pub(super) fn take_answered(&mut self, sequence_step: i64, now: Timestamp) -> Option<Sent> {
-        self.last_answered = self.last_answered.wrapping_add_signed(sequence_step);
-        let index = self.last_answered.wrapping_sub(self.first_sequence) as usize;
-        let SentOperation { sent, sent_at, .. } = self.sent.get_mut(index)?.take()?;
+    pub(super) fn take_answered(
+        &mut self,
+        sequence_step: i64,
+        result: &OperationResult,
+        session: &Session,
+    ) -> Option<Sent> {
+        let sequence = self.last_answered.wrapping_add_signed(sequence_step);
+        let index = sequence.wrapping_sub(self.first_sequence) as usize;
+        let SentOperation { sent, sent_at, .. } =
+            self.sent.get_mut(index)?.take_if(|it| it.sent.accepts_result(result, session))?;
+        self.last_answered = sequence;
         self.unanswered_count -= 1;
         if index == 0 {
+            let now = session.fabric.get_time();
             (self.answered_at, self.latency) = (now, now - sent_at);
             while self.sent.pop_front_if(|sent| sent.is_none()).is_some() {
                 self.first_sequence += 1;

@@ -9,7 +9,7 @@ use farleaf_pool::Inbox;
 use farleaf_pool::layout::Pointer;
 
 use crate::context::{Context, deref_to_context};
-use crate::message::{AnswerMessage, RequestMessage, WorkerStatus};
+use crate::message::{AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus};
 use crate::operation::{Operation, OperationResult, Origin, Redirect, RemoteOrigin, Sender};
 use crate::write_order::WriteOrder;
 
@@ -70,6 +70,10 @@ impl Responder {
         let client = entry.get_or_insert_with(|| self.create_client(slot, lease));
         let (mut rest, mut consumed_count, initial_count) = (bytes, 0, client.request_count);
         while let Some(message) = RequestMessage::decode(&mut rest) {
+            if !message.is_valid() {
+                self.report_invalid_message(lease);
+                break;
+            }
             consumed_count = bytes.len() - rest.len();
             match message {
                 RequestMessage::Operation { action, is_redirected } => {
@@ -86,7 +90,9 @@ impl Responder {
                     )));
                 }
                 RequestMessage::Release(pointer) => handle(RemoteRequest::Release(pointer)),
-                RequestMessage::Echo(step) => client.sender.echo.update(|echo| echo + step),
+                RequestMessage::Echo(step) => {
+                    client.sender.echo.update(|echo| echo.saturating_add(step))
+                }
                 RequestMessage::Withdrawal(end) => client.sender.first_sequence.set(end),
                 RequestMessage::Status(status) => {
                     client.status = status;
@@ -94,6 +100,9 @@ impl Responder {
                     client.sender.slow_delay.set(slow_delay);
                 }
             }
+        }
+        if bytes.len() - consumed_count > MAX_MESSAGE_BYTES {
+            self.report_invalid_message(lease);
         }
         if client.request_count > initial_count {
             client.active_at = received_at;

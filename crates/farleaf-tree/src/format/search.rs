@@ -3,10 +3,14 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use farleaf_pool::layout::NodeId;
+
 use super::block::{Block, EntryIterator};
 use super::node::{Child, Route};
+use super::overflow::{decode_reference, get_chunk_capacity};
 use crate::entries::{Entries, StoredValue, UniformEntries};
-use crate::key::{compare_keys, copy_bytes, join_key, load_word};
+use crate::key::{Probe, compare_keys, copy_bytes, join_key, load_word};
+use crate::request::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 impl<'a> Block<'a> {
     /// Returns the entries from the first whose key suffix is not below `suffix`.
@@ -48,6 +52,34 @@ impl<'a> Block<'a> {
         let suffix = self.strip_prefix(key).ok()?;
         let (other, value) = self.skip_entries_below(suffix).next()?;
         compare_keys(other, suffix).is_eq().then_some(value)
+    }
+
+    /// Returns whether this block, which has no checksum, is a well-formed part of a leaf that covers
+    /// `probe`. `has_node` tells the nodes of the pool.
+    pub(crate) fn is_excerpt_for(
+        &self,
+        probe: Probe<'_>,
+        has_node: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let Some(prefix) = probe.key.get(..self.get_prefix_length()) else { return false };
+        let is_valid = |(suffix, value): &(&[u8], StoredValue<'_>)| {
+            let (key, (length, pointers)) =
+                (join_key(prefix, suffix), decode_reference(value.bytes));
+            let is_reference_valid = || {
+                let nodes: Vec<_> = pointers.map(|pointer| pointer.node).collect();
+                length <= MAX_VALUE_BYTES
+                    && nodes.len() == length.div_ceil(get_chunk_capacity(&key))
+                    && nodes.into_iter().all(&has_node)
+            };
+            key.len() <= MAX_KEY_BYTES && (!value.is_reference || is_reference_valid())
+        };
+        let mut entries = self.iterate_entries();
+        self.get_level() == 0
+            && self.locate_probe(probe).is_eq()
+            && self.get_low(probe.key).len().max(self.get_high(probe.key).len())
+                <= MAX_KEY_BYTES + 1
+            && entries.by_ref().take_while(is_valid).count() == self.get_entry_count()
+            && entries.rest.is_empty()
     }
 
     /// Iterates over the children of an inner block.
