@@ -15,10 +15,10 @@ use farleaf_fabric::{Address, Region};
 
 use crate::cluster::Lease;
 
-/// Rings are allocated in pages of this size.
-pub(crate) const PAGE_BYTES: u64 = 512;
-/// A doorbell has 12 bits for the first page of a ring.
-const MAX_PAGES: u64 = 1 << 12;
+/// Rings are allocated in pages of this size. A slot has a page for every stream that it can have.
+pub(crate) const PAGE_BYTES: u64 = 256;
+/// A doorbell has 13 bits for the first page of a ring.
+pub(crate) const MAX_PAGES: u64 = 1 << 13;
 const LOCK_LIST_OFFSET: u64 = 64;
 const MAX_LOCK_LIST_ENTRIES: u64 = 8192;
 

@@ -8,10 +8,10 @@ use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{LeaseId, Link, Notify, Purpose, Ticket, Timestamp};
 use futures::future::select;
 
-use super::FrameTrigger;
 use super::read_ahead::ReadAhead;
 use super::ring::StreamId;
 use super::stream::{Stream, StreamReader, StreamWriter};
+use super::{FrameTrigger, RESIZE_INTERVAL};
 use crate::scratch::Channel;
 use crate::session::{Session, wait_for_reply};
 
@@ -39,7 +39,17 @@ struct Sender {
 struct AnswerStream {
     lease: LeaseId,
     stream: Stream,
-    writer: StreamWriter,
+    /// `None` once the sender has ended.
+    writer: Option<StreamWriter>,
+}
+
+impl AnswerStream {
+    /// Discards the answers and frees their ring.
+    fn close(&mut self, session: &Session) {
+        if let Some(mut writer) = self.writer.take() {
+            writer.free_ring(session, self.stream.member);
+        }
+    }
 }
 
 /// The requests to one session.
@@ -64,9 +74,9 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    /// Creates an inbox. It receives only during [`Inbox::poll_doorbells`].
+    /// Starts an inbox. It receives only during [`Inbox::poll_doorbells`].
     pub fn start(session: Rc<Session>) -> Rc<Self> {
-        Rc::new(Self {
+        let inbox = Rc::new(Self {
             home: session.directory.get_own_home(),
             session,
             senders: RefCell::default(),
@@ -81,7 +91,27 @@ impl Inbox {
             contended_at: Cell::default(),
             is_sleeping: Cell::default(),
             activated: Notify::default(),
-        })
+        });
+        inbox.session.spawner.spawn(Purpose::Mailbox.instrument(inbox.clone().resize_rings()));
+        inbox
+    }
+
+    /// Resizes the rings of answers, and frees those of the senders that have ended.
+    async fn resize_rings(self: Rc<Self>) {
+        let (session, directory) = (&self.session, &self.session.directory);
+        let mut listing_count = 0;
+        loop {
+            session.sleep_coarsely(RESIZE_INTERVAL).await;
+            let previous_count =
+                std::mem::replace(&mut listing_count, directory.get_listing_count(self.home));
+            for answers in self.answers.borrow_mut().iter_mut().flatten() {
+                if listing_count != previous_count && !directory.is_live(answers.lease) {
+                    answers.close(session);
+                } else if let Some(writer) = &mut answers.writer {
+                    writer.resize_ring(session, answers.stream, directory.get_lease_count());
+                }
+            }
+        }
     }
 
     fn get_link(&self) -> &Link {
@@ -195,10 +225,29 @@ impl Inbox {
         self.deliver_chunks(&mut consume);
     }
 
+    /// Returns whether the sender with `slot` has a ring for its answers, or needs none.
+    #[inline]
+    fn acquire_answer_ring(&self, slot: u32) -> bool {
+        let Some(AnswerStream { stream, writer: Some(writer), .. }) =
+            &mut self.answers.borrow_mut()[slot as usize]
+        else {
+            return true;
+        };
+        writer.has_ring()
+            || writer.acquire_ring(&self.session, *stream, self.session.directory.get_lease_count())
+    }
+
     async fn read_rings(&self, get_extra_length: impl Fn(&ReadAhead) -> u64) {
-        for sender in self.senders.borrow_mut().iter_mut().flatten() {
-            let extra_length = get_extra_length(&sender.read_ahead);
-            sender.reader.post_read(&self.session, sender.requests, extra_length);
+        for sender in
+            self.senders.borrow_mut().iter_mut().flatten().filter(|it| it.reader.has_ring())
+        {
+            // Requests that cannot be answered stay unconsumed, until oversized rings have shrunk.
+            if self.acquire_answer_ring(sender.requests.writer_slot) {
+                let extra_length = get_extra_length(&sender.read_ahead);
+                sender.reader.post_read(&self.session, sender.requests, extra_length);
+            } else {
+                self.session.fabric.count_event("sender_awaits_answer_ring");
+            }
         }
         wait_for_reply(self.get_link().ping()).await;
     }
@@ -233,7 +282,7 @@ impl Inbox {
             if sender.take_if(|sender| !table.contains_key(&sender.lease)).is_some()
                 && let Some(mut released) = answers.take()
             {
-                released.writer.free_ring(session, self.home);
+                released.close(session);
             }
         }
         senders.resize_with(slot_count, || None);
@@ -257,7 +306,7 @@ impl Inbox {
             answers[info.slot as usize].get_or_insert_with(|| AnswerStream {
                 lease: info.id,
                 stream: create_stream(stream, Channel::Answers, own_slot, info.slot),
-                writer: StreamWriter::default(),
+                writer: Some(StreamWriter::default()),
             });
         }
     }
@@ -266,7 +315,7 @@ impl Inbox {
     /// follow every verb that has been posted to the home member.
     #[inline]
     pub fn send_answer(&self, slot: u32, sender: LeaseId, encode: impl FnOnce(&mut Vec<u8>)) {
-        if let Some(Some(AnswerStream { lease, writer, .. })) =
+        if let Some(Some(AnswerStream { lease, writer: Some(writer), .. })) =
             self.answers.borrow_mut().get_mut(slot as usize)
             && *lease == sender
         {
@@ -278,12 +327,12 @@ impl Inbox {
         }
     }
 
-    /// Discards the unsent answers for `sender`, which has `slot` and has ended.
+    /// Discards the answers for `sender`, which has `slot` and has ended.
     pub fn discard_answers(&self, slot: u32, sender: LeaseId) {
         if let Some(Some(answers)) = self.answers.borrow_mut().get_mut(slot as usize)
             && answers.lease == sender
         {
-            answers.writer.unsent.clear();
+            answers.close(&self.session);
         }
     }
 
@@ -300,7 +349,9 @@ impl Inbox {
         let (_purpose, mut answers) = (Purpose::Mailbox.enter(), self.answers.borrow_mut());
         let peer_count = self.session.directory.get_lease_count();
         self.dirty_slots.borrow_mut().retain(|&slot| match answers.get_mut(slot as usize) {
-            Some(Some(AnswerStream { stream, writer, .. })) if !writer.unsent.is_empty() => {
+            Some(Some(AnswerStream { stream, writer: Some(writer), .. }))
+                if !writer.unsent.is_empty() =>
+            {
                 writer.write_chunks(&self.session, *stream, peer_count);
                 !writer.unsent.is_empty()
             }

@@ -13,16 +13,21 @@ mod inbox;
 mod outbox;
 mod read_ahead;
 mod ring;
+mod ring_space;
 mod stream;
 
 use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
 use farleaf_fabric::Link;
 
 pub use self::inbox::Inbox;
 pub use self::outbox::{Outbox, PeerEnd};
-use self::ring::RingSpace;
+use self::ring_space::RingSpace;
 use crate::scratch::ScratchLayout;
+
+/// The sizes of the rings are compared with their shares at this interval.
+const RESIZE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The state that the inbox and the outbox of a session share.
 pub(crate) struct MailboxSpace {

@@ -12,9 +12,10 @@ use farleaf_fabric::{LeaseId, Notify, Purpose, SeededBug, Sleep, Ticket, Timesta
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
 
-use super::FrameTrigger;
 use super::ring::{CHUNK_HEADER_BYTES, StreamId};
+use super::ring_space::compute_share;
 use super::stream::{Stream, StreamReader, StreamWriter, get_word};
+use super::{FrameTrigger, RESIZE_INTERVAL};
 use crate::scratch::Channel;
 use crate::session::{Session, wait_for_reply};
 
@@ -57,6 +58,8 @@ struct PeerState {
     expected_length: u64,
     /// The bytes of the answers that were requested or received after each of the last polls.
     recent_lengths: [u64; RECENT_POLL_COUNT],
+    /// When answers last arrived, or began to be outstanding.
+    progressed_at: Timestamp,
     /// The peer is in [`Member::active_peers`].
     is_active: bool,
 }
@@ -99,6 +102,7 @@ impl Outbox {
             peer_ended: Notify::default(),
         });
         outbox.session.spawner.spawn(outbox.clone().watch_peers());
+        outbox.session.spawner.spawn(Purpose::Mailbox.instrument(outbox.clone().resize_rings()));
         outbox
     }
 
@@ -116,6 +120,9 @@ impl Outbox {
         let state = &mut *peer.state.borrow_mut();
         if state.writer.unsent.is_empty() {
             self.activate_peer(peer, state);
+        }
+        if state.expected_length == 0 {
+            state.progressed_at = self.session.fabric.get_time();
         }
         state.expected_length += answer_length;
         state.recent_lengths[0] += answer_length;
@@ -211,22 +218,50 @@ impl Outbox {
         let (session, [requests, answers]) = (&self.session, state.streams.expect("it is active"));
         // The requests of this frame cannot have an answer yet.
         if may_poll && state.expected_length > 0 && state.writer.written_position > 0 {
+            // The peer may be moving the answers to another ring.
+            let is_late =
+                session.fabric.get_time() > state.progressed_at + session.get_overdue_time() / 2;
+            if is_late || !state.reader.has_ring() {
+                state.reader.store_offset(session, answers);
+                let address = answers.locate_doorbell(session);
+                state.doorbell_read = Some(answers.get_link(session).read(address, WORD_BYTES));
+            }
             if state.reader.has_ring() {
                 let length = state.expected_length.min(state.recent_lengths.iter().sum());
                 state.reader.post_read(session, answers, length + ANSWER_SLACK_BYTES);
                 state.recent_lengths.rotate_right(1);
                 state.recent_lengths[0] = 0;
-            } else {
-                let address = answers.locate_doorbell(session);
-                state.doorbell_read = Some(answers.get_link(session).read(address, WORD_BYTES));
             }
         }
         if !state.writer.unsent.is_empty() {
-            let peer_count = session.directory.get_lease_count() / self.members.len();
-            state.writer.write_chunks(session, requests, peer_count + 1);
+            state.writer.write_chunks(session, requests, self.count_peers_per_member());
             member.has_requests.update(|has_any| has_any || !state.writer.unsent.is_empty());
         }
         state.expected_length > 0 || !state.writer.unsent.is_empty()
+    }
+
+    fn count_peers_per_member(&self) -> usize {
+        self.session.directory.get_lease_count() / self.members.len() + 1
+    }
+
+    /// Resizes the rings of requests, and lets the peers shrink the oversized rings of answers that no
+    /// poll reads.
+    async fn resize_rings(self: Rc<Self>) {
+        let session = &self.session;
+        loop {
+            session.sleep_coarsely(RESIZE_INTERVAL).await;
+            let (page_count, lease_count) =
+                (session.scratch.get_ring_pages().end, session.directory.get_lease_count());
+            let share = compute_share(page_count, lease_count);
+            for peer in self.peers.borrow().values().filter(|peer| !peer.is_ending.get()) {
+                let state = &mut *peer.state.borrow_mut();
+                let Some([requests, answers]) = state.streams else { continue };
+                state.writer.resize_ring(session, requests, self.count_peers_per_member());
+                if state.expected_length == 0 && state.reader.is_ring_larger(share) {
+                    state.reader.store_offset(session, answers);
+                }
+            }
+        }
     }
 
     /// Calls `consume` with the unconsumed bytes of each peer that has sent more. It returns how many
@@ -245,6 +280,7 @@ impl Outbox {
                     (consumed_count, state.expected_length) =
                         consume(peer.lease, &state.reader.unconsumed);
                     state.reader.unconsumed.drain(..consumed_count);
+                    state.progressed_at = now;
                     member.active_at.set(now);
                 }
             }

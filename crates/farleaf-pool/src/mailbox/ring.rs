@@ -10,13 +10,14 @@ use std::ops::Range;
 use farleaf_fabric::LeaseId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::scratch::{Channel, PAGE_BYTES};
+use crate::scratch::{Channel, MAX_PAGES, PAGE_BYTES};
 
 pub(super) const CHUNK_HEADER_BYTES: usize = 8;
 pub(super) const MAX_CHUNK_BYTES: usize = 0xfff8;
 const TAG_SHIFT: u32 = 40;
-/// A doorbell has 24 bits for a position in words.
-const DOORBELL_POSITION_MASK: u64 = (1 << 24) - 1;
+/// A doorbell has this many bits for a position in words. The first page and the size of its ring follow.
+const PAGE_SHIFT: u32 = 23;
+const DOORBELL_POSITION_MASK: u64 = (1 << PAGE_SHIFT) - 1;
 const OFFSET_POSITION_MASK: u64 = (1 << TAG_SHIFT) - 1;
 
 /// Where a ring is in its sender's scratch slot.
@@ -54,6 +55,12 @@ impl StreamId {
         Self(xxh3_64_with_seed(name.as_flattened(), receiver.0) | 1 << 63)
     }
 
+    /// Returns the identity of the chunks in `ring`. A reader then decodes no chunk of a new ring through
+    /// an old one that overlaps it, and so never passes the position in the doorbell of the new one.
+    pub(super) fn bind_ring(self, ring: Ring) -> Self {
+        Self(self.0 ^ (self.encode_doorbell(ring, 0) & OFFSET_POSITION_MASK) << 23)
+    }
+
     fn add_tag(self, payload: u64) -> u64 {
         self.0 >> TAG_SHIFT << TAG_SHIFT | payload
     }
@@ -65,13 +72,15 @@ impl StreamId {
     pub(super) fn encode_doorbell(self, ring: Ring, written_position: u64) -> u64 {
         let size_shift = u64::from(ring.page_count.trailing_zeros());
         let position = (written_position / 8) & DOORBELL_POSITION_MASK;
-        self.add_tag(size_shift << 36 | (ring.first_page as u64) << 24 | position)
+        self.add_tag(size_shift << 36 | (ring.first_page as u64) << PAGE_SHIFT | position)
     }
 
     /// Returns the ring and how far it is written, given how far the receiver has read it.
     pub(super) fn decode_doorbell(self, word: u64, read_position: u64) -> Option<(Ring, u64)> {
-        let ring =
-            Ring { first_page: (word >> 24 & 0xfff) as usize, page_count: 1 << (word >> 36 & 15) };
+        let ring = Ring {
+            first_page: ((word >> PAGE_SHIFT) % MAX_PAGES) as usize,
+            page_count: 1 << (word >> 36 & 15),
+        };
         let unread = (word.wrapping_sub(read_position / 8) & DOORBELL_POSITION_MASK) * 8;
         (self.matches_tag(word) && unread <= ring.get_capacity())
             .then_some((ring, read_position + unread))
@@ -131,37 +140,6 @@ impl StreamId {
     }
 }
 
-/// The free pages of this lease's scratch slot on one member.
-pub(super) struct RingSpace {
-    is_free: Vec<bool>,
-}
-
-impl RingSpace {
-    const MAX_RING_PAGES: usize = 512;
-
-    pub(super) fn new(pages: Range<usize>) -> Self {
-        Self { is_free: (0..pages.end).map(|page| pages.contains(&page)).collect() }
-    }
-
-    /// Allocates a ring of a size that leaves room for `peer_count` others.
-    pub(super) fn allocate(&mut self, peer_count: usize) -> Option<Ring> {
-        let free_count = self.is_free.iter().filter(|&&is_free| is_free).count();
-        let share = (self.is_free.len() / (2 * peer_count.max(1))).min(free_count / 8);
-        let max_shift = share.clamp(1, Self::MAX_RING_PAGES).ilog2();
-        let ring = (0..=max_shift).rev().find_map(|shift| {
-            let is_available = |pages: &[bool]| pages.iter().all(|&is_free| is_free);
-            let first_page = self.is_free.chunks_exact(1 << shift).position(is_available)? << shift;
-            Some(Ring { first_page, page_count: 1 << shift })
-        })?;
-        self.is_free[ring.first_page..][..ring.page_count].fill(false);
-        Some(ring)
-    }
-
-    pub(super) fn free(&mut self, ring: Ring) {
-        self.is_free[ring.first_page..][..ring.page_count].fill(true);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -170,7 +148,7 @@ mod tests {
     fn words_and_chunks_decode_only_in_their_own_stream() {
         let own = StreamId::new(LeaseId(5), LeaseId(6), Channel::Requests);
         let other = StreamId::new(LeaseId(5), LeaseId(6), Channel::Answers);
-        let ring = Ring { first_page: 77, page_count: 4 };
+        let ring = Ring { first_page: 8188, page_count: 4 };
         let position = (1 << 43) + 24;
         let doorbell = own.encode_doorbell(ring, position);
         assert_eq!(own.decode_doorbell(doorbell, position - 800), Some((ring, position)));
@@ -181,6 +159,7 @@ mod tests {
         let (mut chunk, mut stream) = (Vec::new(), Vec::new());
         own.encode_chunk(position, b"parcel", &mut chunk);
         assert_eq!(other.decode_chunks(position, &chunk, &mut stream), 0);
+        assert_eq!(own.bind_ring(ring).decode_chunks(position, &chunk, &mut stream), 0);
         assert_eq!(own.decode_chunks(position + 16_384, &chunk, &mut stream), 0);
         assert_eq!(own.decode_chunks(position, &chunk[..8], &mut stream), 0);
         assert_eq!(own.decode_chunks(position, &chunk, &mut stream), 16);

@@ -2,7 +2,11 @@
 //!
 //! The writer sets a *doorbell* in the slot of the reader, which names the ring and how far it is
 //! written. The reader stores its consumed offset beside that, which frees the ring. Answers are
-//! expected, so their reader polls the ring itself, and their doorbell is set only once.
+//! expected, so their reader polls the ring itself, and their doorbell is set only once per ring.
+//!
+//! To move to a ring of another size, the writer stops until the reader has consumed the old one. Positions
+//! continue in the new one. A reader of answers stores its offset only now and then, and reads the doorbell
+//! only while it has no ring, so it does both whenever answers are late.
 
 use std::collections::VecDeque;
 
@@ -43,6 +47,12 @@ pub(super) struct StreamWriter {
     /// Stream offset of the first byte of `unsent`.
     unsent_offset: u64,
     ring: Option<Ring>,
+    /// A doorbell has named `ring`.
+    is_announced: bool,
+    /// Nothing more is written to `ring`.
+    is_moving: bool,
+    /// Bytes have waited for room since the last [`StreamWriter::resize_ring`].
+    was_full: bool,
     pub(super) written_position: u64,
     /// The reader has finished with the ring up to here.
     free_position: u64,
@@ -68,19 +78,76 @@ impl StreamWriter {
         chunk.map_or(self.unsent_offset, |chunk| chunk.1)
     }
 
-    /// Posts as much of `unsent` as fits. The first call takes a ring of a size that leaves room
-    /// for `peer_count` others.
-    pub(super) fn write_chunks(&mut self, session: &Session, stream: Stream, peer_count: usize) {
-        let (link, space) = (stream.get_link(session), &session.mailbox_space);
-        self.ring =
-            self.ring.or_else(|| space.rings.borrow_mut()[stream.member].allocate(peer_count));
+    #[inline]
+    pub(super) fn has_ring(&self) -> bool {
+        self.ring.is_some()
+    }
+
+    /// Takes one of `peer_count` rings if there is none yet. Returns whether there is one.
+    #[inline]
+    pub(super) fn acquire_ring(
+        &mut self,
+        session: &Session,
+        stream: Stream,
+        peer_count: usize,
+    ) -> bool {
+        if self.ring.is_none() {
+            let space = &mut session.mailbox_space.rings.borrow_mut()[stream.member];
+            self.ring = space.allocate(stream.channel, peer_count);
+            self.is_announced = false;
+        }
+        self.ring.is_some()
+    }
+
+    /// Starts or continues a move to a new ring, if the size of this one does not suit `peer_count`.
+    pub(super) fn resize_ring(&mut self, session: &Session, stream: Stream, peer_count: usize) {
         let Some(ring) = self.ring else { return };
+        self.is_moving |= {
+            let space = &session.mailbox_space.rings.borrow()[stream.member];
+            (std::mem::take(&mut self.was_full) && space.can_grow(ring, stream.channel, peer_count))
+                || space.should_shrink(ring, stream.channel, peer_count)
+        };
+        if self.is_moving {
+            self.update_ring(session, stream, peer_count);
+        }
+    }
+
+    /// Handles the consumed offset that has been read. Returns the ring, if chunks may be written to it.
+    #[inline]
+    fn update_ring(
+        &mut self,
+        session: &Session,
+        stream: Stream,
+        peer_count: usize,
+    ) -> Option<Ring> {
         if let Some(word) = self.offset_read.as_ref().and_then(get_word) {
             let position = stream.id.decode_offset(word, self.written_position);
             self.free_position = self.free_position.max(position);
             self.chunks.drain(..self.chunks.partition_point(|chunk| chunk.0 < position));
             self.offset_read = None;
         }
+        if self.is_moving {
+            if self.free_position < self.written_position {
+                self.post_offset_read(session, stream);
+                return None;
+            }
+            // The pages that this frees suffice for the new ring, so a stream never loses its ring.
+            session.fabric.count_event("ring_resized");
+            self.free_ring(session, stream.member);
+        }
+        self.acquire_ring(session, stream, peer_count);
+        self.ring
+    }
+
+    fn post_offset_read(&mut self, session: &Session, stream: Stream) {
+        let address = stream.locate_consumed_offset(session);
+        self.offset_read.get_or_insert_with(|| stream.get_link(session).read(address, WORD_BYTES));
+    }
+
+    /// Posts as much of `unsent` as fits. The first call takes one of `peer_count` rings.
+    pub(super) fn write_chunks(&mut self, session: &Session, stream: Stream, peer_count: usize) {
+        let (link, space) = (stream.get_link(session), &session.mailbox_space);
+        let Some(ring) = self.update_ring(session, stream, peer_count) else { return };
         let end_position = self.free_position + ring.get_capacity();
         let (mut chunk, mut sent_count) = (space.chunk_buffer.borrow_mut(), 0);
         while sent_count < self.unsent.len()
@@ -89,7 +156,7 @@ impl StreamWriter {
         {
             let (rest, start) = (&self.unsent[sent_count..], self.written_position);
             let length = rest.len().min(room - CHUNK_HEADER_BYTES).min(MAX_CHUNK_BYTES);
-            stream.id.encode_chunk(start, &rest[..length], &mut chunk);
+            stream.id.bind_ring(ring).encode_chunk(start, &rest[..length], &mut chunk);
             self.written_position += chunk.len() as u64;
             let mut bytes = &chunk[..];
             for (offset, piece_length) in ring.split_range(start..self.written_position) {
@@ -99,21 +166,22 @@ impl StreamWriter {
             self.chunks.push_back((start, self.unsent_offset + sent_count as u64));
             sent_count += length;
         }
-        if sent_count > 0 && (stream.channel == Channel::Requests || self.unsent_offset == 0) {
+        if sent_count > 0 && (stream.channel == Channel::Requests || !self.is_announced) {
+            self.is_announced = true;
             let doorbell = stream.id.encode_doorbell(ring, self.written_position);
             link.write_word(stream.locate_doorbell(session), doorbell);
         }
         self.unsent.drain(..sent_count);
         self.unsent_offset += sent_count as u64;
-        if end_position - self.written_position < ring.get_capacity() / 2
-            && self.offset_read.is_none()
-        {
-            self.offset_read = Some(link.read(stream.locate_consumed_offset(session), WORD_BYTES));
+        self.was_full |= !self.unsent.is_empty();
+        if end_position - self.written_position < ring.get_capacity() / 2 {
+            self.post_offset_read(session, stream);
         }
     }
 
-    /// Returns the ring to the slot on `member`. The reader must have been fenced or released.
+    /// Returns the ring to the slot on `member`. A reader finds none of its chunks there any more.
     pub(super) fn free_ring(&mut self, session: &Session, member: usize) {
+        self.is_moving = false;
         if let Some(ring) = self.ring.take() {
             session.mailbox_space.rings.borrow_mut()[member].free(ring);
         }
@@ -129,6 +197,8 @@ pub(super) struct StreamReader {
     announced_position: u64,
     /// The end of the chunks that have been decoded.
     read_position: u64,
+    /// The consumed offset that was posted last.
+    stored_position: u64,
     /// The one or two pieces of the read in flight.
     pieces: [Option<Ticket>; 2],
     /// The decoded bytes that the consumer has not taken, because they end inside a message.
@@ -138,6 +208,11 @@ pub(super) struct StreamReader {
 impl StreamReader {
     pub(super) fn has_ring(&self) -> bool {
         self.ring.is_some()
+    }
+
+    /// Returns whether the ring has more than `page_count` pages.
+    pub(super) fn is_ring_larger(&self, page_count: usize) -> bool {
+        self.ring.is_some_and(|ring| ring.page_count > page_count)
     }
 
     pub(super) fn is_reading(&self) -> bool {
@@ -151,12 +226,16 @@ impl StreamReader {
     /// Handles the current value of the doorbell, and returns the ring bytes that it adds.
     #[inline]
     pub(super) fn update_doorbell(&mut self, session: &Session, id: StreamId, word: u64) -> u64 {
-        let previous_position = self.announced_position;
+        let mut previous_position = self.announced_position;
         if std::mem::replace(&mut self.doorbell, word) != word
             && let Some((ring, position)) = id.decode_doorbell(word, self.read_position)
             && ring.first_page + ring.page_count <= session.scratch.get_ring_pages().end
         {
-            (self.ring, self.announced_position) = (Some(ring), position.max(previous_position));
+            if self.ring.replace(ring) != Some(ring) {
+                // The old ring was consumed, so whatever was expected of it is void.
+                (self.pieces, previous_position) = (Default::default(), self.read_position);
+            }
+            self.announced_position = position.max(previous_position);
         }
         self.announced_position - previous_position
     }
@@ -186,7 +265,8 @@ impl StreamReader {
             }
             [first, _] => first?,
         };
-        let decoded_length = stream.id.decode_chunks(start, chunks, &mut self.unconsumed);
+        let id = stream.id.bind_ring(self.ring?);
+        let decoded_length = id.decode_chunks(start, chunks, &mut self.unconsumed);
         self.read_position += decoded_length as u64;
         if (self.read_position..=start + chunks.len() as u64).contains(&self.announced_position) {
             // An announced chunk that is invalid was torn, or the slot of its writer was released.
@@ -194,7 +274,7 @@ impl StreamReader {
         }
         if stream.channel == Channel::Answers {
             // Old bytes can resemble a header, so the reads grow toward its length in steps.
-            let length = stream.id.peek_chunk_length(self.read_position, &chunks[decoded_length..]);
+            let length = id.peek_chunk_length(self.read_position, &chunks[decoded_length..]);
             let max_length = (8 * chunks.len() as u64).min(self.ring?.get_capacity());
             self.announced_position =
                 self.announced_position.max(self.read_position + length.min(max_length));
@@ -203,10 +283,20 @@ impl StreamReader {
             Channel::Requests => 1,
             Channel::Answers => self.ring?.get_capacity() / 4,
         };
-        (start / step != self.read_position / step).then(|| {
-            let word = stream.id.encode_offset(self.read_position);
-            stream.get_link(session).write_word(stream.locate_consumed_offset(session), word)
-        })
+        if start / step == self.read_position / step {
+            None
+        } else {
+            self.store_offset(session, stream)
+        }
+    }
+
+    /// Posts the consumed offset and returns that write, unless it has been posted before.
+    pub(super) fn store_offset(&mut self, session: &Session, stream: Stream) -> Option<Ticket> {
+        (std::mem::replace(&mut self.stored_position, self.read_position) != self.read_position)
+            .then(|| {
+                let word = stream.id.encode_offset(self.read_position);
+                stream.get_link(session).write_word(stream.locate_consumed_offset(session), word)
+            })
     }
 }
 

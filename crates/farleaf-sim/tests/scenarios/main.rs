@@ -20,6 +20,7 @@ mod link_stalls;
 mod loads;
 mod lockstep;
 mod lookup_starvation;
+mod mailbox_rings;
 mod mailbox_streams;
 mod moving_tail;
 mod overload;

@@ -1,0 +1,148 @@
+//! The rings of a mailbox suffice for any number of peers, in whatever order those arrive.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::LeaseId;
+use farleaf_sim::requests::create_put;
+use farleaf_sim::{Cluster, HostId, RequiredEvent};
+use fastrand::Rng;
+
+use crate::mailbox_streams::start_holder;
+use crate::raw_peer::RawPeer;
+use crate::support::{create_key, create_options, execute_all};
+
+/// Returns a cluster with as many bytes of rings per slot as a real one, and `slot_count` slots.
+fn create_cluster(slot_count: u32) -> Cluster {
+    let mut options = create_options(None, 8);
+    options.network.batches_frames = true;
+    options.network.memory.scratch_slot_count = slot_count;
+    options.network.memory.scratch_slot_bytes = slot_count * 512;
+    Cluster::new(1, options)
+}
+
+/// Sends up to `max_length` random bytes to `holder`, which must return them.
+async fn check_echo(peer: &RawPeer, holder: LeaseId, max_length: usize) {
+    let mut random = Rng::with_seed(peer.session.fabric.generate_random());
+    let bytes: Vec<_> = (0..random.usize(1..=max_length)).map(|_| random.u8(..)).collect();
+    peer.outbox.send_request(holder, bytes.len() as u64, |stream| stream.extend(&bytes));
+    assert_eq!(peer.receive_answers(bytes.len()).await, bytes);
+}
+
+/// Starts a sender to `holder` that increments `count` after its first answer. It then stays idle, or
+/// goes on if `is_active`.
+fn start_sender(
+    cluster: &mut Cluster,
+    holder: LeaseId,
+    is_active: bool,
+    count: Rc<Cell<usize>>,
+) -> HostId {
+    let addresses = cluster.engine_options.memory_servers.clone();
+    cluster.network.spawn_host(|fabric| {
+        RawPeer::run_program(fabric, addresses, async move |peer| {
+            check_echo(peer, holder, 100).await;
+            count.update(|count| count + 1);
+            loop {
+                let interval = if is_active { Duration::ZERO } else { Duration::from_secs(2) };
+                peer.session.fabric.sleep(interval).await;
+                let echo = check_echo(peer, holder, 3000);
+                let result =
+                    peer.session.fabric.run_with_timeout(Duration::from_secs(2), echo).await;
+                assert!(result.is_some(), "a stream has stalled");
+            }
+        })
+    })
+}
+
+/// The first senders get large rings, and the last ones arrive together.
+#[test]
+fn a_holder_answers_as_many_senders_as_can_join() {
+    let mut events =
+        [RequiredEvent::new("ring_resized"), RequiredEvent::new("sender_awaits_answer_ring")];
+    let (mut cluster, count) = (create_cluster(256), Rc::new(Cell::new(0)));
+    let (_, holder) = start_holder(&mut cluster, None, <[u8]>::to_vec);
+    let mut first_senders = Vec::new();
+    for index in 0..20 {
+        first_senders.push(start_sender(&mut cluster, holder, index % 2 == 0, count.clone()));
+        cluster.wait_until(|_| count.get() > index);
+    }
+    // Their rings cannot shrink while they are paused.
+    first_senders.iter().for_each(|&sender| cluster.network.set_host_paused(sender, true));
+    (20..190).for_each(|_| _ = start_sender(&mut cluster, holder, false, count.clone()));
+    cluster.run_for(Duration::from_millis(600));
+    first_senders.iter().for_each(|&sender| cluster.network.set_host_paused(sender, false));
+    let is_complete = cluster.run_until(Duration::from_secs(1), |_| count.get() == 190);
+    assert!(is_complete, "only {} senders have an answer", count.get());
+    cluster.run_for(Duration::from_secs(5));
+    events.iter_mut().for_each(|event| event.observe_network(&cluster.network));
+}
+
+#[test]
+fn a_sender_reaches_holders_that_start_one_by_one() {
+    let (mut cluster, holders) = (create_cluster(256), Rc::new(RefCell::new(Vec::new())));
+    let (addresses, queue) = (cluster.engine_options.memory_servers.clone(), holders.clone());
+    cluster.network.spawn_host(|fabric| {
+        RawPeer::run_program(fabric, addresses, async move |peer| {
+            loop {
+                peer.session.fabric.sleep(Duration::from_millis(1)).await;
+                let holder = queue.borrow().first().copied();
+                if let Some(holder) = holder {
+                    check_echo(peer, holder, 1000).await;
+                    queue.borrow_mut().remove(0);
+                }
+            }
+        })
+    });
+    let mut leases = Vec::new();
+    for _ in 0..190 {
+        let (_, lease) = start_holder(&mut cluster, None, <[u8]>::to_vec);
+        leases.push(lease);
+        holders.borrow_mut().push(lease);
+        assert!(cluster.run_until(Duration::from_secs(1), |_| holders.borrow().is_empty()));
+    }
+    holders.replace(leases);
+    cluster.wait_until(|_| holders.borrow().is_empty());
+}
+
+/// Two workers keep a tail busy, while further ones start in groups of `get_group_size` of their number,
+/// insert there, and exit if `is_short_lived`.
+fn insert_from_new_workers(
+    worker_count: usize,
+    is_short_lived: bool,
+    get_group_size: fn(usize) -> usize,
+) {
+    let mut cluster = create_cluster(4096);
+    let (writers, mut indexes, mut started_count) = (cluster.connect_workers(2), 0.., 0);
+    let mut create_insert = || create_put(&create_key(indexes.next().unwrap()), b"");
+    while started_count < worker_count {
+        let workers: Vec<_> =
+            (0..get_group_size(started_count)).map(|_| cluster.start_worker()).collect();
+        started_count += workers.len();
+        let tags: Vec<_> = workers.iter().map(|&it| cluster.submit(it, create_insert())).collect();
+        while tags.iter().any(|&tag| cluster.is_pending(tag)) {
+            cluster.submit(writers[0], create_insert());
+            execute_all(&mut cluster, writers[1], [create_insert()]);
+        }
+        let errors: Vec<_> = cluster.take_completions().filter_map(|it| it.result.err()).collect();
+        assert_eq!(errors, [], "with {started_count} workers");
+        workers.into_iter().filter(|_| is_short_lived).for_each(|it| cluster.close_worker(it));
+    }
+    cluster.wait_until(|it| it.get_pending_count(None) == 0);
+    cluster.check_history();
+}
+
+#[test]
+fn workers_that_start_one_by_one_insert_at_a_hot_tail() {
+    insert_from_new_workers(120, false, |_| 1);
+}
+
+#[test]
+fn short_lived_workers_insert_at_a_hot_tail() {
+    insert_from_new_workers(300, true, |_| 2);
+}
+
+#[test]
+fn a_fleet_that_grows_to_1600_workers_inserts_at_a_hot_tail() {
+    insert_from_new_workers(1600, false, |count| if count < 100 { 1 } else { 500 });
+}
