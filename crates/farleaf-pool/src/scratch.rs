@@ -11,6 +11,7 @@
 
 use std::ops::Range;
 
+use farleaf_fabric::wire::SAVED_SCRATCH_BYTES;
 use farleaf_fabric::{Address, Region};
 
 use crate::cluster::Lease;
@@ -21,6 +22,9 @@ pub(crate) const PAGE_BYTES: u64 = 256;
 pub(crate) const MAX_PAGES: u64 = 1 << 13;
 const LOCK_LIST_OFFSET: u64 = 64;
 const MAX_LOCK_LIST_ENTRIES: u64 = 8192;
+
+// An image has all that the recovery of a lease needs.
+const _: () = assert!(LOCK_LIST_OFFSET + MAX_LOCK_LIST_ENTRIES * 8 <= SAVED_SCRATCH_BYTES as u64);
 
 /// A stage of recovery. Its flag word holds the id of the lease once the stage is complete, so a
 /// late write to a reused slot sets no flag of the new owner.
