@@ -26,7 +26,7 @@ fleet the free pages fell geometrically to none. The holder still consumed the r
 
 ## Cost
 
-A move of a busy answer ring delays its sender once by half of the overdue time, at least 10 ms. While answers are that late, each poll has one more read of 8 bytes. If more than 900
+A move of a busy answer ring delays its sender once by half of the overdue time, at least 10 ms. While answers in a ring of an unsuitable size are that late, or others eight times as late, each poll has one more read of 8 bytes. If more than 900
 senders arrive before any ring has shrunk, the others wait for up to 300 ms. The doorbell and the chunk header have changed.
 
 ## Tests

@@ -24,7 +24,7 @@ const LOCK_LIST_OFFSET: u64 = 64;
 const MAX_LOCK_LIST_ENTRIES: u64 = 8192;
 
 // An image has all that the recovery of a lease needs.
-const _: () = assert!(LOCK_LIST_OFFSET + MAX_LOCK_LIST_ENTRIES * 8 <= SAVED_SCRATCH_BYTES as u64);
+const _: () = assert!(LOCK_LIST_OFFSET + MAX_LOCK_LIST_ENTRIES * 8 <= SAVED_SCRATCH_BYTES);
 
 /// A stage of recovery. Its flag word holds the id of the lease once the stage is complete, so a
 /// late write to a reused slot sets no flag of the new owner.

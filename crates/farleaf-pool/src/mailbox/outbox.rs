@@ -218,10 +218,7 @@ impl Outbox {
         let (session, [requests, answers]) = (&self.session, state.streams.expect("it is active"));
         // The requests of this frame cannot have an answer yet.
         if may_poll && state.expected_length > 0 && state.writer.written_position > 0 {
-            // The peer may be moving the answers to another ring.
-            let is_late =
-                session.fabric.get_time() > state.progressed_at + session.get_overdue_time() / 2;
-            if is_late || !state.reader.has_ring() {
+            if self.expects_new_ring(state) {
                 state.reader.store_offset(session, answers);
                 let address = answers.locate_doorbell(session);
                 state.doorbell_read = Some(answers.get_link(session).read(address, WORD_BYTES));
@@ -240,6 +237,26 @@ impl Outbox {
         state.expected_length > 0 || !state.writer.unsent.is_empty()
     }
 
+    /// Returns whether the answers have no ring yet, or are so late that the peer may be moving them.
+    #[inline]
+    fn expects_new_ring(&self, state: &PeerState) -> bool {
+        let delay = self.session.fabric.get_time() - state.progressed_at;
+        let overdue_time = self.session.get_overdue_time();
+        // A ring of a suitable size moves only if the peer has seen another number of leases.
+        let is_suitable = || {
+            let share = self.get_answer_share();
+            (share / 2..=share).contains(&state.reader.get_page_count())
+        };
+        !state.reader.has_ring()
+            || (delay > overdue_time / 2 && (delay > overdue_time * 4 || !is_suitable()))
+    }
+
+    /// Returns the pages that a holder allows to each ring of answers.
+    fn get_answer_share(&self) -> usize {
+        let session = &self.session;
+        compute_share(session.scratch.get_ring_pages().end, session.directory.get_lease_count())
+    }
+
     fn count_peers_per_member(&self) -> usize {
         self.session.directory.get_lease_count() / self.members.len() + 1
     }
@@ -250,14 +267,12 @@ impl Outbox {
         let session = &self.session;
         loop {
             session.sleep_coarsely(RESIZE_INTERVAL).await;
-            let (page_count, lease_count) =
-                (session.scratch.get_ring_pages().end, session.directory.get_lease_count());
-            let share = compute_share(page_count, lease_count);
+            let share = self.get_answer_share();
             for peer in self.peers.borrow().values().filter(|peer| !peer.is_ending.get()) {
                 let state = &mut *peer.state.borrow_mut();
                 let Some([requests, answers]) = state.streams else { continue };
                 state.writer.resize_ring(session, requests, self.count_peers_per_member());
-                if state.expected_length == 0 && state.reader.is_ring_larger(share) {
+                if state.expected_length == 0 && state.reader.get_page_count() > share {
                     state.reader.store_offset(session, answers);
                 }
             }

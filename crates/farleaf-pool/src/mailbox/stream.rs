@@ -210,9 +210,9 @@ impl StreamReader {
         self.ring.is_some()
     }
 
-    /// Returns whether the ring has more than `page_count` pages.
-    pub(super) fn is_ring_larger(&self, page_count: usize) -> bool {
-        self.ring.is_some_and(|ring| ring.page_count > page_count)
+    /// Returns the size of the ring, or 0.
+    pub(super) fn get_page_count(&self) -> usize {
+        self.ring.map_or(0, |ring| ring.page_count)
     }
 
     pub(super) fn is_reading(&self) -> bool {
