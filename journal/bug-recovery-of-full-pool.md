@@ -17,4 +17,4 @@ Only the record of the lost ranges can still lack room, if ranges with long fenc
 `recover --accept-loss` writes no record, and finishes then.
 
 **Test.** `a_full_pool_with_long_separators_is_recovered` and `a_plan_covers_every_leaf_within_any_number_of_free_nodes`. With
-servers of 7 MiB the first also passed without the fix, since one lost shard freed enough nodes.
+values of 200 bytes the first also passed without the fix, since one lost shard freed enough nodes.

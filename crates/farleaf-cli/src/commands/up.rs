@@ -18,6 +18,7 @@ use crate::secrets::TokenArguments;
 use crate::signals::StopSignals;
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
@@ -64,7 +65,16 @@ impl Arguments {
             get_port(0),
         )?;
         let addresses = list_addresses(&memory_nodes);
-        format_or_resume(&Options::new(&addresses).with_token(secret))?;
+        let options = Options::new(&addresses).with_token(secret);
+        let mut is_stopped = format_or_resume(&options)?;
+        let mut signals = StopSignals::register()?;
+        // `farleaf recover` needs the memory servers, and a RESP server cannot join before it.
+        while is_stopped {
+            if signals.wait_with_timeout(STATUS_POLL_INTERVAL) {
+                return stop_nodes(&mut memory_nodes, &mut signals);
+            }
+            is_stopped = !admin::get_status(&options).is_ok_and(|status| !status.is_stopped);
+        }
         let mut compute_nodes = launcher.start_compute_servers(
             self.compute_servers.into(),
             &addresses,
@@ -72,7 +82,6 @@ impl Arguments {
             get_port(self.memory_servers),
         )?;
 
-        let mut signals = StopSignals::register()?;
         let data_directory = settings.data_directory.as_deref();
         STANDARD_OUTPUT.push_line(describe_cluster(&memory_nodes, &compute_nodes, data_directory));
         signals.wait_for_signal();
@@ -82,18 +91,19 @@ impl Arguments {
     }
 }
 
-/// Formats the servers of `options`, unless they have resumed a pool that can serve.
-fn format_or_resume(options: &Options) -> Result<()> {
+/// Formats the servers of `options`, unless they have resumed a pool. Returns whether that is stopped.
+fn format_or_resume(options: &Options) -> Result<bool> {
     match admin::format_pool(options) {
         Err(AdminError::Format(FormatError::AlreadyFormatted { .. })) => {}
-        result => return Ok(result?),
+        result => return Ok(result.map(|()| false)?),
     }
     let status = admin::get_status(options).context("cannot resume the saved pool")?;
     if status.is_stopped {
         tracing::warn!(
             status.lost_shards,
-            "the saved pool lacks too many servers. Use its --memory-servers and --base-port, run \
-             `farleaf recover`, or remove the data directory"
+            "the saved pool lacks too many servers. Start again with its --memory-servers and \
+             --base-port, or run `farleaf recover --memory {}` while this command waits",
+            options.get_memory_servers().join(",")
         );
     }
     let is_in_pool = |address: &&String| {
@@ -103,7 +113,7 @@ fn format_or_resume(options: &Options) -> Result<()> {
     for address in options.get_memory_servers().iter().filter(|address| !is_in_pool(address)) {
         tracing::warn!("{address} is not in the saved pool. `farleaf add {address}` adds it");
     }
-    Ok(())
+    Ok(status.is_stopped)
 }
 
 /// Sends `SIGTERM` to the running `nodes` and waits for them. It passes further signals on.

@@ -296,3 +296,25 @@ fn up_keeps_its_data_in_the_working_directory() {
     process.terminate();
     process.wait_for_exit().unwrap();
 }
+
+#[test]
+fn up_keeps_the_memory_servers_of_a_stopped_pool_until_it_is_recovered() {
+    let mut pool = SavingPool::start(4);
+    pool.stop_servers(&[0, 1, 2, 3]);
+    (0..2).for_each(|index| fs::remove_file(pool.locate_image(index)).unwrap());
+    let mut command = create_command(&["up", "--capacity=64MiB", "--log-level=warn"]);
+    command
+        .arg(format!("--base-port={}", pool.base_port))
+        .env("FARLEAF_DATA_DIR", pool.directory.path());
+    command.stdout(Stdio::piped());
+    let mut process = Process::spawn(command).unwrap();
+    // A RESP server gives up joining after 5 s.
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    assert_eq!(process.get_exit_status(), None);
+    let mut recover = pool.pool.create_command(&["recover", "--accept-loss"]);
+    wait_until("the pool is recovered", || recover.output().unwrap().status.success());
+    let mut lines = BufReader::new(process.take_output().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("is ready")));
+    process.terminate();
+    assert!(process.wait_for_exit().unwrap().success());
+}

@@ -366,7 +366,7 @@ fn a_full_pool_with_long_separators_is_recovered() {
     loop {
         let keys = (key_count..key_count + 200).map(create_long_key);
         let tags: Vec<_> =
-            keys.map(|key| cluster.submit(worker, create_put(&key, &[7; 200]))).collect();
+            keys.map(|key| cluster.submit(worker, create_put(&key, &[7; 600]))).collect();
         let results: Vec<_> =
             tags.iter().map(|&tag| cluster.wait_for_completion(tag).result).collect();
         if results.iter().all(Result::is_err) {
