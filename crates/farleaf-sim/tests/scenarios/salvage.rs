@@ -438,3 +438,30 @@ fn a_lost_shard_has_no_old_image_in_a_used_extent() {
     assert_eq!(count_remaining_images(None), 0);
     assert!(count_remaining_images(Some(SeededBug("keep-reset-images"))) > 0);
 }
+
+/// A leaf is on one pair of servers, so a key that is listed as lost for two pairs had a copy in one case.
+#[test]
+#[should_panic(expected = "known issue: a recovery discards a leaf whose split it cannot prove")]
+fn a_recovery_keeps_the_leaves_of_the_last_splits_of_a_crashed_worker() {
+    let (mut cluster, worker) = create_loaded_pool(4);
+    let mut indexes = ENTRY_COUNT..;
+    for _ in 0..20 {
+        let puts = indexes.by_ref().take(50).map(|index| create_put(&create_key(index), b""));
+        execute_all(&mut cluster, worker, puts);
+    }
+    cluster.kill_host(worker, Crash::Immediate);
+    let mut listed_keys = HashSet::new();
+    for pair in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
+        pair.iter().for_each(|&index| cluster.network.set_server_paused(ServerId(index), true));
+        let report = run_recovery(&mut cluster, RecoveryOptions::default());
+        assert!(report.refusal.is_some(), "{report:?}");
+        pair.iter().for_each(|&index| cluster.network.set_server_paused(ServerId(index), false));
+        for key in (ENTRY_COUNT..indexes.start).map(create_key) {
+            let is_lost = |it: &KeyRange| (it.start.clone(), it.end.clone()).contains(&key);
+            assert!(
+                !report.lost_ranges.iter().any(is_lost) || listed_keys.insert(key),
+                "known issue: a recovery discards a leaf whose split it cannot prove"
+            );
+        }
+    }
+}
