@@ -248,6 +248,12 @@ impl Cluster {
         tag
     }
 
+    /// Cancels the request with `tag` on `worker`, if that has received it.
+    pub fn cancel_request(&mut self, worker: HostId, tag: u64) {
+        self.get_engine(worker).borrow_mut().cancel_requests(|other| other == tag);
+        self.network.wake_host(worker);
+    }
+
     /// Calls [`Engine::request_fences`] on `worker`, and returns the receiver of the fences.
     pub fn request_fences(
         &mut self,

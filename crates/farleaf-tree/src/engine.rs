@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use farleaf_fabric::{Epoch, Fabric, LeaseId, Notify, Sleep, TaskSet};
+use farleaf_fabric::{Epoch, Fabric, LeaseId, Notify, Sleep, TaskSet, Timestamp};
 use farleaf_pool::Session;
 use farleaf_pool::cluster::{JoinError, Joiner, Lease, SessionEnd, Supervisor};
 use futures::FutureExt;
@@ -105,6 +105,7 @@ pub struct Engine {
     phase: Phase,
     waiting: RequestQueues,
     timeout_check: Option<Sleep>,
+    cancellation_source: Option<Box<dyn FnMut() -> Vec<u64>>>,
     /// Each task that lists fences owns a reference.
     fence_tasks: Rc<()>,
     previous_lease: Option<LeaseId>,
@@ -139,6 +140,7 @@ impl Engine {
             phase,
             waiting: RequestQueues::default(),
             timeout_check: None,
+            cancellation_source: None,
             fence_tasks: Rc::default(),
             previous_lease: None,
             previous_epoch: None,
@@ -150,16 +152,48 @@ impl Engine {
     /// effect in any order.
     #[inline]
     pub fn submit(&mut self, tag: u64, request: Request) {
+        self.submit_backdated(tag, request, self.fabric.get_time());
+    }
+
+    /// As [`Engine::submit`], for a request whose timeout began at `started_at`.
+    #[inline]
+    pub fn submit_backdated(&mut self, tag: u64, request: Request, started_at: Timestamp) {
         let pending = &self.worker.pending;
         if let Err(error) = request.validate() {
             pending.refuse(tag, error);
         } else if self.is_closing {
             pending.refuse(tag, Error::NotApplied(Cause::Closed));
+        } else if self.fabric.get_time() >= started_at + self.worker.options.timeout {
+            pending.refuse(tag, Error::NotApplied(Cause::Timeout));
         } else if self.is_full() {
             pending.refuse(tag, Error::NotApplied(Cause::Overloaded));
         } else {
             let lane = Lane::for_request(&request);
-            self.waiting.push_request(lane, pending.add_request(tag, request));
+            self.waiting.push_request(lane, pending.add_request(tag, request, started_at));
+        }
+    }
+
+    /// Fails the pending requests whose tags `is_cancelled` selects, as their timeout would. A
+    /// write among them never takes effect after a write to its key that begins later. The call
+    /// takes time for every pending request.
+    pub fn cancel_requests(&mut self, is_cancelled: impl Fn(u64) -> bool) {
+        if self.worker.pending.fail_cancelled(is_cancelled) {
+            self.drop_failed_requests();
+        }
+    }
+
+    /// Sets the function that returns the tags of the requests that other threads have cancelled.
+    ///
+    /// Each poll calls it before it uses a reply. A request can follow a write that began after its
+    /// cancellation only by a later reply, so the cancellation is in effect as soon as `source` has it.
+    pub fn set_cancellation_source(&mut self, source: impl FnMut() -> Vec<u64> + 'static) {
+        self.cancellation_source = Some(Box::new(source));
+    }
+
+    fn drop_failed_requests(&mut self) {
+        self.waiting.retain_requests(|id| self.worker.pending.is_pending(id));
+        if let Phase::Running(session) = &self.phase {
+            session.layers.drop_timed_out_requests();
         }
     }
 
@@ -201,6 +235,11 @@ impl Engine {
     /// Runs everything that is ready. Call it after [`Engine::submit`], after the driver has moved
     /// the time or delivered replies, and whenever the waker of `context` has been woken.
     pub fn poll(&mut self, context: &mut Context<'_>) {
+        let mut tags = self.cancellation_source.as_mut().map_or_else(Vec::new, |source| source());
+        if !tags.is_empty() {
+            tags.sort_unstable();
+            self.cancel_requests(|tag| tags.binary_search(&tag).is_ok());
+        }
         self.check_timeouts(context);
         while self.poll_phase(context).is_ready() {}
     }
@@ -292,7 +331,6 @@ impl Engine {
     }
 
     fn check_timeouts(&mut self, context: &mut Context<'_>) {
-        let (pending, timeout) = (&self.worker.pending, self.worker.options.timeout);
         if self
             .timeout_check
             .as_mut()
@@ -300,13 +338,11 @@ impl Engine {
         {
             return;
         }
-        if self.timeout_check.take().is_some() && pending.fail_timed_out() {
-            self.waiting.retain_requests(|id| pending.is_pending(id));
-            if let Phase::Running(session) = &self.phase {
-                session.layers.drop_timed_out_requests();
-            }
+        if self.timeout_check.take().is_some() && self.worker.pending.fail_timed_out() {
+            self.drop_failed_requests();
         }
-        if pending.get_request_count() > 0 {
+        if self.get_pending_count() > 0 {
+            let timeout = self.worker.options.timeout;
             let interval = (timeout / TIMEOUT_CHECKS_PER_TIMEOUT).max(Duration::from_micros(100));
             _ = Pin::new(self.timeout_check.insert(self.fabric.sleep(interval))).poll(context);
         }

@@ -50,7 +50,8 @@ struct PendingRequest {
     tag: u64,
     request: Request,
     serial: u32,
-    /// When the request was submitted, or last made progress.
+    submitted_at: Timestamp,
+    /// When its timeout began, or the request last made progress.
     started_at: Timestamp,
     /// Its lane and its weight, while it runs in the current session.
     running: Option<(Lane, u16)>,
@@ -139,16 +140,23 @@ impl PendingTable {
         self.state.borrow().running_weights[lane as usize]
     }
 
+    /// Adds a request whose timeout began at `started_at`.
     #[inline]
-    pub(crate) fn add_request(&self, tag: u64, request: Request) -> RequestId {
+    pub(crate) fn add_request(
+        &self,
+        tag: u64,
+        request: Request,
+        started_at: Timestamp,
+    ) -> RequestId {
         let mut state = self.state.borrow_mut();
         state.next_serial = state.next_serial.wrapping_add(1);
-        let (serial, started_at) = (state.next_serial, self.fabric.get_time());
+        let (serial, submitted_at) = (state.next_serial, self.fabric.get_time());
         let pending = PendingRequest {
             tag,
             request,
             serial,
-            started_at,
+            submitted_at,
+            started_at: started_at.min(submitted_at),
             running: None,
             may_have_applied: false,
         };
@@ -271,7 +279,7 @@ impl PendingTable {
                 lost_ranges.limit_page(&pending.request, &mut result);
             }
 
-            let Some(&mut PendingRequest { tag, started_at, running, .. }) = state.find_mut(id)
+            let Some(&mut PendingRequest { tag, submitted_at, running, .. }) = state.find_mut(id)
             else {
                 continue;
             };
@@ -279,8 +287,8 @@ impl PendingTable {
             if let Some((lane, weight)) = running {
                 state.running_weights[lane as usize] -= usize::from(weight);
             }
-            let round_trips =
-                round_trips.unwrap_or(((now.0 - started_at.0) as f32 / round_trip_ns + 0.5) as u32);
+            let round_trips = round_trips
+                .unwrap_or(((now.0 - submitted_at.0) as f32 / round_trip_ns + 0.5) as u32);
             state.completions.push_back(Completion { tag, result, round_trips });
         }
         drop(remaining);
@@ -317,6 +325,13 @@ impl PendingTable {
             self.state.borrow_mut().requests = SlotTable::default();
         }
         !expired.is_empty()
+    }
+
+    /// Fails the requests whose tags `is_cancelled` selects, and returns whether there were any.
+    pub(crate) fn fail_cancelled(&self, is_cancelled: impl Fn(u64) -> bool) -> bool {
+        let cancelled = self.state.borrow().list_ids(|pending| is_cancelled(pending.tag));
+        cancelled.iter().for_each(|&id| self.fail(id, Cause::Cancelled));
+        !cancelled.is_empty()
     }
 
     /// After the end of a session: fails the requests that may have taken effect, since a write

@@ -128,7 +128,7 @@ pub enum Request {
         limit: usize,
     },
     /// Deletes a range, not atomically. The response is [`Response::Deleted`]. The timeout applies
-    /// to each step, so a large range can take longer.
+    /// to each step, so a large range can take longer. It stops if it is cancelled.
     DeleteRange(KeyRange),
     /// Stores entries whose keys ascend strictly, not atomically, in dense leaves. It replaces
     /// existing values. The response is [`Response::Loaded`]. About 1 MiB per request is efficient.
@@ -270,6 +270,8 @@ pub enum Cause {
     DataLost,
     #[error("the client is closed")]
     Closed,
+    #[error("the operation was cancelled, because its client has left or the server stops")]
+    Cancelled,
 }
 
 /// A finished request.

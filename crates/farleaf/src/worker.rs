@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use farleaf_fabric::{Purpose, PurposeTraffic, Traffic};
@@ -138,12 +138,36 @@ impl Worker {
     /// together take effect in any order.
     #[inline]
     pub fn submit(&mut self, tag: u64, request: Request) {
+        self.refresh_time();
+        self.engine.submit(tag, request);
+    }
+
+    /// As [`Worker::submit`], for a request that has waited elsewhere: its timeout began at `started_at`.
+    #[inline]
+    pub fn submit_backdated(&mut self, tag: u64, request: Request, started_at: Instant) {
+        self.refresh_time();
+        self.engine.submit_backdated(tag, request, self.driver.convert_instant(started_at));
+    }
+
+    /// The deadline of a request must not start at the last poll.
+    #[inline]
+    fn refresh_time(&mut self) {
         if !self.is_time_current {
-            // The deadline of the request must not start at the last poll.
             self.driver.update_time();
             self.is_time_current = true;
         }
-        self.engine.submit(tag, request);
+    }
+
+    /// Completes the pending requests whose tags `is_cancelled` selects, with an error that says
+    /// whether they may have taken effect. A write among them never takes effect after a write to its
+    /// key that begins later. The call takes time for every pending request.
+    pub fn cancel_requests(&mut self, is_cancelled: impl Fn(u64) -> bool) {
+        self.engine.cancel_requests(is_cancelled);
+    }
+
+    /// See [`Engine::set_cancellation_source`].
+    pub(crate) fn set_cancellation_source(&mut self, source: impl FnMut() -> Vec<u64> + 'static) {
+        self.engine.set_cancellation_source(source);
     }
 
     /// Runs one turn: runs the requests, sends, waits for I/O, receives, runs again and sends.

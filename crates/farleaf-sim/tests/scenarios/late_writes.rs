@@ -125,6 +125,30 @@ fn an_echo_does_not_confirm_a_write_that_has_timed_out() {
     }
 }
 
+/// Each cancellation also withdraws the earlier requests of the sender, which must still succeed.
+#[test]
+fn cancelled_writes_overwrite_no_later_write_and_fail_no_other() {
+    let mut rewritten_count = 0;
+    for seed in 0..6 {
+        let mut race =
+            Race::start(seed, |it| it.network.round_trip = Duration::from_millis(1 + seed % 2));
+        let mut random = fastrand::Rng::with_seed(seed);
+        for _ in 0..300 {
+            race.run_for(STEP);
+            let victims = race.first_writes.iter().filter(|(_, key)| key[7] % 2 == 0);
+            if let Some((&tag, _)) = random.choice(victims.collect::<Vec<_>>()) {
+                race.cluster.cancel_request(race.sender, tag);
+            }
+        }
+        assert!(race.rewritten_keys.iter().all(|key| key[7] % 2 == 0));
+        let now = race.cluster.network.get_time().0;
+        let oldest_tag = race.first_writes.keys().next().map_or(now, |&tag| tag);
+        assert!(now - oldest_tag < 200_000_000, "a write has waited for {} ns", now - oldest_tag);
+        rewritten_count += race.finish(Duration::from_millis(200));
+    }
+    assert!(rewritten_count > 300, "rewritten_count is {rewritten_count}");
+}
+
 /// Runs `request` at the holder after a write of `old` to the absent `DELAYED_KEY` has failed, while that
 /// write is in the holder's mailbox. Returns the final value of the key.
 fn run_after_failed_write(seeded_bug: Option<SeededBug>, request: Request) -> Option<Bytes> {

@@ -4,7 +4,7 @@
 //! go as messages through one shared queue. The worker is woken by a system call only if it sleeps.
 
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::{Context, Poll, Waker, ready};
 use std::{array, iter, mem};
@@ -32,6 +32,8 @@ pub(super) struct Inbox {
     max_request_count: usize,
     /// Set before the worker first takes requests.
     pub(super) waker: OnceLock<WorkerWaker>,
+    /// Whether the future of a write has been dropped, since the worker last looked.
+    pub(super) has_cancellation: Arc<AtomicBool>,
     shared: SharedQueues,
 }
 
@@ -62,8 +64,9 @@ pub(super) fn iterate_bits(mut mask: u64) -> impl Iterator<Item = usize> {
 
 impl Inbox {
     pub(super) fn new(max_request_count: usize) -> Self {
-        let lanes = array::from_fn(|_| Arc::default());
-        Self { lanes, max_request_count, waker: OnceLock::new(), shared: SharedQueues::default() }
+        let (has_cancellation, waker, shared) = <(Arc<AtomicBool>, _, _)>::default();
+        let lanes = array::from_fn(|_| Arc::new(Lane::new(has_cancellation.clone())));
+        Self { lanes, max_request_count, waker, has_cancellation, shared }
     }
 
     /// Submits `request` through the lane at `lane_index`, for the task of `waker`.
@@ -122,7 +125,8 @@ impl Inbox {
     ) -> Reply<T> {
         let (sender, receiver) = oneshot::channel();
         let pushed = self.push_message(create_message(sender), request_count);
-        Reply { receiver: pushed.map(|()| receiver), is_read_only }
+        let has_cancellation = (!is_read_only).then(|| self.has_cancellation.clone());
+        Reply { receiver: pushed.map(|()| receiver), has_cancellation }
     }
 
     fn push_message(&self, message: Message, request_count: usize) -> Result<(), Error> {
@@ -180,10 +184,20 @@ impl Future for SingleReply {
     }
 }
 
-/// The future reply to a message. Dropping it does not cancel the request.
+/// The future reply to a message. Dropping it cancels the writes of the message.
 pub(super) struct Reply<T> {
     receiver: Result<Receiver<T>, Error>,
-    is_read_only: bool,
+    /// The flag of the inbox, while the message has pending writes.
+    has_cancellation: Option<Arc<AtomicBool>>,
+}
+
+impl<T> Drop for Reply<T> {
+    fn drop(&mut self) {
+        if let (Ok(receiver), Some(flag)) = (&mut self.receiver, &self.has_cancellation) {
+            receiver.close();
+            flag.store(true, Ordering::SeqCst);
+        }
+    }
 }
 
 impl<T> Future for Reply<T> {
@@ -193,6 +207,7 @@ impl<T> Future for Reply<T> {
         let receiver = self.receiver.as_mut().map_err(|error| error.clone())?;
         // The sender is dropped only if the thread has failed or has given up closing.
         let reply = ready!(receiver.poll_unpin(context));
-        Poll::Ready(reply.map_err(|_| create_exit_error(self.is_read_only)))
+        let is_read_only = self.has_cancellation.take().is_none();
+        Poll::Ready(reply.map_err(|_| create_exit_error(is_read_only)))
     }
 }

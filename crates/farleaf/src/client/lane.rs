@@ -8,7 +8,8 @@
 use std::mem;
 use std::ops::Deref;
 use std::pin::Pin;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -41,6 +42,10 @@ struct State {
     /// When the first of `outcomes` was published.
     published_at: Option<Instant>,
     is_closed: bool,
+    /// The slots of the writes whose tickets were dropped, since the worker took them.
+    cancelled_indexes: Vec<SlotIndex>,
+    /// Shared by the lanes of an inbox, and set after each addition to `cancelled_indexes`.
+    has_cancellation: Arc<AtomicBool>,
 }
 
 enum Slot {
@@ -77,6 +82,10 @@ pub(super) fn create_exit_error(is_read_only: bool) -> Error {
 }
 
 impl Lane {
+    pub(super) fn new(has_cancellation: Arc<AtomicBool>) -> Self {
+        Self(Mutex::new(State { has_cancellation, ..State::default() }))
+    }
+
     #[inline]
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
@@ -108,6 +117,22 @@ impl Lane {
     /// Exchanges the queued requests for the empty `requests`.
     pub(super) fn take_requests(&self, requests: &mut Vec<(SlotIndex, Request)>) {
         mem::swap(&mut self.lock_state().requests, requests);
+    }
+
+    /// Returns the slots of the writes to cancel, and removes those that are still queued. The
+    /// worker must cancel them before it takes requests again, since their slots can be reused.
+    pub(super) fn take_cancellations(&self) -> Vec<SlotIndex> {
+        let State { slots, requests, cancelled_indexes, .. } = &mut *self.lock_state();
+        if !cancelled_indexes.is_empty() {
+            requests.retain(|&(index, _)| {
+                let is_abandoned = matches!(slots[index as usize], Slot::Abandoned);
+                is_abandoned.then(|| slots.remove(index as usize)).is_none()
+            });
+        }
+        // A slot whose write has finished meanwhile may have a new request.
+        cancelled_indexes
+            .retain(|&index| matches!(slots.get(index as usize), Some(Slot::Abandoned)));
+        mem::take(cancelled_indexes)
     }
 
     /// Takes `outcomes`. Returns whether a task is to relay them, in which case the worker must call
@@ -190,8 +215,8 @@ fn relay_outcomes(mut state: MutexGuard<'_, State>) {
     }
 }
 
-/// The future outcome of a request in the lane that `L` points to. Dropping it does not cancel the
-/// request.
+/// The future outcome of a request in the lane that `L` points to. Dropping it cancels a
+/// write.
 pub(super) struct Ticket<L: Deref<Target = Lane>> {
     lane: L,
     /// `None` once the outcome was returned.
@@ -257,6 +282,10 @@ fn abandon_slot(lane: &Lane, index: usize) {
     let slot = mem::replace(&mut state.slots[index], Slot::Abandoned);
     if matches!(slot, Slot::Finished(_)) {
         state.slots.remove(index);
+    } else if matches!(slot, Slot::Pending { is_read_only: false, .. }) {
+        // The worker reads the flag before its next step, and so needs no wake-up.
+        state.cancelled_indexes.push(index as SlotIndex);
+        state.has_cancellation.store(true, Ordering::SeqCst);
     }
     // The task of this ticket may be the one that was woken to relay.
     relay_outcomes(state);
@@ -264,11 +293,10 @@ fn abandon_slot(lane: &Lane, index: usize) {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::sync::atomic::AtomicUsize;
     use std::task::Wake;
 
-    use farleaf_tree::{Bytes, KeyRange};
+    use farleaf_tree::{Bytes, KeyRange, Write};
     use futures::FutureExt;
 
     use super::*;
@@ -319,6 +347,25 @@ mod tests {
         assert!(lane.expire_relay(now + RELAY_TIMEOUT / 2));
         assert!(!lane.expire_relay(now + RELAY_TIMEOUT));
         assert_eq!(counter.0.load(Ordering::Relaxed), 11);
+    }
+
+    #[test]
+    fn a_dropped_write_is_cancelled_and_the_next_request_in_its_slot_is_not() {
+        let (lane, mut requests) = (Lane::default(), Vec::new());
+        let push_write = || {
+            let request = Request::Write(Write::for_delete(Bytes::new()));
+            Ticket::new(&lane, lane.push_request(request, None, 10).unwrap().0)
+        };
+        let [finished, running] = [push_write(), push_write()];
+        lane.take_requests(&mut Vec::new());
+        drop((finished, running));
+        lane.publish_outcomes(&mut vec![(0, Ok(Response::Loaded))], Instant::now());
+        let (successor, queued) = (push_write(), push_write());
+        assert_eq!(successor.index, Some(0));
+        drop(queued);
+        assert_eq!(lane.take_cancellations(), [1]);
+        lane.take_requests(&mut requests);
+        assert!(matches!(requests[..], [(0, _)]) && lane.lock_state().slots.len() == 2);
     }
 
     #[test]

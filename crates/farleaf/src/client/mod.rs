@@ -50,8 +50,8 @@ thread_local! {
 
 /// A handle to the index. It is cheap to clone, and its futures work under any executor.
 ///
-/// An operation starts when its future is first polled. Dropping the future is safe, and the
-/// operation may still take effect. Operations that are pending together take effect in any order.
+/// An operation starts when its future is first polled. Dropping the future cancels a write. It may
+/// still take effect, but not after a write to its key that begins later. Operations that are pending together take effect in any order.
 ///
 /// Dropping the last handle closes the client in the background, and never blocks. Await
 /// [`Client::close`] before the process exits, or the pool must recover as from a crash.

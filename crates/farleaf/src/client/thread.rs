@@ -1,6 +1,8 @@
 //! The threads that run a [`Worker`] each for the callers of one client.
 
+use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -114,6 +116,9 @@ impl ThreadGroup {
         let can_add_thread = (self.options.thread_count..self.inboxes.len()).contains(&(index + 1));
         let mut monitor = can_add_thread.then(SaturationMonitor::new);
         let mut callers = Callers::new(inbox);
+        let (group, batches) = (self.clone(), callers.batches.clone());
+        worker
+            .set_cancellation_source(move || take_cancelled_tags(&group.inboxes[index], &batches));
         let serving = catch_unwind(AssertUnwindSafe(|| {
             while callers.submit_requests(&mut worker) {
                 let now = callers.complete_requests(&mut worker)?;
@@ -148,7 +153,7 @@ impl ThreadGroup {
 /// `LANE_COUNT` plus that of a batch. The lower half is the index of the request within it.
 struct Callers<'a> {
     inbox: &'a Inbox,
-    batches: Slab<Batch>,
+    batches: Rc<RefCell<Slab<Batch>>>,
     /// For each lane, the outcomes of this turn.
     outcomes: [Vec<(SlotIndex, Outcome)>; LANE_COUNT],
     /// The lanes that have some.
@@ -167,11 +172,31 @@ struct Batch {
     sender: Sender<Vec<Outcome>>,
 }
 
+#[inline]
+fn encode_tag(source_index: usize, index: SlotIndex) -> u64 {
+    (source_index as u64) << 32 | u64::from(index)
+}
+
+/// Returns the tags of the writes whose futures were dropped.
+#[inline]
+fn take_cancelled_tags(inbox: &Inbox, batches: &RefCell<Slab<Batch>>) -> Vec<u64> {
+    let (flag, mut tags) = (&inbox.has_cancellation, Vec::new());
+    if flag.load(Ordering::SeqCst) && flag.swap(false, Ordering::SeqCst) {
+        for (lane_index, lane) in inbox.lanes.iter().enumerate() {
+            tags.extend(lane.take_cancellations().into_iter().map(|it| encode_tag(lane_index, it)));
+        }
+        for (index, batch) in batches.borrow().iter().filter(|(_, it)| it.sender.is_canceled()) {
+            tags.extend((encode_tag(LANE_COUNT + index, 0)..).take(batch.outcomes.len()));
+        }
+    }
+    tags
+}
+
 impl<'a> Callers<'a> {
     fn new(inbox: &'a Inbox) -> Self {
         Self {
             inbox,
-            batches: Slab::new(),
+            batches: Rc::default(),
             outcomes: array::from_fn(|_| Vec::new()),
             outcome_mask: 0,
             relay_mask: 0,
@@ -187,16 +212,18 @@ impl<'a> Callers<'a> {
         for lane_index in iterate_bits(lane_mask) {
             self.inbox.lanes[lane_index].take_requests(&mut self.requests);
             for (index, request) in self.requests.drain(..) {
-                worker.submit((lane_index as u64) << 32 | u64::from(index), request);
+                worker.submit(encode_tag(lane_index, index), request);
             }
         }
         for message in self.messages.drain(..) {
             match message {
+                Message::Batch(_, sender) if sender.is_canceled() => {}
                 Message::Batch(requests, sender) => {
                     let pending_count = requests.len();
                     let outcomes = vec![Err(Error::OutcomeUnknown(Cause::Closed)); pending_count];
-                    let index = self.batches.insert(Batch { outcomes, pending_count, sender });
-                    let tags = ((LANE_COUNT + index) as u64) << 32..;
+                    let index =
+                        self.batches.borrow_mut().insert(Batch { outcomes, pending_count, sender });
+                    let tags = encode_tag(LANE_COUNT + index, 0)..;
                     tags.zip(requests).for_each(|(tag, request)| worker.submit(tag, request));
                 }
                 Message::Fences { range, is_reverse, sender } => {
@@ -236,11 +263,12 @@ impl<'a> Callers<'a> {
             self.outcome_mask |= 1 << source_index;
             return outcomes.push((index, result));
         }
-        let batch = &mut self.batches[source_index - LANE_COUNT];
+        let mut batches = self.batches.borrow_mut();
+        let batch = &mut batches[source_index - LANE_COUNT];
         batch.outcomes[index as usize] = result;
         batch.pending_count -= 1;
         if batch.pending_count == 0 {
-            let Batch { outcomes, sender, .. } = self.batches.remove(source_index - LANE_COUNT);
+            let Batch { outcomes, sender, .. } = batches.remove(source_index - LANE_COUNT);
             // The send fails if the caller has dropped its future, which is allowed.
             drop(sender.send(outcomes));
         }

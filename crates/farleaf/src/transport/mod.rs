@@ -15,7 +15,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::sync::OnceLock;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use farleaf_fabric::Fabric;
 use farleaf_fabric::handshake::Token;
@@ -125,6 +125,12 @@ impl Driver {
         let now = self.poller.read_clock();
         self.fabric.advance_time(now);
         now
+    }
+
+    /// Returns the time of the fabric at `instant`.
+    #[inline]
+    pub(crate) fn convert_instant(&self, instant: Instant) -> Timestamp {
+        self.poller.convert_instant(instant)
     }
 
     /// Returns the registry for the caller's own sockets. Their tokens must be below

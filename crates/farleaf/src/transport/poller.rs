@@ -49,7 +49,13 @@ impl Poller {
     }
 
     pub(super) fn read_clock(&self) -> Timestamp {
-        Timestamp(0) + self.origin.elapsed()
+        self.convert_instant(Instant::now())
+    }
+
+    /// Returns the time that the clock shows at `instant`, or 0 if that precedes this poller.
+    #[inline]
+    pub(super) fn convert_instant(&self, instant: Instant) -> Timestamp {
+        Timestamp(0) + instant.saturating_duration_since(self.origin)
     }
 
     /// Collects the events that are ready now.

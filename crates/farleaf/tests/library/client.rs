@@ -192,13 +192,20 @@ fn overload_is_refused_as_not_applied() {
     assert_eq!(client.scan(..).count(), 1000 - errors.len());
 }
 
+/// Polls `future` once, and never drops it.
+fn start_operation(future: impl Future) {
+    let mut future = Box::pin(future);
+    (&mut future).now_or_never();
+    std::mem::forget(future);
+}
+
 #[test]
-fn close_finishes_the_operations_of_dropped_futures() {
+fn close_finishes_the_operations_of_futures_that_are_not_polled_again() {
     let cluster = TestCluster::start();
     let client = connect_client(&cluster.get_options().with_threads(3));
     let other_handle = client.clone();
     for index in 0..1000_u32 {
-        client.as_async().put(index.to_be_bytes(), "").now_or_never();
+        start_operation(client.as_async().put(index.to_be_bytes(), ""));
         client.as_async().scan(..).next_page().now_or_never();
     }
     client.close();
@@ -207,12 +214,35 @@ fn close_finishes_the_operations_of_dropped_futures() {
 }
 
 #[test]
+fn the_writes_of_dropped_futures_do_not_follow_later_writes() {
+    let cluster = TestCluster::start_with(3, |server| server.latency = Duration::from_millis(10));
+    let options = cluster.get_options().with_threads(1).with_timeout(LONG_TIMEOUT);
+    let (client, writer) = (connect_client(&options), connect_client(&options));
+    let create_key = |prefix: &str, index: u32| format!("{prefix}{index:05}");
+    client.bulk_load((0..3000).map(|index| (create_key("old", index), [0; 900]))).unwrap();
+    let handle = client.as_async();
+    let mut range_delete = Box::pin(handle.delete_range("old".."olz"));
+    // The other writes wait in the worker behind these.
+    (0..10_000).for_each(|index| start_operation(handle.put(create_key("other", index), "")));
+    let (mut put, mut batch) =
+        (Box::pin(handle.put("a", "")), Box::pin(handle.put_many([("b", "")])));
+    futures::future::join3(&mut range_delete, &mut put, &mut batch).now_or_never();
+    client.get_metrics().unwrap();
+    drop((range_delete, put, batch));
+
+    let keys = ["a".to_owned(), "b".to_owned(), create_key("old", 1500)];
+    writer.put_many(keys.iter().map(|key| (key, "later"))).unwrap();
+    client.close();
+    assert_eq!(writer.get_many(&keys).unwrap(), vec![Some(Bytes::from_slice(b"later")); 3]);
+}
+
+#[test]
 fn dropping_the_last_async_handle_does_not_wait_for_the_pool() {
     let mut cluster = TestCluster::start();
     let options = cluster.get_options().with_timeout(LONG_TIMEOUT);
     let client = block_on(farleaf::Client::connect(&options)).unwrap();
     (0..3).for_each(|index| cluster.stop_server(index));
-    assert_eq!(client.put("key", "value").now_or_never(), None);
+    start_operation(client.put("key", "value"));
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
         drop(client);
@@ -226,7 +256,7 @@ fn dropping_the_last_blocking_handle_waits_until_the_client_has_closed() {
     let cluster = TestCluster::start();
     let client = connect_client(&cluster.get_options().with_threads(2));
     for index in 0..1000_u32 {
-        client.as_async().put(index.to_be_bytes(), "").now_or_never();
+        start_operation(client.as_async().put(index.to_be_bytes(), ""));
     }
     let scan = client.scan(..);
     drop(client);
