@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use farleaf_fabric::Semaphore;
 use futures::future::join_all;
 
 use super::locator::Locator;
@@ -16,14 +17,19 @@ use crate::pending::RequestId;
 use crate::request::Bytes;
 use crate::routes::Routes;
 
+/// The values that are read at one time. Their size is unknown when a request is admitted, and the
+/// running reads could otherwise hold gigabytes.
+const MAX_READ_BYTES: usize = 8 << 20;
+
 pub(super) struct OverflowReader {
+    byte_permits: Rc<Semaphore>,
     locator: Rc<Locator>,
     routes: Rc<Routes>,
 }
 
 impl OverflowReader {
     pub(super) fn new(locator: Rc<Locator>, routes: Rc<Routes>) -> Self {
-        Self { locator, routes }
+        Self { byte_permits: Semaphore::new(MAX_READ_BYTES), locator, routes }
     }
 
     /// Completes a lookup from overflow nodes, or starts it again if its value has been replaced.
@@ -35,6 +41,10 @@ impl OverflowReader {
     ) -> Step {
         operation.reads.clear();
         operation.progress.round_trips += 1;
+        let _permit = self.byte_permits.acquire(decode_reference(reference).0).await;
+        if !self.locator.worker.pending.is_pending(id) {
+            return Step::Finish;
+        }
         match self.routes.read_overflow(operation.job.get_probe().key, reference).await {
             Some(value) => complete_lookup(
                 &self.locator,
@@ -58,6 +68,10 @@ impl OverflowReader {
         };
         reads.clear();
         progress.round_trips += 1;
+        let _permit = self.byte_permits.acquire(scan.page.overflow_bytes.min(MAX_PAGE_BYTES)).await;
+        if !self.locator.worker.pending.is_pending(scan.id) {
+            return Step::Finish;
+        }
         if let Some(entries) = self.resolve_references(&scan.page.entries).await {
             let is_last = scan.page.is_exhausted && entries.len() == scan.page.entries.len();
             complete_page(&self.locator, scan.id, entries, is_last, progress.round_trips);
