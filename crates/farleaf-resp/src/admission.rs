@@ -2,7 +2,7 @@
 //!
 //! All memory that the thread holds for clients is charged to one budget. While that budget or the
 //! number of running operations is exhausted, connections wait in a queue, and their requests stay
-//! in the sockets.
+//! in the sockets. Writes have a limit and a queue of their own, so that stalled ones block no read.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -10,26 +10,42 @@ use std::time::{Duration, Instant};
 /// The commands that one connection may have pending.
 pub(crate) const MAX_WINDOW: usize = 4096;
 const MIN_WINDOW: usize = 16;
-/// No connection starts an operation while this many are running.
+/// No connection starts an operation of a lane while this many are running in it.
 const MAX_RUNNING_COUNT: usize = 16_384;
 /// For this long after a client has abandoned a waiting command, the newest request is served first.
 const NEWEST_FIRST_DURATION: Duration = Duration::from_millis(500);
-/// For this long after a pause of the thread, its sockets may hold abandoned commands.
-const PAUSE_RECOVERY_DURATION: Duration = Duration::from_secs(1);
 
-/// The memory that is charged for one connection, or for all of them.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Usage {
-    /// Reserved for operations, or taken by their results. The pool's speed decides when it is freed.
-    pub(crate) operation_bytes: usize,
-    /// The capacity of buffers. The client decides when it is freed.
-    pub(crate) buffer_bytes: usize,
+/// A limit on running operations, and the queue of the connections that wait for it. All operations
+/// wait for the limit on reads, which no other worker can stall.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Read,
+    Write,
 }
 
-impl Usage {
+/// The running operations of one connection or of all, indexed by [`Lane`].
+#[derive(Default)]
+pub(crate) struct RunningOperations {
+    pub(crate) counts: [usize; 2],
+    pub(crate) reserved_bytes: [usize; 2],
+}
+
+impl RunningOperations {
     #[inline]
-    pub(crate) fn get_total(self) -> usize {
-        self.operation_bytes + self.buffer_bytes
+    pub(crate) fn add_operation(&mut self, lane: Lane, reserved_bytes: usize) {
+        self.counts[lane as usize] += 1;
+        self.reserved_bytes[lane as usize] += reserved_bytes;
+    }
+
+    #[inline]
+    pub(crate) fn remove_operation(&mut self, lane: Lane, reserved_bytes: usize) {
+        self.counts[lane as usize] -= 1;
+        self.reserved_bytes[lane as usize] -= reserved_bytes;
+    }
+
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.counts == [0; 2]
     }
 }
 
@@ -38,40 +54,40 @@ impl Usage {
 pub(crate) struct Grant {
     /// The operations that it may have pending. It is 0 if the connection must wait in the queue.
     pub(crate) window: usize,
-    /// The total of its [`Usage`] at which it starts no further command.
+    /// Whether those may be writes.
+    pub(crate) accepts_writes: bool,
+    /// The memory of the connection at which it starts no further command.
     pub(crate) allowed_bytes: usize,
 }
 
 pub(crate) struct Admission {
     budget_bytes: usize,
-    usage: Usage,
-    pub(crate) running_count: usize,
-    /// For each waiting connection, the start of its backlog and its index. Some may have stopped
+    used_bytes: usize,
+    pub(crate) running: RunningOperations,
+    /// By [`Lane`], for each waiting connection, the start of its backlog and its index. Some may have stopped
     /// waiting. The order is that of their pushes, or that of the starts while the newest is first.
-    queue: VecDeque<(Instant, usize)>,
+    queues: [VecDeque<(Instant, usize)>; 2],
     newest_first_until: Instant,
-    pause_recovery_until: Instant,
 }
 
 impl Admission {
     pub(crate) fn new(budget_bytes: usize, now: Instant) -> Self {
         Self {
             budget_bytes,
-            usage: Usage::default(),
-            running_count: 0,
-            queue: VecDeque::new(),
+            used_bytes: 0,
+            running: RunningOperations::default(),
+            queues: Default::default(),
             newest_first_until: now,
-            pause_recovery_until: now,
         }
     }
 
     pub(crate) fn get_used_bytes(&self) -> usize {
-        self.usage.get_total()
+        self.used_bytes
     }
 
     #[inline]
     pub(crate) fn get_free_bytes(&self) -> usize {
-        self.budget_bytes.saturating_sub(self.usage.get_total())
+        self.budget_bytes.saturating_sub(self.used_bytes)
     }
 
     /// Returns whether the part of the budget that any connection may take is used up. The rest is
@@ -80,99 +96,108 @@ impl Admission {
         self.get_free_bytes() < self.budget_bytes / 4
     }
 
-    /// Replaces `charged`, the usage of one connection, with `new`.
+    /// Replaces `charged_bytes`, the memory of one connection, with `new_bytes`.
     #[inline]
-    pub(crate) fn update_usage(&mut self, charged: &mut Usage, new: Usage) {
-        let (total, old) = (&mut self.usage, std::mem::replace(charged, new));
-        total.operation_bytes = total.operation_bytes - old.operation_bytes + new.operation_bytes;
-        total.buffer_bytes = total.buffer_bytes - old.buffer_bytes + new.buffer_bytes;
+    pub(crate) fn update_usage(&mut self, charged_bytes: &mut usize, new_bytes: usize) {
+        self.used_bytes = self.used_bytes - std::mem::replace(charged_bytes, new_bytes) + new_bytes;
     }
 
-    /// Returns the grant of a connection with `charged`. It `is_dequeued` if its wait has just ended.
+    /// Returns the grant of a connection with `charged_bytes`. If its wait has just ended, that was in
+    /// `dequeued_lane`.
     pub(crate) fn create_grant(
         &self,
-        charged: Usage,
+        charged_bytes: usize,
         connection_count: usize,
-        is_dequeued: bool,
+        dequeued_lane: Option<Lane>,
         now: Instant,
     ) -> Grant {
-        if !is_dequeued && (self.has_waiters() || self.is_exhausted()) {
-            return Grant { window: 0, allowed_bytes: 0 };
+        let get_waiter_count = |lane| self.queues[lane as usize].len();
+        let must_wait = |lane| get_waiter_count(lane) > 0 || self.is_exhausted(lane);
+        if dequeued_lane.is_none() && must_wait(Lane::Read) {
+            return Grant { window: 0, accepts_writes: false, allowed_bytes: 0 };
         }
-        let other_bytes = self.usage.get_total() - charged.get_total();
+        let accepts_writes = match dequeued_lane {
+            Some(_) => self.running.is_empty() || !self.is_exhausted(Lane::Write),
+            None => !must_wait(Lane::Write),
+        };
+        let other_bytes = self.used_bytes - charged_bytes;
         let shared_bytes = (self.budget_bytes / 4 * 3).saturating_sub(other_bytes);
         let allowed_bytes = shared_bytes.max(self.budget_bytes / 4 / connection_count);
-        if !self.has_waiters() || now < self.newest_first_until {
-            return Grant { window: MAX_WINDOW, allowed_bytes };
+        let share_count = dequeued_lane.map_or(0, get_waiter_count) + 1;
+        if share_count == 1 || now < self.newest_first_until {
+            return Grant { window: MAX_WINDOW, accepts_writes, allowed_bytes };
         }
         // Equal shares let the whole queue advance in the time that the running operations take.
-        let share_count = self.queue.len() + 1;
         Grant {
             window: (MAX_RUNNING_COUNT / share_count).clamp(MIN_WINDOW, MAX_WINDOW),
-            allowed_bytes: allowed_bytes
-                .min(charged.get_total() + self.budget_bytes / 2 / share_count),
+            accepts_writes,
+            allowed_bytes: allowed_bytes.min(charged_bytes + self.budget_bytes / 2 / share_count),
         }
     }
 
-    fn is_exhausted(&self) -> bool {
-        self.running_count >= MAX_RUNNING_COUNT
-            || self.usage.operation_bytes >= self.budget_bytes / 2
+    /// Operations that wait for others of their connection, and results that wait for an earlier reply,
+    /// do not count here. A range delete can hold them for any time, so they are limited as buffers are.
+    fn is_exhausted(&self, lane: Lane) -> bool {
+        self.running.counts[lane as usize] >= MAX_RUNNING_COUNT
+            || self.running.reserved_bytes[lane as usize] >= self.budget_bytes / 2
             || self.get_free_bytes() == 0
     }
 
     pub(crate) fn has_waiters(&self) -> bool {
-        !self.queue.is_empty()
+        self.queues.iter().any(|queue| !queue.is_empty())
     }
 
     /// Returns whether only incomplete commands and unsent replies exhaust the budget. One connection
     /// must then exceed it, or none of those commands could finish.
     pub(crate) fn is_deadlocked(&self) -> bool {
-        self.has_waiters() && self.running_count == 0 && self.is_exhausted()
+        self.has_waiters() && self.running.is_empty() && self.get_free_bytes() == 0
     }
 
-    /// Queues the connection at `index`, whose backlog of commands began at `started_at`.
-    pub(crate) fn push_waiter(&mut self, index: usize, started_at: Instant, now: Instant) {
-        let mut position = self.queue.len();
+    /// Queues the connection at `index` in `lane`. Its backlog of commands began at `started_at`.
+    pub(crate) fn push_waiter(
+        &mut self,
+        lane: Lane,
+        index: usize,
+        started_at: Instant,
+        now: Instant,
+    ) {
+        let queue = &mut self.queues[lane as usize];
+        let mut position = queue.len();
         if now < self.newest_first_until {
-            position = self.queue.partition_point(|&(other, _)| other <= started_at);
+            position = queue.partition_point(|&(other, _)| other <= started_at);
         }
-        self.queue.insert(position, (started_at, index));
+        queue.insert(position, (started_at, index));
     }
 
-    /// Returns the next connection to serve, if there is capacity.
+    /// Returns the next connection to serve and its lane, if there is capacity.
     ///
     /// While clients give up and resend, the oldest request would be abandoned before its reply, and
     /// the resent ones would sustain the overload forever. So would equal shares of long pipelines.
     /// The newest one can still succeed.
-    pub(crate) fn pop_waiter(&mut self, now: Instant) -> Option<usize> {
-        let waiter = match (self.is_exhausted(), now < self.newest_first_until) {
-            (true, _) => None,
-            (false, true) => self.queue.pop_back(),
-            (false, false) => self.queue.pop_front(),
+    pub(crate) fn pop_waiter(&mut self, now: Instant) -> Option<(Lane, usize)> {
+        let can_serve = |&lane: &Lane| {
+            !self.queues[lane as usize].is_empty()
+                && !self.is_exhausted(lane)
+                && !self.is_exhausted(Lane::Read)
         };
-        waiter.map(|(_, index)| index)
+        let lane = [Lane::Write, Lane::Read].into_iter().find(can_serve)?;
+        let queue = &mut self.queues[lane as usize];
+        let waiter =
+            if now < self.newest_first_until { queue.pop_back() } else { queue.pop_front() };
+        waiter.map(|(_, index)| (lane, index))
     }
 
-    pub(crate) fn retain_waiters(&mut self, mut is_waiting: impl FnMut(usize) -> bool) {
-        self.queue.retain(|&(_, index)| is_waiting(index));
-    }
-
-    /// Returns whether to refuse the commands of a client that has closed its side of the connection.
-    /// Only a send can tell whether it still reads, so they run as long as they delay nobody else.
-    pub(crate) fn refuses_closed_client(&self, running_count: usize, now: Instant) -> bool {
-        now < self.pause_recovery_until
-            || (running_count == 0 && (self.has_waiters() || self.is_exhausted()))
+    pub(crate) fn retain_waiters(&mut self, mut is_waiting: impl FnMut(Lane, usize) -> bool) {
+        for lane in [Lane::Read, Lane::Write] {
+            self.queues[lane as usize].retain(|&(_, index)| is_waiting(lane, index));
+        }
     }
 
     pub(crate) fn record_abandonment(&mut self, now: Instant) {
         if now >= self.newest_first_until {
-            self.queue.make_contiguous().sort_unstable();
+            self.queues.iter_mut().for_each(|queue| queue.make_contiguous().sort_unstable());
         }
         self.newest_first_until = now + NEWEST_FIRST_DURATION;
-    }
-
-    pub(crate) fn record_pause(&mut self, now: Instant) {
-        self.pause_recovery_until = now + PAUSE_RECOVERY_DURATION;
     }
 }
 
@@ -185,10 +210,12 @@ mod tests {
         let start = Instant::now();
         let get_time = |index| start + Duration::from_millis(index as u64);
         let (mut admission, now) = (Admission::new(1 << 20, start), get_time(10));
-        [1, 2, 0].into_iter().for_each(|index| admission.push_waiter(index, get_time(index), now));
+        [1, 2, 0]
+            .into_iter()
+            .for_each(|index| admission.push_waiter(Lane::Read, index, get_time(index), now));
         let run_turn = |admission: &mut Admission| {
-            let index = admission.pop_waiter(now).unwrap();
-            admission.push_waiter(index, get_time(index), now);
+            let (lane, index) = admission.pop_waiter(now).unwrap();
+            admission.push_waiter(lane, index, get_time(index), now);
             index
         };
         assert_eq!([0; 4].map(|_| run_turn(&mut admission)), [1, 2, 0, 1]);

@@ -5,16 +5,23 @@ use std::time::{Duration, Instant};
 
 use farleaf::{Cause, Request};
 use farleaf_socket::Socket;
+use mio::event::Event;
 
-use crate::admission::Usage;
+use crate::admission::Lane;
+use crate::deadline::CommandTimer;
 use crate::pipeline::{Pipeline, Room, StopReason, Turn};
 use crate::reservation::MAX_LOOKUP_BYTES;
-use crate::scheduler::Sequence;
+use crate::scheduler::Submission;
 use crate::server::Shared;
 
-/// Closing a socket with unread input resets it, which can destroy the last replies. So a closing
-/// connection discards input for up to this long.
+/// Input for a closed socket resets it, which can destroy the last replies. So a closing connection
+/// discards input until this long after the client has acknowledged them.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A client that closes only its sending side does so right behind its last command. One that closes
+/// this much later has given up on its replies.
+const MIN_ABANDONMENT_DELAY: Duration = Duration::from_millis(30);
+/// So may any client that has closed during a pause of the thread of this length.
+const MIN_PAUSE_DURATION: Duration = Duration::from_millis(500);
 /// Replies are encoded and sent in pieces of about this size, which stay in the processor's cache.
 const SEND_CHUNK_BYTES: usize = 256 << 10;
 /// The input buffer of a connection that fills a smaller one. A turn can then start a whole window of
@@ -32,14 +39,15 @@ pub(crate) enum Progress {
     Runnable,
     /// It waits for an event or a completion.
     Waiting,
-    /// It has more work, and must wait in the admission queue.
-    NotAdmitted,
+    /// It has more work, and must wait in this admission queue.
+    NotAdmitted(Lane),
     Finished,
 }
 
 pub(crate) struct Connection {
     pub(crate) socket: Socket,
     pub(crate) pipeline: Pipeline,
+    pub(crate) timer: CommandTimer,
     accepted_at: Instant,
     /// When the client last accepted unsent bytes, or sent bytes while none were unsent.
     progressed_at: Instant,
@@ -49,29 +57,37 @@ pub(crate) struct Connection {
     is_backlogged: bool,
     /// Whether the latest receive left bytes in the kernel.
     is_streaming: bool,
+    /// Whether a turn has used all input, and none is known to have arrived since.
+    is_drained: bool,
     has_discarded_input: bool,
-    linger_deadline: Option<Instant>,
+    is_lingering: bool,
+    /// For a closing connection: the bytes that the client has acknowledged, and since when.
+    delivery: Option<(u64, Instant)>,
 }
 
 impl Connection {
-    pub(crate) fn new(socket: Socket, shared: &Shared, now: Instant) -> Self {
-        Self {
+    pub(crate) fn new(socket: Socket, shared: &Shared, now: Instant) -> io::Result<Self> {
+        // The connection may have waited in the backlog of the listener, during a pause.
+        let is_drained = socket.count_queued_bytes() == 0;
+        let age = socket.read_activity()?.send_idle_duration;
+        Ok(Self {
             socket,
+            timer: CommandTimer::new(now.checked_sub(age).unwrap_or(shared.started_at)),
             pipeline: Pipeline::new(shared),
             accepted_at: now,
             progressed_at: now,
             is_stalled: false,
             is_backlogged: false,
             is_streaming: false,
+            is_drained,
             has_discarded_input: false,
-            linger_deadline: None,
-        }
+            is_lingering: false,
+            delivery: None,
+        })
     }
 
-    pub(crate) fn get_usage(&self) -> Usage {
-        let mut usage = self.pipeline.get_usage();
-        usage.buffer_bytes += self.socket.get_capacity_bytes();
-        usage
+    pub(crate) fn get_used_bytes(&self) -> usize {
+        self.pipeline.get_used_bytes() + self.socket.get_capacity_bytes()
     }
 
     pub(crate) fn is_stalled(&self) -> bool {
@@ -89,26 +105,88 @@ impl Connection {
         if awaits_client { now - self.progressed_at } else { Duration::ZERO }
     }
 
+    /// Records an event of the socket that happened after `observed_at`. Returns whether it shows
+    /// that the client has given up on its commands.
+    #[inline]
+    pub(crate) fn handle_event(
+        &mut self,
+        event: &Event,
+        observed_at: Instant,
+        now: Instant,
+    ) -> bool {
+        let had_hangup = self.socket.has_hangup();
+        self.socket.handle_event(event);
+        if had_hangup || !self.socket.has_hangup() {
+            return false;
+        }
+        self.timer.start_probe(&self.socket, observed_at);
+        (!self.pipeline.is_idle() || self.count_input_bytes() > 0)
+            && (now - observed_at >= MIN_PAUSE_DURATION
+                || (self.socket.read_activity().ok())
+                    .is_none_or(|activity| activity.hangup_delay >= MIN_ABANDONMENT_DELAY))
+    }
+
+    /// Returns whether a range delete is pending, and the client may have left `timeout` ago.
+    pub(crate) fn has_abandoned_range_delete(&mut self, timeout: Duration, now: Instant) -> bool {
+        self.pipeline.scheduler.has_range_delete()
+            && (self.timer.update_probe(&self.socket, now).is_err()
+                || now - self.timer.get_connected_at(now) >= timeout)
+    }
+
+    fn count_input_bytes(&self) -> usize {
+        self.socket.get_input().len() + self.socket.count_queued_bytes()
+    }
+
     /// Fails the commands that have arrived and not started, for `cause`.
     pub(crate) fn expire_input(&mut self, cause: Cause) {
-        let length = self.socket.get_input().len() + self.socket.count_queued_bytes();
-        self.pipeline.expire_input(length, cause);
+        self.pipeline.expire_input(self.count_input_bytes(), cause);
+    }
+
+    /// Updates the timer at the start of a turn, and fails the input that has timed out.
+    #[inline]
+    fn check_timer(&mut self, turn: &Turn<'_, impl FnMut(Submission, Request)>) -> io::Result<()> {
+        self.timer.update_probe(&self.socket, turn.submitter.now)?;
+        // The wait for the client to read, or for its own range delete, does not count.
+        if std::mem::take(&mut self.is_drained)
+            || self.socket.get_unsent_length() > 0
+            || self.pipeline.scheduler.has_range_delete()
+        {
+            self.timer.advance_start(turn.observed_at);
+        }
+        let started_at = self.timer.get_start(turn.observed_at);
+        if turn.submitter.now - started_at >= turn.shared.options.client.get_timeout() {
+            self.expire_input(if turn.grant.accepts_writes {
+                Cause::Timeout
+            } else {
+                Cause::Overloaded
+            });
+            if self.pipeline.has_expired_input() {
+                // The kernel of a client that has left may still hold further commands, and the end
+                // of the stream behind them.
+                self.timer.start_probe(&self.socket, started_at);
+            }
+        }
+        Ok(())
     }
 
     /// Sends the complete replies with one system call, and starts commands after at most one more.
     pub(crate) fn run_turn(
         &mut self,
-        turn: &mut Turn<'_, impl FnMut(Sequence, Request)>,
+        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
     ) -> io::Result<Progress> {
+        if self.socket.is_broken() {
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
+        self.check_timer(turn)?;
         let unsent_length = self.socket.get_unsent_length();
         self.socket.flush()?;
         if unsent_length == 0 || self.socket.get_unsent_length() < unsent_length {
-            self.progressed_at = turn.now;
+            self.progressed_at = turn.submitter.now;
         }
         self.is_stalled = false;
         self.send_replies(turn.buffer)?;
         if self.pipeline.is_closed() {
-            return self.continue_closing(turn.now);
+            return self.continue_closing();
         }
 
         let mut room = self.create_room(turn);
@@ -125,7 +203,16 @@ impl Connection {
             StopReason::GrantUsed
         };
         self.is_backlogged = matches!(stop_reason, StopReason::WindowFull | StopReason::GrantUsed);
-        let is_runnable = self.pipeline.is_closed()
+        self.is_drained = stop_reason == StopReason::IncompleteInput && !self.socket.is_readable();
+        // A range delete is cancelled when its client leaves, and the end of the stream arrives only
+        // after all other input.
+        let has_read_ahead = self.is_backlogged
+            && self.pipeline.scheduler.has_range_delete()
+            && self.socket.is_readable()
+            && self.socket.get_input().len() < limits.input_bytes
+            && self.receive_input(&mut room, turn)?;
+        let is_runnable = has_read_ahead
+            || self.pipeline.is_closed()
             || match stop_reason {
                 StopReason::WindowFull => self.pipeline.is_below_limits(),
                 StopReason::GrantUsed => room.free_bytes < free_bytes,
@@ -136,7 +223,9 @@ impl Connection {
         }
         if stop_reason == StopReason::GrantUsed && !turn.is_running {
             if turn.grant.window == 0 {
-                return Ok(Progress::NotAdmitted);
+                return Ok(Progress::NotAdmitted(Lane::Read));
+            } else if room.is_write_refused {
+                return Ok(Progress::NotAdmitted(Lane::Write));
             }
             self.is_stalled = self.socket.get_unsent_length() > 0;
         }
@@ -146,9 +235,7 @@ impl Connection {
     /// Returns why the connection must be closed, if one of its timeouts has passed.
     pub(crate) fn find_timeout(&self, shared: &Shared, now: Instant) -> Option<&'static str> {
         let timeout = shared.options.client_timeout;
-        if self.linger_deadline.is_some_and(|deadline| deadline <= now) {
-            Some("the client did not close its side after the last reply")
-        } else if !self.pipeline.is_authenticated() && self.accepted_at + timeout <= now {
+        if !self.pipeline.is_authenticated() && self.accepted_at + timeout <= now {
             Some("the client did not authenticate")
         } else if self.is_stalled && self.progressed_at + timeout <= now {
             Some("the client does not read its replies")
@@ -157,26 +244,55 @@ impl Connection {
         }
     }
 
+    /// Returns whether a closing connection has lingered long enough. It fails if the client has
+    /// accepted none of its remaining replies for `stall_timeout`.
+    pub(crate) fn check_delivery(
+        &mut self,
+        stall_timeout: Duration,
+        now: Instant,
+    ) -> io::Result<bool> {
+        let is_delivering = self.is_lingering || (self.pipeline.is_closed() && self.is_stalled);
+        if !is_delivering {
+            self.delivery = None;
+            return Ok(false);
+        }
+        let count = self.socket.read_activity()?.acknowledged_count;
+        self.delivery.take_if(|(earlier_count, _)| *earlier_count != count);
+        let idle_duration = now - self.delivery.get_or_insert((count, now)).1;
+        if self.is_lingering && count >= self.socket.get_sent_count() {
+            Ok(idle_duration >= LINGER_TIMEOUT)
+        } else if idle_duration >= stall_timeout {
+            Err(io::ErrorKind::TimedOut.into())
+        } else {
+            Ok(false)
+        }
+    }
+
     pub(crate) fn shrink_buffers(&mut self) {
         self.socket.release_buffers();
         self.pipeline.shrink_buffers();
     }
 
-    fn create_room(&self, turn: &Turn<'_, impl FnMut(Sequence, Request)>) -> Room {
+    fn create_room(&self, turn: &Turn<'_, impl FnMut(Submission, Request)>) -> Room {
         let is_idle = !turn.is_running && self.socket.get_unsent_length() == 0;
         let min_bytes = match (is_idle, turn.grant.window) {
             (false, _) => 0,
             (true, 0) => MIN_LOCAL_BYTES,
             (true, _) => MIN_GRANTED_BYTES,
         };
-        let free_bytes = turn.grant.allowed_bytes.saturating_sub(self.get_usage().get_total());
-        Room { free_bytes: free_bytes.max(min_bytes), shortens_page: is_idle }
+        let free_bytes = turn.grant.allowed_bytes.saturating_sub(self.get_used_bytes());
+        Room {
+            started_at: self.timer.get_start(turn.observed_at),
+            is_write_refused: false,
+            free_bytes: free_bytes.max(min_bytes),
+            shortens_page: is_idle,
+        }
     }
 
     fn receive_and_start(
         &mut self,
         room: &mut Room,
-        turn: &mut Turn<'_, impl FnMut(Sequence, Request)>,
+        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
     ) -> io::Result<StopReason> {
         let mut stop_reason = self.start_commands(room, turn);
         if stop_reason == StopReason::IncompleteInput && self.socket.is_readable() {
@@ -198,7 +314,7 @@ impl Connection {
     fn receive_input(
         &mut self,
         room: &mut Room,
-        turn: &Turn<'_, impl FnMut(Sequence, Request)>,
+        turn: &Turn<'_, impl FnMut(Submission, Request)>,
     ) -> io::Result<bool> {
         let is_small = self.socket.get_input().len() < MIN_LOCAL_BYTES;
         if room.free_bytes == 0 || (turn.grant.window == 0 && !is_small) {
@@ -220,11 +336,16 @@ impl Connection {
     fn start_commands(
         &mut self,
         room: &mut Room,
-        turn: &mut Turn<'_, impl FnMut(Sequence, Request)>,
+        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
     ) -> StopReason {
         let mut input = self.socket.get_input();
         let stop_reason = self.pipeline.start_commands(&mut input, room, turn);
-        self.socket.consume_input(self.socket.get_input().len() - input.len());
+        let consumed_length = self.socket.get_input().len() - input.len();
+        self.socket.consume_input(consumed_length);
+        if consumed_length > 0 && self.pipeline.scheduler.get_operation_count() == 0 {
+            // Commands without an operation have finished already.
+            self.timer.advance_start(turn.observed_at);
+        }
         stop_reason
     }
 
@@ -241,22 +362,29 @@ impl Connection {
         }
     }
 
-    fn continue_closing(&mut self, now: Instant) -> io::Result<Progress> {
+    fn continue_closing(&mut self) -> io::Result<Progress> {
         self.is_backlogged = false;
         self.socket.receive()?;
         self.has_discarded_input |= !self.socket.get_input().is_empty();
         self.socket.consume_input(self.socket.get_input().len());
         self.is_stalled = self.socket.get_unsent_length() > 0;
         if !self.is_stalled && self.pipeline.is_idle() {
-            if self.socket.is_at_end() || !self.has_discarded_input {
+            if self.socket.is_at_end() || !(self.is_lingering || self.needs_linger()?) {
                 return Ok(Progress::Finished);
             }
-            if self.linger_deadline.is_none() {
+            if !std::mem::replace(&mut self.is_lingering, true) {
                 self.socket.finish_sending()?;
-                self.linger_deadline = Some(now + LINGER_TIMEOUT);
             }
         }
         Ok(self.get_receive_progress())
+    }
+
+    /// Returns whether the client is still sending, or may not have read all replies.
+    fn needs_linger(&self) -> io::Result<bool> {
+        let (activity, sent_count) = (self.socket.read_activity()?, self.socket.get_sent_count());
+        Ok(self.has_discarded_input
+            || activity.acknowledged_count < sent_count
+            || (sent_count > 0 && activity.send_idle_duration < LINGER_TIMEOUT))
     }
 
     fn get_receive_progress(&self) -> Progress {

@@ -5,21 +5,29 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, iter};
 
-use farleaf::{Cause, Completion, EngineState, JoinError, Worker};
+use farleaf::{Cause, Completion, EngineState, JoinError, Request, Worker};
 use farleaf_socket::{Inbox, Socket};
 use mio::Token;
 use slab::Slab;
 
-use crate::admission::{Admission, Usage};
+use crate::admission::{Admission, Lane, RunningOperations};
 use crate::connection::{Connection, Progress};
+use crate::deadline::PollHistory;
 use crate::metrics::{Counters, Snapshot};
 use crate::pipeline::Turn;
-use crate::scheduler::{Sequence, is_timeout};
+use crate::scheduler::{OperationKind, Sequence, Submission, Submitter, is_timeout};
 use crate::server::Shared;
 
 const COMPLETIONS_PER_GROUP: usize = 32;
-/// The interval at which timeouts are checked and metrics are published.
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval at which timeouts are checked and metrics are published is this fraction of the
+/// operation timeout, within the bounds.
+const MAINTENANCES_PER_TIMEOUT: u32 = 8;
+const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(8);
+const MAX_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// A sleep cannot be told from a pause, so a command can lose two of these from its timeout.
+const POLLS_PER_MAINTENANCE: u32 = 8;
+/// During a shutdown, a client may accept none of its replies for this long.
+const MAX_SHUTDOWN_STALL_DURATION: Duration = Duration::from_secs(5);
 /// While connections wait for memory, a client that holds some may stall for this long.
 const MAX_STALL_DURATION: Duration = Duration::from_secs(2);
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -27,14 +35,16 @@ const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 struct Entry {
     /// `None` once closed. The entry stays until its operations complete, since tags name it.
     connection: Option<Connection>,
-    running_count: usize,
-    /// The share of this connection in the usage of the thread.
-    usage: Usage,
+    running: RunningOperations,
+    /// The share of this connection in the memory of the thread.
+    used_bytes: usize,
+    /// Whether its operations are to fail.
+    is_cancelled: bool,
     is_queued: bool,
     /// The latest turn that began with no backlog of commands.
     backlog_started_at: Instant,
-    /// Since when it is in the admission queue.
-    waiting_since: Option<Instant>,
+    /// The admission queue that it is in.
+    waiting_lane: Option<Lane>,
 }
 
 pub(crate) struct EventLoop {
@@ -46,21 +56,49 @@ pub(crate) struct EventLoop {
     entries: Slab<Entry>,
     run_queue: VecDeque<usize>,
     admission: Admission,
-    /// Whether an operation has timed out since the last turn.
-    has_timeout: bool,
+    /// The events of the sockets before this time have been handled.
+    observed_at: Instant,
+    /// By [`Lane`], whether an operation has timed out since the last turn.
+    has_timeout: [bool; 2],
+    /// Whether the worker still runs operations of a cancelled entry.
+    has_cancellation: bool,
     buffer: Vec<u8>,
     completions: Vec<Completion>,
     counters: Counters,
+    maintenance_interval: Duration,
     next_maintenance_at: Instant,
-    shutdown_deadline: Option<Instant>,
+    /// Set by a shutdown: when the commands that are still pending are cancelled.
+    cancellation_deadline: Option<Instant>,
 }
 
-fn encode_tag(index: usize, sequence: Sequence) -> u64 {
-    (index as u64) << Sequence::BITS | u64::from(sequence)
+fn encode_tag(index: usize, lane: Lane, sequence: Sequence) -> u64 {
+    ((index as u64) << 1 | lane as u64) << Sequence::BITS | u64::from(sequence)
 }
 
-fn decode_tag(tag: u64) -> (usize, Sequence) {
-    ((tag >> Sequence::BITS) as usize, tag as Sequence)
+fn decode_tag(tag: u64) -> (usize, Lane, Sequence) {
+    let lane =
+        if tag >> Sequence::BITS & 1 == Lane::Read as u64 { Lane::Read } else { Lane::Write };
+    ((tag >> Sequence::BITS >> 1) as usize, lane, tag as Sequence)
+}
+
+/// Returns the submitter for the connection at `index`, whose client was connected at `connected_at`.
+/// It counts each operation in both of `totals`.
+#[inline]
+fn create_submitter(
+    worker: &mut Worker,
+    mut totals: [&mut RunningOperations; 2],
+    index: usize,
+    connected_at: Instant,
+    now: Instant,
+) -> Submitter<impl FnMut(Submission, Request)> {
+    let submit = move |Submission { sequence, started_at, reserved_bytes }, request| {
+        let is_read = matches!(request, Request::Get(_) | Request::Scan { .. });
+        let lane = if is_read { Lane::Read } else { Lane::Write };
+        totals.iter_mut().for_each(|total| total.add_operation(lane, reserved_bytes));
+        let tag = encode_tag(index, lane, sequence);
+        worker.submit_backdated(tag, request, started_at.min(connected_at));
+    };
+    Submitter { now, submit }
 }
 
 impl EventLoop {
@@ -70,6 +108,8 @@ impl EventLoop {
         worker: Worker,
         inbox: Inbox,
     ) -> Self {
+        let maintenance_interval = (shared.options.client.get_timeout() / MAINTENANCES_PER_TIMEOUT)
+            .clamp(MIN_MAINTENANCE_INTERVAL, MAX_MAINTENANCE_INTERVAL);
         let mut event_loop = Self {
             admission: Admission::new(shared.options.max_buffered_bytes_per_thread, Instant::now()),
             shared,
@@ -78,77 +118,97 @@ impl EventLoop {
             inbox,
             entries: Slab::new(),
             run_queue: VecDeque::new(),
-            has_timeout: false,
+            observed_at: Instant::now(),
+            has_timeout: [false; 2],
+            has_cancellation: false,
             buffer: Vec::new(),
             completions: Vec::new(),
             counters: Counters::default(),
+            maintenance_interval,
             next_maintenance_at: Instant::now(),
-            shutdown_deadline: None,
+            cancellation_deadline: None,
         };
         event_loop.run_maintenance(Instant::now());
         event_loop
     }
 
-    /// Serves connections until the inbox closes and their commands have finished.
+    /// Serves connections until the inbox closes and their replies are delivered.
     pub(crate) fn run(mut self) -> io::Result<()> {
-        let mut now = Instant::now();
-        while self
-            .shutdown_deadline
-            .is_none_or(|deadline| now < deadline && !self.entries.is_empty())
+        let (mut now, client_timeout) = (Instant::now(), self.shared.options.client_timeout);
+        let mut polls = PollHistory::new(now);
+        while (self.cancellation_deadline)
+            .is_none_or(|deadline| now < deadline + client_timeout && !self.entries.is_empty())
         {
             let wake_at = if self.run_queue.is_empty() { self.next_maintenance_at } else { now };
-            self.worker.poll(Some(wake_at - now))?;
+            let max_sleep_duration = self.maintenance_interval / POLLS_PER_MAINTENANCE;
+            self.worker.poll(Some(max_sleep_duration.min(wake_at - now)))?;
+            let event_count = self.worker.get_user_events().count();
+            self.observed_at = polls.record_poll(now, event_count, self.entries.len());
             now = Instant::now();
-            if now > self.next_maintenance_at + MAINTENANCE_INTERVAL {
-                self.admission.record_pause(now);
+            self.handle_events(now);
+            self.handle_completions(now);
+            // These would probably time out too, after they had taken the capacity from newer ones.
+            let has_timeout = std::mem::take(&mut self.has_timeout);
+            if has_timeout != [false; 2] {
+                self.expire_waiters(|lane| {
+                    has_timeout[lane as usize] || has_timeout[Lane::Read as usize]
+                });
             }
-            for event in self.worker.get_user_events() {
-                if let Some(entry) = self.entries.get_mut(event.token().0)
-                    && let Some(connection) = &mut entry.connection
-                {
-                    connection.socket.handle_event(event);
-                    entry.enqueue(event.token().0, &mut self.run_queue);
+            // An inbox gets no socket after it has closed.
+            let is_closed = self.inbox.is_closed();
+            while let Some(socket) = self.inbox.pop_socket() {
+                if let Err(error) = self.add_connection(socket, now) {
+                    tracing::warn!(%error, "dropped a new connection");
                 }
             }
-            self.handle_completions(now);
-            if std::mem::take(&mut self.has_timeout) {
-                // These would probably time out too, and their clients would wait twice as long.
-                self.expire_waiters(Duration::ZERO, Cause::Timeout, now);
-            }
-            while let Some(socket) = self.inbox.pop_socket() {
-                self.add_connection(socket, now);
-            }
-            if self.inbox.is_closed() && self.shutdown_deadline.is_none() {
+            if is_closed && self.cancellation_deadline.is_none() {
                 self.start_shutdown(now);
             }
             for _ in 0..self.run_queue.len() {
                 let index = self.run_queue.pop_front().expect("the length was read above");
-                self.run_connection(index, false, now);
+                self.run_connection(index, None, now);
             }
             if self.next_maintenance_at <= now {
                 self.run_maintenance(now);
             }
             self.admit_waiters(now);
+            if std::mem::take(&mut self.has_cancellation) {
+                self.worker.cancel_requests(|tag| self.entries[decode_tag(tag).0].is_cancelled);
+            }
         }
+        self.worker.cancel_requests(|_| true);
         self.worker.close();
         Ok(())
     }
 
-    fn add_connection(&mut self, mut socket: Socket, now: Instant) {
+    fn add_connection(&mut self, mut socket: Socket, now: Instant) -> io::Result<()> {
         let vacant = self.entries.vacant_entry();
-        if let Err(error) = socket.register(self.worker.get_registry(), Token(vacant.key())) {
-            return tracing::warn!(%error, "dropped a new connection");
-        }
-        let connection = Some(Connection::new(socket, &self.shared, now));
+        socket.register(self.worker.get_registry(), Token(vacant.key()))?;
         vacant.insert(Entry {
-            connection,
-            running_count: 0,
-            usage: Usage::default(),
+            connection: Some(Connection::new(socket, &self.shared, now)?),
+            running: RunningOperations::default(),
+            used_bytes: 0,
+            is_cancelled: false,
             is_queued: false,
             backlog_started_at: now,
-            waiting_since: None,
+            waiting_lane: None,
         });
         self.counters.accepted_count += 1;
+        Ok(())
+    }
+
+    fn handle_events(&mut self, now: Instant) {
+        for event in self.worker.get_user_events() {
+            if let Some(entry) = self.entries.get_mut(event.token().0)
+                && let Some(connection) = &mut entry.connection
+            {
+                if connection.handle_event(event, self.observed_at, now) {
+                    self.admission.record_abandonment(now);
+                    self.has_cancellation |= entry.cancel_commands();
+                }
+                entry.enqueue(event.token().0, &mut self.run_queue);
+            }
+        }
     }
 
     /// Handles all completions, in groups whose cache misses overlap.
@@ -161,7 +221,7 @@ impl EventLoop {
                 self.completions = group;
                 return;
             }
-            for (index, sequence) in group.iter().map(|completion| decode_tag(completion.tag)) {
+            for (index, _, sequence) in group.iter().map(|completion| decode_tag(completion.tag)) {
                 if let Some(connection) = &self.entries[index].connection {
                     connection.pipeline.scheduler.prefetch_operation(sequence);
                 }
@@ -172,65 +232,68 @@ impl EventLoop {
 
     #[inline]
     fn handle_completion(&mut self, completion: Completion, now: Instant) {
-        let (index, sequence) = decode_tag(completion.tag);
+        let (index, lane, sequence) = decode_tag(completion.tag);
         let entry = &mut self.entries[index];
-        entry.running_count -= 1;
-        self.admission.running_count -= 1;
+        let reserved_bytes = match &entry.connection {
+            Some(connection) => connection.pipeline.scheduler.get_reservation(sequence),
+            None => {
+                entry.running.reserved_bytes[lane as usize] / entry.running.counts[lane as usize]
+            }
+        };
+        entry.running.remove_operation(lane, reserved_bytes);
+        self.admission.running.remove_operation(lane, reserved_bytes);
         let Some(connection) = &mut entry.connection else { return self.close_connection(index) };
-        let (kind, received_at) = connection.pipeline.scheduler.describe_operation(sequence);
+        let (kind, received_at, submitted_at) =
+            connection.pipeline.scheduler.describe_operation(sequence);
         self.counters.record_completion(kind, &completion, now - received_at);
+        let is_range_delete = kind == OperationKind::DeleteRange;
+        connection.timer.advance_start(if is_range_delete {
+            self.observed_at
+        } else {
+            submitted_at
+        });
         if is_timeout(&completion.result) {
-            self.has_timeout = true;
+            self.has_timeout[lane as usize] = true;
             if connection.is_backlogged() && !connection.pipeline.has_expired_input() {
                 connection.expire_input(Cause::Timeout);
             }
         }
+        let connected_at = connection.timer.get_connected_at(self.observed_at);
         let (pipeline, free_bytes) = (&mut connection.pipeline, self.admission.get_free_bytes());
+        let buffer_bytes = entry.used_bytes - pipeline.scheduler.get_reserved_bytes();
+        let totals = [&mut entry.running, &mut self.admission.running];
         pipeline.finish_operation(
             sequence,
             completion.result,
             free_bytes,
-            &mut |sequence, request| {
-                entry.running_count += 1;
-                self.admission.running_count += 1;
-                self.worker.submit(encode_tag(index, sequence), request);
-            },
+            &mut create_submitter(&mut self.worker, totals, index, connected_at, now),
         );
-        let usage =
-            Usage { operation_bytes: pipeline.scheduler.get_reserved_bytes(), ..entry.usage };
-        self.admission.update_usage(&mut entry.usage, usage);
+        let used_bytes = buffer_bytes + pipeline.scheduler.get_reserved_bytes();
+        self.admission.update_usage(&mut entry.used_bytes, used_bytes);
         entry.enqueue(index, &mut self.run_queue);
     }
 
-    /// Runs one turn of a connection, which `is_dequeued` if its wait for admission has just ended.
-    fn run_connection(&mut self, index: usize, is_dequeued: bool, now: Instant) {
+    /// Runs one turn of a connection. If its wait for admission has just ended, that was in `dequeued_lane`.
+    fn run_connection(&mut self, index: usize, dequeued_lane: Option<Lane>, now: Instant) {
         let connection_count = self.entries.len();
         let Some(entry) = self.entries.get_mut(index) else { return };
         let Some(connection) = &mut entry.connection else { return };
-        entry.is_queued &= is_dequeued;
+        entry.is_queued &= dequeued_lane.is_some();
         let was_backlogged = connection.is_backlogged();
         if !was_backlogged {
             entry.backlog_started_at = now;
         }
-        if connection.socket.has_hangup()
-            && !connection.pipeline.has_expired_input()
-            && self.admission.refuses_closed_client(entry.running_count, now)
-        {
-            connection.expire_input(Cause::Overloaded);
-            if connection.pipeline.has_expired_input() {
-                self.admission.record_abandonment(now);
-            }
-        }
+        let grant =
+            self.admission.create_grant(entry.used_bytes, connection_count, dequeued_lane, now);
+        let (observed_at, is_running) = (self.observed_at, !entry.running.is_empty());
+        let connected_at = connection.timer.get_connected_at(observed_at);
+        let totals = [&mut entry.running, &mut self.admission.running];
         let progress = connection.run_turn(&mut Turn {
             shared: &self.shared,
-            now,
-            grant: self.admission.create_grant(entry.usage, connection_count, is_dequeued, now),
-            is_running: entry.running_count > 0,
-            submit: |sequence, request| {
-                entry.running_count += 1;
-                self.admission.running_count += 1;
-                self.worker.submit(encode_tag(index, sequence), request);
-            },
+            observed_at,
+            grant,
+            is_running,
+            submitter: create_submitter(&mut self.worker, totals, index, connected_at, now),
             buffer: &mut self.buffer,
         });
         self.counters.command_count += std::mem::take(&mut connection.pipeline.command_count);
@@ -238,19 +301,19 @@ impl EventLoop {
         if self.admission.is_memory_scarce() {
             connection.shrink_buffers();
         }
-        self.admission.update_usage(&mut entry.usage, connection.get_usage());
-        let waiting_since = entry.waiting_since.take();
+        self.admission.update_usage(&mut entry.used_bytes, connection.get_used_bytes());
+        let waiting_lane = entry.waiting_lane.take().filter(|_| dequeued_lane.is_none());
         match progress {
             Ok(Progress::Runnable) => entry.enqueue(index, &mut self.run_queue),
             Ok(Progress::Waiting) => {}
-            Ok(Progress::NotAdmitted) => {
-                entry.waiting_since = waiting_since.or_else(|| {
-                    self.admission.push_waiter(index, entry.backlog_started_at, now);
-                    Some(now)
+            Ok(Progress::NotAdmitted(lane)) => {
+                entry.waiting_lane = waiting_lane.or_else(|| {
+                    self.admission.push_waiter(lane, index, entry.backlog_started_at, now);
+                    Some(lane)
                 });
             }
             Ok(Progress::Finished) | Err(_) => {
-                if was_backlogged || entry.running_count > 0 {
+                if was_backlogged || !entry.running.is_empty() {
                     self.admission.record_abandonment(now);
                 }
                 self.close_connection(index);
@@ -259,30 +322,29 @@ impl EventLoop {
     }
 
     fn admit_waiters(&mut self, now: Instant) {
-        let is_waiting = |entry: &Entry| entry.waiting_since.is_some();
-        while let Some(index) = self.admission.pop_waiter(now) {
-            if self.entries.get(index).is_some_and(is_waiting) {
-                self.run_connection(index, true, now);
+        while let Some((lane, index)) = self.admission.pop_waiter(now) {
+            if self.entries.get(index).is_some_and(|entry| entry.waiting_lane == Some(lane)) {
+                self.run_connection(index, Some(lane), now);
             }
         }
         // Only the largest connection exceeds the budget, so the sum of the others cannot grow.
         if self.admission.is_deadlocked()
             && let Some((index, largest)) =
-                self.entries.iter().max_by_key(|(_, entry)| entry.usage.get_total())
-            && is_waiting(largest)
+                self.entries.iter().max_by_key(|(_, entry)| entry.used_bytes)
+            && largest.waiting_lane.is_some()
         {
-            self.run_connection(index, true, now);
+            self.run_connection(index, largest.waiting_lane, now);
         }
     }
 
-    /// Fails the commands of each connection that has waited for admission for `min_duration`.
-    fn expire_waiters(&mut self, min_duration: Duration, cause: Cause, now: Instant) {
+    /// Fails the commands of each connection that waits for admission in a lane that `is_selected`.
+    fn expire_waiters(&mut self, is_selected: impl Fn(Lane) -> bool) {
         for (index, entry) in &mut self.entries {
             if let Some(connection) = &mut entry.connection
-                && entry.waiting_since.is_some_and(|since| now - since >= min_duration)
+                && entry.waiting_lane.is_some_and(&is_selected)
                 && connection.socket.get_unsent_length() == 0
             {
-                connection.expire_input(cause);
+                connection.expire_input(Cause::Timeout);
                 entry.enqueue(index, &mut self.run_queue);
             }
         }
@@ -294,7 +356,7 @@ impl EventLoop {
             |connection: &Connection| connection.get_stall_duration(now) >= MAX_STALL_DURATION;
         let mut stalled: Vec<_> = (self.entries.iter())
             .filter(|(_, entry)| entry.connection.as_ref().is_some_and(is_stalled))
-            .map(|(index, entry)| (entry.usage.get_total(), index))
+            .map(|(index, entry)| (entry.used_bytes, index))
             .collect();
         stalled.sort_unstable();
         while self.admission.is_memory_scarce()
@@ -314,18 +376,17 @@ impl EventLoop {
 
     fn close_connection(&mut self, index: usize) {
         let entry = &mut self.entries[index];
-        (entry.connection, entry.waiting_since) = (None, None);
-        // The worker cannot cancel an operation, so its reservation stays.
-        let operation_bytes = if entry.running_count > 0 { entry.usage.operation_bytes } else { 0 };
-        self.admission.update_usage(&mut entry.usage, Usage { operation_bytes, buffer_bytes: 0 });
-        if entry.running_count == 0 {
+        self.has_cancellation |= entry.cancel_commands();
+        (entry.connection, entry.waiting_lane) = (None, None);
+        self.admission
+            .update_usage(&mut entry.used_bytes, entry.running.reserved_bytes.iter().sum());
+        if entry.running.is_empty() {
             self.entries.remove(index);
         }
     }
 
     fn start_shutdown(&mut self, now: Instant) {
-        self.shutdown_deadline =
-            Some(now + self.shared.options.client.get_timeout() * 2 + MAINTENANCE_INTERVAL);
+        self.cancellation_deadline = Some(now + self.shared.options.client.get_timeout() * 2);
         for (index, entry) in &mut self.entries {
             if let Some(connection) = &mut entry.connection {
                 connection.pipeline.close();
@@ -334,25 +395,45 @@ impl EventLoop {
         }
     }
 
-    fn run_maintenance(&mut self, now: Instant) {
-        self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
-        for index in 0..self.entries.capacity() {
-            if let Some(entry) = self.entries.get_mut(index)
-                && let Some(connection) = &mut entry.connection
-            {
-                connection.shrink_buffers();
-                self.admission.update_usage(&mut entry.usage, connection.get_usage());
-                if let Some(reason) = connection.find_timeout(&self.shared, now) {
-                    self.evict_connection(index, reason);
-                } else if connection.is_stalled() {
-                    // Other connections may have freed the memory that it lacks.
-                    entry.enqueue(index, &mut self.run_queue);
-                }
+    /// Checks the timeouts of the connection at `index`.
+    fn maintain_connection(&mut self, index: usize, now: Instant) {
+        let Some(entry) = self.entries.get_mut(index) else { return };
+        let Some(connection) = &mut entry.connection else { return };
+        connection.shrink_buffers();
+        self.admission.update_usage(&mut entry.used_bytes, connection.get_used_bytes());
+        if let Some(reason) = connection.find_timeout(&self.shared, now) {
+            return self.evict_connection(index, reason);
+        }
+        let (timeout, mut stall_timeout) =
+            (self.shared.options.client.get_timeout(), self.shared.options.client_timeout);
+        if self.cancellation_deadline.is_some() {
+            stall_timeout = stall_timeout.min(MAX_SHUTDOWN_STALL_DURATION);
+        }
+        match connection.check_delivery(stall_timeout, now) {
+            Ok(false) => {}
+            Ok(true) => return self.close_connection(index),
+            Err(_) => {
+                return self.evict_connection(index, "the client does not read its last replies");
             }
         }
-        self.expire_waiters(self.shared.options.client.get_timeout(), Cause::Overloaded, now);
-        let is_waiting = |entry: &Entry| entry.waiting_since.is_some();
-        self.admission.retain_waiters(|index| self.entries.get(index).is_some_and(is_waiting));
+        let is_cancelled = self.cancellation_deadline.is_some_and(|deadline| deadline <= now)
+            || connection.has_abandoned_range_delete(timeout, now);
+        // Other connections may have freed the memory that a stalled one lacks.
+        if is_cancelled
+            || connection.is_stalled()
+            || (entry.waiting_lane.is_some() && now - connection.timer.get_start(now) >= timeout)
+        {
+            entry.enqueue(index, &mut self.run_queue);
+        }
+        self.has_cancellation |= is_cancelled && entry.cancel_commands();
+    }
+
+    fn run_maintenance(&mut self, now: Instant) {
+        self.next_maintenance_at = now + self.maintenance_interval;
+        (0..self.entries.capacity()).for_each(|index| self.maintain_connection(index, now));
+        self.admission.retain_waiters(|lane, index| {
+            self.entries.get(index).is_some_and(|entry| entry.waiting_lane == Some(lane))
+        });
         if self.admission.has_waiters() {
             self.evict_stalled_connections(now);
         }
@@ -374,6 +455,14 @@ impl EventLoop {
 }
 
 impl Entry {
+    /// Fails the commands that are not running. Returns whether the worker must cancel others.
+    fn cancel_commands(&mut self) -> bool {
+        if let Some(connection) = &mut self.connection {
+            connection.pipeline.cancel_commands();
+        }
+        !std::mem::replace(&mut self.is_cancelled, true) && !self.running.is_empty()
+    }
+
     #[inline]
     fn enqueue(&mut self, index: usize, run_queue: &mut VecDeque<usize>) {
         if !std::mem::replace(&mut self.is_queued, true) {

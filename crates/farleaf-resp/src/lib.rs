@@ -18,6 +18,7 @@ mod admission;
 mod commands;
 mod connection;
 mod cursor;
+mod deadline;
 mod descriptors;
 mod encoder;
 mod event_loop;

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use farleaf::{Cause, Error, Request, Response};
 
-use crate::admission::{Grant, MAX_WINDOW, Usage};
+use crate::admission::{Grant, MAX_WINDOW};
 use crate::commands::{Command, KeysCommand, LocalCommand, Refusal};
 use crate::encoder::Encoder;
 use crate::parser::Parser;
@@ -13,7 +13,7 @@ use crate::requests::{
     check_key, create_key_request, parse_get, parse_range, parse_scan, parse_set, parse_set_absent,
 };
 use crate::reservation::{SizeEstimate, measure_result, truncate_page};
-use crate::scheduler::{OperationResult, Scheduler, Sequence};
+use crate::scheduler::{OperationResult, Scheduler, Sequence, Submission, Submitter};
 use crate::server::Shared;
 use crate::session::Session;
 
@@ -40,13 +40,14 @@ const UNAUTHENTICATED_LIMITS: Limits =
     Limits { request_bytes: 16 << 10, unsent_bytes: 16 << 10, input_bytes: 16 << 10 };
 
 /// What a connection needs from its event loop for one turn.
-pub(crate) struct Turn<'a, F: FnMut(Sequence, Request)> {
+pub(crate) struct Turn<'a, F: FnMut(Submission, Request)> {
     pub(crate) shared: &'a Shared,
-    pub(crate) now: Instant,
+    /// The events before this time have been handled.
+    pub(crate) observed_at: Instant,
     pub(crate) grant: Grant,
     /// Whether an operation of the connection was running when the turn began.
     pub(crate) is_running: bool,
-    pub(crate) submit: F,
+    pub(crate) submitter: Submitter<F>,
     /// A buffer that all connections of the thread share.
     pub(crate) buffer: &'a mut Vec<u8>,
 }
@@ -62,8 +63,13 @@ pub(crate) enum StopReason {
     Closed,
 }
 
-/// The memory that the commands of one turn may still take. The last command may exceed it.
+/// What the commands of one turn may still take.
 pub(crate) struct Room {
+    /// When their timeouts began.
+    pub(crate) started_at: Instant,
+    /// Whether the next command is a write, which the grant does not allow.
+    pub(crate) is_write_refused: bool,
+    /// The last command may exceed this memory.
     pub(crate) free_bytes: usize,
     /// Whether a page that does not fit is shortened, because waiting would free no memory.
     pub(crate) shortens_page: bool,
@@ -128,13 +134,11 @@ impl Pipeline {
         self.replies.get_reply_count() == 0
     }
 
-    pub(crate) fn get_usage(&self) -> Usage {
-        Usage {
-            operation_bytes: self.scheduler.get_reserved_bytes(),
-            buffer_bytes: self.scheduler.get_capacity_bytes()
-                + self.replies.get_capacity_bytes()
-                + self.parser.get_capacity_bytes(),
-        }
+    pub(crate) fn get_used_bytes(&self) -> usize {
+        self.scheduler.get_reserved_bytes()
+            + self.scheduler.get_capacity_bytes()
+            + self.replies.get_capacity_bytes()
+            + self.parser.get_capacity_bytes()
     }
 
     /// Starts no further command. Those that have started still run and reply.
@@ -150,7 +154,15 @@ impl Pipeline {
 
     /// Fails the operations in the next `length` bytes of input as not applied, for `cause`.
     pub(crate) fn expire_input(&mut self, length: usize, cause: Cause) {
-        (self.expired_length, self.expiry_cause) = (length, cause);
+        if length > self.expired_length {
+            (self.expired_length, self.expiry_cause) = (length, cause);
+        }
+    }
+
+    /// Fails every operation that has not been submitted, and all later ones.
+    pub(crate) fn cancel_commands(&mut self) {
+        self.expire_input(usize::MAX, Cause::Cancelled);
+        self.scheduler.cancel_waiting();
     }
 
     #[inline]
@@ -172,11 +184,15 @@ impl Pipeline {
         &mut self,
         input: &mut &[u8],
         room: &mut Room,
-        turn: &mut Turn<'_, impl FnMut(Sequence, Request)>,
+        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
     ) -> StopReason {
         if self.scheduler.has_deferred_lookup() {
             if turn.grant.window > 0 {
-                room.take_bytes(self.scheduler.resume_lookups(room.free_bytes, &mut turn.submit));
+                room.take_bytes(self.scheduler.resume_lookups(
+                    room.free_bytes,
+                    room.started_at,
+                    &mut turn.submitter,
+                ));
             }
             if self.scheduler.has_deferred_lookup() {
                 return StopReason::GrantUsed;
@@ -235,7 +251,7 @@ impl Pipeline {
         sequence: Sequence,
         mut result: OperationResult,
         free_bytes: usize,
-        submit: &mut impl FnMut(Sequence, Request),
+        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
     ) {
         self.estimate.record_result(&result);
         let allowed_bytes = self.scheduler.get_reservation(sequence) + free_bytes;
@@ -250,7 +266,7 @@ impl Pipeline {
                 _ => {}
             }
         }
-        self.scheduler.finish_operation(sequence, result, submit);
+        self.scheduler.finish_operation(sequence, result, submitter);
     }
 
     /// Appends the replies that are complete to `output`, until that has `max_length` bytes. The
@@ -280,12 +296,11 @@ impl Pipeline {
         &mut self,
         input: &[u8],
         room: &mut Room,
-        turn: &mut Turn<'_, impl FnMut(Sequence, Request)>,
+        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
     ) -> Result<bool, Refusal> {
         let arguments = self.parser.get_arguments(input);
-        let has_window =
-            self.has_expired_input() || self.scheduler.get_operation_count() < turn.grant.window;
         if let Some((command, index)) = self.remaining_keys {
+            let has_window = self.has_window(Command::Keys(command), turn.grant, room);
             if has_window {
                 let request = create_key_request(command, arguments.get(index));
                 self.remaining_keys = (index + 1 < arguments.len()).then_some((command, index + 1));
@@ -305,7 +320,7 @@ impl Pipeline {
                 self.is_closed |= command == LocalCommand::Quit;
                 return Ok(true);
             }
-            _ if !has_window => return Ok(false),
+            command if !self.has_window(command, turn.grant, room) => return Ok(false),
             Command::Get => (parse_get(arguments)?, Source::Operation),
             Command::Set => {
                 let write = parse_set(arguments)?;
@@ -349,20 +364,35 @@ impl Pipeline {
         Ok(true)
     }
 
+    /// Returns whether `grant` allows a further operation of `command`, or that fails without running.
+    #[inline]
+    fn has_window(&self, command: Command, grant: Grant, room: &mut Room) -> bool {
+        use Command::{DeleteRange, Keys, Set, SetAbsent};
+        room.is_write_refused = !grant.accepts_writes
+            && matches!(command, Set | SetAbsent | DeleteRange | Keys(KeysCommand::Delete));
+        self.has_expired_input()
+            || (self.scheduler.get_operation_count() < grant.window && !room.is_write_refused)
+    }
+
     #[inline]
     fn push_request(
         &mut self,
         reserved_bytes: usize,
         request: Request,
         room: &mut Room,
-        turn: &mut Turn<'_, impl FnMut(Sequence, Request)>,
+        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
     ) {
         let earlier_bytes = self.scheduler.get_reserved_bytes();
         if self.has_expired_input() {
-            self.scheduler.push_failure(Error::NotApplied(self.expiry_cause), turn.now);
+            self.scheduler.push_failure(Error::NotApplied(self.expiry_cause), turn.submitter.now);
             self.expired_count += 1;
         } else {
-            self.scheduler.push_request(request, reserved_bytes, turn.now, &mut turn.submit);
+            self.scheduler.push_request(
+                request,
+                reserved_bytes,
+                room.started_at,
+                &mut turn.submitter,
+            );
         }
         room.take_bytes(self.scheduler.get_reserved_bytes() - earlier_bytes);
         room.shortens_page = false;

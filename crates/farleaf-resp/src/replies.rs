@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::Read;
 
 use farleaf::{Entries, Error, Response};
+use farleaf_socket::ByteQueue;
 
 use crate::commands::KeysCommand;
 use crate::cursor::encode_cursor;
@@ -33,7 +34,7 @@ pub(crate) enum Source {
 struct Aggregate {
     result_count: usize,
     found_count: i64,
-    encoded_values: Vec<u8>,
+    encoded_values: ByteQueue,
     may_have_applied: bool,
     error: Option<Error>,
 }
@@ -43,6 +44,8 @@ pub(crate) struct Replies {
     queue: VecDeque<(Source, Protocol)>,
     literals: VecDeque<u8>,
     aggregate: Aggregate,
+    /// The rest of a reply to `MGET`, which is passed on in pieces so that it is never held twice.
+    remainder: ByteQueue,
     /// Whether the oldest command found the connection idle, as the first of a pipeline does.
     is_oldest_first: bool,
 }
@@ -60,7 +63,7 @@ impl Replies {
     pub(crate) fn get_capacity_bytes(&self) -> usize {
         self.queue.capacity() * size_of::<(Source, Protocol)>()
             + self.literals.capacity()
-            + self.aggregate.encoded_values.capacity()
+            + self.aggregate.encoded_values.get_capacity_bytes()
     }
 
     #[inline]
@@ -84,9 +87,13 @@ impl Replies {
         output: &mut Vec<u8>,
         max_length: usize,
     ) {
-        while let Some(&(source, protocol)) = self.queue.front()
-            && output.len() < max_length
-        {
+        while output.len() < max_length {
+            if let Some(bytes) = self.remainder.get_front() {
+                output.extend_from_slice(bytes);
+                self.remainder.consume_front(bytes.len());
+                continue;
+            }
+            let Some(&(source, protocol)) = self.queue.front() else { return };
             let mut encoder = Encoder { bytes: output, protocol };
             let outcome = match source {
                 Source::Literal(length) => {
@@ -98,9 +105,10 @@ impl Replies {
                 Source::Keys(command, key_count) => {
                     while self.aggregate.result_count < key_count {
                         let Some(result) = scheduler.pop_result() else { return };
-                        self.aggregate.add_result(command, result, protocol);
+                        self.aggregate.add_result(command, result, &mut encoder);
                     }
-                    std::mem::take(&mut self.aggregate).write_reply(command, &mut encoder)
+                    let aggregate = std::mem::take(&mut self.aggregate);
+                    aggregate.start_reply(command, &mut encoder).map(|rest| self.remainder = rest)
                 }
                 _ => match scheduler.pop_result() {
                     None => return,
@@ -125,17 +133,25 @@ impl Replies {
 }
 
 impl Aggregate {
-    fn add_result(&mut self, command: KeysCommand, result: OperationResult, protocol: Protocol) {
+    /// It leaves the bytes of `encoder` as they were.
+    fn add_result(
+        &mut self,
+        command: KeysCommand,
+        result: OperationResult,
+        encoder: &mut Encoder<'_>,
+    ) {
         self.result_count += 1;
         match result {
             Ok(Response::Value(value))
                 if command == KeysCommand::MultiGet && self.error.is_none() =>
             {
-                Encoder { bytes: &mut self.encoded_values, protocol }
-                    .write_optional_bulk(value.as_deref());
-                if self.encoded_values.len() > MAX_MULTI_GET_BYTES {
+                let start = encoder.bytes.len();
+                encoder.write_optional_bulk(value.as_deref());
+                self.encoded_values.push_bytes(&encoder.bytes[start..]);
+                encoder.bytes.truncate(start);
+                if self.encoded_values.get_length() > MAX_MULTI_GET_BYTES {
                     self.error = Some(Error::InvalidRequest("the reply to MGET exceeds 64 MiB"));
-                    self.encoded_values = Vec::new();
+                    self.encoded_values = ByteQueue::default();
                 }
             }
             Ok(Response::Value(value)) => self.found_count += i64::from(value.is_some()),
@@ -151,19 +167,21 @@ impl Aggregate {
         }
     }
 
-    fn write_reply(self, command: KeysCommand, encoder: &mut Encoder<'_>) -> Result<(), Error> {
+    /// Writes the start of the reply, and returns its rest.
+    fn start_reply(
+        self,
+        command: KeysCommand,
+        encoder: &mut Encoder<'_>,
+    ) -> Result<ByteQueue, Error> {
         match self.error {
             Some(error) if self.may_have_applied && self.result_count > 1 => encoder.write_error(
                 format_args!("UNKNOWN some keys may have been deleted, and one failed: {error}"),
             ),
             Some(error) => return Err(error),
-            None if command == KeysCommand::MultiGet => {
-                encoder.start_array(self.result_count);
-                encoder.bytes.extend_from_slice(&self.encoded_values);
-            }
+            None if command == KeysCommand::MultiGet => encoder.start_array(self.result_count),
             None => encoder.write_integer(self.found_count),
         }
-        Ok(())
+        Ok(self.encoded_values)
     }
 }
 
@@ -221,6 +239,7 @@ mod tests {
     use farleaf::{Bytes, Cause, Condition, Request, Write};
 
     use super::*;
+    use crate::scheduler::tests::create_submitter;
 
     fn encode_keys_reply(command: KeysCommand, results: Vec<OperationResult>) -> String {
         let (mut replies, mut scheduler) = (Replies::default(), Scheduler::default());
@@ -228,8 +247,13 @@ mod tests {
         replies.push_source(Source::Keys(command, results.len()), Protocol::Resp2);
         for (sequence, result) in (0..).zip(results) {
             assert_eq!(output, b"");
-            scheduler.push_request(Request::Get(Bytes::new()), 0, Instant::now(), &mut |_, _| {});
-            scheduler.finish_operation(sequence, result, &mut |_, _| {});
+            scheduler.push_request(
+                Request::Get(Bytes::new()),
+                0,
+                Instant::now(),
+                &mut create_submitter(|_, _| {}),
+            );
+            scheduler.finish_operation(sequence, result, &mut create_submitter(|_, _| {}));
             replies.encode_complete(&mut scheduler, false, &mut output, usize::MAX);
         }
         String::from_utf8(output).unwrap()
@@ -254,9 +278,14 @@ mod tests {
                 let (key, condition) = (Bytes::from_slice(&[sequence as u8]), Condition::Absent);
                 let write = Write { key, value: None, condition, return_previous: false };
                 replies.push_source(Source::Operation, Protocol::Resp2);
-                scheduler.push_request(Request::Write(write), 0, Instant::now(), &mut |_, _| {});
+                scheduler.push_request(
+                    Request::Write(write),
+                    0,
+                    Instant::now(),
+                    &mut create_submitter(|_, _| {}),
+                );
                 if let Some(result) = result {
-                    scheduler.finish_operation(sequence, result, &mut |_, _| {});
+                    scheduler.finish_operation(sequence, result, &mut create_submitter(|_, _| {}));
                 }
             }
             let mut output = Vec::new();

@@ -32,6 +32,21 @@ use crate::reservation::{MAX_LOOKUP_BYTES, OPERATION_BYTES, measure_result};
 pub(crate) type Sequence = u32;
 pub(crate) type OperationResult = Result<Response, Error>;
 
+/// An operation that is to run now.
+#[derive(Clone, Copy)]
+pub(crate) struct Submission {
+    pub(crate) sequence: Sequence,
+    /// When its timeout began.
+    pub(crate) started_at: Instant,
+    pub(crate) reserved_bytes: usize,
+}
+
+/// The time of a step, and the function that runs the operations which that step starts.
+pub(crate) struct Submitter<F: FnMut(Submission, Request)> {
+    pub(crate) now: Instant,
+    pub(crate) submit: F,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum OperationKind {
     Get,
@@ -45,7 +60,10 @@ enum State {
     Waiting {
         request: Box<Request>,
         blocker_count: usize,
-        is_cancelled: bool,
+        /// When its timeout began, given the blockers that have finished.
+        started_at: Instant,
+        /// Why it will fail without running.
+        cancellation: Option<Cause>,
     },
     Running,
     /// A lookup whose result was discarded for lack of memory, and that must run again.
@@ -65,6 +83,7 @@ struct Operation {
     lookup_key: Bytes,
     state: State,
     received_at: Instant,
+    submitted_at: Instant,
     link: ChainLink,
     dependents: SmallVec<[Sequence; 4]>,
 }
@@ -109,6 +128,12 @@ impl Scheduler {
     /// Returns how many of those are scans or range deletes.
     pub(crate) fn get_range_count(&self) -> usize {
         self.ranges.len()
+    }
+
+    /// Returns whether one of those is a range delete, which no timeout ends while it advances.
+    #[inline]
+    pub(crate) fn has_range_delete(&self) -> bool {
+        self.range_delete_count > 0
     }
 
     /// Returns the memory that the results of those take, or that is reserved for them.
@@ -159,6 +184,7 @@ impl Scheduler {
             lookup_key: Bytes::new(),
             state: State::Finished(Err(error)),
             received_at: now,
+            submitted_at: now,
             link: ChainLink::new(0),
             dependents: SmallVec::new(),
         });
@@ -167,6 +193,16 @@ impl Scheduler {
         if !self.written_keys.is_empty() {
             self.link_operations();
             self.scratch.clear();
+        }
+    }
+
+    /// Makes each waiting operation fail when its blockers have finished.
+    #[cold]
+    pub(crate) fn cancel_waiting(&mut self) {
+        for operation in &mut self.operations {
+            if let State::Waiting { cancellation, .. } = &mut operation.state {
+                *cancellation = Some(Cause::Cancelled);
+            }
         }
     }
 
@@ -183,12 +219,13 @@ impl Scheduler {
     }
 
     /// Submits the oldest deferred lookups with a reservation for any value, until those add
-    /// `free_bytes`. Returns the bytes that they add.
+    /// `free_bytes`. Their timeouts began at `started_at`. Returns the bytes that they add.
     #[cold]
     pub(crate) fn resume_lookups(
         &mut self,
         free_bytes: usize,
-        submit: &mut impl FnMut(Sequence, Request),
+        started_at: Instant,
+        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
     ) -> usize {
         let mut added_bytes = 0;
         for (index, operation) in (0..).zip(&mut self.operations) {
@@ -201,21 +238,28 @@ impl Scheduler {
                 operation.state = State::Running;
                 self.deferred_count -= 1;
                 let key = std::mem::take(&mut operation.lookup_key);
-                submit(self.first_sequence.wrapping_add(index), Request::Get(key));
+                operation.submitted_at = submitter.now;
+                let (sequence, reserved_bytes) =
+                    (self.first_sequence.wrapping_add(index), MAX_LOOKUP_BYTES);
+                (submitter.submit)(
+                    Submission { sequence, started_at, reserved_bytes },
+                    Request::Get(key),
+                );
             }
         }
         self.reserved_bytes += added_bytes;
         added_bytes
     }
 
-    /// Adds an operation, and passes it to `submit` now or after the ones that it conflicts with.
+    /// Adds an operation, whose timeout began at `started_at`, and submits it now or after the ones
+    /// that it conflicts with.
     #[inline]
     pub(crate) fn push_request(
         &mut self,
         request: Request,
         reserved_bytes: usize,
-        now: Instant,
-        submit: &mut impl FnMut(Sequence, Request),
+        started_at: Instant,
+        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
     ) {
         let sequence = self.get_sequence(self.operations.len());
         let (mut key_hash, mut lookup_key) = (0, Bytes::new());
@@ -246,7 +290,8 @@ impl Scheduler {
             reserved_bytes: reserved_bytes as u32,
             lookup_key,
             state: State::Running,
-            received_at: now,
+            received_at: submitter.now,
+            submitted_at: submitter.now,
             link: ChainLink::new(key_hash),
             dependents: SmallVec::new(),
         });
@@ -262,10 +307,14 @@ impl Scheduler {
             }
         }
         if blocker_count == 0 {
-            submit(sequence, request);
+            (submitter.submit)(Submission { sequence, started_at, reserved_bytes }, request);
         } else {
-            self.get_operation_mut(sequence).state =
-                State::Waiting { request: Box::new(request), blocker_count, is_cancelled: false };
+            self.get_operation_mut(sequence).state = State::Waiting {
+                request: Box::new(request),
+                blocker_count,
+                started_at,
+                cancellation: None,
+            };
             if kind == OperationKind::Get {
                 // It may join a combined write, whose result cannot be discarded.
                 self.set_reservation(sequence, MAX_LOOKUP_BYTES);
@@ -279,11 +328,14 @@ impl Scheduler {
         self.find_operation(sequence).map(prefetch);
     }
 
-    /// Returns the kind of a running operation, and when it was pushed.
+    /// Returns the kind of a running operation, when it was pushed, and when it was submitted.
     #[inline]
-    pub(crate) fn describe_operation(&self, sequence: Sequence) -> (OperationKind, Instant) {
+    pub(crate) fn describe_operation(
+        &self,
+        sequence: Sequence,
+    ) -> (OperationKind, Instant, Instant) {
         let operation = self.find_operation(sequence).expect("a running operation is not popped");
-        (operation.kind, operation.received_at)
+        (operation.kind, operation.received_at, operation.submitted_at)
     }
 
     /// Stores the result of a running operation, and submits those that waited only for it.
@@ -295,15 +347,20 @@ impl Scheduler {
         &mut self,
         sequence: Sequence,
         result: OperationResult,
-        submit: &mut impl FnMut(Sequence, Request),
+        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
     ) {
         if matches!(self.get_operation_mut(sequence).state, State::Combined(_)) {
-            self.finish_run(sequence, result, submit);
+            self.finish_run(sequence, result, submitter);
         } else {
-            self.store_result(sequence, result, submit);
+            self.store_result(sequence, result, submitter);
         }
         while let Some(cancelled) = self.scratch.pop() {
-            self.store_result(cancelled, Err(Error::NotApplied(Cause::Timeout)), submit);
+            let State::Waiting { cancellation: Some(cause), .. } =
+                self.get_operation_mut(cancelled).state
+            else {
+                unreachable!("operation {cancelled} is not cancelled")
+            };
+            self.store_result(cancelled, Err(Error::NotApplied(cause)), submitter);
         }
     }
 
@@ -312,15 +369,18 @@ impl Scheduler {
         &mut self,
         sequence: Sequence,
         result: OperationResult,
-        submit: &mut impl FnMut(Sequence, Request),
+        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
     ) {
         let has_timed_out = is_timeout(&result);
         self.set_reservation(sequence, measure_result(&result));
         let operation = self.get_operation_mut(sequence);
         operation.state = State::Finished(result);
         if !operation.dependents.is_empty() {
+            // A range delete has a timeout for each of its steps.
+            let is_range_delete = operation.kind == OperationKind::DeleteRange;
+            let started_at = if is_range_delete { submitter.now } else { operation.submitted_at };
             for dependent in std::mem::take(&mut operation.dependents) {
-                self.remove_blocker(dependent, has_timed_out, submit);
+                self.remove_blocker(dependent, has_timed_out, started_at, submitter);
             }
         }
     }
@@ -337,7 +397,7 @@ impl Scheduler {
         &mut self,
         first: Sequence,
         result: OperationResult,
-        submit: &mut impl FnMut(Sequence, Request),
+        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
     ) {
         // Storing the last result can start the next run of the chain, so the end is found first.
         let is_combined =
@@ -350,7 +410,7 @@ impl Scheduler {
             let State::Combined(request) = std::mem::replace(state, State::Running) else {
                 unreachable!("the run has only combined operations")
             };
-            self.store_result(member, replay.apply_request(*request), submit);
+            self.store_result(member, replay.apply_request(*request), submitter);
         }
     }
 
@@ -409,39 +469,45 @@ impl Scheduler {
     }
 
     /// When the last blocker is removed, submits the operation, or adds it to `scratch` if it is
-    /// cancelled.
+    /// cancelled. Its timeout begins no earlier than `blocker_started_at`.
     fn remove_blocker(
         &mut self,
         sequence: Sequence,
         has_timed_out: bool,
-        submit: &mut impl FnMut(Sequence, Request),
+        blocker_started_at: Instant,
+        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
     ) {
         let state = &mut self.get_operation_mut(sequence).state;
-        let State::Waiting { blocker_count, is_cancelled, .. } = state else {
+        let State::Waiting { blocker_count, started_at, cancellation, .. } = state else {
             // Its blockers are in the same combined write.
             return;
         };
         *blocker_count -= 1;
-        *is_cancelled |= has_timed_out;
-        match (*blocker_count, *is_cancelled) {
-            (0, true) => self.scratch.push(sequence),
-            (0, false) => submit(sequence, self.start_waiting(sequence)),
+        *cancellation = cancellation.or(has_timed_out.then_some(Cause::Timeout));
+        *started_at = blocker_started_at.max(*started_at);
+        match (*blocker_count, *cancellation, *started_at) {
+            (0, Some(_), _) => self.scratch.push(sequence),
+            (0, None, started_at) => {
+                let request = self.start_waiting(sequence, submitter.now);
+                let reserved_bytes = self.get_reservation(sequence);
+                (submitter.submit)(Submission { sequence, started_at, reserved_bytes }, request);
+            }
             _ => {}
         }
     }
 
     /// Returns the request to submit for an operation whose blockers have finished. That of a write
     /// includes the operations that wait only for it and for each other.
-    fn start_waiting(&mut self, first: Sequence) -> Request {
+    fn start_waiting(&mut self, first: Sequence, now: Instant) -> Request {
         let mut waiting = self.iterate_chain(first).map_while(|(member, operation)| {
-            let State::Waiting { request, is_cancelled: false, .. } = &operation.state else {
+            let State::Waiting { request, cancellation: None, .. } = &operation.state else {
                 return None;
             };
             (member == first || !operation.follows_range).then_some((member, &**request))
         });
         let Some((_, Request::Write(write))) = waiting.next() else {
             drop(waiting);
-            return *self.take_request(first);
+            return *self.take_request(first, now);
         };
         let (mut run, mut members) = (Run::start(write), SmallVec::<[_; 16]>::from_iter([first]));
         for (member, request) in waiting {
@@ -450,18 +516,20 @@ impl Scheduler {
             members.push(member);
         }
         if members.len() == 1 {
-            return *self.take_request(first);
+            return *self.take_request(first, now);
         }
         let combined = run.create_request();
         for member in members {
-            self.get_operation_mut(member).state = State::Combined(self.take_request(member));
+            self.get_operation_mut(member).state = State::Combined(self.take_request(member, now));
         }
         combined
     }
 
     /// Returns the request of a waiting operation, which is running from then on.
-    fn take_request(&mut self, sequence: Sequence) -> Box<Request> {
-        match std::mem::replace(&mut self.get_operation_mut(sequence).state, State::Running) {
+    fn take_request(&mut self, sequence: Sequence, now: Instant) -> Box<Request> {
+        let operation = self.get_operation_mut(sequence);
+        operation.submitted_at = now;
+        match std::mem::replace(&mut operation.state, State::Running) {
             State::Waiting { request, .. } => request,
             _ => unreachable!("operation {sequence} is not waiting"),
         }
@@ -489,4 +557,4 @@ impl Scheduler {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

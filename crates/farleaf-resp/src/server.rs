@@ -191,9 +191,9 @@ impl Server {
         self.shared.lock_snapshots().iter().any(|snapshot| snapshot.is_pool_lost)
     }
 
-    /// Stops listening, finishes and answers the commands that have started, closes the
-    /// connections, releases all locks and leaves the pool. A command without a reply did not run,
-    /// unless its client stopped reading or it outlasted the operation timeout.
+    /// Stops listening, answers the commands that have started, closes the connections, releases all
+    /// locks and leaves the pool. Commands that are pending after twice the operation timeout fail.
+    /// A command without a reply did not run, unless its client stopped reading.
     pub fn shutdown(self) {}
 }
 

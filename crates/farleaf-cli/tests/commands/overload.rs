@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::thread;
+use std::time::Duration;
 
 use farleaf_launcher::{Launcher, Node, list_addresses};
 
@@ -85,6 +86,54 @@ fn commands_that_clients_abandon_during_a_pause_are_not_run() {
     }
     server.resume();
     wait_until("a write succeeds", || remaining.run_command("SET key value") == "+OK");
+    server.terminate();
+    server.wait_for_exit().unwrap();
+    assert_eq!(pool.run(&["scan", "--count"]), "1\n");
+}
+
+#[test]
+fn commands_that_have_waited_in_the_kernel_for_the_timeout_are_not_run() {
+    let pool = Pool::start(3);
+    let mut server = start_server(&create_launcher(), &pool, &["--timeout=1s"]);
+    let [mut waiting, mut closed] = [0; 2].map(|_| Connection::open(&server));
+    assert!([&mut waiting, &mut closed].iter_mut().all(|it| it.run_command("PING") == "+PONG"));
+
+    server.pause();
+    let process = procfs::process::Process::new(server.get_id().cast_signed()).unwrap();
+    wait_until("every thread has stopped", || {
+        process.tasks().unwrap().all(|task| task.unwrap().stat().unwrap().state == 'T')
+    });
+    let mut unaccepted = Connection::open(&server);
+    [&mut waiting, &mut unaccepted].iter_mut().for_each(|it| it.send("SET late value\r\n"));
+    // The end of this stream stays in the client's kernel, behind commands that the server has no room for.
+    let commands: String = (0..2000).map(|it| format!("SET closed:{it} {:120}x\r\n", "")).collect();
+    closed.send(&commands);
+    drop(closed);
+    thread::sleep(Duration::from_millis(1200));
+    server.resume();
+    for connection in [&mut waiting, &mut unaccepted] {
+        assert!(connection.read_line().starts_with("-TRYAGAIN "));
+        wait_until("a write succeeds", || connection.run_command("SET key value") == "+OK");
+    }
+    drop((waiting, unaccepted));
+    server.terminate();
+    server.wait_for_exit().unwrap();
+    assert_eq!(pool.run(&["scan", "--count"]), "1\n");
+}
+
+#[test]
+fn a_write_that_waits_in_the_worker_is_cancelled_when_its_client_gives_up() {
+    let mut pool = Pool::start(3);
+    let mut server = start_server(&create_launcher(), &pool, &["--timeout=10min"]);
+    let mut connection = Connection::open(&server);
+    pool.nodes.iter_mut().for_each(|node| node.pause());
+    thread::sleep(Duration::from_millis(100));
+    connection.send("SET abandoned value\r\n");
+    thread::sleep(Duration::from_millis(100));
+    connection.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    assert!(connection.read_line().starts_with("-TRYAGAIN "));
+    pool.nodes.iter_mut().for_each(|node| node.resume());
+    assert_eq!(Connection::open(&server).run_command("SET key value"), "+OK");
     server.terminate();
     server.wait_for_exit().unwrap();
     assert_eq!(pool.run(&["scan", "--count"]), "1\n");

@@ -21,6 +21,10 @@ const KEYS: [&[u8]; 8] = [
     b"cccccccccccccccc2",
 ];
 
+pub(crate) fn create_submitter<F: FnMut(Submission, Request)>(submit: F) -> Submitter<F> {
+    Submitter { now: Instant::now(), submit }
+}
+
 fn create_write(key: &[u8]) -> Request {
     create_key_request(KeysCommand::Delete, key)
 }
@@ -116,7 +120,7 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
             let can_push = pushed_count < requests.len() && unfinished.len() < window;
             let finished = (!can_push || !running.is_empty() && random.u8(..3) == 0)
                 .then(|| running.swap_remove(random.usize(..running.len())));
-            let mut submit = |sequence, request| running.push((sequence, request));
+            let mut submit = create_submitter(|it, request| running.push((it.sequence, request)));
             if let Some((sequence, request)) = finished {
                 let response = execute_request(&mut map, &request);
                 scheduler.finish_operation(sequence, Ok(response), &mut submit);
@@ -193,7 +197,7 @@ fn a_combined_write_counts_as_a_write_exactly_if_one_of_its_commands_does() {
 #[test]
 fn a_pipeline_on_one_key_takes_two_writes_and_shares_their_failure() {
     let (mut scheduler, mut submitted) = (Scheduler::default(), Vec::new());
-    let mut submit = |sequence, _| submitted.push(sequence);
+    let mut submit = create_submitter(|it, _| submitted.push(it.sequence));
     for _ in 0..500 {
         scheduler.push_request(create_write(b"a"), 100, Instant::now(), &mut submit);
     }
@@ -211,8 +215,12 @@ fn chains_of_popped_operations_are_purged() {
     let mut scheduler = Scheduler::default();
     for sequence in 0..10_000_u32 {
         let request = create_write(&sequence.to_be_bytes());
-        scheduler.push_request(request, 100, Instant::now(), &mut |_, _| {});
-        scheduler.finish_operation(sequence, Err(Error::PoolFull), &mut |_, _| {});
+        scheduler.push_request(request, 100, Instant::now(), &mut create_submitter(|_, _| {}));
+        scheduler.finish_operation(
+            sequence,
+            Err(Error::PoolFull),
+            &mut create_submitter(|_, _| {}),
+        );
         assert!(scheduler.pop_result().is_some());
         assert!(scheduler.chain_ends.len() < 2 * MIN_PURGED_CHAINS);
     }
@@ -221,7 +229,7 @@ fn chains_of_popped_operations_are_purged() {
 #[test]
 fn a_timeout_cancels_the_operations_that_wait_for_it_and_no_other() {
     let (mut scheduler, mut submitted) = (Scheduler::default(), Vec::new());
-    let mut submit = |sequence, _| submitted.push(sequence);
+    let mut submit = create_submitter(|it, _| submitted.push(it.sequence));
     for key in [b"a", b"a", b"a", b"b", b"b"] {
         scheduler.push_request(create_write(key), 100, Instant::now(), &mut submit);
     }
@@ -237,15 +245,33 @@ fn a_timeout_cancels_the_operations_that_wait_for_it_and_no_other() {
 #[test]
 fn a_deferred_lookup_runs_again_before_the_write_that_follows_it() {
     let (mut scheduler, mut submitted) = (Scheduler::default(), Vec::new());
-    let mut submit = |sequence, request| submitted.push((sequence, request));
+    let mut submit = create_submitter(|it, request| submitted.push((it.sequence, request)));
     let lookup = Request::Get(Bytes::from_slice(b"a"));
     scheduler.push_request(lookup.clone(), 100, Instant::now(), &mut submit);
     scheduler.push_request(create_write(b"a"), 0, Instant::now(), &mut submit);
     scheduler.defer_lookup(0);
-    assert_eq!(scheduler.resume_lookups(0, &mut submit), 0);
-    assert_eq!(scheduler.resume_lookups(1, &mut submit), MAX_LOOKUP_BYTES - 100);
+    assert_eq!(scheduler.resume_lookups(0, Instant::now(), &mut submit), 0);
+    assert_eq!(scheduler.resume_lookups(1, Instant::now(), &mut submit), MAX_LOOKUP_BYTES - 100);
     assert!(!scheduler.has_deferred_lookup());
     scheduler.finish_operation(0, Ok(Response::Value(None)), &mut submit);
     assert_eq!(scheduler.get_reserved_bytes(), 0);
     assert_eq!(submitted, [(0, lookup.clone()), (0, lookup), (1, create_write(b"a"))]);
+}
+
+#[test]
+fn the_timeout_of_a_waiting_operation_begins_with_its_blocker_or_after_a_range_delete() {
+    let (start, mut scheduler, mut starts) = (Instant::now(), Scheduler::default(), Vec::new());
+    let submit = |it: Submission, _| starts.push((it.started_at - start).as_secs());
+    let mut submitter = Submitter { now: start, submit };
+    let range = KeyRange { start: Bound::Unbounded, end: Bound::Unbounded };
+    let scan = Request::Scan { range: range.clone(), reverse: false, limit: 1 };
+    let requests = [create_write(b"a"), scan, Request::DeleteRange(range), create_write(b"a")];
+    for request in requests {
+        scheduler.push_request(request, 100, start, &mut submitter);
+    }
+    for sequence in 0..3 {
+        submitter.now += std::time::Duration::from_secs(1);
+        scheduler.finish_operation(sequence, Err(Error::PoolFull), &mut submitter);
+    }
+    assert_eq!(starts, [0, 0, 1, 3]);
 }

@@ -1,9 +1,11 @@
 //! Tests of the RESP server over loopback TCP, on a pool inside the test process.
 
+mod abandonment;
 mod commands;
 mod limits;
 mod operation;
 mod pipelines;
 mod sessions;
+mod shutdown;
 mod stock_clients;
 mod support;

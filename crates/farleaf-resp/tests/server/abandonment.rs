@@ -1,0 +1,108 @@
+//! The commands of clients that have left, and those that wait for a long range delete.
+
+use std::io::Read;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::thread::sleep;
+use std::time::Duration;
+
+use crate::support::*;
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Checks that the commands of a connection destroy no write that begins `delay` after it has closed.
+fn check_abandoned_range_delete(timeout: Duration, later_commands: &str, delay: Duration) {
+    let (fixture, client) = Fixture::start_with_slow_range(timeout);
+    let deleter = fixture.start_slow_range_delete(&client, later_commands);
+    sleep(Duration::from_millis(100));
+    drop(deleter);
+    sleep(delay);
+    let keys = (0..SLOW_RANGE_ENTRIES).step_by(400).map(|index| format!("old:{index:05}:new"));
+    let keys: Vec<_> = keys.chain(["last".to_owned()]).collect();
+    client.put_many(keys.iter().map(|key| (key, "acknowledged"))).unwrap();
+    let mut observer = fixture.connect();
+    wait_until(|| observer.run_command("INFO").contains(r"connected_clients:1\r"));
+    let values = client.get_many(&keys).unwrap();
+    assert!(values.iter().all(|it| it.as_deref() == Some(b"acknowledged")), "{values:?}");
+}
+
+#[test]
+fn a_range_delete_stops_when_its_client_gives_up() {
+    check_abandoned_range_delete(TEST_TIMEOUT, "SET last a\r\nDELRANGE [l +\r\n", TIMEOUT);
+}
+
+/// The commands exceed the buffers of the server's socket, and the end of the stream is behind them.
+#[test]
+fn the_waiting_commands_of_a_closed_connection_do_not_run_after_the_timeout() {
+    let commands = "GET absent\r\n".repeat(100_000) + "SET last abandoned\r\n";
+    check_abandoned_range_delete(TIMEOUT, &commands, TIMEOUT * 3 / 2);
+}
+
+#[test]
+fn a_range_delete_stops_at_the_timeout_if_its_client_may_have_left() {
+    let (fixture, _) = Fixture::start_with_slow_range(TIMEOUT);
+    let mut client = fixture.connect();
+    client.send(SLOW_RANGE_DELETE);
+    client.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    let reply = client.receive_reply();
+    assert!(reply.starts_with('-'), "{reply}");
+}
+
+#[test]
+fn commands_that_wait_for_a_range_delete_neither_time_out_nor_block_other_connections() {
+    let (fixture, client) = Fixture::start_with_slow_range(2 * TIMEOUT);
+    let commands = "SET old:0 new\r\n".to_owned() + &"GET absent\r\n".repeat(5000);
+    let mut deleter = fixture.start_slow_range_delete(&client, &commands);
+    let mut readers = [0; 2].map(|_| fixture.connect());
+    for reader in &mut readers {
+        reader.send("DELRANGE [old:1 (old:11\r\n".to_owned() + &"GET old:10000\r\n".repeat(600));
+    }
+    let mut other = fixture.connect();
+    for _ in 0..10 {
+        other.check_script(&[("SET other v", "+OK"), ("GET other", r#""v""#)]);
+    }
+    assert_eq!(deleter.receive_reply(), format!(":{SLOW_RANGE_ENTRIES}"));
+    assert_eq!(deleter.receive_reply(), "+OK");
+    assert!((0..5000).all(|_| deleter.receive_reply() == "$-1"));
+}
+
+#[test]
+fn waiting_writes_block_no_read_and_refuse_no_client_that_has_closed_its_sending_side() {
+    let (fixture, client) = Fixture::start_with_slow_range(TEST_TIMEOUT);
+    let _deleter = fixture.start_slow_range_delete(&client, "");
+    // These wait in the worker for the first delete, and exceed the running operations of a thread.
+    let commands: String = (0..128).map(|it| format!("DELRANGE [old:{it} [old:{it}\r\n")).collect();
+    let mut writers = [0; 140].map(|_| fixture.connect());
+    writers.iter_mut().for_each(|writer| writer.send(format!("PING\r\n{commands}")));
+    assert!(writers.iter_mut().all(|writer| writer.receive_reply() == "+PONG"));
+    fixture.connect().check_script(&[("GET other", "$-1")]);
+    assert!(client.scan_prefix("old:").next().is_some(), "the read has waited for the delete");
+
+    // A client that is descheduled before its shutdown counts as having given up.
+    let mut clients = [0; 5].map(|_| {
+        let mut client = fixture.connect();
+        client.send("SET other v\r\n");
+        client.0.get_ref().shutdown(Shutdown::Write).unwrap();
+        client
+    });
+    assert!(clients.iter_mut().any(|client| client.receive_reply() == "+OK"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a command that a proxy has delayed")]
+fn a_command_that_reaches_the_server_after_its_client_has_left_does_not_run() {
+    let (fixture, proxy) = (Fixture::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    RawClient::connect(proxy.local_addr().unwrap()).send("SET k abandoned\r\n");
+    let mut other = fixture.connect();
+    other.check_script(&[("SET k acknowledged", "+OK")]);
+    let (mut delayed_bytes, (mut stream, _)): (_, (TcpStream, _)) =
+        (Vec::new(), proxy.accept().unwrap());
+    stream.read_to_end(&mut delayed_bytes).unwrap();
+    let mut upstream = fixture.connect();
+    upstream.send(delayed_bytes);
+    upstream.receive_reply();
+    let is_overwritten = other.run_command("GET k") == r#""abandoned""#;
+    assert!(
+        !is_overwritten,
+        "known issue: a command that a proxy has delayed overwrites a later one"
+    );
+}

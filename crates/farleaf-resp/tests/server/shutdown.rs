@@ -1,0 +1,41 @@
+//! A graceful stop delivers the reply to every command that ran.
+
+use std::io::{BufRead, Write};
+use std::thread;
+use std::time::Duration;
+
+use farleaf::blocking::Client;
+
+use crate::support::*;
+
+/// The replies wait in the server's socket when it has finished, and the client then sends again.
+#[test]
+fn a_client_that_keeps_sending_gets_every_reply() {
+    const PAIR_COUNT: usize = 16;
+    let Fixture { server, cluster } = Fixture::start();
+    let observer = Client::connect(&cluster.get_options()).unwrap();
+    observer.put("large", [b'v'; farleaf::MAX_VALUE_BYTES]).unwrap();
+    let mut client = RawClient::connect(server.get_address());
+    client.send(
+        (0..PAIR_COUNT).map(|it| format!("GET large\r\nSET k{it} v NX\r\n")).collect::<String>(),
+    );
+    wait_until(|| observer.scan_prefix("k").count() == PAIR_COUNT);
+    let stopping = thread::spawn(|| server.shutdown());
+    thread::sleep(Duration::from_millis(500));
+    _ = client.0.get_mut().write_all(b"PING\r\n");
+    let lines = client.0.lines().map_while(Result::ok);
+    assert_eq!(lines.filter(|line| line == "+OK").count(), PAIR_COUNT);
+    stopping.join().unwrap();
+}
+
+#[test]
+fn a_long_range_delete_is_stopped_and_answered_with_the_commands_behind_it() {
+    let (fixture, client) = Fixture::start_with_slow_range(Duration::from_secs(1));
+    let deleter = fixture.start_slow_range_delete(&client, "SET k v NX\r\nSET old:0 v\r\n");
+    wait_until(|| client.get("k").unwrap().is_some());
+    let reader = thread::spawn(|| deleter.read_until_close());
+    fixture.server.shutdown();
+    let replies = reader.join().unwrap();
+    let codes: Vec<_> = replies.lines().filter_map(|line| line.split(' ').next()).collect();
+    assert_eq!(codes, ["-UNKNOWN", "+OK", "-TRYAGAIN"], "{replies}");
+}
