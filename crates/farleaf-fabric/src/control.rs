@@ -33,7 +33,7 @@ pub enum Call {
     /// server's, the id is neither in the table nor revoked, and a slot is free.
     ///
     /// A lease ends on `Revoke`, on `RaiseEpoch`, when its connection closes, or after the lease
-    /// timeout without a frame. It never returns.
+    /// timeout without a frame. It never returns. Unless it was retained, its slot is then free.
     Open { incarnation: Incarnation, epoch: Epoch, lease: LeaseId },
     /// Ends `lease`, or prevents it from opening in this epoch. When [`Answer::Done`] arrives, no
     /// verb of that lease is running.
@@ -51,6 +51,9 @@ pub enum Call {
     /// Sets a flag of the connection's lease. The server is ready while a live lease has the flag.
     /// Answers [`Answer::Done`].
     SetReady,
+    /// Makes the connection's lease keep its slot after it has ended, until `Release`. Answers
+    /// [`Answer::Done`]. It is refused if the lease has ended, and changes no table version.
+    Retain,
 }
 
 /// The reply to a [`Call`].
@@ -112,4 +115,6 @@ pub struct LeaseInfo {
     pub slot: u32,
     /// Milliseconds since it ended, or `None` while it is live.
     pub ended_for_ms: Option<u32>,
+    /// Whether it has called [`Call::Retain`], as every listed lease that has ended has.
+    pub is_retained: bool,
 }

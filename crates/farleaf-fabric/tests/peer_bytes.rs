@@ -44,7 +44,13 @@ fn a_corrupted_answer_completes_its_call() {
         scratch_slot_count: 4096,
         scratch_slot_bytes: 1 << 20,
     };
-    let row = LeaseInfo { id: LeaseId(9), epoch: Epoch(3), slot: 1, ended_for_ms: Some(5) };
+    let row = LeaseInfo {
+        id: LeaseId(9),
+        epoch: Epoch(3),
+        slot: 1,
+        ended_for_ms: Some(5),
+        is_retained: true,
+    };
     let answers = [
         Answer::Server(info, vec![StartId(1); 3]),
         Answer::Leases(LeaseTable { version: 1, leases: vec![row; 3] }),

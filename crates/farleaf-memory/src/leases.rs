@@ -49,6 +49,8 @@ pub(crate) struct Row {
     pub(crate) ended_at: Option<Timestamp>,
     /// The flag of `SetReady`.
     pub(crate) is_ready: bool,
+    /// The flag of `Retain`.
+    pub(crate) is_retained: bool,
 }
 
 /// A [`Leases`] table in an image. Every lease in it has ended.
@@ -73,7 +75,13 @@ impl Leases {
         let restore_row = |(slot, row): (usize, Option<(LeaseId, Epoch)>)| {
             let (id, epoch) = row?;
             let lease = Lease::new(id, slot, false);
-            Some(Row { lease, epoch, ended_at: Some(Timestamp(0)), is_ready: false })
+            Some(Row {
+                lease,
+                epoch,
+                ended_at: Some(Timestamp(0)),
+                is_ready: false,
+                is_retained: true,
+            })
         };
         Self {
             rows: rows.into_iter().enumerate().map(restore_row).collect(),
@@ -116,8 +124,13 @@ impl Leases {
         let slot = (0..slot_count).find(|&slot| self.rows.get(slot).is_none_or(Option::is_none))?;
         let lease = Lease::new(id, slot, true);
         self.rows.resize_with(self.rows.len().max(slot + 1), || None);
-        self.rows[slot] =
-            Some(Row { lease: lease.clone(), epoch, ended_at: None, is_ready: false });
+        self.rows[slot] = Some(Row {
+            lease: lease.clone(),
+            epoch,
+            ended_at: None,
+            is_ready: false,
+            is_retained: false,
+        });
         Some(lease)
     }
 
@@ -127,6 +140,14 @@ impl Leases {
         self.rows[slot] = None;
         self.retire_id(id);
         Some(slot)
+    }
+
+    /// Returns the leases that have ended without being retained.
+    pub(crate) fn list_ended_provisional_leases(&self) -> Vec<LeaseId> {
+        let rows = self.rows.iter().flatten();
+        rows.filter(|row| row.ended_at.is_some() && !row.is_retained)
+            .map(|row| row.lease.id)
+            .collect()
     }
 
     /// Prevents `id` from opening.
@@ -149,6 +170,7 @@ impl Leases {
             ended_for_ms: row
                 .ended_at
                 .map(|ended_at| (now - ended_at).as_millis().try_into().unwrap_or(u32::MAX)),
+            is_retained: row.is_retained,
         };
         self.rows.iter().flatten().map(describe_row).collect()
     }

@@ -101,6 +101,10 @@ impl Memory {
     pub fn save_image(&self, file: &File, thread_count: usize) -> io::Result<u64> {
         let mut control = self.lock_control();
         control.leases.iter_mut().for_each(|row| self.end_row(row, Timestamp(0)));
+        // A save can follow a failure to zero a slot.
+        for id in control.leases.list_ended_provisional_leases() {
+            control.leases.remove_ended_lease(id);
+        }
         let saved = SavedControl {
             incarnation: control.incarnation,
             epoch: control.epoch,
@@ -257,10 +261,14 @@ impl Memory {
                 return Ok(Answer::Server(self.describe(&control), self.list_starts(&control)));
             }
             Call::ListLeases => return Ok(Answer::Leases(self.get_lease_table(now))),
-            Call::SetReady => {
+            Call::SetReady | Call::Retain => {
                 let leases = &mut self.lock_control().leases;
                 let row = own_lease.as_ref().and_then(|lease| leases.find_live_row(lease));
-                row.ok_or(Refusal::LeaseUnavailable)?.is_ready = true;
+                let row = row.ok_or(Refusal::LeaseUnavailable)?;
+                match call {
+                    Call::SetReady => row.is_ready = true,
+                    _ => row.is_retained = true,
+                }
             }
             Call::Open { .. } if own_lease.is_some() => return Err(Refusal::LeaseUnavailable),
             Call::Open { incarnation, epoch, lease } => {
@@ -273,19 +281,15 @@ impl Memory {
                     Some(row) => self.end_row(row, now),
                     None => leases.retire_id(lease),
                 }
+                self.release_provisional_leases(leases);
             }
-            Call::Release { lease } => {
-                let mut control = self.lock_control();
-                if let Some(slot) = control.leases.remove_ended_lease(lease) {
-                    self.zero_slot(slot);
-                    self.increment_version();
-                }
-            }
+            Call::Release { lease } => self.release_lease(&mut self.lock_control().leases, lease),
             Call::RaiseEpoch { incarnation, epoch } => {
                 let mut control = self.lock_incarnation(incarnation)?;
                 if control.epoch < epoch {
                     control.epoch = epoch;
                     control.leases.iter_mut().for_each(|row| self.end_row(row, now));
+                    self.release_provisional_leases(&mut control.leases);
                 }
             }
             Call::Reset { incarnation } => {
@@ -298,7 +302,23 @@ impl Memory {
     /// Ends `lease` unless it has ended. Returns whether it was live.
     pub(crate) fn end_lease(&self, lease: &Arc<Lease>, now: Timestamp) -> bool {
         let mut control = self.lock_control();
-        control.leases.find_live_row(lease).map(|row| self.end_row(row, now)).is_some()
+        let was_live = control.leases.find_live_row(lease).map(|row| self.end_row(row, now));
+        self.release_provisional_leases(&mut control.leases);
+        was_live.is_some()
+    }
+
+    /// Frees the slot of `id` if that lease has ended.
+    fn release_lease(&self, leases: &mut Leases, id: LeaseId) {
+        if let Some(slot) = leases.remove_ended_lease(id) {
+            self.zero_slot(slot);
+            self.increment_version();
+        }
+    }
+
+    fn release_provisional_leases(&self, leases: &mut Leases) {
+        for id in leases.list_ended_provisional_leases() {
+            self.release_lease(leases, id);
+        }
     }
 
     fn open_lease(

@@ -119,6 +119,16 @@ impl Directory {
         self.is_live(id)
     }
 
+    /// Returns whether the lock lists of `id` stay until a recoverer has read them.
+    pub(crate) async fn check_retained(&self, id: LeaseId) -> bool {
+        let home = self.get_own_home();
+        let is_retained = || self.get_table(home).get(&id).is_some_and(|info| info.is_retained);
+        if !is_retained() {
+            self.refresh_table(home).await;
+        }
+        is_retained()
+    }
+
     /// Returns the leases that have ended on some member, with the shortest time since then.
     pub(crate) fn list_ended(&self) -> BTreeMap<LeaseId, Duration> {
         let mut ended = BTreeMap::new();

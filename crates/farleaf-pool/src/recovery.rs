@@ -103,26 +103,7 @@ impl Session {
         release_at: Timestamp,
         repairer: Rc<dyn Repairer>,
     ) {
-        let suspension = self.fabric.suspend_pace();
-        if !self.check_stage(id, RecoveryStage::RolledBack).await {
-            let (slots, records) = self.read_lock_lists(id).await;
-            let nodes = records.iter().filter_map(|record| match record {
-                Record::Lock(node) => Some(*node),
-                Record::Intent(_) => None,
-            });
-            let concurrency = MIN_ROLLBACK_CONCURRENCY.max(self.get_lock_budget() / 4);
-            stream::iter(nodes)
-                .for_each_concurrent(concurrency, |node| self.free_lock(node, id))
-                .await;
-            self.complete_stage(id, &slots, RecoveryStage::RolledBack).await;
-            self.fabric.count_event("lease_rolled_back");
-            tracing::info!(
-                lease = id.0,
-                record_count = records.len(),
-                "rolled back an ended lease"
-            );
-        }
-        drop(suspension);
+        self.roll_back_lease(id).await;
         self.fabric.sleep(SETTLEMENT_TURN * turn as u32).await;
         if self.acquire_settlement(id).await {
             let (slots, records) = self.read_lock_lists(id).await;
@@ -146,6 +127,39 @@ impl Session {
         if !self.list_slots(id).is_empty() {
             self.directory.call_everywhere(&Call::Release { lease: id }).await;
         }
+    }
+
+    async fn roll_back_lease(self: &Rc<Self>, id: LeaseId) {
+        let _suspension = self.fabric.suspend_pace();
+        if !self.check_stage(id, RecoveryStage::RolledBack).await {
+            let (slots, records) = self.read_lock_lists(id).await;
+            let nodes = records.iter().filter_map(|record| match record {
+                Record::Lock(node) => Some(*node),
+                Record::Intent(_) => None,
+            });
+            let concurrency = MIN_ROLLBACK_CONCURRENCY.max(self.get_lock_budget() / 4);
+            stream::iter(nodes)
+                .for_each_concurrent(concurrency, |node| self.free_lock(node, id))
+                .await;
+            self.complete_stage(id, &slots, RecoveryStage::RolledBack).await;
+            self.fabric.count_event("lease_rolled_back");
+            tracing::info!(
+                lease = id.0,
+                record_count = records.len(),
+                "rolled back an ended lease"
+            );
+        }
+    }
+
+    /// Rolls back and releases the ended lease `id`, and leaves its claims, splits and merges to the sweep.
+    ///
+    /// The own lease need not be retained. It locks only nodes that `id` lists, and `id` counts as rolled
+    /// back only after it has unlocked them. So if this worker dies, the next recoverer of `id` finds them.
+    pub(crate) async fn release_unsettled_lease(self: &Rc<Self>, id: LeaseId) {
+        self.directory.refresh_all_tables().await;
+        self.roll_back_lease(id).await;
+        self.directory.call_everywhere(&Call::Release { lease: id }).await;
+        self.fabric.count_event("unsettled_lease_released");
     }
 
     /// Returns `false` once `id` is settled, and `true` if this worker should settle it, since no other
@@ -243,7 +257,12 @@ impl Session {
         let link = self.get_link(self.get_shard(node).primary);
         for attempt in 0.. {
             let word = wait_for_reply(self.read_lock_word(node)).await.get_word(0);
-            if get_lock_holder(word) != Some(id) && word & ROLLBACK_BIT == 0 {
+            let Some(holder) = get_lock_holder(word) else { return };
+            // Nobody recovers a holder that is not retained.
+            if holder != id
+                && word & ROLLBACK_BIT == 0
+                && self.directory.check_retained(holder).await
+            {
                 return;
             }
             if let Ok(lock) = self.try_lock(node, 0).await.lock {
@@ -314,8 +333,8 @@ impl Session {
         }
     }
 
-    /// Waits for some seconds while ended leases hold most scratch slots. Only a live lease can release
-    /// them, so the workers that fill the last ones must not all exit.
+    /// Waits for some seconds while ended leases hold most scratch slots. Only a session settles
+    /// them, so the workers that fill the last ones should not all exit.
     pub async fn wait_for_free_slots(&self) {
         let (directory, limit) = (&self.directory, self.lease.scratch_slot_count * 3 / 4);
         if self.lease.slots[0] >= limit {

@@ -68,6 +68,24 @@ fn a_slot_outlives_its_lease_until_release_and_is_reused_zeroed() {
 }
 
 #[test]
+fn the_slot_of_a_lease_that_was_not_retained_is_free_when_it_ends() {
+    let raise_epoch = Call::RaiseEpoch { incarnation: INCARNATION, epoch: Epoch(1) };
+    for call in [None, Some(Call::Revoke { lease: LeaseId(1) }), Some(raise_epoch)] {
+        let memory = create_memory();
+        let [mut owner, mut peer] = [(); 2].map(|()| connect(&memory));
+        assert_eq!(owner.open_lease(1), Answer::Opened { slot: 0 });
+        match call {
+            Some(call) => assert_eq!(peer.run_call(call), Answer::Done),
+            None => assert!(owner.close(Timestamp(0))),
+        }
+        assert_eq!(peer.list_leases().leases, []);
+        assert_eq!([owner.run_call(Call::Retain), peer.open_lease(1)], [UNAVAILABLE; 2]);
+        assert_eq!(peer.open_lease(2), Answer::Opened { slot: 0 });
+        assert!(!owner.has_live_lease());
+    }
+}
+
+#[test]
 fn only_a_higher_epoch_ends_the_leases() {
     let memory = create_memory();
     let raise_epoch = |incarnation, epoch| {

@@ -133,7 +133,7 @@ fn any_sequence_of_control_calls_is_answered() {
             let incarnation = info.incarnation;
             let epoch =
                 if random.u8(..4) > 0 { info.epoch } else { Epoch(generate_number(&mut random)) };
-            let (call, client) = (random.u8(..20), &mut clients[random.usize(..5)]);
+            let (call, client) = (random.u8(..22), &mut clients[random.usize(..5)]);
             let call = match call {
                 0 => Call::Reset { incarnation },
                 1..=2 => Call::RaiseEpoch { incarnation, epoch },
@@ -143,6 +143,7 @@ fn any_sequence_of_control_calls_is_answered() {
                 14 => Call::SetReady,
                 15 => Call::Describe,
                 16 => Call::ListLeases,
+                17..=18 => Call::Retain,
                 _ => {
                     client.close(Timestamp(0));
                     *client = connect(&memory);

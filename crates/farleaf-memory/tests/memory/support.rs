@@ -97,6 +97,7 @@ pub trait Client: Sized {
 
     fn with_lease(mut self, id: u64) -> Self {
         assert!(matches!(self.open_lease(id), Answer::Opened { .. }));
+        assert_eq!(self.run_call(Call::Retain), Answer::Done);
         self
     }
 

@@ -180,7 +180,7 @@ async fn run_steps(
 
 async fn join_with_timeout(joiner: &Joiner) -> Result<Rc<Lease>, JoinError> {
     let deadline = joiner.fabric.get_time() + JOIN_TIMEOUT;
-    let mut join = pin!(joiner.join());
+    let mut join = pin!(joiner.join_provisionally());
     loop {
         if let Some(lease) = joiner.fabric.run_with_timeout(TICK, join.as_mut()).await {
             return Ok(lease);

@@ -21,7 +21,6 @@ use super::joiner::{Discovery, Joiner};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::Record;
 use super::report::Report;
-use super::slots::check_slots;
 use super::starts::Starts;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -95,11 +94,7 @@ impl<'a> Attempt<'a> {
             Mode::Participant => self.run_with_members(self.participate()).await,
             Mode::Observer => self.run_with_members(self.observe()).await,
         };
-        if let Err(error) = &result {
-            // Other attempts need these slots before the next one of this worker would release them.
-            if matches!(error, JoinError::NoFreeSlot { .. }) {
-                self.get_lease().release().await;
-            }
+        if result.is_err() {
             self.close().await;
         }
         result
@@ -132,10 +127,7 @@ impl<'a> Attempt<'a> {
         let lease = self.get_lease();
         match self.mode {
             Mode::Observer => lease.release().await,
-            Mode::Participant => {
-                lease.list_links().for_each(|(_, link)| link.close());
-                self.joiner.abandon_lease(lease.id);
-            }
+            Mode::Participant => lease.list_links().for_each(|(_, link)| link.close()),
         }
     }
 
@@ -346,9 +338,7 @@ impl<'a> Attempt<'a> {
         if is_changing {
             lease.finish_possible_reinstatement(self.joiner).await?;
         }
-        let lease = Lease { is_changing, ..lease.to_complete().expect("no member is missing") };
-        check_slots(&lease).await?;
-        Ok(lease)
+        Ok(Lease { is_changing, ..lease.to_complete().expect("no member is missing") })
     }
 
     /// Waits until there is evidence against `member`, gathered while all others were reachable.

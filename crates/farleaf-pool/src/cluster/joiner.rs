@@ -7,28 +7,27 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Epoch, Fabric, LeaseId, Link, Timestamp};
-use futures::future::{Either, LocalBoxFuture, join_all, select};
+use futures::StreamExt;
+use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 
 use super::attempt::{Attempt, Mode};
 use super::avoidance::Verdicts;
 use super::configuration::Configuration;
-use super::contact::{Contact, generate_lease_id, limit_request, release_lease, sleep_randomly};
+use super::contact::{Contact, generate_lease_id, limit_request, sleep_randomly};
 use super::error::{JoinError, SessionEnd};
 use super::heartbeat::monitor_link;
 use super::identity::{confirm_pool, is_pool_lost};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::RecordSlot;
 use super::pool_identity::PoolIdentity;
+use super::slots::retain_slots;
 use super::starts::KnownStarts;
 
 /// After one formatted server has answered, the others get this long.
 const SURVEY_GRACE: Duration = Duration::from_millis(20);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(4);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
-/// Beyond this many, unreleased leases are left to the recovery of other workers.
-const MAX_ABANDONED_LEASES: usize = 16;
 
 /// The starting point of an [`Attempt`].
 pub(super) struct Discovery {
@@ -49,10 +48,6 @@ pub struct Joiner {
     pub(super) verdicts: Verdicts,
     /// The address of the member whose failure ended the last lease.
     suspect: RefCell<Option<String>>,
-    /// Own leases that took no node lock, to release through the next connections.
-    abandoned_leases: RefCell<Vec<LeaseId>>,
-    /// The releases that the last attempt has posted. Each yields whether every member has answered it.
-    releases: RefCell<Vec<(LeaseId, LocalBoxFuture<'static, bool>)>>,
     /// Connections for the next lease, opened while the present one ends.
     spare_links: RefCell<Vec<Rc<Link>>>,
     /// Whether a formatted server has ever answered.
@@ -86,8 +81,6 @@ impl Joiner {
             identity,
             verdicts: Verdicts::default(),
             suspect: RefCell::default(),
-            abandoned_leases: RefCell::default(),
-            releases: RefCell::default(),
             spare_links: RefCell::default(),
             has_seen_pool: Cell::new(false),
             has_seen_damage: Cell::new(false),
@@ -102,10 +95,25 @@ impl Joiner {
     ///
     /// A joiner stays with the first pool that it finds, even if its servers are formatted again.
     pub async fn join(&self) -> Rc<Lease> {
+        self.repeat_attempts(async || {
+            self.retain_lease(self.run_attempt(Mode::Participant).await?).await
+        })
+        .await
+    }
+
+    /// As [`Joiner::join`], for a lease that takes no node lock. Its slots are free when it ends.
+    pub async fn join_provisionally(&self) -> Rc<Lease> {
+        self.repeat_attempts(async || self.run_attempt(Mode::Participant).await).await
+    }
+
+    async fn repeat_attempts(
+        &self,
+        run_attempt: impl AsyncFn() -> Result<Rc<Lease>, JoinError>,
+    ) -> Rc<Lease> {
         let started_at = self.stalled_since.take().unwrap_or(self.fabric.get_time());
         let mut retry_delay = Duration::ZERO;
         loop {
-            let error = match self.run_attempt(Mode::Participant).await {
+            let error = match run_attempt().await {
                 Ok(lease) => {
                     tracing::debug!(epoch = lease.configuration.epoch.0, "joined the pool");
                     self.last_error.take();
@@ -156,6 +164,19 @@ impl Joiner {
         Attempt::new(self, self.discover_pool().await?, mode).open_everywhere().await.map(Rc::new)
     }
 
+    async fn retain_lease(&self, lease: Rc<Lease>) -> Result<Rc<Lease>, JoinError> {
+        let error = match lease.run_with_heartbeats(retain_slots(&lease)).await {
+            Ok(Ok(())) => return Ok(lease),
+            Ok(Err(error)) => error,
+            Err(end) => {
+                self.record_session_end(&end);
+                end.into()
+            }
+        };
+        lease.links.iter().for_each(|link| link.close());
+        Err(error)
+    }
+
     /// Returns whether a short command should retry after `error`. If the pool was never reached,
     /// the addresses are probably wrong.
     pub(super) fn is_retryable(&self, error: &JoinError) -> bool {
@@ -195,35 +216,6 @@ impl Joiner {
         self.spare_links.take();
     }
 
-    pub(super) fn abandon_lease(&self, lease: LeaseId) {
-        let mut leases = self.abandoned_leases.borrow_mut();
-        if leases.len() < MAX_ABANDONED_LEASES {
-            leases.push(lease);
-        }
-    }
-
-    /// Posts the releases of the abandoned leases, and repeats those that a failed connection has lost. They
-    /// would otherwise fill the slots that are reserved for recoverers.
-    fn release_abandoned_leases(&self, contacts: &[Contact]) {
-        for (lease, release) in self.releases.take() {
-            if release.now_or_never() != Some(true) {
-                self.abandon_lease(lease);
-            }
-        }
-        let member_count = self.configuration.borrow().as_ref().map_or(0, |it| it.members.len());
-        let has_all_members = contacts.len() >= member_count;
-        let post_release = |lease| {
-            let answers = join_all(contacts.iter().map(|it| release_lease(&it.link, lease)));
-            (
-                lease,
-                answers
-                    .map(move |it| has_all_members && it.into_iter().all(|is_done| is_done))
-                    .boxed_local(),
-            )
-        };
-        self.releases.replace(self.abandoned_leases.take().into_iter().map(post_release).collect());
-    }
-
     /// Learns what the other users of the identity know of the pool.
     fn load_shared_state(&self) {
         self.known_starts.load_shared_starts();
@@ -238,7 +230,6 @@ impl Joiner {
     pub(super) async fn discover_pool(&self) -> Result<Discovery, JoinError> {
         self.load_shared_state();
         let mut contacts = self.survey_servers().await?;
-        self.release_abandoned_leases(&contacts);
         let known = self.configuration.borrow().clone();
         let known_epoch = known.as_ref().map_or(Epoch(0), |configuration| configuration.epoch);
         // The random order spreads the reads of all workers over the members.
@@ -260,13 +251,11 @@ impl Joiner {
                 }
                 Err(cause) => error = cause,
             }
-            let release = release_lease(&contacts.remove(0).0.link, lease_id);
-            self.fabric.run_with_timeout(SURVEY_GRACE, release).await;
+            contacts.remove(0).0.link.close();
             if !matches!(
                 error,
                 JoinError::OtherPool { .. } | JoinError::DamagedConfiguration { .. }
             ) {
-                self.abandon_lease(lease_id);
                 return Err(error);
             }
         }

@@ -1,21 +1,28 @@
-//! Keeps scratch slots free for recoverers.
+//! Keeps scratch slots available, whatever has become of their leases.
 //!
-//! Only a live lease can recover an ended one and release its slots. If ended leases took every slot,
-//! no worker could ever join again.
+//! A lease is *provisional* until it is retained: its slots are free as soon as it ends. Only a session
+//! needs to retain them, for its recoverer. It never retains one of the last eighth, the *reserve*. So a
+//! provisional lease can always be opened, and that is enough to roll back and release an ended one.
 
-use farleaf_fabric::control::LeaseInfo;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
 
-use super::contact::{count_live_leases, list_leases};
+use farleaf_fabric::control::{Call, LeaseInfo};
+use farleaf_fabric::{LeaseId, SeededBug, TaskSet};
+use futures::future::try_join_all;
+
+use super::contact::{count_live_leases, list_leases, send_call};
 use super::error::JoinError;
+use super::joiner::Joiner;
 use super::lease::Lease;
+use super::supervisor::Supervisor;
 use crate::recovery::RELEASE_DELAY;
+use crate::session::Session;
 
-/// A session starts in the reserve only if fewer live leases than this have a lower slot. One of those may
-/// be a command that recovers nothing.
-const MAX_RECOVERER_COUNT: usize = 3;
-
-/// Fails if the slots of `lease` are needed for the recovery of ended leases.
-pub(super) async fn check_slots(lease: &Lease) -> Result<(), JoinError> {
+/// Makes the slots of `lease` outlast it, unless they are needed for other leases. If only ended leases
+/// are in the way, it releases one of them for the next attempt.
+pub(super) async fn retain_slots(lease: &Rc<Lease>) -> Result<(), JoinError> {
     let slot_count = lease.scratch_slot_count;
     let refuse = |member: usize| {
         Err(JoinError::NoFreeSlot { address: lease.links[member].get_address().to_owned() })
@@ -27,21 +34,40 @@ pub(super) async fn check_slots(lease: &Lease) -> Result<(), JoinError> {
     {
         return refuse(0);
     }
-    // Servers assign the lowest free slot, so the last eighth is a reserve. It is for a few sessions that can
-    // release slots at once. Otherwise each further failure would fill it with more ended leases.
-    let Some(member) = lease.slots.iter().position(|&slot| slot >= slot_count / 8 * 7) else {
-        return Ok(());
+    // Servers assign the lowest free slot.
+    let reserve_start = slot_count - slot_count.div_ceil(8);
+    let member = lease.slots.iter().position(|&slot| slot >= reserve_start);
+    let Some(member) = member.filter(|_| !lease.fabric.has_bug(SeededBug("retain-in-reserve")))
+    else {
+        let calls = lease.links.iter().map(|link| send_call(link, &Call::Retain));
+        return try_join_all(calls).await.map(drop);
     };
-    let leases = list_leases(&lease.links[member]).await?.leases;
-    let is_before = |it: &&LeaseInfo| it.ended_for_ms.is_none() && it.slot < lease.slots[member];
-    let is_releasable = |it: &LeaseInfo| {
-        it.ended_for_ms.is_some_and(|age_ms| u128::from(age_ms) >= RELEASE_DELAY.as_millis())
-    };
-    if leases.iter().filter(is_before).count() < MAX_RECOVERER_COUNT
-        && leases.iter().any(is_releasable)
-    {
-        return Ok(());
-    }
     lease.fabric.count_event("reserved_slot_refused");
+    let mut leases = list_leases(&lease.links[member]).await?.leases;
+    // A session also settles a lease before it releases it.
+    if !leases.iter().any(|it| it.is_retained && it.ended_for_ms.is_none()) {
+        let is_releasable = |it: &LeaseInfo| {
+            it.ended_for_ms.is_some_and(|age_ms| u128::from(age_ms) >= RELEASE_DELAY.as_millis())
+        };
+        leases.retain(is_releasable);
+        if !leases.is_empty() {
+            reclaim_slots(lease, leases[lease.fabric.choose_index(leases.len())].id).await;
+        }
+    }
     refuse(member)
+}
+
+/// Rolls back and releases `ended`, under the provisional `lease`. It stays pending if a link fails.
+async fn reclaim_slots(lease: &Rc<Lease>, ended: LeaseId) {
+    // The caller sends the heartbeats, so this supervisor never runs.
+    let joiner = Rc::new(Joiner::new(lease.fabric.clone(), Vec::new()));
+    let mut tasks = TaskSet::new(lease.fabric.clone());
+    let session =
+        Session::start(lease.clone(), Supervisor::new(joiner, lease.clone()), tasks.get_spawner());
+    let mut release = pin!(session.release_unsettled_lease(ended));
+    poll_fn(|context| {
+        tasks.poll_tasks(context);
+        release.as_mut().poll(context)
+    })
+    .await;
 }

@@ -111,12 +111,11 @@ impl Upkeep {
         }
     }
 
-    /// Works until the lease ends, and then gives it up. It must have taken no node lock.
+    /// Works until the lease ends, and then gives it up. It must be provisional.
     pub(super) async fn run_and_close(&self, joiner: &Joiner) {
         self.report_drained();
         self.run(joiner).await;
         self.lease.links.iter().for_each(|link| link.close());
-        joiner.abandon_lease(self.lease.id);
     }
 
     /// Returns whether the epoch has no batch of moves, and no accepted change.
@@ -204,7 +203,11 @@ impl Upkeep {
         let table = self.transfers.lease_tables.get_table(0).await?;
         let (live_count, epoch_count) =
             (count_live_leases(&table), if self.has_moves { 2 } else { 4 });
-        if table.leases.len() > live_count
+        let Configuration { epoch, shards, .. } = &*self.lease.configuration;
+        // Leases of this epoch may keep ending, and claims in a shard without a backup are settled only
+        // after an admission. Waiting for either would never end.
+        if table.leases.iter().any(|lease| lease.epoch < *epoch)
+            && shards.iter().all(Shard::has_backup)
             && table.leases.len() + epoch_count * live_count
                 > self.lease.scratch_slot_count as usize
         {

@@ -32,6 +32,7 @@ mod resumption;
 mod retention;
 mod salvage;
 mod scale;
+mod scratch_slots;
 mod server_faults;
 mod short_lived_workers;
 mod slow_worker;
