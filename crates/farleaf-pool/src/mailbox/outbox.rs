@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 use std::task::Context;
 use std::time::Duration;
@@ -107,14 +108,14 @@ impl Outbox {
     }
 
     /// Appends the bytes that `encode` produces to the requests for `lease`, and returns their stream
-    /// offset. Their answer takes about `answer_length` bytes. The caller bounds what it has outstanding.
+    /// offsets. Their answer takes about `answer_length` bytes. The caller bounds what it has outstanding.
     #[inline]
     pub fn send_request(
         self: &Rc<Self>,
         lease: LeaseId,
         answer_length: u64,
         encode: impl FnOnce(&mut Vec<u8>),
-    ) -> u64 {
+    ) -> Range<u64> {
         let mut peers = self.peers.borrow_mut();
         let peer = peers.entry(lease).or_insert_with(|| self.create_peer(lease));
         let state = &mut *peer.state.borrow_mut();
@@ -128,13 +129,18 @@ impl Outbox {
         state.recent_lengths[0] += answer_length;
         let offset = state.writer.get_end_offset();
         encode(&mut state.writer.unsent);
-        offset
+        offset..state.writer.get_end_offset()
     }
 
     /// Returns whether `lease` is not known to have ended.
     pub fn is_peer_usable(&self, lease: LeaseId) -> bool {
         self.peers.borrow().get(&lease).is_none_or(|peer| !peer.is_ending.get())
             && !self.is_former_peer(lease)
+    }
+
+    /// Returns whether more requests wait for the ring to `lease` than two rounds of it take.
+    pub fn has_backlog(&self, lease: LeaseId) -> bool {
+        self.peers.borrow().get(&lease).is_some_and(|peer| peer.state.borrow().writer.has_backlog())
     }
 
     fn is_former_peer(&self, lease: LeaseId) -> bool {

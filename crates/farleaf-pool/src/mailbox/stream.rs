@@ -83,6 +83,10 @@ impl StreamWriter {
         self.ring.is_some()
     }
 
+    pub(super) fn has_backlog(&self) -> bool {
+        self.unsent.len() as u64 > 2 * self.ring.map_or(0, Ring::get_capacity)
+    }
+
     /// Takes one of `peer_count` rings if there is none yet. Returns whether there is one.
     #[inline]
     pub(super) fn acquire_ring(

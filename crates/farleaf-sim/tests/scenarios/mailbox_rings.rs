@@ -7,6 +7,7 @@ use std::time::Duration;
 use farleaf_fabric::LeaseId;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, HostId, RequiredEvent};
+use farleaf_tree::{Cause, Error};
 use fastrand::Rng;
 
 use crate::mailbox_streams::start_holder;
@@ -64,7 +65,7 @@ fn a_holder_answers_as_many_senders_as_can_join() {
     let (_, holder) = start_holder(&mut cluster, None, <[u8]>::to_vec);
     let mut first_senders = Vec::new();
     for index in 0..20 {
-        first_senders.push(start_sender(&mut cluster, holder, index % 2 == 0, count.clone()));
+        first_senders.push(start_sender(&mut cluster, holder, index % 8 != 7, count.clone()));
         cluster.wait_until(|_| count.get() > index);
     }
     // Their rings cannot shrink while they are paused.
@@ -145,4 +146,35 @@ fn short_lived_workers_insert_at_a_hot_tail() {
 #[test]
 fn a_fleet_that_grows_to_1600_workers_inserts_at_a_hot_tail() {
     insert_from_new_workers(1600, false, |count| if count < 100 { 1 } else { 500 });
+}
+
+#[test]
+fn large_writes_beyond_the_rate_of_a_ring_wait_in_their_sender() {
+    let mut options = create_options(None, 96);
+    options.engine.timeout = Duration::from_millis(200);
+    options.network.round_trip = Duration::from_millis(1);
+    let mut cluster = Cluster::new(1, options);
+    let [holder, sender] = [(); 2].map(|()| cluster.connect_worker());
+    let mut keys = (0..).map(create_key);
+    let mut run_step = |cluster: &mut Cluster, value_lengths: &[usize]| {
+        // The holder keeps the tail, since most of its writes are its own.
+        keys.by_ref().take(6).for_each(|key| _ = cluster.submit(holder, create_put(&key, b"")));
+        let submit =
+            |&length| cluster.submit(sender, create_put(&keys.next().unwrap(), &vec![1; length]));
+        let tags: Vec<_> = value_lengths.iter().map(submit).collect();
+        cluster.run_for(Duration::from_millis(1));
+        tags
+    };
+    (0..50).for_each(|_| _ = run_step(&mut cluster, &[]));
+    (0..500).for_each(|_| _ = run_step(&mut cluster, &[16 << 10; 8]));
+    (0..500).for_each(|_| _ = run_step(&mut cluster, &[]));
+    assert!(cluster.get_statistics(sender).delegated_sent > 200);
+    let errors: Vec<_> = cluster.take_completions().filter_map(|it| it.result.err()).collect();
+    assert!(!errors.is_empty(), "the load exceeds the rate of the ring");
+    assert_eq!(errors.iter().find(|&it| *it != Error::NotApplied(Cause::Timeout)), None);
+
+    let tag = run_step(&mut cluster, &[1])[0];
+    (0..20).for_each(|_| _ = run_step(&mut cluster, &[]));
+    assert!(!cluster.is_pending(tag));
+    cluster.finish();
 }

@@ -1,6 +1,7 @@
 //! The sending side of delegation. Operations that need another route are returned to the caller.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 
 use farleaf_fabric::{LeaseId, SeededBug, Timestamp};
@@ -19,6 +20,11 @@ use crate::operation::{Operation, OperationResult, Origin, Redirect};
 use crate::pending::RequestId;
 use crate::request::{Bytes, Cause, Span};
 use crate::write_order::WriteOrder;
+
+/// Writes are withheld from a holder while its unanswered requests have this length, which fills two commits.
+const MAX_UNANSWERED_BYTES: usize = 2 << 20;
+/// The same if its ring is far behind.
+const MAX_BACKLOG_BYTES: usize = 128 << 10;
 
 pub(crate) struct Delegator {
     context: Rc<Context>,
@@ -72,7 +78,15 @@ impl Delegator {
         self.hints.borrow_mut().add_hint(&span, holder, self.fabric.get_time(), Timestamp(0));
     }
 
-    /// Sends a new write straight from its request. Returns `false` if the holder is stalled.
+    /// Returns whether further writes to `holder` must wait here. A request cannot leave its stream when it
+    /// times out, so it would delay all later ones.
+    #[inline]
+    fn has_backlog(&self, holder: LeaseId, peer: &Peer) -> bool {
+        peer.unanswered_bytes >= MAX_BACKLOG_BYTES
+            && (peer.unanswered_bytes >= MAX_UNANSWERED_BYTES || self.outbox.has_backlog(holder))
+    }
+
+    /// Sends a new write straight from its request. Returns `false` if it must be withheld.
     #[inline]
     pub(crate) fn send_request(
         &self,
@@ -81,20 +95,20 @@ impl Delegator {
     ) -> bool {
         let (pending, mut peers) = (&self.worker.pending, self.peers.borrow_mut());
         let peer = peers.entry(holder).or_default();
-        if peer.is_stalled(&self.session) {
+        if peer.is_stalled(&self.session) || self.has_backlog(holder, peer) {
             return false;
         }
         if pending.set_may_have_applied(id, true)
             && let Some(write) = pending.get_write(id)
         {
-            let offset =
+            let offsets =
                 self.send_message(holder, peer, |it| encode_write(it, &write, is_redirected));
-            peer.add_sent(Sent::Request(id), offset, self.fabric.get_time());
+            peer.add_sent(Sent::Request(id), offsets, self.fabric.get_time());
         }
         true
     }
 
-    /// Sends an operation of this worker, or withholds a write while the holder is stalled.
+    /// Sends an operation of this worker, or withholds a write while the holder is stalled or has a backlog.
     pub(crate) fn send_operation(
         &self,
         Destination { holder, is_redirected }: Destination,
@@ -103,17 +117,19 @@ impl Delegator {
         debug_assert!(!operation.is_remote(), "a holder never forwards");
         let mut peers = self.peers.borrow_mut();
         let peer = peers.entry(holder).or_default();
-        if peer.is_stalled(&self.session) && operation.is_write() {
+        if (peer.is_stalled(&self.session) || self.has_backlog(holder, peer))
+            && operation.is_write()
+        {
             peer.withheld.push(operation);
         } else if operation.set_may_apply(self, true) {
-            let offset = self.send_message(holder, peer, |it| {
+            let offsets = self.send_message(holder, peer, |it| {
                 encode_action(it, &operation.action, is_redirected)
             });
-            peer.add_sent(Sent::Operation(Box::new(operation)), offset, self.fabric.get_time());
+            peer.add_sent(Sent::Operation(Box::new(operation)), offsets, self.fabric.get_time());
         }
     }
 
-    /// Sends an operation, and returns a stream offset that is not after its first byte.
+    /// Sends an operation, and returns the stream offsets of it and of the updates before it.
     #[inline]
     fn send_message(
         &self,
@@ -121,7 +137,7 @@ impl Delegator {
         peer: &mut Peer,
 
         encode: impl FnOnce(&mut Vec<u8>),
-    ) -> u64 {
+    ) -> Range<u64> {
         self.update_statistics(|statistics| statistics.delegated_sent += 1);
         self.outbox.send_request(holder, peer.estimate_answer_length(), |stream| {
             peer.encode_updates(stream, self.status.get());
@@ -262,15 +278,17 @@ impl Delegator {
         retries
     }
 
-    /// Returns the withheld writes, and forgets their holders. One that is slow or has a broken route may
+    /// Returns the withheld writes, and forgets their stalled holders. One that is slow or has a broken route may
     /// have unlocked its leaves long before its answers arrive.
     pub(crate) fn take_withheld(&self) -> Vec<Operation> {
         let mut operations = Vec::new();
         for (&holder, peer) in
             self.peers.borrow_mut().iter_mut().filter(|(_, peer)| !peer.withheld.is_empty())
         {
-            self.fabric.count_event("holder_stalled");
-            self.hints.borrow_mut().remove_holder(holder);
+            if peer.is_stalled(&self.session) || !self.has_backlog(holder, peer) {
+                self.fabric.count_event("holder_stalled");
+                self.hints.borrow_mut().remove_holder(holder);
+            }
             operations.append(&mut peer.withheld);
         }
         operations

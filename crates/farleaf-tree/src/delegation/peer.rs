@@ -1,6 +1,7 @@
 //! The operations that await the answers of one holder.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
@@ -41,6 +42,7 @@ impl Sent {
 struct SentOperation {
     sent: Sent,
     stream_offset: u64,
+    byte_count: u32,
     sent_at: Timestamp,
 }
 
@@ -48,7 +50,7 @@ struct SentOperation {
 pub(super) struct Peer {
     /// Operations sent from `first_sequence` on. Answered ones are `None`, and the first is not.
     sent: VecDeque<Option<SentOperation>>,
-    /// Writes that wait while the peer is stalled. If it fails, their outcome is still known.
+    /// Writes that wait while the peer is stalled or has a backlog. If it fails, their outcome is still known.
     pub(super) withheld: Vec<Operation>,
     first_sequence: u64,
     last_answered: u64,
@@ -58,6 +60,8 @@ pub(super) struct Peer {
     answered_at: Timestamp,
     latency: Duration,
     unanswered_count: u64,
+    /// The total length of the requests that have no answer.
+    pub(super) unanswered_bytes: usize,
     /// A moving average of the bytes per answer.
     answer_length: f32,
     /// The ticks that have arrived since the last echo.
@@ -78,11 +82,13 @@ impl Peer {
         }
     }
 
-    /// Adds an operation whose request starts at `stream_offset` of the stream to the peer.
+    /// Adds an operation whose request is at `offsets` of the stream to the peer.
     #[inline]
-    pub(super) fn add_sent(&mut self, sent: Sent, stream_offset: u64, sent_at: Timestamp) {
+    pub(super) fn add_sent(&mut self, sent: Sent, offsets: Range<u64>, sent_at: Timestamp) {
+        let (stream_offset, byte_count) = (offsets.start, (offsets.end - offsets.start) as u32);
+        self.unanswered_bytes += byte_count as usize;
         self.unanswered_count += 1;
-        self.sent.push_back(Some(SentOperation { sent, stream_offset, sent_at }));
+        self.sent.push_back(Some(SentOperation { sent, stream_offset, byte_count, sent_at }));
     }
 
     /// Removes the operation that is `sequence_step` after the previously answered one. Returns `None`
@@ -96,10 +102,11 @@ impl Peer {
     ) -> Option<Sent> {
         let sequence = self.last_answered.wrapping_add_signed(sequence_step);
         let index = sequence.wrapping_sub(self.first_sequence) as usize;
-        let SentOperation { sent, sent_at, .. } =
+        let SentOperation { sent, byte_count, sent_at, .. } =
             self.sent.get_mut(index)?.take_if(|it| it.sent.accepts_result(result, session))?;
         self.last_answered = sequence;
         self.unanswered_count -= 1;
+        self.unanswered_bytes -= byte_count as usize;
         if index == 0 {
             let now = session.fabric.get_time();
             (self.answered_at, self.latency) = (now, now - sent_at);
