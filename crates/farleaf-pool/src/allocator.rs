@@ -4,6 +4,7 @@
 //! until the node is known to be linked, so a crash leaks nothing: recovery settles each claim.
 
 mod extent;
+mod scarcity;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -13,6 +14,7 @@ use std::time::Duration;
 use farleaf_fabric::{Notify, Purpose, Timestamp};
 use futures::future::join_all;
 
+use self::scarcity::Scarcity;
 use crate::layout::{GROUP_NODES, NodeId, Pointer};
 use crate::lock::Lock;
 use crate::lock_list::Intent;
@@ -77,6 +79,7 @@ pub struct Allocator {
     full_until: Cell<Timestamp>,
     /// Until then, only the avoided members are expected to have room.
     others_full_until: Cell<Timestamp>,
+    scarcity: Scarcity,
     changed: Notify,
 }
 
@@ -92,6 +95,7 @@ impl Allocator {
             is_refilling: Cell::default(),
             full_until: Cell::default(),
             others_full_until: Cell::default(),
+            scarcity: Scarcity::default(),
             changed: Notify::default(),
         });
         allocator
@@ -114,6 +118,29 @@ impl Allocator {
             self.stock.replace(others);
             self.return_unused(avoided);
         }
+        let mut failed_at = None;
+        loop {
+            self.take_stock(count - nodes.len(), &mut nodes).await;
+            while nodes.len() < count
+                && priority == Priority::Structure
+                && let Some(claimed) = self.claim_nodes(count - nodes.len(), 0).await
+            {
+                nodes.extend(claimed);
+            }
+            if nodes.len() == count {
+                return Ok(nodes);
+            }
+            let failed_at = *failed_at.get_or_insert(self.session.fabric.get_time());
+            if !self.wait_for_returned_nodes(failed_at).await {
+                self.session.fabric.count_event("pool_full");
+                self.return_unused(nodes);
+                return Err(NoWritableNode);
+            }
+        }
+    }
+
+    /// Moves `count` nodes of the stock to `nodes`, or none if a search finds too few.
+    async fn take_stock(self: &Rc<Self>, count: usize, nodes: &mut Vec<SpareNode>) {
         self.shortage.set(self.shortage.get() + count);
         while self.stock.borrow().len() < count && (self.is_refilling.get() || !self.is_full()) {
             self.start_refill();
@@ -122,24 +149,12 @@ impl Allocator {
         self.shortage.set(self.shortage.get() - count);
         if self.stock.borrow().len() >= count {
             nodes.extend(self.stock.borrow_mut().drain(..count));
+            self.scarcity.failed_at.take();
             self.demand.set((self.demand.get().0 + count, self.demand.get().1));
             if self.stock.borrow().len() < self.get_stock_target() / 2 && !self.is_full() {
                 self.start_refill();
             }
         }
-        while nodes.len() < count {
-            let claimed = match priority {
-                Priority::Growth => None,
-                Priority::Structure => self.claim_nodes(count - nodes.len(), 0).await,
-            };
-            let Some(claimed) = claimed else {
-                self.session.fabric.count_event("pool_full");
-                self.return_unused(nodes);
-                return Err(NoWritableNode);
-            };
-            nodes.extend(claimed);
-        }
-        Ok(nodes)
     }
 
     /// Frees spare nodes that were not linked.
@@ -154,10 +169,18 @@ impl Allocator {
         let mut claims = self.claims.borrow_mut();
         let table_claims = claims.get_mut(&table).expect("the node is claimed");
         table_claims.settlements.push((pointer, state));
-        if table_claims.settlements.len() == table_claims.open_count {
-            let allocator = self.clone();
-            self.session.spawner.spawn(async move { allocator.write_settlements(table).await });
+        let is_freed = state == NodeState::Free;
+        self.scarcity.unwritten_count.update(|count| count + usize::from(is_freed));
+        if table_claims.settlements.len() == table_claims.open_count
+            || (is_freed && self.is_scarce())
+        {
+            self.start_settlement(table);
         }
+    }
+
+    fn start_settlement(self: &Rc<Self>, table: NodeId) {
+        let allocator = self.clone();
+        self.session.spawner.spawn(async move { allocator.write_settlements(table).await });
     }
 
     /// Claims linked nodes that the next commit unlinks, so that a crash after it leaks nothing.
@@ -177,7 +200,7 @@ impl Allocator {
         let tables = group_by_table(pointers, NodeState::Free);
         let free = |(table, changes)| self.session.set_node_states(table, changes, None);
         join_all(tables.into_iter().map(free)).await;
-        self.full_until.set(Timestamp(0));
+        self.record_freed_nodes();
     }
 
     /// Returns whether `pointer` has not been freed.
@@ -207,6 +230,9 @@ impl Allocator {
     }
 
     fn get_stock_target(&self) -> usize {
+        if self.is_scarce() {
+            return 0;
+        }
         let (current, previous) = self.demand.get();
         let duration = STOCK_DURATION.max(self.session.fabric.get_round_trip() * STOCK_ROUND_TRIPS);
         let demand = current.max(previous) as f64 * duration.div_duration_f64(TIDY_INTERVAL);
@@ -230,8 +256,11 @@ impl Allocator {
         let count = target.min(self.session.get_lock_budget() / 2);
         let count = count.saturating_sub(self.stock.borrow().len()).max(1);
         let claim = async |start: usize| {
+            let commit_count = self.scarcity.commit_count.get();
             match self.claim_nodes((count - start).min(MAX_CLAIM_NODES), RESERVED_NODES).await {
                 Some(nodes) => self.stock.borrow_mut().extend(nodes),
+                // The search may have missed nodes that were freed meanwhile.
+                None if self.scarcity.commit_count.get() != commit_count => {}
                 None => self.full_until.set(self.session.fabric.get_time() + FULL_DURATION),
             }
             self.changed.notify_all();
@@ -242,7 +271,8 @@ impl Allocator {
     async fn tidy_periodically(self: Rc<Self>) {
         loop {
             self.session.fabric.sleep(TIDY_INTERVAL).await;
-            if self.demand.get() == (0, 0) && self.shortage.get() == 0 {
+            self.check_scarcity().await;
+            if (self.demand.get() == (0, 0) || self.is_scarce()) && self.shortage.get() == 0 {
                 self.return_unused(self.stock.take());
             }
             self.demand.set((0, self.demand.get().0));
@@ -320,7 +350,7 @@ impl Allocator {
             let index = (first as u64 + step as u64 * 2_147_483_647) % table_count as u64;
             NodeId(index as u32 * GROUP_NODES)
         };
-        let (mut probed_count, mut best) = (0, None);
+        let (mut probed_count, mut best, mut has_foreign_claims) = (0, None, false);
         while probed_count < table_count {
             let end = (probed_count * 4 + PROBE_COUNT).min(table_count);
             let probe = |table| (table, self.session.read(table, 0, 8));
@@ -331,7 +361,11 @@ impl Allocator {
             };
             let probes: Vec<_> = tables.filter(is_usable).map(probe).collect();
             for (table, read) in probes {
-                let used_count = read.wait().await.get_word(0) as u32;
+                let word = read.wait().await.get_word(0);
+                let (used_count, claimed_count) = (word as u32, (word >> 32) as usize);
+                has_foreign_claims = has_foreign_claims
+                    || claimed_count
+                        > self.claims.borrow().get(&table).map_or(0, |it| it.open_count);
                 let available = GROUP_CAPACITY.saturating_sub(used_count + reserve) as usize;
                 let score = (self.session.is_writable(table), available.min(count));
                 if available > 0 && best.is_none_or(|(best_score, _)| score > best_score) {
@@ -343,6 +377,7 @@ impl Allocator {
             }
             probed_count = end;
         }
+        self.scarcity.has_foreign_claims.set(has_foreign_claims);
         best.map(|(_, table)| table)
     }
 
@@ -380,9 +415,13 @@ impl Allocator {
             let mut claims = allocator.claims.borrow_mut();
             let settlements = claims.get_mut(&table_node).map(take).unwrap_or_default();
             apply_states(table, &settlements, Some(allocator.session.lease.id));
-            settlements.len()
+            (settlements.len(), settlements.iter().filter(|it| it.1 == NodeState::Free).count())
         };
-        let settled_count = self.session.update_table(table_node, settle).await;
+        let (settled_count, freed_count) = self.session.update_table(table_node, settle).await;
+        if freed_count > 0 {
+            self.scarcity.unwritten_count.update(|count| count - freed_count);
+            self.record_freed_nodes();
+        }
         self.close_claims(table_node, settled_count);
     }
 }

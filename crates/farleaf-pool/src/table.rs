@@ -1,7 +1,7 @@
 //! The format of an allocation table.
 //!
-//! Word 0 counts the nodes that are not free, so that a search for free nodes reads one word per
-//! table. Node `i` of the group has its generation and its state at byte `16 * i`. A table of
+//! Word 0 counts the nodes that are not free, and in its high half those that are claimed, so that a search for
+//! free nodes reads one word per table. Node `i` of the group has its generation and its state at byte `16 * i`. A table of
 //! zeros is valid and describes nodes that were never used.
 
 use farleaf_fabric::LeaseId;
@@ -98,6 +98,10 @@ impl Table {
     pub fn set_entry(&mut self, node: NodeId, entry: TableEntry) {
         let used_count = self.get_used_count() + u32::from(entry.state != NodeState::Free)
             - u32::from(self.get_entry(node).state != NodeState::Free);
+        let count_claim =
+            |entry: TableEntry| u32::from(matches!(entry.state, NodeState::Claimed(_)));
+        let claimed_count = (u32::from_le_bytes(self.0.as_chunks().0[1]) + count_claim(entry))
+            .saturating_sub(count_claim(self.get_entry(node)));
         let state = match entry.state {
             NodeState::Free => 0,
             NodeState::InUse => 1,
@@ -105,7 +109,7 @@ impl Table {
         };
         let words = self.0.as_chunks_mut().0;
         let index = get_entry_offset(node) / 8;
-        words[0] = u64::from(used_count).to_le_bytes();
+        words[0] = (u64::from(claimed_count) << 32 | u64::from(used_count)).to_le_bytes();
         words[index] = u64::from(entry.generation).to_le_bytes();
         words[index + 1] = state.to_le_bytes();
     }

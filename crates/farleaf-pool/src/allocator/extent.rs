@@ -46,6 +46,9 @@ impl Allocator {
         count: usize,
         neighbor: Option<NodeId>,
     ) -> Option<(Pointer, usize)> {
+        if self.is_scarce() {
+            return None;
+        }
         let table_node = self.find_extent_table(count, neighbor).await?;
         self.open_claims(table_node, count).await;
         let state = NodeState::Claimed(self.session.lease.id);

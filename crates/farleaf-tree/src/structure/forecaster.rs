@@ -80,7 +80,12 @@ impl Forecaster {
         max_lock_count: usize,
     ) -> Rc<Self> {
         let (runs, lock_count, is_tidying) = Default::default();
-        Rc::new(Self { context, allocator, runs, lock_count, max_lock_count, is_tidying })
+        let forecaster =
+            Rc::new(Self { context, allocator, runs, lock_count, max_lock_count, is_tidying });
+        let reference = Rc::downgrade(&forecaster);
+        let end_plans = move || reference.upgrade().iter().for_each(|it| it.end_all_plans());
+        forecaster.allocator.set_extent_callback(end_plans);
+        forecaster
     }
 
     /// Divides `tail`, the overflowed tail of `range`. Returns `None` if it has no usable plan. The
@@ -260,7 +265,7 @@ impl Forecaster {
         });
     }
 
-    /// Frees all planned nodes, because the pool is full or the session is closing.
+    /// Frees all planned nodes, because nodes are scarce or the session is closing.
     pub(super) fn end_all_plans(&self) {
         self.end_plans(|_| true);
     }

@@ -73,7 +73,6 @@ impl Splitter {
         };
         let Ok((node, layout)) = result else {
             self.discard_nodes(new_nodes);
-            self.forecaster.end_all_plans();
             return Err(NoWritableNode);
         };
         Ok(Split { node, layout, new_nodes, forecast })

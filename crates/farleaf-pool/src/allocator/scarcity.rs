@@ -1,0 +1,92 @@
+//! A pool without a free node is not full while workers have claims that they can return.
+//!
+//! A worker that finds no free node, in a search or in a periodic check, returns what it has claimed ahead
+//! and claims nothing ahead for a while. An allocation waits for that, and for one check of the others.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_fabric::Timestamp;
+
+use super::{Allocator, FULL_DURATION, RESERVED_NODES, TIDY_INTERVAL};
+
+/// After it has found no free node, a worker claims none ahead for this long.
+const SCARCE_DURATION: Duration = Duration::from_secs(1);
+/// A check of another worker and the return of its nodes take fewer round trips than this.
+const RETURN_ROUND_TRIPS: u32 = 24;
+
+#[derive(Default)]
+pub(super) struct Scarcity {
+    scarce_until: Cell<Timestamp>,
+    /// When the first allocation since the last successful one found no node.
+    pub(super) failed_at: Cell<Option<Timestamp>>,
+    /// The last search that failed saw claims of other leases.
+    pub(super) has_foreign_claims: Cell<bool>,
+    /// The settlements that free a node and are not in their table yet.
+    pub(super) unwritten_count: Cell<usize>,
+    /// The commits of this lease that have freed nodes.
+    pub(super) commit_count: Cell<u64>,
+    free_extents: RefCell<Option<Box<dyn Fn()>>>,
+}
+
+impl Allocator {
+    /// Sets the callback that frees all unused extents when nodes are scarce.
+    pub fn set_extent_callback(&self, free_extents: impl Fn() + 'static) {
+        self.scarcity.free_extents.replace(Some(Box::new(free_extents)));
+    }
+
+    /// Returns whether a recent search has found no free node.
+    pub(super) fn is_scarce(&self) -> bool {
+        self.session.fabric.get_time() < self.scarcity.scarce_until.get()
+    }
+
+    /// Records a commit that has freed nodes.
+    pub(super) fn record_freed_nodes(&self) {
+        self.scarcity.commit_count.update(|count| count + 1);
+        self.full_until.set(Timestamp(0));
+        self.changed.notify_all();
+    }
+
+    /// Frees the extents, and writes the settlements that would otherwise wait for others in their table.
+    fn start_scarcity(self: &Rc<Self>) {
+        self.scarcity.scarce_until.set(self.session.fabric.get_time() + SCARCE_DURATION);
+        self.scarcity.free_extents.borrow().iter().for_each(|free_extents| free_extents());
+        if self.scarcity.unwritten_count.get() > 0 {
+            let claims = self.claims.borrow();
+            let tables = claims.iter().filter(|(_, claims)| !claims.settlements.is_empty());
+            tables.for_each(|(&table, _)| self.start_settlement(table));
+        }
+    }
+
+    /// Looks for a free node on behalf of the other workers, if this one has claims.
+    pub(super) async fn check_scarcity(self: &Rc<Self>) {
+        if !self.claims.borrow().is_empty()
+            && !self.is_scarce()
+            && self.session.directory.get_live_count() > 1
+            && self.search_tables(1, RESERVED_NODES, true).await.is_none()
+        {
+            self.start_scarcity();
+        }
+    }
+
+    /// Waits after a failed search of an allocation, which first failed at `failed_at`. Returns whether
+    /// another search may succeed.
+    pub(super) async fn wait_for_returned_nodes(self: &Rc<Self>, failed_at: Timestamp) -> bool {
+        let (fabric, scarcity) = (&self.session.fabric, &self.scarcity);
+        self.start_scarcity();
+        let (now, timeout) =
+            (fabric.get_time(), TIDY_INTERVAL + fabric.get_round_trip() * RETURN_ROUND_TRIPS);
+        let first_failed_at = scarcity.failed_at.get().unwrap_or(now);
+        scarcity.failed_at.set(Some(first_failed_at));
+        let expects_own_nodes = scarcity.unwritten_count.get() > 0 || !self.is_full();
+        let expects_nodes = (expects_own_nodes && now < failed_at + timeout)
+            || (scarcity.has_foreign_claims.get() && now < first_failed_at + timeout);
+        if expects_nodes {
+            fabric.count_event("returned_nodes_awaited");
+            let is_freed = self.changed.wait_until(|| !self.is_full());
+            fabric.run_with_timeout(FULL_DURATION.min(self.full_until.get() - now), is_freed).await;
+        }
+        expects_nodes
+    }
+}

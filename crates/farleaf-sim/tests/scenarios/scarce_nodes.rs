@@ -1,0 +1,55 @@
+//! A pool is not full while its workers have claims that they can return.
+
+use std::time::Duration;
+
+use farleaf_sim::requests::{create_delete, create_put};
+use farleaf_sim::{Cluster, HostId, RequiredEvent};
+use farleaf_tree::{Error, MAX_VALUE_BYTES};
+
+use crate::support::{create_options, execute_all};
+
+/// Returns a cluster with room for `value_count` of the largest values, and one of its workers.
+fn create_nearly_full_pool(value_count: usize) -> (Cluster, HostId) {
+    let mut options = create_options(None, 8);
+    options.network.memory.scratch_slot_bytes = 2 << 20;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    let keys = cluster.fill_pool(worker);
+    execute_all(&mut cluster, worker, keys[..value_count].iter().map(|key| create_delete(key)));
+    cluster.run_for(Duration::from_secs(2));
+    (cluster, worker)
+}
+
+#[test]
+fn overwrites_reuse_the_nodes_that_they_have_freed() {
+    let (mut cluster, worker) = create_nearly_full_pool(8);
+    for index in 0..200 {
+        let result = cluster.execute(worker, create_put(b"key", &[index; MAX_VALUE_BYTES]));
+        assert_eq!(result.err(), None, "overwrite {index}");
+    }
+    cluster.finish();
+}
+
+#[test]
+fn a_write_gets_the_spare_nodes_of_another_worker() {
+    const VALUE_COUNT: u8 = 60;
+    let mut event = RequiredEvent::new("returned_nodes_awaited");
+    let (mut cluster, other) = create_nearly_full_pool(VALUE_COUNT.into());
+    let worker = cluster.connect_worker();
+    let create_insert = |index: u8| create_put(&[index], &[index; MAX_VALUE_BYTES]);
+    execute_all(&mut cluster, other, (0..45).map(create_insert));
+    cluster.run_for(Duration::from_millis(60));
+    assert!(cluster.check_pool().spare_nodes > 3 * 17);
+    for index in 45..VALUE_COUNT - 1 {
+        assert_eq!(cluster.execute(worker, create_insert(index)).err(), None, "insert {index}");
+    }
+    event.observe_network(&cluster.network);
+    // A pool that is full refuses at once.
+    while cluster.execute(worker, create_insert(VALUE_COUNT)).is_ok() {
+        cluster.fill_pool(worker);
+    }
+    let started_at = cluster.network.get_time();
+    assert_eq!(cluster.execute(worker, create_insert(u8::MAX)), Err(Error::PoolFull));
+    assert!(cluster.network.get_time() - started_at < Duration::from_millis(20));
+    cluster.finish();
+}
