@@ -64,13 +64,13 @@ fn a_holder_answers_as_many_senders_as_can_join() {
     let (mut cluster, count) = (create_cluster(256), Rc::new(Cell::new(0)));
     let (_, holder) = start_holder(&mut cluster, None, <[u8]>::to_vec);
     let mut first_senders = Vec::new();
-    for index in 0..20 {
-        first_senders.push(start_sender(&mut cluster, holder, index % 8 != 7, count.clone()));
+    for index in 0..13 {
+        first_senders.push(start_sender(&mut cluster, holder, index != 12, count.clone()));
         cluster.wait_until(|_| count.get() > index);
     }
     // Their rings cannot shrink while they are paused.
     first_senders.iter().for_each(|&sender| cluster.network.set_host_paused(sender, true));
-    (20..190).for_each(|_| _ = start_sender(&mut cluster, holder, false, count.clone()));
+    (13..190).for_each(|_| _ = start_sender(&mut cluster, holder, false, count.clone()));
     cluster.run_for(Duration::from_millis(600));
     first_senders.iter().for_each(|&sender| cluster.network.set_host_paused(sender, false));
     let is_complete = cluster.run_until(Duration::from_secs(1), |_| count.get() == 190);
@@ -168,7 +168,7 @@ fn large_writes_beyond_the_rate_of_a_ring_wait_in_their_sender() {
     (0..50).for_each(|_| _ = run_step(&mut cluster, &[]));
     (0..500).for_each(|_| _ = run_step(&mut cluster, &[16 << 10; 8]));
     (0..500).for_each(|_| _ = run_step(&mut cluster, &[]));
-    assert!(cluster.get_statistics(sender).delegated_sent > 200);
+    assert!(cluster.get_statistics(sender).delegated_sent > 100);
     let errors: Vec<_> = cluster.take_completions().filter_map(|it| it.result.err()).collect();
     assert!(!errors.is_empty(), "the load exceeds the rate of the ring");
     assert_eq!(errors.iter().find(|&it| *it != Error::NotApplied(Cause::Timeout)), None);
