@@ -17,7 +17,7 @@ use futures::future::join_all;
 use self::scarcity::Scarcity;
 use crate::layout::{GROUP_NODES, NodeId, Pointer};
 use crate::lock::Lock;
-use crate::lock_list::Intent;
+use crate::lock_list::TableIntent;
 use crate::session::Session;
 use crate::table::{ENTRY_BYTES, GROUP_CAPACITY, NodeState, Table, TableEntry, get_entry_offset};
 use crate::table_update::apply_states;
@@ -60,7 +60,7 @@ pub struct SpareNode {
 
 /// This lease's claims in one table.
 struct TableClaims {
-    _intent: Intent,
+    _intent: TableIntent,
     /// Claims whose settlement is not in the table yet.
     open_count: usize,
     settlements: Vec<(Pointer, NodeState)>,
@@ -341,9 +341,7 @@ impl Allocator {
         reserve: u32,
         includes_avoided: bool,
     ) -> Option<NodeId> {
-        let configuration = &self.session.lease.configuration;
-        let groups_per_shard = (configuration.geometry.get_shard_nodes() / GROUP_NODES) as usize;
-        let table_count = configuration.shards.len() * groups_per_shard;
+        let table_count = self.session.count_tables();
         let first = self.session.fabric.choose_index(table_count);
         // A stride that is a large prime visits every table, and different shards in turn.
         let get_table = |step: usize| {
@@ -386,7 +384,7 @@ impl Allocator {
             claims.open_count += count;
             return;
         }
-        let intent = self.session.record_intent(Pointer { node: table, generation: 0 }).await;
+        let intent = self.session.record_table_intent(table).await;
         let new = TableClaims { _intent: intent, open_count: 0, settlements: Vec::new() };
         self.claims.borrow_mut().entry(table).or_insert(new).open_count += count;
     }

@@ -1,9 +1,9 @@
 //! The record, in the scratch slots of a lease, of what its recoverer must look at.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
-use farleaf_fabric::Notify;
+use farleaf_fabric::{Notify, Semaphore};
 
 use crate::cluster::Replica;
 use crate::layout::{NodeId, Pointer};
@@ -11,6 +11,10 @@ use crate::session::Session;
 
 const LOCK_TAG: u64 = 1 << 62;
 const INTENT_TAG: u64 = 1 << 63;
+/// The intents on allocation tables take at most this fraction of a list.
+const TABLE_INTENT_DIVISOR: usize = 16;
+/// The same for the locks of allocation tables.
+const TABLE_LOCK_DIVISOR: usize = 32;
 
 /// One word of a lock list. Words are overwritten and never cleared, since a stale one is harmless.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +45,11 @@ impl Record {
 /// The free positions of this lease's lock list on each member.
 pub(crate) struct LockLists {
     free_indexes: RefCell<Vec<Vec<u16>>>,
+    /// By member. Each listed intent on an allocation table owns a reference.
+    table_intents: Vec<Rc<()>>,
+    unlisted_claims: RefCell<Weak<UnlistedClaims>>,
+    /// The writer of an allocation table takes one before it locks the table.
+    pub(crate) table_lock_permits: Rc<Semaphore>,
     used_count: Cell<usize>,
     was_used: Cell<bool>,
     is_closed: Cell<bool>,
@@ -52,6 +61,9 @@ impl LockLists {
         let indexes: Vec<u16> = (0..capacity as u16).rev().collect();
         Self {
             free_indexes: RefCell::new(vec![indexes; member_count]),
+            table_intents: (0..member_count).map(|_| Rc::default()).collect(),
+            unlisted_claims: RefCell::default(),
+            table_lock_permits: Semaphore::new(capacity / TABLE_LOCK_DIVISOR),
             used_count: Cell::new(0),
             was_used: Cell::new(false),
             is_closed: Cell::new(false),
@@ -94,6 +106,22 @@ pub struct Intent {
     _records: [ListedRecord; 2],
 }
 
+/// While it exists, a crash of this worker makes its recoverer settle its claims in one allocation table.
+#[must_use]
+pub(crate) enum TableIntent {
+    Listed { _intent: Intent, _shares: [Rc<()>; 2] },
+    Unlisted { _claims: Rc<UnlistedClaims> },
+}
+
+/// While it exists, the recoverer of this lease looks for claims in every allocation table.
+pub(crate) struct UnlistedClaims(Rc<Session>);
+
+impl Drop for UnlistedClaims {
+    fn drop(&mut self) {
+        self.0.write_unlisted_claims(0);
+    }
+}
+
 impl Session {
     /// Posts `record` to the server of `replica`. It precedes every later verb on that server.
     pub(crate) async fn list_record(
@@ -133,6 +161,33 @@ impl Session {
         let (shard, record) = (self.get_shard(pointer.node), Record::Intent(pointer));
         let primary = self.list_record(shard.primary, record).await;
         Intent { _records: [primary, self.list_record(shard.backup, record).await] }
+    }
+
+    /// Records that this lease is about to claim nodes in `table`. Claims span any number of tables, and end
+    /// only with the commits that wait for them. So beyond a share of the lists, one word stands for all tables.
+    pub(crate) async fn record_table_intent(self: &Rc<Self>, table: NodeId) -> TableIntent {
+        let (lists, shard) = (&self.lock_lists, self.get_shard(table));
+        let shares = [shard.primary, shard.backup]
+            .map(|it| lists.table_intents[usize::from(it.member)].clone());
+        let max_count = self.scratch.get_lock_list_capacity() / TABLE_INTENT_DIVISOR;
+        if shares.iter().all(|share| Rc::strong_count(share) - 1 <= max_count) {
+            let intent = self.record_intent(Pointer { node: table, generation: 0 }).await;
+            return TableIntent::Listed { _intent: intent, _shares: shares };
+        }
+        let claims = lists.unlisted_claims.borrow().upgrade().unwrap_or_else(|| {
+            self.fabric.count_event("claims_unlisted");
+            self.write_unlisted_claims(self.lease.id.0);
+            Rc::new(UnlistedClaims(self.clone()))
+        });
+        lists.unlisted_claims.replace(Rc::downgrade(&claims));
+        TableIntent::Unlisted { _claims: claims }
+    }
+
+    /// Posts `word` to every member. It precedes every later verb there.
+    fn write_unlisted_claims(&self, word: u64) {
+        for (link, &slot) in self.lease.links.iter().zip(&self.lease.slots) {
+            link.write_word(self.scratch.locate_unlisted_claims(slot), word);
+        }
     }
 
     /// Returns how many nodes this worker may keep locked without need, so that the lock lists

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::Call;
 use farleaf_fabric::{LeaseId, ReplyData, Ticket, Timestamp};
-use futures::future::{LocalBoxFuture, join_all};
+use futures::future::{LocalBoxFuture, join, join_all};
 use futures::{StreamExt, stream};
 
 use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
@@ -34,6 +34,8 @@ const FIRST_LIST_READ_WORDS: usize = 128;
 const MIN_ROLLBACK_CONCURRENCY: usize = 256;
 /// Bound on the nodes of one lease that are repaired at a time. Each repair takes locks.
 const REPAIR_CONCURRENCY: usize = 64;
+/// A search of all allocation tables settles the claims of this many at a time.
+const SEARCHED_TABLE_COUNT: usize = 1024;
 
 /// What recovery needs from the data structure in the nodes.
 pub trait Repairer {
@@ -113,13 +115,20 @@ impl Session {
             });
             let (tables, nodes): (Vec<_>, Vec<_>) =
                 intents.partition(|pointer| pointer.node == pointer.node.get_table());
-            let claims = stream::iter(tables)
-                .map(|table| self.list_claims(table.node, id))
-                .buffered(REPAIR_CONCURRENCY)
-                .concat();
-            self.settle_claims(claims.await, id, &repairer).await;
+            let settlement =
+                self.settle_tables(tables.iter().map(|table| table.node), id, &repairer);
+            let (has_unlisted_claims, ()) =
+                join(self.check_unlisted_claims(id, &slots), settlement).await;
             let repair = async |pointer| _ = repairer.clone().repair_node(pointer).await;
             stream::iter(nodes).for_each_concurrent(REPAIR_CONCURRENCY, repair).await;
+            if has_unlisted_claims {
+                self.fabric.count_event("unlisted_claims_searched");
+                for first in (0..self.count_tables()).step_by(SEARCHED_TABLE_COUNT) {
+                    let indexes = (first..self.count_tables()).take(SEARCHED_TABLE_COUNT);
+                    let tables = indexes.map(|index| NodeId(index as u32 * GROUP_NODES));
+                    self.settle_tables(tables, id, &repairer).await;
+                }
+            }
             self.complete_stage(id, &slots, RecoveryStage::Settled).await;
             self.fabric.count_event("lease_settled");
         }
@@ -274,6 +283,27 @@ impl Session {
         }
     }
 
+    /// Returns whether the fenced lease `id` may have claims in tables that its lock lists omit.
+    async fn check_unlisted_claims(&self, id: LeaseId, slots: &Slots) -> bool {
+        let reads = slots.iter().map(|&(member, slot)| {
+            wait_for_reply(
+                self.lease.links[member].read(self.scratch.locate_unlisted_claims(slot), 8),
+            )
+        });
+        join_all(reads).await.iter().any(|word| word.get_word(0) == id.0)
+    }
+
+    /// Settles the claims of `id` in `tables`.
+    async fn settle_tables(
+        self: &Rc<Self>,
+        tables: impl Iterator<Item = NodeId>,
+        id: LeaseId,
+        repairer: &Rc<dyn Repairer>,
+    ) {
+        let claims = stream::iter(tables).map(|table| self.list_claims(table, id));
+        self.settle_claims(claims.buffered(REPAIR_CONCURRENCY).concat().await, id, repairer).await;
+    }
+
     /// Returns the nodes that the ended lease `id` has claimed in the table at `table_node`.
     async fn list_claims(&self, table_node: NodeId, id: LeaseId) -> Vec<Pointer> {
         // Entries that `id` owns change only when they are settled, so no lock is needed to read.
@@ -311,10 +341,7 @@ impl Session {
         group_index: usize,
         repairer: Rc<dyn Repairer>,
     ) {
-        let configuration = &self.lease.configuration;
-        let node_count = configuration.geometry.get_first_node(configuration.shards.len()).0;
-        let group_count = (node_count / GROUP_NODES) as usize;
-        let table_node = NodeId((group_index % group_count) as u32 * GROUP_NODES);
+        let table_node = NodeId((group_index % self.count_tables()) as u32 * GROUP_NODES);
         let table = Table::decode(&self.read(table_node, 0, NODE_BYTES).wait().await);
         let get_claimant = |node| match table.get_entry(node).state {
             NodeState::Claimed(id) => Some(id),

@@ -3,6 +3,7 @@
 //! | Part | Written by | Purpose |
 //! | --- | --- | --- |
 //! | Flags | recoverers | How far the recovery of this lease has come |
+//! | Unlisted claims | the owner | Its lease id, while it has claims in tables that its lock lists omit |
 //! | Lock list | the owner | The nodes that it may have locked, and its unfinished work |
 //! | Doorbells | peers | One word per channel and slot: how far that peer has written |
 //! | Consumed offsets | the owner | One word per channel and slot: how far it has read from that peer |
@@ -20,6 +21,7 @@ use crate::cluster::Lease;
 pub(crate) const PAGE_BYTES: u64 = 256;
 /// A doorbell has 13 bits for the first page of a ring.
 pub(crate) const MAX_PAGES: u64 = 1 << 13;
+const UNLISTED_CLAIMS_OFFSET: u64 = 16;
 const LOCK_LIST_OFFSET: u64 = 64;
 const MAX_LOCK_LIST_ENTRIES: u64 = 8192;
 
@@ -68,6 +70,10 @@ impl ScratchLayout {
 
     pub(crate) fn locate_flag(self, slot: u32, stage: RecoveryStage) -> Address {
         self.locate(slot, stage as u64 * 8)
+    }
+
+    pub(crate) fn locate_unlisted_claims(self, slot: u32) -> Address {
+        self.locate(slot, UNLISTED_CLAIMS_OFFSET)
     }
 
     pub(crate) fn get_lock_list_capacity(self) -> usize {

@@ -8,7 +8,7 @@ use std::rc::{Rc, Weak};
 use farleaf_fabric::{LeaseId, Purpose};
 use futures::channel::oneshot;
 
-use crate::layout::{NODE_BYTES, NodeId, Pointer};
+use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 use crate::session::{Patch, Session, wait_for_reply};
 use crate::table::{NodeState, Table, TableEntry};
 
@@ -40,6 +40,13 @@ pub(crate) fn apply_states(
 }
 
 impl Session {
+    /// Returns the number of allocation tables in the pool.
+    pub(crate) fn count_tables(&self) -> usize {
+        let configuration = &self.lease.configuration;
+        configuration.shards.len()
+            * (configuration.geometry.get_shard_nodes() / GROUP_NODES) as usize
+    }
+
     /// Commits [`apply_states`] to the table at `table_node`.
     pub(crate) async fn set_node_states(
         self: &Rc<Self>,
@@ -86,6 +93,7 @@ impl Session {
     async fn write_updates(self: Rc<Self>, table_node: NodeId, queue: Rc<UpdateQueue>) {
         while !queue.borrow().is_empty() {
             self.wait_until_writable(table_node).await;
+            let _permit = self.lock_lists.table_lock_permits.acquire(1).await;
             let (lock, image) = self.wait_for_lock(table_node, NODE_BYTES).await;
             let mut table = Table::decode(&image);
             let callbacks: Vec<_> =
