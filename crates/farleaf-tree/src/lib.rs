@@ -41,6 +41,7 @@ pub use check::{CheckOptions, CheckReport, Problem, ProblemKind, check_pool};
 pub use engine::{Engine, EngineState};
 pub use entries::Entries;
 pub use farleaf_pool::cluster::{FormatError, JoinError};
+pub use maintenance::estimate_load_bytes;
 pub use options::{EngineOptions, WriteMode};
 pub use request::*;
 pub use salvage::{RecoveryOptions, RecoveryReport, recover_pool};

@@ -45,6 +45,10 @@ pub struct EngineOptions {
     pub outcome_timeout: Option<Duration>,
     /// Operations beyond this many pending ones are refused.
     pub max_pending: usize,
+    /// Loads fill their leaves completely, in the geometry that holds the most. That saves about a fifth of
+    /// the space (journal/bug-restore-needs-more-space.md). It is off because loads are slower, and later
+    /// lookups read more bytes. `restore` turns it on if the pool is tight.
+    pub loads_densely: bool,
     /// Splits nodes above this many entries, at least 4, so that tests reach deep trees with few
     /// keys (journal/review.md). It wastes memory, so leave it `None` otherwise.
     pub max_node_entries: Option<usize>,
@@ -64,6 +68,7 @@ impl Default for EngineOptions {
             timeout: Duration::from_secs(5),
             outcome_timeout: None,
             max_pending: 1 << 18,
+            loads_densely: false,
             max_node_entries: None,
             avoids_random_members: false,
         }

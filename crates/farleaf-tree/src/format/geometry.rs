@@ -76,6 +76,11 @@ impl SlotGeometry {
         Self::from_code(SLOT_COUNTS[1..].partition_point(|&it| usize::from(it) <= slot_count) as u8)
     }
 
+    /// Lists every geometry, from the fewest slots to the most.
+    pub(super) fn list_all() -> impl Iterator<Item = Self> {
+        (1..GEOMETRY_CODE_COUNT as u8).filter_map(Self::from_code)
+    }
+
     /// Decodes the lowest five bits of `code`.
     #[inline]
     pub(super) fn from_code(code: u8) -> Option<Self> {

@@ -8,12 +8,13 @@
 //! | `layout`, `packing`, `grid` | Which entries go into which block |
 //! | `sizing`, `spacing` | Which geometry and which fill suit them |
 //! | `image`, `difference`, `leaf_part` | The bytes of a whole node, and the writes that change them |
-//! | `split` | Where to cut a node that has overflowed |
+//! | `split`, `dense_split` | Where to cut a node that has overflowed |
 //! | `run_meter`, `leaf_counts`, `forecast` | The density of a run, and where its next leaves will be |
 //! | `overflow` | Values that are too large for a leaf |
 
 pub(crate) mod block;
 mod checksum;
+mod dense_split;
 mod descriptor;
 mod difference;
 pub(crate) mod forecast;

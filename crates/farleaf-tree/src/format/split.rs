@@ -6,6 +6,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use super::dense_split::split_densely;
 use super::geometry::SlotGeometry;
 use super::image::Layout;
 use super::node::Node;
@@ -20,6 +21,8 @@ const GAP_FACTOR: f32 = 64.0;
 const GAP_SAMPLE_COUNT: usize = 16;
 /// A load of uniform entries measures the capacity of one leaf in this many.
 const LEAVES_PER_SAMPLE: usize = 16;
+/// A load gives a run a last leaf of its own only if that leaves at most this share of its leaves empty.
+const MAX_RUN_WASTE: f32 = 1.0 / 8.0;
 
 /// How many entries like those of some leaf fit in one.
 #[derive(Clone, Copy)]
@@ -50,6 +53,8 @@ pub(crate) struct SplitHint {
     pub(crate) inserted: Option<RangeInclusive<usize>>,
     /// The new entries are sorted input that no later insert falls between.
     pub(crate) is_load: bool,
+    /// The node is a leaf that is cut into as few as possible.
+    pub(crate) is_dense: bool,
     /// The node is a leaf that is split here, even if it fits.
     pub(crate) fence: Option<Bytes>,
 }
@@ -82,6 +87,9 @@ pub(crate) fn split_node(
     hint: &SplitHint,
     max_entries: Option<usize>,
 ) -> Vec<(Node, Layout)> {
+    if hint.is_dense && max_entries.is_none() && node.entries.len() > 1 {
+        return split_densely(node);
+    }
     let mut parts = Vec::new();
     append_parts(node, hint, max_entries, &mut parts);
     parts
@@ -137,7 +145,7 @@ fn append_parts(
                 .as_ref()
                 .filter(|range| is_gap && (start..end).contains(range.start()));
             let inserted = inserted.map(|range| range.start() - start..=range.end() - start);
-            let part_hint = SplitHint { inserted, is_load: hint.is_load, fence: None };
+            let part_hint = SplitHint { inserted, is_load: hint.is_load, ..SplitHint::default() };
             append_parts(&part, &part_hint, max_entries, parts);
         }
         (start, low) = (end, high);
@@ -255,15 +263,15 @@ impl Splitter<'_> {
         indexes
     }
 
-    /// Cuts a leaf into full ones, and at the end of each run that fills a leaf. Leaves of entries of
+    /// Cuts a leaf into full ones, and at the end of each run where that wastes little. Leaves of entries of
     /// one size have nearly the same capacity, so few of them are measured. A part that does not fit
     /// after all is cut again.
     fn list_load_cuts(&self) -> Vec<Cut> {
         let count = self.node.entries.len();
         let sample_interval = if self.node.entries.is_uniform() { LEAVES_PER_SAMPLE } else { 1 };
         let (mut cuts, mut start, mut capacity) = (Vec::<Cut>::new(), 0, 0);
-        // The leaves since the start of the current run. Those left of the node are unknown.
-        let mut leaf_count = usize::from(!self.node.low.is_empty());
+        // The leaves since the start of the current run. One that starts left of the node counts as long.
+        let mut leaf_count = if self.node.low.is_empty() { 0 } else { count };
         for sample_index in 0.. {
             // The entries near the end would give too low a capacity.
             if sample_index % sample_interval == 0
@@ -274,8 +282,12 @@ impl Splitter<'_> {
             }
             let is_last = start + capacity >= count;
             let end = if is_last { count } else { start + self.get_run_count(capacity) };
+            let wastes_little = |index: usize| {
+                let waste = 1.0 - (index - start) as f32 / self.get_run_count(capacity) as f32;
+                leaf_count > 0 && waste <= MAX_RUN_WASTE * (leaf_count + 1) as f32
+            };
             match self.find_run_end(start..count.min(end + 1)) {
-                Some(index) if leaf_count > 0 && (index > start + 1 || start > 0) => {
+                Some(index) if wastes_little(index) && (index > start + 1 || start > 0) => {
                     cuts.push(self.create_gap_cut(index));
                     (start, leaf_count) = (index, 0);
                 }

@@ -122,6 +122,40 @@ fn loaded_keys_are_in_the_slot_of_their_cell() {
 }
 
 #[test]
+fn a_load_of_runs_of_any_length_wastes_at_most_an_eighth() {
+    const ENTRY_COUNT: usize = 12_000;
+    let count_leaves = |run_length: usize| {
+        let mut index = 0;
+        let node = generate_run(ENTRY_COUNT, || {
+            index += 1;
+            if index % run_length == 0 { 1e9 } else { 1.0 }
+        });
+        split_node(&node, &SplitHint { is_load: true, ..SplitHint::default() }, None).len()
+    };
+    let max_count = count_leaves(usize::MAX) * 8 / 7 + 1;
+    for run_length in (100..1200).step_by(3) {
+        let leaf_count = count_leaves(run_length);
+        assert!(
+            leaf_count <= max_count,
+            "runs of {run_length}: {leaf_count} of {max_count} leaves"
+        );
+    }
+}
+
+#[test]
+fn a_dense_load_holds_every_entry_and_takes_no_more_leaves() {
+    for seed in 0..500 {
+        let node = generate_leaf(&mut Rng::with_seed(seed));
+        let split = |is_dense| {
+            split_node(&node, &SplitHint { is_load: true, is_dense, ..SplitHint::default() }, None)
+        };
+        let parts = split(true);
+        assert!(parts.len() <= split(false).len(), "seed {seed}");
+        assert_parts_tile(parts, &node, seed);
+    }
+}
+
+#[test]
 fn an_excerpt_covers_its_probe_and_has_the_entries_of_its_range() {
     for seed in 0..300 {
         let mut random = Rng::with_seed(seed);
@@ -215,19 +249,23 @@ fn a_forecast_maps_keys_to_leaves_and_leaves_to_indexes() {
 fn parts_of_a_split_tile_the_range_and_survive_encoding() {
     for seed in 0..1500 {
         let node = generate_leaf(&mut Rng::with_seed(seed));
-        let (mut low, mut joined) = (Bytes::new(), Node::default());
-        for (part, layout) in split_if_needed(node.clone()) {
-            assert_eq!(part.low, low, "seed {seed}");
-            assert!(part.entries.iter().all(|(key, _)| part.covers(Probe::at(key))), "seed {seed}");
-            let memory = store_image(&Image::encode(&KEY, POINTER, &part, layout));
-            assert_eq!(decode_node(&KEY, POINTER, &memory).as_ref(), Some(&part), "seed {seed}");
-            assert_eq!(decode_node(&KEY, Pointer { generation: 4, ..POINTER }, &memory), None);
-            joined.entries.extend_from(&part.entries, 0..part.entries.len());
-            low = part.high;
-        }
-        assert!(low.is_empty());
-        assert_eq!(joined, node, "seed {seed}");
+        assert_parts_tile(split_if_needed(node.clone()), &node, seed);
     }
+}
+
+fn assert_parts_tile(parts: Vec<(Node, Layout)>, node: &Node, seed: u64) {
+    let (mut low, mut joined) = (Bytes::new(), Node::default());
+    for (part, layout) in parts {
+        assert_eq!(part.low, low, "seed {seed}");
+        assert!(part.entries.iter().all(|(key, _)| part.covers(Probe::at(key))), "seed {seed}");
+        let memory = store_image(&Image::encode(&KEY, POINTER, &part, layout));
+        assert_eq!(decode_node(&KEY, POINTER, &memory).as_ref(), Some(&part), "seed {seed}");
+        assert_eq!(decode_node(&KEY, Pointer { generation: 4, ..POINTER }, &memory), None);
+        joined.entries.extend_from(&part.entries, 0..part.entries.len());
+        low = part.high;
+    }
+    assert!(low.is_empty());
+    assert_eq!(joined, *node, "seed {seed}");
 }
 
 #[test]

@@ -7,13 +7,14 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
+use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use farleaf_pool::{NoWritableNode, Priority};
 use futures::future::join_all;
 
 use crate::entries::{Entries, StoredValue};
 use crate::format::node::Node;
-use crate::format::overflow::MAX_INLINE_BYTES;
-use crate::format::split::SplitHint;
+use crate::format::overflow::{MAX_INLINE_BYTES, encode_reference, get_chunk_capacity};
+use crate::format::split::{SplitHint, split_node};
 use crate::key::{Probe, compare_keys};
 use crate::locks::Guard;
 use crate::pending::RequestId;
@@ -55,6 +56,24 @@ pub(crate) async fn load_entries(structure: Rc<Structure>, id: RequestId) {
             pending.fail(id, load.structure.get_unwritable_cause());
         }
     }
+}
+
+/// Returns about how many bytes of leaves and overflow nodes a load of `entries` takes in each replica.
+/// `is_dense` is [`EngineOptions::loads_densely`](crate::EngineOptions::loads_densely).
+pub fn estimate_load_bytes(entries: &Entries, is_dense: bool) -> u64 {
+    let (mut leaf, mut node_count) = (Node::default(), 0);
+    for (key, value) in entries.iter() {
+        if value.len() <= MAX_INLINE_BYTES {
+            leaf.entries.push(key, value);
+            continue;
+        }
+        let pointers = vec![Pointer::from_word(0); value.len().div_ceil(get_chunk_capacity(key))];
+        let bytes = &encode_reference(value.len(), &pointers);
+        leaf.entries.push_stored(&[], key, StoredValue { bytes, is_reference: true });
+        node_count += pointers.len();
+    }
+    let hint = SplitHint { is_load: true, is_dense, ..SplitHint::default() };
+    ((node_count + split_node(&leaf, &hint, None).len()) * NODE_BYTES) as u64
 }
 
 impl Load {
@@ -160,7 +179,8 @@ impl Load {
     }
 
     async fn commit_merge(&self, guard: &mut Guard, merge: Merge) -> Result<(), Interruption> {
-        let (Merge { mut entries, hint, mut changes }, store) = (merge, &self.structure.overflow);
+        let (Merge { mut entries, mut hint, mut changes }, store) =
+            (merge, &self.structure.overflow);
         let values = entries.iterate_stored(0..entries.len()).enumerate();
         let writes = values.filter(|(_, (_, value))| value.bytes.len() > MAX_INLINE_BYTES).map(
             async |(index, (key, value))| {
@@ -177,6 +197,7 @@ impl Load {
             changes.link_value(bytes);
         }
         guard.node.entries = entries;
+        hint.is_dense = self.structure.worker.options.loads_densely;
         let commit = self.structure.commit_node(guard, &hint, Priority::Growth, changes);
         commit.await.map_err(|NoWritableNode| Interruption::NoWritableNode)
     }
@@ -212,7 +233,8 @@ impl Merge {
         entries.extend_from(old, old_index..old.len());
         let [first, last] = [indexes.start, indexes.end - 1]
             .map(|index| entries.search_key(input.get_key(index)).expect("the key was copied"));
-        let hint = SplitHint { inserted: Some(first..=last), is_load: true, fence: None };
+        let hint =
+            SplitHint { inserted: Some(first..=last), is_load: true, ..SplitHint::default() };
         Self { entries, hint, changes }
     }
 }

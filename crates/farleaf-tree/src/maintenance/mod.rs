@@ -19,6 +19,7 @@ mod relocation;
 mod repair;
 
 pub(crate) use self::compaction::Compactor;
+pub use self::load::estimate_load_bytes;
 pub(crate) use self::load::load_entries;
 pub(crate) use self::range_queue::RangeDeleter;
 pub(crate) use self::reclaim::{reclaim_tails, sample_tails, wait_for_rejoins};

@@ -12,16 +12,15 @@ use std::thread;
 
 use atomic_write_file::AtomicWriteFile;
 use atomic_write_file::unix::OpenOptionsExt as _;
+use farleaf_tree::Entries;
 use futures_lite::future::block_on;
 use serde::Serialize;
 
-use super::AdminError;
 use super::dump_format::{DumpFileError, DumpReader, DumpVersion, DumpWriter, Position};
+use super::restore_plan::{MAX_SAMPLE_COUNT, RestorePlan};
+use super::{AdminError, estimate_status};
 use crate::client::ChunkLoader;
 use crate::{Options, blocking};
-
-/// A worker packs the leaves of one range while it waits for the commit of the other.
-const RANGES_PER_THREAD: usize = 2;
 
 /// An amount of dump data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -157,7 +156,8 @@ fn describe_file_error(path: &Path, error: impl Into<DumpFileError>) -> AdminErr
 /// Stores the entries of the dump at `path`, in two parallel ranges per thread of `options`.
 ///
 /// It verifies the whole file first, so a truncated or damaged file changes nothing. It replaces the
-/// values of existing keys and keeps other keys, so an interrupted restore can be repeated.
+/// values of existing keys and keeps other keys, so an interrupted restore can be repeated. If the pool
+/// has little room, it fills the leaves completely, and may use one range and one thread.
 pub fn restore(
     options: &Options,
     path: &Path,
@@ -166,12 +166,14 @@ pub fn restore(
     // The file is opened once, since another may take its name meanwhile.
     let file = require_regular_file(path).and_then(|()| File::open(path));
     let file = &file.map_err(|error| describe_file_error(path, error))?;
-    let client = blocking::Client::connect(options)?;
+    // A pool that cannot be used is reported before the whole file is read.
+    drop(blocking::Client::connect(&options.clone().with_threads(1))?);
     let (blocks, size) = verify_file(file, &mut report_progress)
         .map_err(|error| describe_file_error(path, error))?;
+    let RestorePlan { options, range_count } = plan_restore(options, file, path, &blocks)?;
+    let client = blocking::Client::connect(&options)?;
 
     let has_failed = &AtomicBool::new(false);
-    let range_count = RANGES_PER_THREAD * options.thread_count;
     let (sender, receiver) = mpsc::sync_channel(range_count);
     thread::scope(|scope| {
         for range in blocks.chunks(blocks.len().div_ceil(range_count).max(1)) {
@@ -226,6 +228,36 @@ impl Read for FileCursor<'_> {
     }
 }
 
+/// Returns the entries of a `block` that has been verified.
+fn read_block(file: &File, path: &Path, block: &Range<Position>) -> Result<Entries, AdminError> {
+    let cursor = FileCursor { file, offset: block.start.offset };
+    let mut reader = DumpReader::resume(cursor, block.start);
+    match reader.read_entries((block.end.entry_count - block.start.entry_count) as usize) {
+        // A position includes the checksum of the block before it.
+        Ok(Some(entries)) if reader.position == block.end => Ok(entries),
+        Err(DumpFileError::Io(error)) => Err(describe_file_error(path, error)),
+        _ => {
+            let error = io::Error::other("the file has changed since it was verified");
+            Err(describe_file_error(path, error))
+        }
+    }
+}
+
+/// Compares evenly spread samples of `blocks` with their share of the free space.
+fn plan_restore(
+    options: &Options,
+    file: &File,
+    path: &Path,
+    blocks: &[Range<Position>],
+) -> Result<RestorePlan, AdminError> {
+    let sampled = blocks.iter().step_by(blocks.len().div_ceil(MAX_SAMPLE_COUNT).max(1));
+    let samples: Vec<_> = sampled.map(|it| read_block(file, path, it)).collect::<Result<_, _>>()?;
+    let status = estimate_status(options)?;
+    let free_bytes = status.capacity_bytes.saturating_sub(status.used_bytes) as f64 / 2.0;
+    let sample_share = samples.len() as f64 / blocks.len().max(1) as f64;
+    Ok(RestorePlan::new(options, &samples, free_bytes * sample_share))
+}
+
 /// Loads the consecutive `blocks` of `file`, and sends the entry count of each to `progress`.
 async fn load_blocks(
     mut loader: ChunkLoader<'_>,
@@ -235,18 +267,8 @@ async fn load_blocks(
     has_failed: &AtomicBool,
     progress: &SyncSender<Result<u64, AdminError>>,
 ) -> Result<(), AdminError> {
-    let start = blocks[0].start;
-    let mut reader = DumpReader::resume(FileCursor { file, offset: start.offset }, start);
     for block in blocks.iter().take_while(|_| !has_failed.load(Ordering::Relaxed)) {
-        let entries = match reader.read_entries() {
-            // A position includes the checksum of the block before it.
-            Ok(Some(entries)) if reader.position == block.end => entries,
-            Err(DumpFileError::Io(error)) => return Err(describe_file_error(path, error)),
-            _ => {
-                let error = io::Error::other("the file has changed since it was verified");
-                return Err(describe_file_error(path, error));
-            }
-        };
+        let entries = read_block(file, path, block)?;
         let entry_count = entries.len() as u64;
         loader.submit_chunk(entries).await.map_err(|failure| AdminError::Load(failure.error))?;
         progress.send(Ok(entry_count)).ok();

@@ -150,8 +150,6 @@ pub(super) struct DumpReader<R> {
     pub(super) position: Position,
     block: Vec<u8>,
     last_key: Option<Vec<u8>>,
-    /// The expected bound on the entries of the next block.
-    entry_capacity: usize,
 }
 
 impl<R: Read> DumpReader<R> {
@@ -166,14 +164,16 @@ impl<R: Read> DumpReader<R> {
 
     /// Continues with `input`, which is at `position`.
     pub(super) fn resume(input: R, position: Position) -> Self {
-        Self { input, position, block: Vec::new(), last_key: None, entry_capacity: 0 }
+        Self { input, position, block: Vec::new(), last_key: None }
     }
 
     /// Returns the entries of the next block, or `None` after a valid end of the file.
-    pub(super) fn read_entries(&mut self) -> Result<Option<Entries>, DumpFileError> {
-        let mut entries = Entries::with_capacity(self.entry_capacity, TARGET_BLOCK_BYTES);
+    pub(super) fn read_entries(
+        &mut self,
+        expected_count: usize,
+    ) -> Result<Option<Entries>, DumpFileError> {
+        let mut entries = Entries::with_capacity(expected_count, TARGET_BLOCK_BYTES);
         let is_data = self.visit_block(|key, value| entries.push(key, value))?;
-        self.entry_capacity = entries.len() + entries.len() / 8;
         Ok(is_data.then_some(entries))
     }
 
@@ -347,11 +347,11 @@ mod tests {
         assert_eq!(read_file(&file).unwrap(), entries);
 
         let mut reader = DumpReader::new(&file[..]).unwrap();
-        reader.read_entries().unwrap();
+        reader.read_entries(0).unwrap();
         let second = reader.position;
-        let expected = reader.read_entries().unwrap();
+        let expected = reader.read_entries(0).unwrap();
         let (head, tail) = file.split_at(second.offset as usize);
-        assert_eq!(DumpReader::resume(tail, second).read_entries().unwrap(), expected);
+        assert_eq!(DumpReader::resume(tail, second).read_entries(0).unwrap(), expected);
         assert!(read_file(&[head, &file[reader.position.offset as usize..]].concat()).is_err());
     }
 

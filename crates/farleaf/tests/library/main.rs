@@ -6,6 +6,7 @@ mod concurrency;
 mod dns;
 mod lifecycle;
 mod model;
+mod restore_space;
 mod space;
 
 use farleaf::blocking::Client;

@@ -1,0 +1,97 @@
+//! The space that a restore needs, compared with the pool that the dump came from.
+
+use farleaf::{Cause, Error, admin};
+use fastrand::Rng;
+
+use crate::*;
+
+const BATCH_SIZE: u64 = 256;
+/// Three large entries fill a leaf in any packing, so then the position of a few inner nodes decides.
+const DELETED_COUNT: usize = 12;
+
+fn create_parcel(run_length: u64, index: u64) -> Entry {
+    let depot = (index / run_length) as u16;
+    let timestamp = 1_800_000_000_000_000 + index % run_length * 1000;
+    let key = [&depot.to_be_bytes()[..], &timestamp.to_be_bytes(), &[0; 8]].concat();
+    (randomize_end(key, 8, index), vec![1; 16])
+}
+
+fn randomize_end(mut key: Vec<u8>, byte_count: usize, seed: u64) -> Vec<u8> {
+    let start = key.len() - byte_count;
+    Rng::with_seed(seed).fill(&mut key[start..]);
+    key
+}
+
+/// Writes entries until the pool is full, and restores its dump into a pool of the same size.
+fn check_full_pool(create_entry: impl Fn(u64) -> Entry) {
+    let source = start_cluster(8);
+    let client = connect_client(&source.get_options());
+    for start in (0..).step_by(BATCH_SIZE as usize) {
+        let results = client.put_many((start..start + BATCH_SIZE).map(&create_entry));
+        if let Err(failure) = results {
+            assert!(
+                matches!(failure, Error::PoolFull | Error::Incomplete(Cause::PoolFull)),
+                "{failure}"
+            );
+            break;
+        }
+    }
+    let mut expected = collect_entries(client.scan(..));
+    let first_deleted = expected.split_off(expected.len() - DELETED_COUNT).swap_remove(0);
+    client.delete_range(first_deleted.0..).unwrap();
+    drop(client);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("index.dump");
+    admin::dump(&source.get_options(), &path, |_| {}).unwrap();
+    let source_usage = get_usage(&source);
+    drop(source);
+
+    let target = start_cluster(8);
+    let result = admin::restore(&target.get_options().with_threads(4), &path, |_| {});
+    eprintln!("usage: {source_usage:.3} in the source, {:.3} restored", get_usage(&target));
+    assert_eq!(result.unwrap().entry_count, expected.len() as u64);
+    assert!(collect_entries(connect_client(&target.get_options()).scan(..)) == expected);
+    assert_pool_is_clean(&target, expected.len());
+}
+
+fn get_usage(cluster: &TestCluster) -> f64 {
+    let status = admin::get_status(&cluster.get_options()).unwrap();
+    status.used_bytes as f64 / status.capacity_bytes as f64
+}
+
+#[test]
+fn a_full_pool_of_short_runs_fits() {
+    for run_length in [50, 120, 135, 1100] {
+        check_full_pool(|index| create_parcel(run_length, index));
+    }
+}
+
+#[test]
+fn a_full_pool_of_decimal_keys_fits() {
+    for value_length in [4, 100, 300, 1000] {
+        check_full_pool(|index| (format!("key:{index:010}").into(), vec![1; value_length]));
+    }
+}
+
+#[test]
+fn a_full_pool_of_long_keys_fits() {
+    check_full_pool(|index| (randomize_end(vec![0; 256], 256, index), vec![1; 16]));
+    check_full_pool(|index| {
+        let key = format!("{}/{:08}/{:0>100}", "d".repeat(90), index / 50, index % 50);
+        (key.into(), vec![1; 16])
+    });
+}
+
+/// Late inserts fill leaves beyond what a split or a load puts into them.
+#[test]
+fn a_full_pool_with_late_inserts_fits() {
+    const PERIOD: u64 = 16 * BATCH_SIZE;
+    check_full_pool(|index| {
+        let (start, offset) = (index / PERIOD * PERIOD, index % PERIOD);
+        let number = match offset.checked_sub(PERIOD - BATCH_SIZE) {
+            Some(late_index) => 16 * late_index + 15,
+            None => offset / 15 * 16 + offset % 15,
+        };
+        create_parcel(u64::MAX, start + number)
+    });
+}
