@@ -7,11 +7,15 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use crate::replies::MAX_MULTI_GET_BYTES;
+
 /// The commands that one connection may have pending.
 pub(crate) const MAX_WINDOW: usize = 4096;
 const MIN_WINDOW: usize = 16;
 /// No connection starts an operation of a lane while this many are running in it.
 const MAX_RUNNING_COUNT: usize = 16_384;
+/// The memory beyond the budget: the largest reply, and the frames and values of the reads in flight.
+const MAX_EXCESS_BYTES: usize = MAX_MULTI_GET_BYTES + (32 << 20);
 /// For this long after a client has abandoned a waiting command, the newest request is served first.
 const NEWEST_FIRST_DURATION: Duration = Duration::from_millis(500);
 
@@ -71,9 +75,10 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub(crate) fn new(budget_bytes: usize, now: Instant) -> Self {
+    /// The budget leaves room in `max_bytes` for the one command that may exceed it.
+    pub(crate) fn new(max_bytes: usize, now: Instant) -> Self {
         Self {
-            budget_bytes,
+            budget_bytes: max_bytes - MAX_EXCESS_BYTES.min(max_bytes / 8 * 3),
             used_bytes: 0,
             running: RunningOperations::default(),
             queues: Default::default(),

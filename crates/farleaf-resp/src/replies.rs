@@ -12,7 +12,7 @@ use crate::encoder::{Encoder, Protocol};
 use crate::scheduler::{OperationResult, Scheduler};
 
 /// Largest reply to `MGET`. It is held back until its last key, since an error replaces all of it.
-const MAX_MULTI_GET_BYTES: usize = 64 << 20;
+pub(crate) const MAX_MULTI_GET_BYTES: usize = 64 << 20;
 
 /// What a reply is made from.
 #[derive(Clone, Copy)]

@@ -68,6 +68,33 @@ fn pipelines_of_large_pages_stay_within_the_memory_bound() {
 }
 
 #[test]
+fn pages_and_multi_gets_of_large_values_stay_within_the_memory_bound() {
+    let pool = Pool::start(3);
+    let entries = (0..16).map(|index| (format!("k{index}"), [b'v'; farleaf::MAX_VALUE_BYTES]));
+    pool.connect_client().put_many(entries).unwrap();
+    for commands in
+        ["RANGE - + LIMIT 16\r\n".repeat(128), format!("MGET{}\r\n", " k0".repeat(1000))]
+    {
+        let server = start_server(&create_launcher(), &pool, &["--timeout=10min"]);
+        let process = procfs::process::Process::new(server.get_id().cast_signed()).unwrap();
+        let initial_kib = process.status().unwrap().vmhwm.unwrap();
+        let run_client = || {
+            let mut connection = Connection::open(&server);
+            // An empty page lowers the reservation of the next ones.
+            connection.send("RANGE [x +\r\n");
+            (0..3).for_each(|_| drop(connection.read_line()));
+            connection.send(&format!("{commands}QUIT\r\n"));
+            // A client that is descheduled while others wait for its memory is closed.
+            _ = std::io::copy(&mut connection.0, &mut std::io::sink());
+        };
+        thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(run_client))));
+        let added_kib = process.status().unwrap().vmhwm.unwrap() - initial_kib;
+        // The bound is 256 MiB, and the allocator keeps freed memory.
+        assert!((32 << 10..288 << 10).contains(&added_kib), "{commands:.5} added {added_kib} KiB");
+    }
+}
+
+#[test]
 fn commands_that_clients_abandon_during_a_pause_are_not_run() {
     let pool = Pool::start(3);
     let mut server = start_server(&create_launcher(), &pool, &["--timeout=10min"]);

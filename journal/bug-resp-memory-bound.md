@@ -1,0 +1,18 @@
+# One thread of `serve` took four times its memory bound
+
+**Found by** a model-run test of the RESP server, with values of 64 KiB.
+
+| Trigger | Cause | Fix | Added memory before | After |
+| --- | --- | --- | --- | --- |
+| 8 clients with 128 pages each, after an empty page | A page had reserved 42 KB and took 1 MiB. The worker built all pages before the server could shorten one. | A worker reads at most 8 MiB of large values at one time. That covers lookups too. | 1,025 MiB | 164 to 196 |
+| 16 clients with one `MGET` of 64 MB each | The reply was copied through three buffers that each doubled. | It is kept in chunks, which move to the socket one by one. | 850 MiB | 236 to 251 |
+
+With only those fixes the `MGET`s still added 322 and 338 MiB. Incomplete replies fill the budget, and the largest must then exceed it by up to 64 MiB. The budget now leaves
+room for that, and for the reads in flight.
+
+A byte limit in each scan request would also save the reads of the entries that are dropped. It would change a public type, and not cover lookups.
+
+**Cost.** Requests, results and replies of a thread share 160 MiB instead of 256, so it has about 600 pages of 50 entries in flight instead of 1,000. A worker reads at most 8 MiB of
+large values per round trip. On a busy host, up to 3% of those pages timed out with 8 clients, and 41% with 16.
+
+**Test.** `pages_and_multi_gets_of_large_values_stay_within_the_memory_bound`.
