@@ -8,9 +8,11 @@
 **Cause.** One count and one share of the memory budget limited reads, writes and operations that had not even started.
 
 **Fix.** Writes have a limit and a queue of their own, as in the worker. Only running operations count toward the limits. Waiting ones, and results
-behind an unfinished reply, are charged like buffers, of which each connection keeps an equal share.
+behind an unfinished reply, are charged like buffers, of which each connection keeps an equal share. That alone was not enough: the shares of
+connections that arrive one after another add up to more than the budget. So a waiting lookup no longer reserves 128 KiB. It does so when it joins a combined write, from
+half of the free shared memory, and otherwise runs alone.
 
-**Cost.** A thread can run twice as many operations, within the same memory budget.
+**Cost.** A thread can run twice as many operations, within its memory budget. Replies that are complete behind a long `DELRANGE` are real memory, and can still fill it.
 
 **Tests.** `waiting_writes_block_no_read_and_refuse_no_client_that_has_closed_its_sending_side` and
 `commands_that_wait_for_a_range_delete_neither_time_out_nor_block_other_connections`.

@@ -95,6 +95,12 @@ impl Admission {
         self.budget_bytes.saturating_sub(self.used_bytes)
     }
 
+    /// Returns the free memory in the part of the budget that any connection may take.
+    #[inline]
+    pub(crate) fn get_shared_bytes(&self) -> usize {
+        self.get_free_bytes().saturating_sub(self.budget_bytes / 4)
+    }
+
     /// Returns whether the part of the budget that any connection may take is used up. The rest is
     /// divided equally, so clients that read no reply cannot block the others.
     pub(crate) fn is_memory_scarce(&self) -> bool {

@@ -128,7 +128,8 @@ impl Connection {
 
     /// Returns whether a range delete is pending, and the client may have left `timeout` ago.
     pub(crate) fn has_abandoned_range_delete(&mut self, timeout: Duration, now: Instant) -> bool {
-        self.pipeline.scheduler.has_range_delete()
+        self.socket.has_hangup()
+            && self.pipeline.scheduler.has_range_delete()
             && (self.timer.update_probe(&self.socket, now).is_err()
                 || now - self.timer.get_connected_at(now) >= timeout)
     }

@@ -98,7 +98,7 @@ fn create_submitter(
         let tag = encode_tag(index, lane, sequence);
         worker.submit_backdated(tag, request, started_at.min(connected_at));
     };
-    Submitter { now, submit }
+    Submitter { now, combining_bytes: 0, submit }
 }
 
 impl EventLoop {
@@ -261,12 +261,16 @@ impl EventLoop {
         let connected_at = connection.timer.get_connected_at(self.observed_at);
         let (pipeline, free_bytes) = (&mut connection.pipeline, self.admission.get_free_bytes());
         let buffer_bytes = entry.used_bytes - pipeline.scheduler.get_reserved_bytes();
+        let combining_bytes = self.admission.get_shared_bytes() / 2;
         let totals = [&mut entry.running, &mut self.admission.running];
         pipeline.finish_operation(
             sequence,
             completion.result,
             free_bytes,
-            &mut create_submitter(&mut self.worker, totals, index, connected_at, now),
+            &mut Submitter {
+                combining_bytes,
+                ..create_submitter(&mut self.worker, totals, index, connected_at, now)
+            },
         );
         let used_bytes = buffer_bytes + pipeline.scheduler.get_reserved_bytes();
         self.admission.update_usage(&mut entry.used_bytes, used_bytes);

@@ -44,6 +44,8 @@ pub(crate) struct Submission {
 /// The time of a step, and the function that runs the operations which that step starts.
 pub(crate) struct Submitter<F: FnMut(Submission, Request)> {
     pub(crate) now: Instant,
+    /// The memory that lookups may reserve to join a combined write.
+    pub(crate) combining_bytes: usize,
     pub(crate) submit: F,
 }
 
@@ -316,8 +318,8 @@ impl Scheduler {
                 cancellation: None,
             };
             if kind == OperationKind::Get {
-                // It may join a combined write, whose result cannot be discarded.
-                self.set_reservation(sequence, MAX_LOOKUP_BYTES);
+                // It may wait for long. If it runs alone, a result without room is discarded.
+                self.set_reservation(sequence, OPERATION_BYTES);
             }
         }
     }
@@ -488,7 +490,8 @@ impl Scheduler {
         match (*blocker_count, *cancellation, *started_at) {
             (0, Some(_), _) => self.scratch.push(sequence),
             (0, None, started_at) => {
-                let request = self.start_waiting(sequence, submitter.now);
+                let request =
+                    self.start_waiting(sequence, submitter.now, &mut submitter.combining_bytes);
                 let reserved_bytes = self.get_reservation(sequence);
                 (submitter.submit)(Submission { sequence, started_at, reserved_bytes }, request);
             }
@@ -497,8 +500,9 @@ impl Scheduler {
     }
 
     /// Returns the request to submit for an operation whose blockers have finished. That of a write
-    /// includes the operations that wait only for it and for each other.
-    fn start_waiting(&mut self, first: Sequence, now: Instant) -> Request {
+    /// includes the operations that wait only for it and for each other. A lookup among them takes
+    /// a reservation for any value from `free_bytes`, because its result cannot be discarded.
+    fn start_waiting(&mut self, first: Sequence, now: Instant, free_bytes: &mut usize) -> Request {
         let mut waiting = self.iterate_chain(first).map_while(|(member, operation)| {
             let State::Waiting { request, cancellation: None, .. } = &operation.state else {
                 return None;
@@ -512,6 +516,10 @@ impl Scheduler {
         let (mut run, mut members) = (Run::start(write), SmallVec::<[_; 16]>::from_iter([first]));
         for (member, request) in waiting {
             let Some(longer) = run.append_request(request) else { break };
+            if let Request::Get(_) = request {
+                let Some(rest) = free_bytes.checked_sub(MAX_LOOKUP_BYTES) else { break };
+                *free_bytes = rest;
+            }
             run = longer;
             members.push(member);
         }
@@ -520,6 +528,9 @@ impl Scheduler {
         }
         let combined = run.create_request();
         for member in members {
+            if self.get_operation_mut(member).kind == OperationKind::Get {
+                self.set_reservation(member, MAX_LOOKUP_BYTES);
+            }
             self.get_operation_mut(member).state = State::Combined(self.take_request(member, now));
         }
         combined

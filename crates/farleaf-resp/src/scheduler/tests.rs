@@ -22,7 +22,7 @@ const KEYS: [&[u8]; 8] = [
 ];
 
 pub(crate) fn create_submitter<F: FnMut(Submission, Request)>(submit: F) -> Submitter<F> {
-    Submitter { now: Instant::now(), submit }
+    Submitter { now: Instant::now(), combining_bytes: usize::MAX, submit }
 }
 
 fn create_write(key: &[u8]) -> Request {
@@ -121,6 +121,7 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
             let finished = (!can_push || !running.is_empty() && random.u8(..3) == 0)
                 .then(|| running.swap_remove(random.usize(..running.len())));
             let mut submit = create_submitter(|it, request| running.push((it.sequence, request)));
+            submit.combining_bytes = [usize::MAX, 0, MAX_LOOKUP_BYTES][seed as usize % 3];
             if let Some((sequence, request)) = finished {
                 let response = execute_request(&mut map, &request);
                 scheduler.finish_operation(sequence, Ok(response), &mut submit);
@@ -211,6 +212,20 @@ fn a_pipeline_on_one_key_takes_two_writes_and_shares_their_failure() {
 }
 
 #[test]
+fn a_waiting_lookup_reserves_for_its_value_only_when_it_joins_a_combined_write() {
+    let (mut scheduler, mut submitter) = (Scheduler::default(), create_submitter(|_, _| {}));
+    let lookups = vec![Request::Get(Bytes::from_slice(b"a")); 10];
+    for request in [create_write(b"a"), create_write(b"a")].into_iter().chain(lookups) {
+        let reserved_bytes = if is_write(&request) { 0 } else { MAX_LOOKUP_BYTES };
+        scheduler.push_request(request, reserved_bytes, Instant::now(), &mut submitter);
+    }
+    assert_eq!(scheduler.get_reserved_bytes(), 10 * OPERATION_BYTES);
+    submitter.combining_bytes = 3 * MAX_LOOKUP_BYTES;
+    scheduler.finish_operation(0, Err(Error::PoolFull), &mut submitter);
+    assert_eq!(scheduler.get_reserved_bytes(), 3 * MAX_LOOKUP_BYTES + 7 * OPERATION_BYTES);
+}
+
+#[test]
 fn chains_of_popped_operations_are_purged() {
     let mut scheduler = Scheduler::default();
     for sequence in 0..10_000_u32 {
@@ -262,7 +277,7 @@ fn a_deferred_lookup_runs_again_before_the_write_that_follows_it() {
 fn the_timeout_of_a_waiting_operation_begins_with_its_blocker_or_after_a_range_delete() {
     let (start, mut scheduler, mut starts) = (Instant::now(), Scheduler::default(), Vec::new());
     let submit = |it: Submission, _| starts.push((it.started_at - start).as_secs());
-    let mut submitter = Submitter { now: start, submit };
+    let mut submitter = Submitter { now: start, ..create_submitter(submit) };
     let range = KeyRange { start: Bound::Unbounded, end: Bound::Unbounded };
     let scan = Request::Scan { range: range.clone(), reverse: false, limit: 1 };
     let requests = [create_write(b"a"), scan, Request::DeleteRange(range), create_write(b"a")];

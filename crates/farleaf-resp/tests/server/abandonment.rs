@@ -52,10 +52,12 @@ fn commands_that_wait_for_a_range_delete_neither_time_out_nor_block_other_connec
     let (fixture, client) = Fixture::start_with_slow_range(2 * TIMEOUT);
     let commands = "SET old:0 new\r\n".to_owned() + &"GET absent\r\n".repeat(5000);
     let mut deleter = fixture.start_slow_range_delete(&client, &commands);
-    let mut readers = [0; 2].map(|_| fixture.connect());
-    for reader in &mut readers {
-        reader.send("DELRANGE [old:1 (old:11\r\n".to_owned() + &"GET old:10000\r\n".repeat(600));
-    }
+    let _readers = [0; 20].map(|_| {
+        let (mut reader, lookups) = (fixture.connect(), "GET old:10000\r\n".repeat(600));
+        reader.send(format!("PING\r\nDELRANGE [old:1 (old:11\r\n{lookups}"));
+        assert_eq!(reader.receive_reply(), "+PONG");
+        reader
+    });
     let mut other = fixture.connect();
     for _ in 0..10 {
         other.check_script(&[("SET other v", "+OK"), ("GET other", r#""v""#)]);
