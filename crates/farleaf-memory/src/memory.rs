@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, LeaseTable, Refusal, ServerInfo};
-use farleaf_fabric::wire::{METADATA_REGION_BYTES, Verb, WORD_BYTES};
+use farleaf_fabric::wire::{METADATA_REGION_BYTES, SAVED_SCRATCH_BYTES, Verb, WORD_BYTES};
 use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, StartId, Timestamp};
 
 use crate::image::{ImageError, SavedControl, read_image, write_image};
@@ -99,8 +99,8 @@ impl Memory {
     /// Ends every lease, writes the state of the server to the empty `file`, and returns its length.
     /// No connection may execute a frame afterwards, or the image would be old.
     pub fn save_image(&self, file: &File, thread_count: usize) -> io::Result<u64> {
+        self.end_leases();
         let mut control = self.lock_control();
-        control.leases.iter_mut().for_each(|row| self.end_row(row, Timestamp(0)));
         // A save can follow a failure to zero a slot.
         for id in control.leases.list_ended_provisional_leases() {
             control.leases.remove_ended_lease(id);
@@ -115,21 +115,25 @@ impl Memory {
         };
         // A free slot is zeroed before its next use.
         let slot_words = self.options.scratch_slot_bytes as usize / WORD_BYTES;
+        let saved_words = slot_words.min(SAVED_SCRATCH_BYTES as usize / WORD_BYTES);
         let slots: Vec<_> = control.leases.iter_mut().map(|row| row.lease.slot).collect();
         drop(control);
         let slots = slots
             .into_iter()
-            .map(|slot| (Region::Scratch, slot * slot_words..(slot + 1) * slot_words));
+            .map(|slot| (Region::Scratch, slot * slot_words..slot * slot_words + saved_words));
         let whole_regions = [Region::Data, Region::Metadata]
             .map(|region| (region, 0..self.regions[region as usize].len()));
         write_image(file, &self.regions, slots.chain(whole_regions), saved, thread_count)
     }
 
-    /// Allows a save after a panic, once no connection runs. An interrupted frame is one whose connection
-    /// was lost, the save ends every lease, and an interrupted `Reset` has left the server unformatted.
-    pub(crate) fn clear_poison(&self) {
+    /// Ends every lease, once no connection runs, and allows a save after a panic. An interrupted frame
+    /// is one whose connection was lost, and an interrupted `Reset` has left the server unformatted.
+    pub(crate) fn end_leases(&self) {
         self.control.clear_poison();
-        self.lock_control().leases.iter_mut().for_each(|row| row.lease.clear_poison());
+        for row in self.lock_control().leases.iter_mut() {
+            row.lease.clear_poison();
+            self.end_row(row, Timestamp(0));
+        }
     }
 
     /// Gives this new server the state that [`Memory::save_image`] wrote to `file`, under the id of

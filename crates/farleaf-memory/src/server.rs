@@ -170,7 +170,7 @@ impl Server {
     pub fn stop_and_save(&mut self) -> io::Result<()> {
         self.directory.iter_mut().for_each(ImageDirectory::release_serving_lock);
         self.stop_serving();
-        self.memory.clear_poison();
+        self.memory.end_leases();
         let directory = self.directory.as_mut().filter(|_| self.memory.is_formatted());
         directory.map_or(Ok(()), |directory| directory.save_image(&self.memory))
     }

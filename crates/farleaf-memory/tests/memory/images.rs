@@ -3,10 +3,12 @@
 use std::fs::{self, File};
 use std::io::{Read, Seek, Write};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, Refusal};
 use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, StartId};
-use farleaf_memory::{IMAGE_FILE_NAME, ImageError, Memory, Server, ServerOptions};
+use farleaf_memory::{IMAGE_FILE_NAME, ImageError, Memory, MemoryOptions, Server, ServerOptions};
 use farleaf_socket::BoundSocket;
 use fastrand::Rng;
 use tempfile::TempDir;
@@ -155,4 +157,38 @@ fn two_servers_cannot_share_a_directory() {
     options.listen = format!("127.0.0.2:{}", socket.get_address().port());
     let error = Server::start(options).err().unwrap().to_string();
     assert!(error.contains("another memory server is using it"), "{error}");
+}
+
+#[test]
+fn the_image_of_a_server_whose_leases_have_filled_their_mailboxes_fits_its_capacity() {
+    let options = MemoryOptions { capacity_bytes: 16 << 20, ..MemoryOptions::default() };
+    let memory = Memory::new(options, INCARNATION).unwrap();
+    connect(&memory).run_call(Call::RaiseEpoch { incarnation: INCARNATION, epoch: Epoch(3) });
+    for slot in 0..16 {
+        connect(&memory).with_lease(slot + 1);
+        let offset = slot * u64::from(options.scratch_slot_bytes);
+        let address = Address { region: Region::Scratch, offset };
+        let words = memory.get_words(address, options.scratch_slot_bytes as usize).unwrap();
+        words.iter().for_each(|word| word.store(7, Relaxed));
+    }
+    let byte_count = memory.save_image(&tempfile::tempfile().unwrap(), 1).unwrap();
+    assert!(byte_count < options.capacity_bytes / 8, "byte_count is {byte_count}");
+}
+
+#[test]
+fn a_server_that_cannot_create_its_image_is_not_ready() {
+    let directory = TempDir::new().unwrap();
+    let (mut options, socket) = create_options(&directory);
+    options.memory.lease_timeout = Duration::from_secs(600);
+    let mut server = Server::start(options).unwrap();
+    let (mut client, incarnation) =
+        (TcpClient::connect(&server), server.get_memory().get_info().incarnation);
+    client.run_call(Call::RaiseEpoch { incarnation, epoch: Epoch(3) });
+    let mut client = client.with_lease(1);
+    client.run_call(Call::SetReady);
+    assert!(server.get_memory().is_ready());
+    let path = directory.path().join(socket.get_address().port().to_string());
+    fs::create_dir(path.join("image.partial")).unwrap();
+    server.stop_and_save().unwrap_err();
+    assert!(!server.get_memory().is_ready());
 }
