@@ -2,6 +2,7 @@
 
 use farleaf_tree::{Bytes, Cause, Condition, Error, Request, Write};
 
+use super::calls::Call;
 use super::lane::Outcome;
 use super::{Client, copy_bytes, unwrap_value, validate_entry};
 
@@ -17,9 +18,9 @@ impl Client {
     ) -> Result<Vec<Option<Bytes>>, Error> {
         let requests: Vec<_> = keys.into_iter().map(|key| Request::Get(copy_bytes(key))).collect();
         let mut values = Vec::with_capacity(requests.len());
-        let mut requests = requests.into_iter();
+        let (call, mut requests) = (self.start_call()?, requests.into_iter());
         while requests.len() > 0 {
-            for outcome in self.execute_message(&mut requests).await? {
+            for outcome in self.execute_message(&call, &mut requests).await? {
                 values.push(unwrap_value(outcome?));
             }
         }
@@ -34,9 +35,9 @@ impl Client {
         entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
     ) -> Result<(), Error> {
         let mut requests = create_writes(entries)?.into_iter().map(Request::Write);
-        let mut may_have_applied = false;
+        let (call, mut may_have_applied) = (self.start_call()?, false);
         while requests.len() > 0 {
-            let outcomes = self.execute_message(&mut requests).await;
+            let outcomes = self.execute_message(&call, &mut requests).await;
             let outcomes = outcomes.unwrap_or_else(|error| vec![Err(error)]);
             may_have_applied |= outcomes
                 .iter()
@@ -51,13 +52,13 @@ impl Client {
     /// Runs as many of `requests` as one message holds.
     async fn execute_message(
         &self,
+        call: &Call<'_>,
         requests: &mut impl Iterator<Item = Request>,
     ) -> Result<Vec<Outcome>, Error> {
         let requests = requests
             .take(MAX_MESSAGE_REQUESTS.min(self.0.threads.options.engine.max_pending))
             .collect();
-        let thread_index = self.assign_thread();
-        self.get_inboxes()[thread_index].submit_batch(requests).await
+        call.submit_batch(self.assign_thread(), requests).await
     }
 }
 

@@ -6,6 +6,7 @@ use farleaf_tree::{Cause, Error, KeyRange, Request, Response};
 use futures::future::join_all;
 
 use super::Client;
+use super::calls::wait_for_outcome;
 use super::partition::cut_at_key;
 use crate::IntoKeyRange;
 
@@ -13,10 +14,11 @@ impl Client {
     /// As [`Client::delete_range`], and divides a large range among the worker threads. That takes a
     /// few more round trips, and pays from about 100,000 entries on.
     pub async fn bulk_delete(&self, range: impl IntoKeyRange) -> Result<u64, Error> {
-        let mut key_count = 0;
+        let (call, mut key_count) = (self.start_call()?, 0);
         for parts in self.plan_rounds(range.into_key_range()).await {
             let replies = (parts.into_iter().enumerate())
-                .map(|(index, part)| self.submit_request(index, Request::DeleteRange(part)));
+                .map(|(index, part)| call.submit_batch(index, vec![Request::DeleteRange(part)]))
+                .map(wait_for_outcome);
             let mut errors = Vec::new();
             for outcome in join_all(replies).await {
                 match outcome {

@@ -157,9 +157,15 @@ impl Inbox {
         }
     }
 
-    /// Refuses new requests. The worker exits once the earlier ones have finished.
-    pub(super) fn close(&self) {
+    /// Refuses new single requests.
+    pub(super) fn close_lanes(&self) {
         self.lanes.iter().for_each(|lane| lane.close());
+        self.wake_worker();
+    }
+
+    /// Refuses all new requests. The worker exits once the earlier ones have finished.
+    pub(super) fn close(&self) {
+        self.close_lanes();
         self.lock_messages().is_closed = true;
         self.wake_worker();
     }

@@ -4,7 +4,9 @@ use std::mem;
 
 use farleaf_tree::{Entries, Error, Request};
 
-use super::inbox::SingleReply;
+use super::calls::{Call, wait_for_outcome};
+use super::inbox::Reply;
+use super::lane::Outcome;
 use super::{Client, validate_entry};
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -71,22 +73,31 @@ impl Client {
 ///
 /// Only one chunk is in flight, because each continues in the last leaf of the one before it.
 pub(crate) struct ChunkLoader<'a> {
-    client: &'a Client,
+    call: Result<Call<'a>, Error>,
     thread_index: usize,
-    in_flight: Option<(SingleReply, usize)>,
+    in_flight: Option<(Reply<Vec<Outcome>>, usize)>,
     loaded_count: u64,
 }
 
 impl<'a> ChunkLoader<'a> {
     pub(crate) fn new(client: &'a Client) -> Self {
-        Self { client, thread_index: client.assign_thread(), in_flight: None, loaded_count: 0 }
+        Self {
+            call: client.start_call(),
+            thread_index: client.assign_thread(),
+            in_flight: None,
+            loaded_count: 0,
+        }
     }
 
     /// Waits for the previous chunk, and starts `chunk`.
     pub(crate) async fn submit_chunk(&mut self, chunk: Entries) -> Result<(), BulkLoadError> {
-        self.wait_for_chunk().await?;
+        let loaded_count = self.wait_for_chunk().await?;
         if let entry_count @ 1.. = chunk.len() {
-            let reply = self.client.submit_request(self.thread_index, Request::Load(chunk));
+            let call = self
+                .call
+                .as_ref()
+                .map_err(|error| BulkLoadError { loaded_count, error: error.clone() })?;
+            let reply = call.submit_batch(self.thread_index, vec![Request::Load(chunk)]);
             self.in_flight = Some((reply, entry_count));
         }
         Ok(())
@@ -96,7 +107,7 @@ impl<'a> ChunkLoader<'a> {
     pub(crate) async fn wait_for_chunk(&mut self) -> Result<u64, BulkLoadError> {
         if let Some((reply, entry_count)) = self.in_flight.take() {
             let loaded_count = self.loaded_count;
-            reply.await.map_err(|error| BulkLoadError { loaded_count, error })?;
+            wait_for_outcome(reply).await.map_err(|error| BulkLoadError { loaded_count, error })?;
             self.loaded_count += entry_count as u64;
         }
         Ok(self.loaded_count)

@@ -1,6 +1,7 @@
 //! The asynchronous client, which hands operations to its worker threads.
 
 mod batch;
+mod calls;
 mod delete;
 mod inbox;
 mod lane;
@@ -22,6 +23,7 @@ use futures::channel::oneshot::{self, Receiver};
 use futures::future::{Shared, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 
+use self::calls::Call;
 use self::inbox::{Inbox, LANE_COUNT, SingleReply};
 use self::lane::{Lane, Ticket};
 pub use self::load::BulkLoadError;
@@ -233,6 +235,9 @@ impl Client {
 
     /// Finishes the operations that have started, releases all locks and leaves the pool. Later
     /// operations of every handle fail as not applied.
+    ///
+    /// A batch, a bulk load or a bulk delete needs its future to be polled meanwhile. Once the client
+    /// has had no request for its timeout, the rest of such a call fails.
     pub async fn close(&self) {
         self.0.threads.close();
         self.0.exit.clone().await.ok();
@@ -272,6 +277,10 @@ impl Client {
     /// Chooses the index of the worker for a large piece of work, in rotation.
     fn assign_thread(&self) -> usize {
         self.choose_lane(REQUESTS_PER_WORKER).0
+    }
+
+    fn start_call(&self) -> Result<Call<'_>, Error> {
+        Call::start(&self.0.threads)
     }
 
     /// Starts `request` on the worker at `thread_index`.

@@ -12,6 +12,7 @@ use farleaf_tree::{Cause, Completion, Error, Request};
 use futures::channel::oneshot::{self, Sender};
 use slab::Slab;
 
+use super::calls::StartedCalls;
 use super::inbox::{Inbox, LANE_COUNT, Message, iterate_bits};
 use super::lane::{Outcome, RELAY_TIMEOUT, SlotIndex};
 use super::saturation::SaturationMonitor;
@@ -23,6 +24,7 @@ const ADDITION_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The worker threads of a client, and those that it may still add.
 pub(super) struct ThreadGroup {
     pub(super) options: Options,
+    pub(super) calls: StartedCalls,
     inboxes: Vec<Inbox>,
     /// The leading inboxes that callers use.
     active_count: AtomicUsize,
@@ -38,6 +40,7 @@ impl ThreadGroup {
         let create_inbox = |_| Inbox::new(options.engine.max_pending);
         Self {
             options: options.clone().with_shared_pool_identity(),
+            calls: StartedCalls::default(),
             inboxes: (0..max_count).map(create_inbox).collect(),
             active_count: AtomicUsize::new(options.thread_count),
             next_addition_at: Mutex::new(Some(Instant::now())),
@@ -50,8 +53,30 @@ impl ThreadGroup {
         &self.inboxes[..self.active_count.load(Ordering::Acquire)]
     }
 
+    /// Refuses new operations. The threads exit when the started ones have finished.
     pub(super) fn close(&self) {
+        match self.calls.start_closing() {
+            true => self.close_inboxes(),
+            false => self.inboxes.iter().for_each(Inbox::close_lanes),
+        }
+    }
+
+    pub(super) fn close_inboxes(&self) {
         self.inboxes.iter().for_each(Inbox::close);
+    }
+
+    /// Gives up the started calls of a closing client if their futures are not polled. Returns the time
+    /// until the next check.
+    #[inline]
+    fn expire_calls(&self, callers: &Callers<'_>) -> Option<Duration> {
+        self.calls.is_closing().then_some(())?;
+        let idle_time = self.calls.measure_idle_time(!callers.batches.borrow().is_empty());
+        let remaining_time = self.options.engine.timeout.saturating_sub(idle_time);
+        if remaining_time.is_zero() {
+            self.close_inboxes();
+        }
+        // A worker with a long request must report it before the others reach the timeout.
+        Some(remaining_time / 2)
     }
 
     /// Starts the thread at `index`, and waits until it has joined the pool.
@@ -121,7 +146,8 @@ impl ThreadGroup {
             .set_cancellation_source(move || take_cancelled_tags(&group.inboxes[index], &batches));
         let serving = catch_unwind(AssertUnwindSafe(|| {
             while callers.submit_requests(&mut worker) {
-                let now = callers.complete_requests(&mut worker)?;
+                let timeout = self.expire_calls(&callers);
+                let now = callers.complete_requests(&mut worker, timeout)?;
                 // The process may have lost cores since it connected.
                 let has_core = || index + 1 < self.options.get_max_thread_count();
                 if monitor.as_mut().is_some_and(|monitor| monitor.record_turn(now)) && has_core() {
@@ -236,8 +262,13 @@ impl<'a> Callers<'a> {
     }
 
     /// Polls `worker` once and delivers its completions. Returns the time after the poll.
-    fn complete_requests(&mut self, worker: &mut Worker) -> io::Result<Instant> {
-        worker.poll((self.relay_mask != 0).then(|| self.relay_deadline - Instant::now()))?;
+    fn complete_requests(
+        &mut self,
+        worker: &mut Worker,
+        timeout: Option<Duration>,
+    ) -> io::Result<Instant> {
+        let relay_timeout = (self.relay_mask != 0).then(|| self.relay_deadline - Instant::now());
+        worker.poll(relay_timeout.or(timeout))?;
         while let Some(completion) = worker.pop_completion() {
             self.store_completion(completion);
         }

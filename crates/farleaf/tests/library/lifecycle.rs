@@ -1,9 +1,11 @@
 //! Calls that must end, and the end of a client.
 
 use std::cell::RefCell;
+use std::task::Poll;
 use std::thread;
 use std::time::Duration;
 
+use farleaf::{Cause, Error};
 use futures::executor::block_on;
 
 use crate::*;
@@ -51,4 +53,58 @@ fn a_bulk_delete_ends_while_inserts_add_parents_to_its_range() {
         deletion.as_mut().poll(context)
     }));
     assert!(deleted_count.unwrap() >= 200);
+}
+
+fn create_entries(entry_count: u32) -> impl Iterator<Item = ([u8; 4], &'static str)> {
+    (0..entry_count).map(|index| (index.to_be_bytes(), "arrived"))
+}
+
+/// Starts `call`, and returns its result while `client` closes. Later operations must fail.
+fn finish_during_close<T>(client: &Client, call: impl Future<Output = T>) -> T {
+    let (client, mut call) = (client.as_async(), std::pin::pin!(call));
+    block_on(async {
+        if let Poll::Ready(result) = futures::poll!(&mut call) {
+            client.close().await;
+            return result;
+        }
+        let mut closing = std::pin::pin!(client.close());
+        let has_closed = futures::poll!(&mut closing).is_ready();
+        let closed_error = Error::NotApplied(Cause::Closed);
+        assert_eq!(client.put("late", "").await, Err(closed_error.clone()));
+        assert_eq!(client.put_many([("late", "")]).await, Err(closed_error));
+        let result = call.await;
+        if !has_closed {
+            closing.await;
+        }
+        result
+    })
+}
+
+#[test]
+fn close_finishes_started_batches_loads_and_bulk_deletes() {
+    let cluster = start_cluster(64);
+    let connect = || connect_client(&cluster.get_options().with_timeout(Duration::from_secs(60)));
+    let client = connect();
+    finish_during_close(&client, client.as_async().put_many(create_entries(10_000))).unwrap();
+    let (client, keys) = (connect(), create_entries(10_000).map(|(key, _)| key));
+    let values = finish_during_close(&client, client.as_async().get_many(keys)).unwrap();
+    assert_eq!(values.iter().flatten().count(), 10_000);
+    let client = connect();
+    let load = client.as_async().bulk_load(create_entries(200_000));
+    assert_eq!(finish_during_close(&client, load), Ok(200_000));
+    let client = connect();
+    assert_eq!(finish_during_close(&client, client.as_async().bulk_delete(..)), Ok(200_000));
+    assert_pool_is_clean(&cluster, 0);
+}
+
+#[test]
+fn close_returns_although_a_started_batch_is_not_polled() {
+    let cluster = start_cluster(64);
+    let client = connect_client(&cluster.get_options());
+    let mut call = std::pin::pin!(client.as_async().put_many(create_entries(100_000)));
+    block_on(async {
+        assert!(futures::poll!(&mut call).is_pending());
+        client.as_async().close().await;
+        assert_eq!(call.await, Err(Error::Incomplete(Cause::Closed)));
+    });
 }
