@@ -14,17 +14,21 @@ backup lacks from the former member, and refuses without `--force` while that on
 | --- | --- | --- |
 | It was evicted for an old image | Old values | Its starts must include the one that the members have recorded. |
 | It was the backup of a commit in flight | The primary rolls a split back and frees the new leaf. The former copy still links to it. | A rollback first has its group copied, so the former copy of that group is never used. |
-| It was the primary of a commit in flight | Readers have seen the commit on the promoted backup. | Nodes that are locked on it are not restored, and their ranges are listed as lost. |
+| It was the primary of a commit in flight | Readers have seen the commit on the promoted backup. | A node that is locked on it is restored only if its holder has left a certificate. Otherwise its range is listed as lost. |
 | The new backup was removed too | Nobody knows which groups took writes. | Its own copy words decide if it answers. Otherwise the shard is lost. |
 | The shard had no room for a new backup | A rollback cannot wait for a copy. | A former backup of such a shard is not used. A former primary is. |
 
-A locked leaf may well be current, since an idle holder looks like one whose commit reached only the backup. Telling them apart needs a
-record of each commit on a third server, or reads that wait for the copy of their group. Neither was built.
+The first version gave up every locked node. It still lost 0.5 to 2.4% of the keys in 5 of 5 runs, because a holder keeps its new leaves locked, and an idle holder
+looks like one whose commit reached only the backup. Now each session logs its unacknowledged commits in local memory. Its successor has their groups copied, and writes
+one word to every member that certifies the old locks.
+
+A holder that dies together with the primary leaves no certificate. Covering that needs a record of each commit on a third server, or reads that wait for the copy of
+their group. Neither was built.
 
 **Cost.** After an eviction, the rollback of a lock waits for the copy of 1 MiB if the lost server was its backup. Writes to that node waited for it anyway.
-Nothing changes in a pool without a former member.
+Each commit adds one entry to a local queue, and no verb.
 
 **Limit.** If a shard has no room for a backup, the returning server is that room. It is reset before the shard is copied to it.
 
 **Tests.** `scenarios/salvage/former_members.rs`: `a_recovery_takes_the_uncopied_groups_from_the_image_of_an_evicted_member`,
-`a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image`, `commits_in_flight_at_the_eviction_change_no_answer`.
+`a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image`, `the_locks_of_an_idle_holder_on_an_evicted_member_lose_no_key`, `commits_in_flight_at_the_eviction_change_no_answer`.

@@ -33,12 +33,20 @@ pub struct Lock {
     record: ListedRecord,
     /// Whether the clean word of its group has been zeroed. It gets no mark while the lock exists.
     pub(crate) has_written: Cell<bool>,
+    /// The sequence number of its latest commit in the log of the session.
+    pub(crate) commit_sequence: Cell<u32>,
 }
 
 impl Lock {
     #[inline]
     fn new(node: NodeId, record: ListedRecord) -> Self {
-        Self { node, is_cached: false, record, has_written: Cell::new(false) }
+        Self {
+            node,
+            is_cached: false,
+            record,
+            has_written: Cell::new(false),
+            commit_sequence: Cell::new(0),
+        }
     }
 
     /// Returns the locked node.

@@ -376,6 +376,8 @@ impl Session {
         patches: impl IntoIterator<Item = Patch<'a>>,
     ) -> Ticket {
         let shard = self.get_shard(lock.get_node());
+        let log = self.supervisor.get_commit_log();
+        lock.commit_sequence.set(log.add_commit(shard.primary.member.into(), lock.get_node()));
         if !lock.has_written.replace(true) {
             self.zero_clean_word(lock.get_node());
         }
@@ -393,7 +395,10 @@ impl Session {
         let shard = self.get_shard(lock.get_node());
         let is_reversed = self.fabric.has_bug(SeededBug("primary-first"));
         let replica = if is_reversed { shard.backup } else { shard.primary };
-        self.write_patches(replica, lock.get_node(), patches)
+        let ticket = self.write_patches(replica, lock.get_node(), patches);
+        let log = self.supervisor.get_commit_log();
+        log.record_publication(shard.primary.member.into(), lock.commit_sequence.get());
+        ticket
     }
 
     /// Writes the images of nodes that nothing points to yet, to both replicas at once.

@@ -15,10 +15,10 @@ use crate::pool::PoolArguments;
 
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
-    /// Give up the key ranges that have no copy, and make them empty. It implies --force
+    /// Make the key ranges without a copy empty, and serve data that may be old. It implies --force
     #[arg(long)]
     accept_loss: bool,
-    /// Give up memory servers that do not answer, and trust a single survivor
+    /// Give up memory servers that do not answer. They must never start again with their data
     #[arg(long)]
     force: bool,
     /// text, hex, or a tuple with its field types, such as tuple:u16,u64,str
@@ -53,6 +53,7 @@ impl Arguments {
         let options = RecoveryOptions { force: self.force, accept_loss: self.accept_loss };
         let RecoveryReport { refusal, missing_servers, lost_shards, entries, lost_ranges, .. } =
             admin::recover_pool(&self.pool.create_options()?, options)?;
+        let needs_loss = refusal.as_ref().is_some_and(|risk| risk.may_serve_old_data());
         let report = PrintedReport {
             ok: refusal.is_none() && (self.accept_loss || lost_ranges.is_empty()),
             refusal: refusal.map(|risk| risk.to_string()),
@@ -61,7 +62,7 @@ impl Arguments {
             entries,
             lost_ranges: lost_ranges.iter().map(|range| self.print_range(range)).collect(),
         };
-        self.output.print_verdict(&report, describe_report(&report), report.ok)
+        self.output.print_verdict(&report, describe_report(&report, needs_loss), report.ok)
     }
 
     fn print_range(&self, range: &KeyRange) -> PrintedRange {
@@ -77,7 +78,7 @@ impl Arguments {
     }
 }
 
-fn describe_report(report: &PrintedReport) -> String {
+fn describe_report(report: &PrintedReport, needs_loss: bool) -> String {
     let mut lines = Vec::new();
     for PrintedRange { from, before } in &report.lost_ranges {
         let from = from.as_ref().map_or("from the start".into(), |key| format!("from {key}"));
@@ -90,9 +91,13 @@ fn describe_report(report: &PrintedReport) -> String {
     lines.push(format!("lost key ranges  {}", report.lost_ranges.len()));
     lines.extend(report.entries.map(|count| format!("entries kept     {count}")));
     lines.push(match (&report.refusal, report.ok) {
+        (Some(refusal), _) if needs_loss => format!(
+            "REFUSED: {refusal}. Nothing was changed. To give up any newer values and serve the \
+             data that the pool has, repeat with --accept-loss."
+        ),
         (Some(refusal), _) => format!(
             "REFUSED: {refusal}. Nothing was changed. If no missing server can return with its \
-             data, repeat with --force or --accept-loss."
+             data, stop them, remove their images, and repeat with --force or --accept-loss."
         ),
         (None, false) => "LOST: the pool serves all other keys. Requests for the lost ranges fail \
                           until `farleaf recover --accept-loss` makes them empty."

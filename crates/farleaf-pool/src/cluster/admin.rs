@@ -38,7 +38,14 @@ pub async fn add_server(
     address: &str,
 ) -> Result<(), AdminError> {
     let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
-    run_steps(&joiner, async |lease| plan_addition(lease, address, true).await).await
+    let plan_step = async |lease: &Lease| match plan_addition(lease, address, true).await? {
+        // The server may have been admitted without new shards, as after a restart with more capacity.
+        Step::Done if !lease.configuration.apply(&Change::Grow)?.staged_shards.is_empty() => {
+            Ok(Step::Propose(Change::Grow))
+        }
+        step => Ok(step),
+    };
+    run_steps(&joiner, plan_step).await
 }
 
 /// Moves every replica off the member at `address` and removes it, after which it can be stopped.
@@ -109,7 +116,7 @@ async fn is_replaced(lease: &Lease, old_address: &str, new_address: &str) -> boo
 
 fn is_known(lease: &Lease, address: &str) -> bool {
     lease.configuration.find_address(address).is_some()
-        || lease.configuration.evicted_addresses.iter().any(|evicted| evicted == address)
+        || lease.configuration.find_evicted(address).is_some()
 }
 
 fn wait_for_plan(lease: &Lease) -> Step {

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::recovery::{MAX_SUCCESSORS, Successor};
 use super::configuration::{
-    Configuration, LossRecord, MAX_ADDRESS_BYTES, MAX_EVICTED_ADDRESSES, MAX_MEMBERS, MAX_SHARDS,
-    MIN_MEMBERS, Member, Purpose, Replica, Role, Shard, Transfer,
+    Configuration, EvictedServer, LossRecord, MAX_ADDRESS_BYTES, MAX_EVICTED_ADDRESSES,
+    MAX_MEMBERS, MAX_SHARDS, MIN_MEMBERS, Member, Purpose, Replica, Role, Shard, Transfer,
 };
 use super::error::ChangeError;
 use super::metadata::MAX_SCRATCH_SLOTS;
@@ -26,7 +26,7 @@ const MAX_STAGED_SHARDS: usize = 2048;
 
 /// The difference between one configuration and the next.
 ///
-/// `Admit`, `Drain` and `Advance` are *planned*. Their proposer has seen every transfer complete, apart
+/// `Admit`, `Grow`, `Drain` and `Advance` are *planned*. Their proposer has seen every transfer complete, apart
 /// from precopies, so they also finish the current batch of moves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Change {
@@ -36,14 +36,19 @@ pub(super) enum Change {
     Reinstate,
     /// Adds an empty server. With `adds_shards`, its capacity becomes new shards.
     Admit { address: String, info: ServerInfo, adds_shards: bool },
+    /// Turns the unused capacity of the members into new shards.
+    Grow,
     /// Starts to empty the member at `address`, or forgets that evicted address.
     Drain { address: String },
     /// Continues a drain, a rebalancing or a growth.
     Advance,
     /// Makes the first precopies a batch of moves. Its proposer has seen every transfer complete.
     StartMoves { move_count: usize },
-    /// Stops all sessions for the recovery of `owner`, and removes each member whose bit is set.
-    Recover { owner: u64, missing_mask: u128, successors: Vec<Successor> },
+    /// Stops all sessions until a recovery, since the evicted server at `address` has newer data.
+    Stop { address: String },
+    /// Stops all sessions for the recovery of `owner`, and removes each member whose bit is set. With
+    /// `has_all_shards`, its proposer has seen a complete replica of each shard on the other members.
+    Recover { owner: u64, missing_mask: u128, successors: Vec<Successor>, has_all_shards: bool },
     /// A step of the owner, which has seen every transfer complete.
     ContinueRecovery { loss_record: Option<LossRecord>, is_finished: bool },
 }
@@ -84,7 +89,8 @@ impl Configuration {
             scratch_slot_bytes: servers[0].1.scratch_slot_bytes,
             transfers: Vec::new(),
             staged_shards: Vec::new(),
-            evicted_addresses: Vec::new(),
+            evicted_servers: Vec::new(),
+            newer_server: None,
             former_members: Vec::new(),
             is_rebalancing: false,
             is_growing: false,
@@ -109,7 +115,13 @@ impl Configuration {
                 next.transfers.clear();
                 next.add_member(address, info)?;
                 next.is_rebalancing = true;
-                next.is_growing |= adds_shards;
+                next.is_growing |=
+                    *adds_shards || self.find_evicted(address).is_some_and(|it| it.adds_shards);
+            }
+            Change::Grow => {
+                next.finish_transfers();
+                next.transfers.clear();
+                next.is_growing = true;
             }
             Change::Drain { address } => {
                 next.finish_transfers();
@@ -136,16 +148,19 @@ impl Configuration {
                         transfer.to_move().expect("precopies have no other transfer beside them");
                 }
             }
-            Change::Recover { owner, missing_mask, successors } => {
-                next.start_recovery(*owner, *missing_mask, successors)?;
+            Change::Stop { address } => next.newer_server = Some(address.clone()),
+            Change::Recover { owner, missing_mask, successors, has_all_shards } => {
+                next.start_recovery(*owner, *missing_mask, successors, *has_all_shards)?;
             }
             &Change::ContinueRecovery { loss_record, is_finished } => {
                 next.continue_recovery(loss_record, is_finished);
             }
         }
         next.assign_backups();
-        let is_planned =
-            matches!(change, Change::Admit { .. } | Change::Drain { .. } | Change::Advance);
+        let is_planned = matches!(
+            change,
+            Change::Admit { .. } | Change::Grow | Change::Drain { .. } | Change::Advance
+        );
         if next.transfers.is_empty() && is_planned {
             next.plan_transfers();
         }
@@ -179,13 +194,13 @@ impl Configuration {
         if !self.matches_scratch(info) || info.scratch_slot_count > MAX_SCRATCH_SLOTS {
             return Err(ChangeError::ScratchMismatch { address });
         }
-        self.evicted_addresses.retain(|evicted| *evicted != address);
+        self.evicted_servers.retain(|evicted| evicted.address != address);
         self.members.push(member);
         Ok(())
     }
 
     fn start_drain(&mut self, address: &str) -> Result<(), ChangeError> {
-        if self.evicted_addresses.iter().any(|evicted| evicted == address) {
+        if self.find_evicted(address).is_some() {
             return self.forget_evicted_address(address);
         }
         let address = address.to_owned();
@@ -214,7 +229,7 @@ impl Configuration {
         if !self.shards.iter().all(Shard::has_backup) {
             return Err(ChangeError::NoRoom { address: address.to_owned() });
         }
-        self.evicted_addresses.retain(|evicted| evicted != address);
+        self.evicted_servers.retain(|evicted| evicted.address != address);
         Ok(())
     }
 
@@ -244,12 +259,19 @@ impl Configuration {
 
     /// Removes a member that has no replica, and remembers its address for a readmission.
     fn evict_empty_member(&mut self, member: usize) {
-        let evicted = self.remove_member(member);
-        if !evicted.is_draining && self.find_address(&evicted.address).is_none() {
-            self.evicted_addresses.push(evicted.address);
+        let Member { address, incarnation, is_draining, .. } = self.remove_member(member);
+        if !is_draining && self.find_address(&address).is_none() {
+            let (epoch, is_discarded, adds_shards) = (self.epoch, false, false);
+            self.evicted_servers.push(EvictedServer {
+                address,
+                incarnation,
+                epoch,
+                is_discarded,
+                adds_shards,
+            });
         }
-        if self.evicted_addresses.len() > MAX_EVICTED_ADDRESSES {
-            self.evicted_addresses.remove(0);
+        if self.evicted_servers.len() > MAX_EVICTED_ADDRESSES {
+            self.evicted_servers.remove(0);
         }
     }
 
@@ -328,6 +350,7 @@ impl Configuration {
             None if self.is_growing => {
                 self.stage_shards(MAX_STAGED_SHARDS);
                 self.is_growing = self.staged_shards.len() == MAX_STAGED_SHARDS;
+                self.evicted_servers.iter_mut().for_each(|evicted| evicted.adds_shards = true);
             }
             None => {}
         }

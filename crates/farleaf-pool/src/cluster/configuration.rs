@@ -194,6 +194,19 @@ pub(super) struct FormerMember {
     pub(super) replicas: Vec<FormerReplica>,
 }
 
+/// An address at which a server is admitted again when it answers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct EvictedServer {
+    pub(super) address: String,
+    pub(super) incarnation: Incarnation,
+    /// The first epoch without it. Only a pool that has split off can have raised it to that one.
+    pub(super) epoch: Epoch,
+    /// Whether the operator has accepted the loss of any newer data on it.
+    pub(super) is_discarded: bool,
+    /// Whether the pool has grown without it, so that its return continues the growth.
+    pub(super) adds_shards: bool,
+}
+
 /// An unfinished recovery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RecoveryState {
@@ -237,8 +250,9 @@ pub struct Configuration {
     pub(super) transfers: Vec<Transfer>,
     /// The shards that the next planned change appends.
     pub(super) staged_shards: Vec<Shard>,
-    /// Servers at these addresses are admitted again when they answer.
-    pub(super) evicted_addresses: Vec<String>,
+    pub(super) evicted_servers: Vec<EvictedServer>,
+    /// The address of an evicted server that has data which the members lack.
+    pub(super) newer_server: Option<String>,
     /// In order of removal.
     pub(super) former_members: Vec<FormerMember>,
     /// Whether replicas are moved until the members are equally full.
@@ -248,9 +262,9 @@ pub struct Configuration {
 }
 
 impl Configuration {
-    /// Returns whether a recovery has begun and not finished. No session runs meanwhile.
+    /// Returns whether a recovery is required, or has begun and not finished. No session runs meanwhile.
     pub fn is_recovering(&self) -> bool {
-        self.recovery.is_some()
+        self.recovery.is_some() || self.newer_server.is_some()
     }
 
     /// Returns whether the unfinished recovery must rebuild the data structure in the nodes.
@@ -290,6 +304,14 @@ impl Configuration {
 
     pub(super) fn find_address(&self, address: &str) -> Option<usize> {
         self.members.iter().position(|member| member.address == address)
+    }
+
+    pub(super) fn find_evicted(&self, address: &str) -> Option<&EvictedServer> {
+        self.evicted_servers.iter().find(|evicted| evicted.address == address)
+    }
+
+    pub(super) fn list_evicted_addresses(&self) -> impl Iterator<Item = &String> {
+        self.evicted_servers.iter().map(|evicted| &evicted.address)
     }
 
     pub(super) fn get_next_epoch(&self) -> Epoch {

@@ -178,7 +178,8 @@ fn get_event_name(change: &Change) -> &'static str {
         Change::Reinstate => "reinstatement_chosen",
         Change::Admit { .. } => "admission_chosen",
         Change::Drain { .. } => "drain_chosen",
-        Change::Advance | Change::StartMoves { .. } => "advance_chosen",
+        Change::Advance | Change::Grow | Change::StartMoves { .. } => "advance_chosen",
+        Change::Stop { .. } => "stop_chosen",
         Change::Recover { .. } | Change::ContinueRecovery { .. } => "recovery_step_chosen",
     }
 }

@@ -6,7 +6,7 @@ use farleaf_fabric::{Epoch, Link, LinkError};
 
 use super::configuration::{MAX_ADDRESS_BYTES, MAX_MEMBERS, MIN_MEMBERS};
 use super::metadata::{MAX_SCRATCH_SLOTS, POOL_FORMAT_VERSION};
-use super::recovery::RecoveryRisk;
+use super::risk::RecoveryRisk;
 
 const SILENCE_REASON: &str = "no reply";
 
@@ -158,7 +158,20 @@ pub enum ChangeError {
     OnlyCopy { address: String },
     #[error("memory server {address} is one of two members, and has not restarted")]
     NoMajority { address: String },
-    #[error("the surviving memory servers have no room for the lost shards: restart the others")]
+    #[error(
+        "memory server {address} has data that is newer than the pool's: to discard that, stop the \
+         server and remove its image"
+    )]
+    NewerServer { address: String },
+    #[error(
+        "memory server {address} may have the last copy of a lost key range: run `farleaf recover \
+         --accept-loss` first"
+    )]
+    UnacceptedLoss { address: String },
+    #[error(
+        "the surviving memory servers have no room for the lost shards: restart the others, or start \
+         empty servers and add their addresses to --memory"
+    )]
     NoRoomForLostShards,
 }
 

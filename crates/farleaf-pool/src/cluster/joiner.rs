@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 
 use super::attempt::{Attempt, Mode};
 use super::avoidance::Verdicts;
+use super::commit_log::CommitLog;
 use super::configuration::Configuration;
 use super::contact::{Contact, generate_lease_id, limit_request, sleep_randomly};
 use super::error::{JoinError, SessionEnd};
@@ -46,6 +47,8 @@ pub struct Joiner {
     installed_epoch: Cell<Epoch>,
     pub(super) known_starts: KnownStarts,
     pub(super) verdicts: Verdicts,
+    /// The log of the latest session.
+    pub(super) commit_log: RefCell<Option<Rc<CommitLog>>>,
     /// The address of the member whose failure ended the last lease.
     suspect: RefCell<Option<String>>,
     /// Connections for the next lease, opened while the present one ends.
@@ -80,6 +83,7 @@ impl Joiner {
             known_starts: KnownStarts::new(identity.clone()),
             identity,
             verdicts: Verdicts::default(),
+            commit_log: RefCell::default(),
             suspect: RefCell::default(),
             spare_links: RefCell::default(),
             has_seen_pool: Cell::new(false),

@@ -13,10 +13,12 @@ use super::error::JoinError;
 pub(super) const POOL_FORMAT_VERSION: u32 = 3;
 pub(super) const MAX_SCRATCH_SLOTS: u32 = 32_768;
 pub(super) const PROPOSAL_SLOT_COUNT: u32 = 256;
+/// The default number of scratch slots. With more, one certificate can replace another.
+pub(super) const CERTIFICATE_COUNT: u32 = 4096;
 /// Per extent: the marker word, then the copy lock word.
 pub(super) const TRANSFER_ENTRY_BYTES: usize = 16;
 
-const PROPOSAL_SLOT_BYTES: usize = 512;
+const PROPOSAL_SLOT_BYTES: usize = 768;
 const CONFIGURATION_SLOT_COUNT: u64 = 4;
 pub(super) const CONFIGURATION_SLOT_BYTES: usize = 320 << 10;
 
@@ -33,10 +35,17 @@ const TRANSFERS: Address = REPORTS.add_offset(MAX_SCRATCH_SLOTS as u64 * WORD_BY
 const CONFIGURATIONS: Address =
     TRANSFERS.add_offset(MAX_EXTENTS as u64 * TRANSFER_ENTRY_BYTES as u64);
 
+const CERTIFICATES: Address =
+    CONFIGURATIONS.add_offset(CONFIGURATION_SLOT_COUNT * CONFIGURATION_SLOT_BYTES as u64);
+
 const _: () = assert!(
-    CONFIGURATIONS.offset + CONFIGURATION_SLOT_COUNT * CONFIGURATION_SLOT_BYTES as u64
-        <= METADATA_REGION_BYTES
+    CERTIFICATES.offset + CERTIFICATE_COUNT as u64 * WORD_BYTES as u64 <= METADATA_REGION_BYTES
 );
+
+/// Returns the address of the certificate of the lease that had scratch slot `slot` on a former member.
+pub(super) fn locate_certificate(slot: u32) -> Address {
+    CERTIFICATES.add_offset(u64::from(slot % CERTIFICATE_COUNT) * WORD_BYTES as u64)
+}
 
 /// Returns the address of the suspicion report of the lease in scratch slot `slot`.
 pub(super) fn locate_report(slot: u32) -> Address {
@@ -91,6 +100,12 @@ impl RecordSlot {
         Self { address: PROPOSALS.add_offset(offset), capacity_bytes: PROPOSAL_SLOT_BYTES, tag }
     }
 
+    /// Returns whether [`RecordSlot::encode`] accepts `value`.
+    pub(super) fn can_store(self, value: &impl Serialize) -> bool {
+        let body = postcard::to_stdvec(value).expect("a Vec accepts every write");
+        HEADER_BYTES + body.len() <= self.capacity_bytes
+    }
+
     pub(super) fn encode(self, value: &impl Serialize) -> Record {
         let mut body = postcard::to_stdvec(value).expect("a Vec accepts every write");
         body.resize(body.len().next_multiple_of(WORD_BYTES), 0);
@@ -133,12 +148,6 @@ pub(super) struct Record {
 impl Record {
     pub(super) fn from_configuration(configuration: &Configuration) -> Self {
         RecordSlot::for_configuration(configuration.epoch).encode(configuration)
-    }
-
-    /// Returns whether `configuration` fits its slot.
-    pub(super) fn can_store(configuration: &Configuration) -> bool {
-        let body = postcard::to_stdvec(configuration).expect("a Vec accepts every write");
-        HEADER_BYTES + body.len() <= CONFIGURATION_SLOT_BYTES
     }
 
     /// Posts the body and then the header, so that a header implies its body.

@@ -9,20 +9,20 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Epoch, Fabric, Link, ReplyData, SeededBug};
-use futures::future::{join_all, try_join_all};
+use farleaf_fabric::{Fabric, Link, ReplyData, SeededBug};
+use futures::future::try_join_all;
 
 use super::attempt::{Attempt, Mode};
-use super::change::{Change, MAX_SUCCESSORS, Successor};
-use super::configuration::{Configuration, LossRecord, MIN_MEMBERS, Member, Replica};
-use super::contact::{Contact, sleep_randomly};
+use super::change::Change;
+use super::configuration::{Configuration, LossRecord, Replica};
+use super::contact::sleep_randomly;
 use super::error::{JoinError, RecoveryError};
-use super::format::claim_server;
 use super::heartbeat::{SESSION_END_TIME, TICK};
 use super::joiner::Joiner;
 use super::lease::PartialLease;
 use super::metadata::wait_for_verb;
 use super::restoration::FormerCopies;
+use super::risk::RecoveryRisk;
 use super::transfers::Transfers;
 use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId};
 
@@ -40,24 +40,13 @@ pub struct Damage {
     pub risk: Option<RecoveryRisk>,
 }
 
-/// A fact that a recovery cannot verify, and that the operator must confirm.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum RecoveryRisk {
-    #[error("memory server {address} does not answer, and may still have the last copy of a shard")]
-    UnreachableCopy { address: String },
-    #[error(
-        "memory server {address} is the only survivor, so nothing proves that the others had not \
-         evicted it, in which case its data is stale"
-    )]
-    SingleSurvivor { address: String },
-}
-
 /// One run of `farleaf recover`.
 pub struct Recovery {
     joiner: Joiner,
     owner: u64,
-    accepts_risk: bool,
+    addresses: Vec<String>,
+    is_forced: bool,
+    accepts_loss: bool,
     /// The configuration of the latest lease.
     configuration: RefCell<Option<Rc<Configuration>>>,
 }
@@ -73,12 +62,23 @@ pub struct Survivors {
 }
 
 impl Recovery {
-    /// Creates a recovery of the pool that `addresses` lead to. Without `accepts_risk` it changes
-    /// nothing while there is a [`RecoveryRisk`].
-    pub fn new(fabric: &Rc<Fabric>, addresses: &[String], accepts_risk: bool) -> Self {
+    /// Creates a recovery of the pool that `addresses` lead to. It changes nothing while there is a
+    /// [`RecoveryRisk`] that [`Recovery::accepts_risk`] rejects.
+    pub fn new(
+        fabric: &Rc<Fabric>,
+        addresses: &[String],
+        is_forced: bool,
+        accepts_loss: bool,
+    ) -> Self {
         let (joiner, owner) =
             (Joiner::new(fabric.clone(), addresses.to_vec()), fabric.generate_random());
-        Self { joiner, owner, accepts_risk, configuration: RefCell::default() }
+        let (addresses, configuration) = (addresses.to_vec(), RefCell::default());
+        Self { joiner, owner, addresses, is_forced, accepts_loss, configuration }
+    }
+
+    /// Returns whether the operator has overridden `risk`.
+    pub fn accepts_risk(&self, risk: &RecoveryRisk) -> bool {
+        self.accepts_loss || self.is_forced && !risk.may_serve_old_data()
     }
 
     /// Runs `work` under a new lease, while the pool may be in use. `work` must not write.
@@ -132,13 +132,14 @@ impl Recovery {
             if reinstatement.is_some() {
                 return Ok(reinstatement);
             }
-            let missing = lease.list_missing();
-            let successors = join_all(missing.iter().map(|&it| survivors.find_successor(it))).await;
-            Ok(Some(Change::Recover {
+            let create_change = |successors| Change::Recover {
                 owner: self.owner,
-                missing_mask: missing.iter().map(|member| 1 << member).sum(),
-                successors: successors.into_iter().flatten().take(MAX_SUCCESSORS).collect(),
-            }))
+                missing_mask: lease.list_missing().iter().map(|member| 1 << member).sum(),
+                successors,
+                has_all_shards: survivors.sources.iter().all(Option::is_some),
+            };
+            let change = lease.choose_successors(&survivors.errors, &self.addresses, create_change);
+            Ok(Some(change.await?))
         };
         self.propose_changes(plan_change).await?;
         let fabric = &self.joiner.fabric;
@@ -173,7 +174,7 @@ impl Recovery {
     }
 
     fn verify_acceptance(&self, risk: RecoveryRisk) -> Result<(), RecoveryRisk> {
-        self.accepts_risk.then_some(()).ok_or(risk)
+        self.accepts_risk(&risk).then_some(()).ok_or(risk)
     }
 
     fn is_owner(&self, configuration: &Configuration) -> bool {
@@ -281,28 +282,18 @@ impl Survivors {
 
     /// Returns what the pool has lost.
     pub fn get_damage(&self) -> Damage {
-        let Configuration { members, shards, .. } = &*self.lease.configuration;
-        let get_address = |member: usize| members[member].address.clone();
-        let lost_shards = shards.iter().zip(&self.sources).filter(|(_, source)| source.is_none());
-        let is_unreachable = |&member: &usize| {
-            !matches!(self.errors[member], None | Some(JoinError::Restarted { .. }))
-        };
-        let replicas = lost_shards.clone().flat_map(|(shard, _)| [shard.primary, shard.backup]);
-        let unreachable = replicas.map(Replica::get_member_index).find(is_unreachable);
-        let unreachable =
-            unreachable.map(get_address).or_else(|| self.former_copies.unreachable_address.clone());
-        // A change is stored on all members but one, so two survivors would know of a later epoch.
-        let survivors: Vec<_> = self.lease.list_links().map(|(member, _)| member).collect();
-        let risk = match (unreachable, &survivors[..]) {
-            (Some(address), _) => Some(RecoveryRisk::UnreachableCopy { address }),
-            (None, &[member]) if members.len() >= MIN_MEMBERS => {
-                Some(RecoveryRisk::SingleSurvivor { address: get_address(member) })
-            }
-            _ => None,
-        };
+        let configuration = &self.lease.configuration;
+        let get_address = |member: usize| configuration.members[member].address.clone();
+        let unreachable_former = self.former_copies.unreachable_address.clone();
+        let risk = RecoveryRisk::find_worst(
+            configuration,
+            &self.errors,
+            &self.sources,
+            unreachable_former,
+        );
         Damage {
             missing_servers: self.lease.list_missing().into_iter().map(get_address).collect(),
-            lost_shard_count: lost_shards.count() as u64,
+            lost_shard_count: self.sources.iter().filter(|it| it.is_none()).count() as u64,
             risk: risk.filter(|_| !self.lease.fabric.has_bug(SeededBug("recover-despite-risk"))),
         }
     }
@@ -354,22 +345,6 @@ impl Survivors {
 
     fn get_link(&self, replica: Replica) -> &Link {
         self.lease.get_link(replica.get_member_index()).expect("the member has survived")
-    }
-
-    /// Claims the server at the address of a missing `member`, if it is empty and fits the pool.
-    async fn find_successor(&self, member: usize) -> Option<Successor> {
-        let PartialLease { fabric, configuration, .. } = &self.lease;
-        matches!(self.errors[member], Some(JoinError::Restarted { .. })).then_some(())?;
-        let contact =
-            Contact::connect(fabric, &configuration.members[member].address).await.ok()?;
-        let extent_count = Member::count_extents(&contact.info, configuration.geometry);
-        let claim = claim_server(&contact.link, configuration.pool_id);
-        let is_usable = contact.info.epoch == Epoch(0)
-            && configuration.matches_scratch(&contact.info)
-            && extent_count > 0
-            && contact.run_with_lease(fabric, claim).await.ok()?;
-        let incarnation = contact.info.incarnation;
-        is_usable.then_some(Successor { member: member as u8, incarnation, extent_count })
     }
 
     async fn run_and_release<T>(

@@ -6,15 +6,16 @@
 //! - A former backup can be ahead. No rollback discards such a commit before its group is copied, so it
 //!   may still take effect.
 //! - A former primary can be behind in the nodes that are locked on it, and readers may have seen the
-//!   later version. Those nodes are lost.
+//!   later version. Such a node is lost, unless its holder has left a certificate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use farleaf_fabric::{Link, SeededBug};
+use farleaf_fabric::{Incarnation, Link, SeededBug};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::commit_log::Certificates;
 use super::configuration::{FormerMember, FormerReplica, Purpose, Role, Transfer};
 use super::contact::{Contact, generate_lease_id, limit_request};
 use super::copy::{
@@ -103,22 +104,31 @@ impl FormerCopies {
     }
 }
 
-/// A former replica, with the link to its server if that is usable.
-type Source<'a> = (FormerReplica, Option<&'a Rc<Link>>);
+/// A replica on a former member.
+#[derive(Clone, Copy)]
+struct Source<'a> {
+    replica: FormerReplica,
+    incarnation: Incarnation,
+    /// It is `None` if the replica is unusable.
+    link: Option<&'a Rc<Link>>,
+}
 
 async fn restore_shards(lease: &Lease, sources: &PartialLease) -> Result<(), JoinError> {
     let mut by_shard = BTreeMap::<usize, Vec<Source>>::new();
     for (index, former) in lease.configuration.former_members.iter().enumerate().rev() {
         for &replica in &former.replicas {
-            by_shard.entry(replica.shard).or_default().push((replica, sources.get_link(index)));
+            let link = sources.get_link(index).filter(|_| !replica.may_be_ahead);
+            let source = Source { replica, incarnation: former.member.incarnation, link };
+            by_shard.entry(replica.shard).or_default().push(source);
         }
     }
+    let certificates = Certificates::read(lease).await?;
     // The reset of a dirty extent erases what an interrupted restoration has left.
     let is_restorable = |it: &&Transfer| it.purpose == Purpose::Reset && it.is_dirty;
     for transfer in lease.configuration.transfers.iter().filter(is_restorable) {
         let Some(candidates) = by_shard.get(&transfer.shard) else { continue };
         let restore = async |table| match find_source(lease, transfer, candidates, table).await? {
-            Some((replica, link)) => restore_group(lease, transfer, replica, link, table).await,
+            Some(source) => restore_group(lease, transfer, source, &certificates, table).await,
             None => Ok(()),
         };
         let tables = stream::iter(list_incomplete_groups(lease, transfer).await?).map(Ok);
@@ -134,17 +144,17 @@ async fn find_source<'a>(
     transfer: &Transfer,
     candidates: &[Source<'a>],
     table: NodeId,
-) -> Result<Option<(FormerReplica, &'a Link)>, JoinError> {
-    for &(replica, link) in candidates {
-        let (link, epoch) = match (link.filter(|_| !replica.may_be_ahead), replica.transfer_epoch) {
+) -> Result<Option<Source<'a>>, JoinError> {
+    for &source @ Source { replica, link, .. } in candidates {
+        let (link, epoch) = match (link, replica.transfer_epoch) {
             (Some(link), Some(epoch)) => (link, epoch),
-            (Some(link), None) => return Ok(Some((replica, link))),
+            (Some(_), None) => return Ok(Some(source)),
             (None, Some(_)) => break,
             (None, None) => continue,
         };
         let address = lease.configuration.geometry.locate_copy_word(replica.extent, table);
         if read_word(link, address).await? == get_group_marker(&Transfer { epoch, ..*transfer }) {
-            return Ok(Some((replica, link)));
+            return Ok(Some(source));
         }
     }
     Ok(None)
@@ -154,11 +164,12 @@ async fn find_source<'a>(
 async fn restore_group(
     lease: &Lease,
     transfer: &Transfer,
-    source: FormerReplica,
-    source_link: &Link,
+    Source { replica: source, incarnation, link: source_link }: Source<'_>,
+    certificates: &Certificates,
     table: NodeId,
 ) -> Result<(), JoinError> {
     let (geometry, extent) = (lease.configuration.geometry, transfer.target.extent);
+    let source_link = source_link.expect("the source is usable");
     let read = |address, length| wait_for_verb(source_link, source_link.read(address, length));
     let locks = read(geometry.locate_lock(source.extent, table), LOCK_WORDS_BYTES).await?;
     // Either version of a locked table is true, since it records only steps that have happened.
@@ -172,7 +183,10 @@ async fn restore_group(
     };
     try_join_all(split_chunks(&nodes).map(copy_chunk)).await?;
     if source.role == Role::Primary && !lease.fabric.has_bug(SeededBug("restore-locked-nodes")) {
-        for &node in nodes.iter().filter(|it| locks.get_word((it.0 - table.0) as usize) != 0) {
+        let get_lock_word = |node: &NodeId| locks.get_word((node.0 - table.0) as usize);
+        for &node in
+            nodes.iter().filter(|it| certificates.may_be_behind(get_lock_word(it), incarnation))
+        {
             link.write(geometry.locate_image(extent, node), &[0; NODE_BYTES]);
         }
     }

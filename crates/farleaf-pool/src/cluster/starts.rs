@@ -9,12 +9,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Address, Incarnation, Link, SeededBug, StartId};
+use farleaf_fabric::{Address, Incarnation, Link, ReplyData, SeededBug, StartId};
 use futures::future::try_join_all;
 
-use super::contact::Contact;
+use super::contact::{Contact, describe_server};
 use super::error::JoinError;
-use super::lease::PartialLease;
+use super::lease::{Lease, PartialLease};
 use super::metadata::{locate_start_record, read_word, wait_for_verb};
 use super::pool_identity::PoolIdentity;
 
@@ -170,4 +170,23 @@ impl KnownStarts {
         }
         Ok(())
     }
+}
+
+/// Returns the start records on the server of `link`, by `start_slot`.
+pub(super) async fn read_start_records(link: &Link) -> Result<ReplyData, JoinError> {
+    wait_for_verb(link, link.read(locate_start_record(0), (1 << u8::BITS) * WORD_BYTES)).await
+}
+
+/// Returns whether the `records` of a former member prove that a member of `lease` runs from an old image.
+pub(super) async fn check_newer_records(
+    lease: &Lease,
+    records: &ReplyData,
+) -> Result<bool, JoinError> {
+    let descriptions = try_join_all(lease.links.iter().map(describe_server)).await?;
+    Ok(lease
+        .configuration
+        .members
+        .iter()
+        .zip(descriptions)
+        .any(|(member, (_, starts))| starts.lacks(records.get_word(member.start_slot.into()))))
 }

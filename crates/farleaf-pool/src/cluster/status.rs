@@ -214,7 +214,7 @@ async fn read_status(
     Ok(Status {
         epoch: configuration.epoch.0,
         memory_servers: (0..configuration.members.len()).map(describe_member).collect(),
-        evicted_servers: configuration.evicted_addresses.clone(),
+        evicted_servers: configuration.list_evicted_addresses().cloned().collect(),
         slow_servers: Vec::from_iter(
             slow_member.map(|member| configuration.members[member].address.clone()),
         ),

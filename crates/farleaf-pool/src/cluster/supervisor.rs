@@ -1,8 +1,14 @@
 //! The membership work of one session.
 
+use std::cell::Cell;
+use std::future::pending;
+use std::pin::pin;
 use std::rc::Rc;
 
+use futures::future::select;
+
 use super::avoidance::Avoidance;
+use super::commit_log::CommitLog;
 use super::error::SessionEnd;
 use super::joiner::Joiner;
 use super::lease::Lease;
@@ -12,19 +18,36 @@ use crate::layout::NodeId;
 /// Keeps a lease alive, and does its share of re-replication and reconfiguration.
 pub struct Supervisor {
     joiner: Rc<Joiner>,
+    lease: Rc<Lease>,
     upkeep: Upkeep,
+    commit_log: Rc<CommitLog>,
+    previous_log: Cell<Option<Rc<CommitLog>>>,
 }
 
 impl Supervisor {
     /// Creates the supervisor of `lease`, which `joiner` has returned.
     pub fn new(joiner: Rc<Joiner>, lease: Rc<Lease>) -> Rc<Self> {
-        Rc::new(Self { joiner, upkeep: Upkeep::for_session(lease) })
+        let commit_log = Rc::new(CommitLog::new(lease.clone()));
+        let previous_log = Cell::new(joiner.commit_log.replace(Some(commit_log.clone())));
+        let upkeep = Upkeep::for_session(lease.clone());
+        Rc::new(Self { joiner, lease, upkeep, commit_log, previous_log })
     }
 
     /// Sends heartbeats, copies shards, admits returning servers and starts batches of moves,
     /// until the session must end. It closes no link.
     pub async fn run(self: Rc<Self>) -> SessionEnd {
-        self.upkeep.run(&self.joiner).await
+        let certification = async {
+            if let Some(log) = self.previous_log.take() {
+                log.certify_busy_members(&self.lease.to_partial(), &self.upkeep.transfers).await;
+            }
+            pending().await
+        };
+        select(pin!(self.upkeep.run(&self.joiner)), pin!(certification)).await.factor_first().0
+    }
+
+    #[inline]
+    pub(crate) fn get_commit_log(&self) -> &CommitLog {
+        &self.commit_log
     }
 
     pub(crate) fn get_avoidance(&self) -> Rc<Avoidance> {

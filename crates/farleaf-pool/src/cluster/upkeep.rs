@@ -11,7 +11,7 @@ use farleaf_fabric::{Notify, SeededBug};
 use futures::future::{Either, join_all, select, try_join4};
 
 use super::acceptor::AcceptorState;
-use super::admission::prepare_admission;
+use super::admission::prepare_readmission;
 use super::avoidance::Avoidance;
 use super::change::Change;
 use super::configuration::{Configuration, Shard, Transfer};
@@ -130,7 +130,7 @@ impl Upkeep {
 
     pub(super) fn expects_planned_change(&self) -> bool {
         let configuration = &self.lease.configuration;
-        configuration.has_unfinished_plan() || !configuration.evicted_addresses.is_empty()
+        configuration.has_unfinished_plan() || !configuration.evicted_servers.is_empty()
     }
 
     pub(super) fn report_backlog(&self, has_backlog: bool) {
@@ -256,21 +256,19 @@ impl Upkeep {
             !tolerates_loss(configuration) || fabric.has_bug(SeededBug("readmit-slow-server"));
         let probe = async |address: &String| {
             if accepts_slow || !check_slow_candidate(&self.lease, address).await? {
-                self.propose_unless_proposing(
-                    prepare_admission(&self.lease, address, false).await?,
-                );
+                self.propose_unless_proposing(prepare_readmission(&self.lease, address).await?);
             } else {
                 fabric.count_event("slow_server_refused");
                 tracing::debug!(address, "an evicted server is too slow to be admitted");
             }
             Ok::<_, AdminError>(())
         };
-        while !configuration.evicted_addresses.is_empty() && self.proposal.borrow().is_none() {
+        while !configuration.evicted_servers.is_empty() && self.proposal.borrow().is_none() {
             self.wait_for_turn(PROBE_INTERVAL, Duration::MAX).await?;
             if !is_urgent {
                 self.wait_for_backlogs(MAX_READMISSION_WAIT).await?;
             }
-            for result in join_all(configuration.evicted_addresses.iter().map(probe)).await {
+            for result in join_all(configuration.list_evicted_addresses().map(probe)).await {
                 if let Err(error) = result {
                     tracing::debug!(%error, "an evicted server was not admitted");
                 }

@@ -2,6 +2,7 @@
 
 mod failures;
 mod formatting;
+mod growth;
 mod harness;
 mod identity;
 mod load;

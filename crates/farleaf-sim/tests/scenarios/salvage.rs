@@ -2,6 +2,8 @@
 
 mod allocations;
 mod former_members;
+mod old_data;
+mod successors;
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::{Bound, RangeBounds};
@@ -11,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_fabric::{Address, Region, SeededBug};
-use farleaf_pool::cluster::{RecoveryRisk, Shard, observe};
+use farleaf_pool::cluster::{Recovery, RecoveryRisk, Shard, observe};
 use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, Pointer};
 use farleaf_pool::table::{NodeState, Table, TableEntry};
 use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};
@@ -212,11 +214,22 @@ fn the_survivor_of_two_members_serves_without_the_other() {
     cluster.network.kill_server(ServerId(0));
     cluster.run_for(Duration::from_secs(2));
     cluster.network.kill_server(ServerId(1));
-    let report = run_recovery(&mut cluster, RecoveryOptions::default());
+    let report = run_recovery(&mut cluster, FORCE);
     assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
     assert_eq!(cluster.scan_all(worker).len() as u64, ENTRY_COUNT);
     (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
     cluster.finish();
+}
+
+/// In a pool of three, only `accept_loss` trusts the survivor. This runs its first step, and leaves the
+/// lost ranges to another recovery.
+fn trust_single_survivor(cluster: &mut Cluster) {
+    let addresses = cluster.engine_options.memory_servers.clone();
+    if addresses.len() == 3 {
+        let acquire =
+            async move |it| Recovery::new(&it, &addresses, true, true).acquire_pool().await;
+        cluster.run_task(acquire).unwrap();
+    }
 }
 
 /// Loses two servers at a random point of a random workload, interrupts recoveries, and checks the
@@ -250,6 +263,7 @@ fn run_random_loss(seed: u64, seeded_bug: Option<SeededBug>) {
         false => cluster.network.kill_server(servers[1]),
     }
 
+    trust_single_survivor(&mut cluster);
     for _ in 0..random.usize(..3) {
         let host = start_recovery(&mut cluster, FORCE, random.u64(..1200));
         match random.u8(..4) {
@@ -273,6 +287,7 @@ fn run_random_loss(seed: u64, seeded_bug: Option<SeededBug>) {
         0 => {
             random.shuffle(&mut servers);
             servers[..2].iter().for_each(|&server| cluster.network.restart_server(server));
+            trust_single_survivor(&mut cluster);
             run_recovery(&mut cluster, FORCE).lost_ranges
         }
         _ => report.lost_ranges,

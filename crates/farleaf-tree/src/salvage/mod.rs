@@ -39,9 +39,9 @@ const CONCURRENCY: usize = 256;
 /// What [`recover_pool`] may give up. By default it gives up nothing that could still be saved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RecoveryOptions {
-    /// Recover in spite of a [`RecoveryRisk`].
+    /// Recover in spite of a [`RecoveryRisk`], unless the pool may then serve old data.
     pub force: bool,
-    /// Make the lost ranges empty and usable. It implies `force`.
+    /// Make the lost ranges empty and usable, and recover in spite of any [`RecoveryRisk`].
     pub accept_loss: bool,
 }
 
@@ -69,8 +69,7 @@ pub async fn recover_pool(
     addresses: &[String],
     options: RecoveryOptions,
 ) -> Result<RecoveryReport, RecoveryError> {
-    let is_forced = options.force || options.accept_loss;
-    let recovery = Recovery::new(fabric, addresses, is_forced);
+    let recovery = Recovery::new(fabric, addresses, options.force, options.accept_loss);
     let inspect = async |survivors: &Survivors| {
         let record = read_loss_record(survivors).await?;
         Ok((survivors.get_damage(), survivors.get_configuration().clone(), record))
@@ -79,7 +78,7 @@ pub async fn recover_pool(
     let mut lost_ranges = record.decode_ranges();
     refresh_clock(fabric).await;
     let mut report = RecoveryReport {
-        refusal: damage.risk.filter(|_| !is_forced),
+        refusal: damage.risk.filter(|risk| !recovery.accepts_risk(risk)),
         missing_servers: damage.missing_servers,
         lost_shards: damage.lost_shard_count,
         ..RecoveryReport::default()

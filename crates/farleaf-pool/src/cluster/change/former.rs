@@ -6,7 +6,7 @@ use crate::cluster::configuration::{
     Configuration, FormerMember, FormerReplica, MAX_EVICTED_ADDRESSES, Purpose, Replica, Role,
     Transfer,
 };
-use crate::cluster::metadata::Record;
+use crate::cluster::metadata::RecordSlot;
 
 impl Configuration {
     /// Remembers the replicas of `member`, which the shards and the transfers still name.
@@ -62,7 +62,8 @@ impl Configuration {
                 replica.role == Role::Backup && !filled.contains(&replica.shard);
         }
         while !self.former_members.is_empty()
-            && (self.former_members.len() > MAX_EVICTED_ADDRESSES || !Record::can_store(self))
+            && (self.former_members.len() > MAX_EVICTED_ADDRESSES
+                || !RecordSlot::for_configuration(self.epoch).can_store(self))
         {
             self.former_members.remove(0);
         }
@@ -91,7 +92,7 @@ impl Configuration {
                 |epoch| Transfer { shard, purpose, target, epoch, is_dirty: true };
             self.transfers.extend(transfer_epoch.map(create_transfer));
         }
-        self.evicted_addresses.retain(|evicted| *evicted != member.address);
+        self.evicted_servers.retain(|evicted| evicted.address != member.address);
         self.members.push(member);
     }
 }

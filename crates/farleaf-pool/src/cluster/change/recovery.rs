@@ -12,10 +12,12 @@ use crate::cluster::placement::Extents;
 /// A change with this many fits a proposal slot. Further restarted servers are readmitted later.
 pub(in crate::cluster) const MAX_SUCCESSORS: usize = 32;
 
-/// An empty server at the address of a missing member.
+/// An empty server that replaces a missing member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::cluster) struct Successor {
     pub(in crate::cluster) member: u8,
+    /// It is `None` at the address of that member.
+    pub(in crate::cluster) address: Option<String>,
     pub(in crate::cluster) incarnation: Incarnation,
     pub(in crate::cluster) extent_count: u32,
 }
@@ -28,18 +30,25 @@ impl Configuration {
         owner: u64,
         missing_mask: u128,
         successors: &[Successor],
+        has_all_shards: bool,
     ) -> Result<(), ChangeError> {
         let member_count = self.members.len();
         let is_missing = |member: usize| member < member_count && missing_mask >> member & 1 == 1;
         let lacks = |shard: &Shard, role| is_missing(shard.get_replica(role).get_member_index());
         for member in (0..member_count).filter(|&member| is_missing(member)) {
-            self.record_former_member(member, true);
+            if has_all_shards {
+                self.forget_replaced_replicas(member);
+            }
+            self.record_former_member(member, !has_all_shards);
         }
         self.is_growing |= !std::mem::take(&mut self.staged_shards).is_empty();
         self.transfers.retain_mut(|transfer| {
             let is_kept =
                 transfer.fills_replica() && !is_missing(transfer.target.get_member_index());
             if is_kept && lacks(&self.shards[transfer.shard], Role::Primary) {
+                if has_all_shards {
+                    return false;
+                }
                 // The marker stays, so a complete backup keeps its content.
                 (transfer.purpose, transfer.is_dirty) = (Purpose::Reset, true);
             }
@@ -55,9 +64,21 @@ impl Configuration {
             }
         }
 
-        for &Successor { member, incarnation, extent_count } in successors {
+        if self.newer_server.take().is_some() {
+            self.evicted_servers.iter_mut().for_each(|evicted| evicted.is_discarded = true);
+        }
+        for Successor { member, address, incarnation, extent_count } in successors.iter().cloned() {
             let old = self.members[usize::from(member)].clone();
-            self.members.push(Member { incarnation, extent_count, clean_extent_start: 0, ..old });
+            let address = address.unwrap_or(old.address);
+            self.evicted_servers.retain(|evicted| evicted.address != address);
+            let clean_extent_start = 0;
+            self.members.push(Member {
+                address,
+                incarnation,
+                extent_count,
+                clean_extent_start,
+                ..old
+            });
         }
         let mut extents = Extents::new(self);
         for shard in lost_shards {

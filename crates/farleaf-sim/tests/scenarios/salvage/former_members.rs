@@ -157,9 +157,30 @@ fn a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image() {
     cluster.check_history();
 }
 
-/// Stops a member and the only worker during its commits. Another worker reads every key, and then a
-/// second member is lost. Checks the history, and returns how many keys are lost.
-fn interrupt_commits(seed: u64, bug: Option<SeededBug>) -> usize {
+#[test]
+fn the_locks_of_an_idle_holder_on_an_evicted_member_lose_no_key() {
+    let mut locked_count = 0;
+    for seed in 0..8 {
+        let (mut cluster, worker) = create_pool(seed, 4, None);
+        let keys = (ENTRY_COUNT..ENTRY_COUNT + 500).map(create_key);
+        execute_all(&mut cluster, worker, keys.map(|key| create_put(&key, b"new")));
+        cluster.run_for(Duration::from_millis(10));
+        let lock_words = cluster.network.list_lock_words();
+        locked_count += lock_words.iter().filter(|word| word.server == EVICTED).count();
+        let image = cluster.network.stop_server(EVICTED);
+        wait_for_eviction(&mut cluster, worker);
+        cluster.network.restart_server(LOST);
+        cluster.network.resume_server(EVICTED, image.as_ref());
+        let report = run_recovery(&mut cluster, RecoveryOptions::default());
+        assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()), "seed {seed}");
+        assert_eq!(cluster.finish().entries, ENTRY_COUNT + 500);
+    }
+    assert!(locked_count > 0);
+}
+
+/// Stops a member during the commits of a worker, which `is_killed` too or not. Every key is read, and
+/// then a second member is lost. Checks the history, and returns how many keys are lost.
+fn interrupt_commits(seed: u64, is_killed: bool, bug: Option<SeededBug>) -> usize {
     let mut random = Rng::with_seed(seed);
     let (mut cluster, worker) = create_pool(seed, 4, bug);
     for index in (0..ENTRY_COUNT).step_by(40) {
@@ -167,8 +188,10 @@ fn interrupt_commits(seed: u64, bug: Option<SeededBug>) -> usize {
     }
     cluster.run_verbs(worker, random.u64(100..600));
     let image = cluster.network.stop_server(EVICTED);
-    cluster.kill_host(worker, Crash::Immediate);
-    let worker = cluster.connect_worker();
+    if is_killed {
+        cluster.kill_host(worker, Crash::Immediate);
+    }
+    let worker = if is_killed { cluster.connect_worker() } else { worker };
     cluster.wait_until(|cluster| {
         let is_recovered = cluster.network.get_event_count("lease_rolled_back") > 0;
         is_recovered || cluster.network.get_event_count("shard_replicated") > 20
@@ -179,6 +202,7 @@ fn interrupt_commits(seed: u64, bug: Option<SeededBug>) -> usize {
     cluster.network.resume_server(EVICTED, image.as_ref());
     run_recovery(&mut cluster, RecoveryOptions::default());
     let lost_count = read_all_keys(&mut cluster, worker);
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
     assert!(cluster.check_pool().ok);
     cluster.check_history();
     lost_count
@@ -187,12 +211,18 @@ fn interrupt_commits(seed: u64, bug: Option<SeededBug>) -> usize {
 #[test]
 fn commits_in_flight_at_the_eviction_change_no_answer() {
     for seed in 0..12 {
-        // At most the leaves of the interrupted commits are lost, of a sixth of the keys at stake.
-        let lost_count = interrupt_commits(seed, None);
+        // A killed worker leaves no certificate, so the leaves that it had locked may be lost.
+        let lost_count = interrupt_commits(seed, true, None);
         assert!(lost_count <= ENTRY_COUNT as usize / 20, "seed {seed}: {lost_count}");
+        assert_eq!(interrupt_commits(seed, false, None), 0, "seed {seed}");
     }
-    for bug in [SeededBug("restore-locked-nodes"), SeededBug("roll-back-before-copy")] {
-        let is_caught = |seed| catch_unwind(|| interrupt_commits(seed, Some(bug))).is_err();
+    for (is_killed, bug) in [
+        (true, SeededBug("restore-locked-nodes")),
+        (true, SeededBug("roll-back-before-copy")),
+        (false, SeededBug("certify-unacknowledged")),
+    ] {
+        let is_caught =
+            |seed| catch_unwind(|| interrupt_commits(seed, is_killed, Some(bug))).is_err();
         assert!((0..100).any(is_caught), "no seed catches {bug:?}");
     }
 }

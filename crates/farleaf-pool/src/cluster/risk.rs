@@ -1,0 +1,66 @@
+//! What a recovery cannot verify, and which consent of the operator overrides it.
+
+use super::configuration::{Configuration, MIN_MEMBERS, Replica};
+use super::error::JoinError;
+
+/// A fact that a recovery cannot verify, and that the operator must confirm.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum RecoveryRisk {
+    #[error("memory server {address} does not answer, and may still have the last copy of a shard")]
+    UnreachableCopy { address: String },
+    #[error(
+        "memory server {address} is the only survivor, so nothing proves that the others had not \
+         evicted it, in which case its data is stale"
+    )]
+    SingleSurvivor { address: String },
+    #[error(
+        "memory server {address} does not answer, and would serve old values if it returned with \
+         its memory or its image"
+    )]
+    UnfencedServer { address: String },
+    #[error(
+        "evicted memory server {address} has data that is newer than the pool's: the members have \
+         resumed from old images, or it has gone on as a second pool"
+    )]
+    NewerServer { address: String },
+}
+
+impl RecoveryRisk {
+    /// Returns whether the pool could serve old values, so that only an accepted loss overrides this.
+    pub fn may_serve_old_data(&self) -> bool {
+        matches!(self, Self::SingleSurvivor { .. } | Self::NewerServer { .. })
+    }
+
+    /// Returns the worst risk of removing the members that have `errors`. `sources` has the complete
+    /// replica of each shard, and `unreachable_former` is a former member with a replica of a lost one.
+    pub(super) fn find_worst(
+        configuration: &Configuration,
+        errors: &[Option<JoinError>],
+        sources: &[Option<Replica>],
+        unreachable_former: Option<String>,
+    ) -> Option<Self> {
+        let Configuration { members, shards, newer_server, .. } = configuration;
+        if let Some(address) = newer_server.clone() {
+            return Some(Self::NewerServer { address });
+        }
+        let get_address = |member: usize| members[member].address.clone();
+        // A change is stored on all members but one, so two survivors would know of a later epoch.
+        let survivors: Vec<_> = (0..members.len()).filter(|&it| errors[it].is_none()).collect();
+        if survivors.len() == 1 && members.len() >= MIN_MEMBERS {
+            return Some(Self::SingleSurvivor { address: get_address(survivors[0]) });
+        }
+        let is_unreachable =
+            |&member: &usize| !matches!(errors[member], None | Some(JoinError::Restarted { .. }));
+        let lost_shards = shards.iter().zip(sources).filter(|(_, source)| source.is_none());
+        let replicas = lost_shards.flat_map(|(shard, _)| [shard.primary, shard.backup]);
+        let holder = replicas.map(Replica::get_member_index).find(is_unreachable);
+        if let Some(address) = holder.map(get_address).or(unreachable_former) {
+            return Some(Self::UnreachableCopy { address });
+        }
+        // Two removed members pass for two survivors, and one of two evicts the other after its restart.
+        let unreachable: Vec<_> = (0..members.len()).filter(is_unreachable).collect();
+        let is_unfenced = unreachable.len() > usize::from(members.len() >= MIN_MEMBERS);
+        is_unfenced.then(|| Self::UnfencedServer { address: get_address(unreachable[0]) })
+    }
+}

@@ -1,0 +1,172 @@
+//! Servers that come back with older or newer data than the pool has.
+
+use std::time::Duration;
+
+use farleaf_fabric::Incarnation;
+use farleaf_pool::cluster::RecoveryRisk;
+use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{Cluster, Crash, Cut, HostId, Image, RequiredEvent, ServerId};
+use farleaf_tree::{RecoveryOptions, Response};
+
+use super::{ACCEPT_LOSS, FORCE, accept_loss, create_loaded_pool, run_recovery};
+use crate::support::*;
+
+const KEY: &[u8] = b"parcel";
+const SETTLE_TIME: Duration = Duration::from_secs(5);
+
+fn create_pool(server_count: usize) -> Cluster {
+    let mut options = create_options(None, 10);
+    options.server_count = server_count;
+    let mut cluster = Cluster::new(1, options);
+    write_value(&mut cluster, b"old");
+    cluster
+}
+
+/// Writes `value` through a worker that then exits, so that no process remembers the pool.
+fn write_value(cluster: &mut Cluster, value: &[u8]) {
+    let worker = cluster.connect_worker();
+    cluster.execute(worker, create_put(KEY, value)).unwrap();
+    cluster.run_for(SETTLE_TIME);
+    cluster.kill_host(worker, Crash::Process);
+}
+
+fn check_old_value(cluster: &mut Cluster, worker: HostId) -> bool {
+    cluster.execute(worker, create_get(KEY)) == Ok(Response::Value(Some(b"old"[..].into())))
+}
+
+fn get_incarnation(cluster: &Cluster, server: ServerId) -> Incarnation {
+    cluster.network.get_memory(server).unwrap().get_info().incarnation
+}
+
+/// Restarts all servers and writes a new value. Then the first `old_count` resume from the images of
+/// that restart. The others are stopped, and their current images are returned.
+fn restore_old_images(cluster: &mut Cluster, old_count: usize) -> Vec<Option<Image>> {
+    let servers = cluster.get_servers();
+    let images: Vec<_> = servers.iter().map(|&it| cluster.network.stop_server(it)).collect();
+    servers.iter().for_each(|&it| cluster.network.resume_server(it, images[it.0].as_ref()));
+    write_value(cluster, b"new");
+    let (old, current) = servers.split_at(old_count);
+    old.iter().for_each(|&it| cluster.network.resume_server(it, images[it.0].as_ref()));
+    current.iter().map(|&server| cluster.network.stop_server(server)).collect()
+}
+
+#[test]
+fn a_server_with_newer_data_stops_the_pool_and_is_reset_only_after_an_accepted_loss() {
+    let (mut cluster, server) = (create_pool(4), ServerId(3));
+    let incarnation = get_incarnation(&cluster, server);
+    let images = restore_old_images(&mut cluster, 3);
+    let worker = cluster.connect_worker();
+    cluster.network.resume_server(server, images[0].as_ref());
+    cluster.run_for(SETTLE_TIME);
+    assert_eq!(get_incarnation(&cluster, server), incarnation);
+    assert!(cluster.get_status().unwrap().is_stopped && !check_old_value(&mut cluster, worker));
+    let risk = RecoveryRisk::NewerServer { address: server.get_address() };
+    assert_eq!(run_recovery(&mut cluster, FORCE).refusal, Some(risk));
+
+    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
+    assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 4);
+    assert!(check_old_value(&mut cluster, worker));
+    RequiredEvent::new("stop_chosen").observe_network(&cluster.network);
+}
+
+#[test]
+#[should_panic(expected = "known issue: old images are served while no newer server answers")]
+fn old_images_of_all_running_servers_are_not_served() {
+    let serves_old_value = |old_count| {
+        let mut cluster = create_pool(4);
+        restore_old_images(&mut cluster, old_count);
+        let worker = cluster.start_worker();
+        check_old_value(&mut cluster, worker)
+    };
+    let results = [3, 4].map(serves_old_value);
+    assert!(
+        results == [false; 2],
+        "known issue: old images are served while no newer server answers"
+    );
+}
+
+#[test]
+fn a_single_survivor_serves_only_after_an_accepted_loss() {
+    let mut cluster = create_pool(3);
+    let image = cluster.network.stop_server(ServerId(0));
+    write_value(&mut cluster, b"new");
+    cluster.network.resume_server(ServerId(0), image.as_ref());
+    let refusal = Some(RecoveryRisk::SingleSurvivor { address: "memory-0".to_owned() });
+    (1..3).for_each(|index| cluster.network.kill_server(ServerId(index)));
+    assert_eq!(run_recovery(&mut cluster, FORCE).refusal, refusal);
+    (1..3).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    assert_eq!(run_recovery(&mut cluster, FORCE).refusal, refusal);
+    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
+    write_value(&mut cluster, b"newer");
+}
+
+/// Returns a pool of the members 1 and 2, of which the first has stopped with the returned image.
+fn stop_one_of_two_members() -> (Cluster, Option<Image>) {
+    let mut cluster = create_pool(3);
+    cluster.network.kill_server(ServerId(0));
+    write_value(&mut cluster, b"old");
+    let image = cluster.network.stop_server(ServerId(1));
+    (cluster, image)
+}
+
+#[test]
+fn one_of_two_members_is_given_up_only_by_force() {
+    let (mut cluster, _) = stop_one_of_two_members();
+    let risk = RecoveryRisk::UnfencedServer { address: "memory-1".to_owned() };
+    assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, Some(risk));
+    cluster.network.restart_server(ServerId(1));
+    assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, None);
+}
+
+/// Recovers from server 2 while the other two are cut off from every process but the returned worker.
+/// That one reaches only them.
+fn split_pool() -> (Cluster, HostId, Vec<Cut>) {
+    let mut cluster = create_pool(3);
+    let worker = cluster.connect_worker();
+    cluster.network.add_cut(Cut { host: Some(worker), server: Some(ServerId(2)), direction: None });
+    cluster.network.set_host_paused(worker, true);
+    (0..2).for_each(|index| cluster.network.set_server_paused(ServerId(index), true));
+    cluster.engine_options.memory_servers = vec![ServerId(2).get_address()];
+    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
+    let other = cluster.connect_worker();
+    let create_cut =
+        |index| Cut { host: Some(other), server: Some(ServerId(index)), direction: None };
+    let cuts: Vec<_> = (0..2).map(create_cut).collect();
+    cuts.iter().for_each(|&cut| cluster.network.add_cut(cut));
+    (0..2).for_each(|index| cluster.network.set_server_paused(ServerId(index), false));
+    cluster.network.set_host_paused(worker, false);
+    cluster.run_for(SETTLE_TIME);
+    (cluster, worker, cuts)
+}
+
+#[test]
+#[should_panic(expected = "known issue: abandoned servers go on as a second pool")]
+fn the_servers_that_a_recovery_abandons_take_no_write() {
+    let (mut cluster, worker, _) = split_pool();
+    let result = cluster.execute(worker, create_put(KEY, b"new"));
+    assert!(result.is_err(), "known issue: abandoned servers go on as a second pool");
+}
+
+#[test]
+fn a_pool_stops_when_it_meets_the_servers_of_a_second_pool_and_resets_none() {
+    let (mut cluster, worker, cuts) = split_pool();
+    cluster.execute(worker, create_put(KEY, b"new")).unwrap();
+    cuts.into_iter().for_each(|cut| cluster.network.heal_cut(cut));
+    cluster.run_for(SETTLE_TIME);
+    assert_eq!(cluster.network.get_event_count("former_member_reset"), 0);
+    assert!(cluster.get_status().unwrap().is_stopped);
+    assert_eq!(get_value(&mut cluster, worker, KEY).as_deref(), Some(&b"new"[..]));
+}
+
+#[test]
+fn a_server_with_the_last_copy_of_a_lost_range_is_reset_only_after_an_accepted_loss() {
+    let (mut cluster, _) = create_loaded_pool(4);
+    cluster.network.restart_server(ServerId(0));
+    cluster.network.set_server_paused(ServerId(1), true);
+    assert!(!run_recovery(&mut cluster, FORCE).lost_ranges.is_empty());
+    cluster.network.set_server_paused(ServerId(1), false);
+    cluster.run_for(SETTLE_TIME);
+    assert_eq!(cluster.network.get_event_count("former_member_reset"), 0);
+    accept_loss(&mut cluster);
+    assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 4);
+}
