@@ -237,6 +237,25 @@ fn the_writes_of_dropped_futures_do_not_follow_later_writes() {
 }
 
 #[test]
+fn a_dropped_load_does_not_overwrite_a_later_write() {
+    let cluster = TestCluster::start_with(3, |server| {
+        (server.memory.capacity_bytes, server.latency) = (64 << 20, Duration::from_millis(10));
+    });
+    let options = cluster.get_options().with_timeout(LONG_TIMEOUT);
+    let (client, writer) = (connect_client(&options), connect_client(&options));
+    let create_entries = |length| (0..4000_u32).map(move |it| (it.to_be_bytes(), vec![0; length]));
+    // The second load is one request, and takes many commits in these leaves.
+    writer.bulk_load(create_entries(900)).unwrap();
+    let mut load = Box::pin(client.as_async().bulk_load(create_entries(0)));
+    assert_eq!((&mut load).now_or_never(), None);
+    while writer.get([0; 4]).unwrap().is_some_and(|value| !value.is_empty()) {}
+    drop(load);
+    writer.put(3999_u32.to_be_bytes(), "later").unwrap();
+    client.close();
+    assert_eq!(writer.get(3999_u32.to_be_bytes()).unwrap().as_deref(), Some(&b"later"[..]));
+}
+
+#[test]
 fn dropping_the_last_async_handle_does_not_wait_for_the_pool() {
     let mut cluster = TestCluster::start();
     let options = cluster.get_options().with_timeout(LONG_TIMEOUT);
