@@ -27,6 +27,9 @@ A command used to get one timeout for admission and another in the worker, so re
 timeout now begins at a lower bound of its arrival: the start of the poll before the one that reported it, or the handshake of a new connection. That holds wherever
 a pause falls. Once input has expired, all further input does until the client has acknowledged a reply. During a range delete the server receives ahead, to see the end of the stream.
 
+The first version still answered after up to 3.8 s on a starved host. The probable cause was one pass over 200 connections that each refused 4,096 expired commands, so a turn now
+refuses 128. With four busy loops on its two cores, the slowest reply of two runs fell from 2.3 to 1.5 s. No test covers that bound.
+
 | Option | Why not |
 | --- | --- |
 | The arrival alone, for every command | A bulk load by `redis-cli --pipe`, or a refill behind a `DELRANGE`, would fail on a healthy pool. |

@@ -21,6 +21,9 @@ use crate::session::Session;
 const RANGE_WEIGHT: usize = 32;
 /// No command starts while the pending ones have reserved this much memory.
 const MAX_OPERATION_BYTES: usize = 64 << 20;
+/// Expired commands need no grant. With a whole window per turn, those of a few hundred connections would
+/// delay the worker and all other replies beyond the timeout.
+const MAX_EXPIRED_PER_TURN: usize = 128;
 /// Neither the write buffer of a client nor TCP divides a pipeline of fewer bytes.
 const MIN_DIVIDED_BYTES: usize = 512;
 
@@ -199,7 +202,7 @@ impl Pipeline {
             }
         }
         // Empty requests and keys take no room among the replies, and must not extend the turn.
-        for _ in 0..MAX_WINDOW {
+        for _ in 0..if self.has_expired_input() { MAX_EXPIRED_PER_TURN } else { MAX_WINDOW } {
             if self.is_closed() {
                 return StopReason::Closed;
             }
