@@ -29,6 +29,8 @@ pub(crate) struct Sender {
     /// Its slot on the home member of this worker.
     pub(crate) slot: u32,
     pub(crate) has_ended: Cell<bool>,
+    /// When bytes of its requests last arrived.
+    pub(crate) received_at: Cell<Timestamp>,
     /// Its delay, while that is much longer than that of the other workers.
     pub(crate) slow_delay: Cell<Option<Duration>>,
     /// Its requests were pending after this tick, except for the withdrawn ones.

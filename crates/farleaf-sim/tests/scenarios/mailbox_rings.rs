@@ -7,7 +7,7 @@ use std::time::Duration;
 use farleaf_fabric::LeaseId;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, HostId, RequiredEvent};
-use farleaf_tree::{Cause, Error};
+use farleaf_tree::{Cause, Error, MAX_VALUE_BYTES};
 use fastrand::Rng;
 
 use crate::mailbox_streams::start_holder;
@@ -177,4 +177,29 @@ fn large_writes_beyond_the_rate_of_a_ring_wait_in_their_sender() {
     (0..20).for_each(|_| _ = run_step(&mut cluster, &[]));
     assert!(!cluster.is_pending(tag));
     cluster.finish();
+}
+
+/// Each write needs an echo, which follows the other writes in the stream.
+#[test]
+fn large_overwrites_of_one_key_are_not_declined_while_their_stream_advances() {
+    let mut options = create_options(None, 32);
+    options.engine.timeout = Duration::from_secs(10);
+    options.network.round_trip = Duration::from_millis(1);
+    options.network.memory.scratch_slot_bytes = 64 << 10;
+    let mut cluster = Cluster::new(1, options);
+    let [holder, sender] = [(); 2].map(|()| cluster.connect_worker());
+    let mut tags = Vec::new();
+    for step in 0.. {
+        (0..6).for_each(|_| _ = cluster.submit(holder, create_put(b"key", b"")));
+        if step == 50 {
+            let put = create_put(b"key", &[1; MAX_VALUE_BYTES]);
+            tags.extend((0..20).map(|_| cluster.submit(sender, put.clone())));
+        } else if step > 50 && !tags.iter().any(|&tag| cluster.is_pending(tag)) {
+            break;
+        }
+        cluster.run_for(Duration::from_millis(2));
+    }
+    assert_eq!(cluster.take_completions().find_map(|it| it.result.err()), None);
+    let sent_count = cluster.get_statistics(sender).delegated_sent;
+    assert!((20..30).contains(&sent_count), "{sent_count} requests were sent");
 }

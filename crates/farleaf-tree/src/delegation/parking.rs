@@ -58,9 +58,14 @@ impl ParkedWrites {
         let has_echo = |parked: &ParkedWrite| {
             parked.operation.get_remote().is_none_or(|it| it.sender.echo.get() > parked.stamp)
         };
+        // The echo follows the requests that its sender has queued, so it is not overdue while those arrive.
+        let is_overdue = |parked: &ParkedWrite| {
+            let received_at = parked.operation.get_remote().map(|it| it.sender.received_at.get());
+            responder.session.is_overdue(parked.parked_at.max(received_at.unwrap_or_default()))
+        };
         let can_leave = |parked: &mut ParkedWrite| {
             has_echo(parked)
-                || responder.session.is_overdue(parked.parked_at)
+                || is_overdue(parked)
                 || !responder.may_hold_leaves()
                 || responder.is_stale(&parked.operation)
         };

@@ -68,6 +68,7 @@ impl Responder {
         let entry = &mut clients[slot as usize];
         entry.take_if(|it| it.sender.lease != lease).inspect(|it| it.sender.has_ended.set(true));
         let client = entry.get_or_insert_with(|| self.create_client(slot, lease));
+        client.sender.received_at.set(received_at);
         let (mut rest, mut consumed_count, initial_count) = (bytes, 0, client.request_count);
         while let Some(message) = RequestMessage::decode(&mut rest) {
             if !message.is_valid() {
@@ -120,6 +121,7 @@ impl Responder {
             lease,
             slot,
             has_ended,
+            received_at: Cell::default(),
             slow_delay: Cell::default(),
             lateness_ms: Cell::default(),
             echo,
