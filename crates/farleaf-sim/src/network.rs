@@ -287,7 +287,9 @@ impl Network {
         let mut delay =
             self.draw_delay(if is_late { 2000 } else { self.options.jitter_percent / 2 });
         if direction == Direction::Requests {
-            delay += self.hosts[self.pipes[pipe].host.0].request_delay;
+            let (host, server) = (&self.hosts[self.pipes[pipe].host.0], self.pipes[pipe].server);
+            let link_delay = host.link_delay.filter(|it| it.0 == server).map(|it| it.1);
+            delay += host.request_delay + link_delay.unwrap_or_default();
         }
         let sent_at =
             self.occupy_link(self.pipes[pipe].server, message.as_ref().map_or(0, Vec::len));

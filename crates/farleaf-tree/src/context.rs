@@ -8,6 +8,7 @@ use farleaf_pool::Session;
 use farleaf_pool::layout::Pointer;
 
 use crate::cache::Cache;
+use crate::delegation::PeakDelay;
 use crate::lost_ranges::RecordCache;
 use crate::options::EngineOptions;
 use crate::pending::PendingTable;
@@ -25,6 +26,7 @@ pub(crate) struct WorkerState {
     pub(crate) held_tails: RefCell<Vec<Pointer>>,
     /// The number of workers when `held_tails` was recorded.
     pub(crate) live_count: Cell<usize>,
+    pub(crate) peak_delay: PeakDelay,
     pub(crate) statistics: RefCell<Statistics>,
 }
 
@@ -46,12 +48,12 @@ impl Context {
     pub(crate) fn new(worker: Rc<WorkerState>, session: Rc<Session>) -> Rc<Self> {
         let (fabric, spawner) = (session.fabric.clone(), session.spawner.clone());
         Rc::new(Self {
+            is_slow: worker.peak_delay.is_late().into(),
             worker,
             fabric,
             spawner,
             session,
             is_closing: false.into(),
-            is_slow: false.into(),
             is_aborted: false.into(),
             aborted: Notify::default(),
         })

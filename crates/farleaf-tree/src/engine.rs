@@ -129,6 +129,7 @@ impl Engine {
             loss_record: Default::default(),
             held_tails: RefCell::default(),
             live_count: Cell::default(),
+            peak_delay: Default::default(),
             statistics: RefCell::default(),
             options,
         });

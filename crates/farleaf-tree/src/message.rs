@@ -44,6 +44,8 @@ pub(crate) struct WorkerStatus {
     pub(crate) served_rate: u32,
     /// The round trip that most of its links have recently reached, or the lateness of its timers.
     pub(crate) delay: Duration,
+    /// The same for its slowest link. It is zero before the first sample.
+    pub(crate) peak_delay: Duration,
 }
 
 /// A message to a holder.
@@ -152,8 +154,13 @@ impl RequestMessage {
             }
             Self::Echo(step) => push_numbers(stream, ECHO, &[step]),
             Self::Withdrawal(sequence) => push_numbers(stream, WITHDRAWAL, &[sequence]),
-            Self::Status(WorkerStatus { served_rate, delay }) => {
-                push_numbers(stream, STATUS, &[served_rate.into(), delay.as_micros() as u64]);
+            Self::Status(WorkerStatus { served_rate, delay, peak_delay }) => {
+                let peak_delay_ms = peak_delay.as_micros().div_ceil(1000) as u64;
+                push_numbers(
+                    stream,
+                    STATUS,
+                    &[served_rate.into(), delay.as_micros() as u64, peak_delay_ms],
+                );
             }
         }
     }
@@ -191,6 +198,7 @@ impl RequestMessage {
             _ => Self::Status(WorkerStatus {
                 served_rate: take_number(stream)? as u32,
                 delay: Duration::from_micros(take_number(stream)?),
+                peak_delay: Duration::from_millis(take_number(stream)?),
             }),
         })
     }

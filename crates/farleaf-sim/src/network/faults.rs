@@ -96,6 +96,11 @@ impl Network {
         self.hosts[host.0].request_delay = delay;
     }
 
+    /// Adds `delay` to each frame that `host` sends to `server` from now on, instead of to another server.
+    pub fn set_link_delay(&mut self, host: HostId, server: ServerId, delay: Duration) {
+        self.hosts[host.0].link_delay = Some((server, delay));
+    }
+
     /// Holds back the frames that match `cut`, those in transit included.
     pub fn add_cut(&mut self, cut: Cut) {
         self.cuts.push(cut);

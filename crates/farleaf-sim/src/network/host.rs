@@ -39,6 +39,8 @@ pub(super) struct Host {
     pub(super) is_paused: bool,
     /// Added to the transit time of each frame that this host sends.
     pub(super) request_delay: Duration,
+    /// The same for the frames to one server.
+    pub(super) link_delay: Option<(ServerId, Duration)>,
     /// The pipes whose end on this host is open.
     pub(super) pipes: Vec<usize>,
     pub(super) executed_verb_count: u64,
@@ -78,6 +80,7 @@ impl Network {
             clock: Clock::new(self.now),
             is_paused: false,
             request_delay: Duration::ZERO,
+            link_delay: None,
             pipes: Vec::new(),
             executed_verb_count: 0,
             rejected_frame_count: 0,

@@ -25,6 +25,8 @@ use crate::write_order::WriteOrder;
 const MAX_UNANSWERED_BYTES: usize = 2 << 20;
 /// The same if its ring is far behind.
 const MAX_BACKLOG_BYTES: usize = 128 << 10;
+/// A proxy that declines an operation after this many retries is closing, or is slow itself.
+const MAX_PROXY_RETRY_COUNT: u8 = 4;
 
 pub(crate) struct Delegator {
     context: Rc<Context>,
@@ -53,10 +55,16 @@ impl Delegator {
         holder != self.session.get_lease_id() && self.outbox.is_peer_usable(holder)
     }
 
-    /// Returns the worker that probably holds the leaf of `probe`.
+    /// Returns the worker that probably holds the leaf of `probe`, or else the one that locks it for this one.
     #[inline]
     pub(crate) fn find_holder(&self, probe: Probe<'_>) -> Option<Destination> {
-        self.hints.borrow_mut().find_holder(probe, self.fabric.get_time())
+        self.hints.borrow_mut().find_holder(probe, self.fabric.get_time()).or_else(|| {
+            Some(Destination { holder: self.worker.peak_delay.proxy.get()?, is_redirected: true })
+        })
+    }
+
+    fn remove_proxy(&self, lease: LeaseId) {
+        self.worker.peak_delay.proxy.update(|proxy| proxy.filter(|&proxy| proxy != lease));
     }
 
     /// Returns the redirect for an operation at `probe`, if its range has just been handed off.
@@ -226,6 +234,9 @@ impl Delegator {
     fn handle_decline(&self, holder: LeaseId, sent: Sent, redirect: Redirect) -> Option<Operation> {
         let mut operation = self.restore_operation(sent)?;
         let (probe, mut hints) = (operation.action.get_probe(), self.hints.borrow_mut());
+        if redirect == Redirect::Lock && operation.retry_count >= MAX_PROXY_RETRY_COUNT {
+            self.remove_proxy(holder);
+        }
         match redirect {
             Redirect::Retry => {}
             Redirect::Lock => hints.cut_hint(probe, holder, None),
@@ -259,6 +270,7 @@ impl Delegator {
             (self.peers.borrow_mut().remove(&holder).unwrap_or_default(), Vec::new());
         self.handle_answers(holder, &mut peer, &answers, &mut retries);
         self.hints.borrow_mut().remove_holder(holder);
+        self.remove_proxy(holder);
         for (sent, stream_offset) in peer.take_unanswered() {
             let Some(operation) = self.restore_operation(sent) else { continue };
             match operation.origin {

@@ -14,6 +14,7 @@ use farleaf_fabric::{LeaseId, Link};
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
+use super::slowness::{MAX_HOLDER_DELAY, SLOW_FACTOR};
 use super::{Delegator, Responder};
 use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};
@@ -39,14 +40,10 @@ const NOISE_SHARE: f32 = 0.125;
 const AHEAD_NOISE_SHARE: f32 = 0.625;
 /// A holder below this load has processor time to spare, so it keeps the tails at its home.
 const MIN_BALANCED_LOAD: f32 = 40_000.0;
-/// A worker is slow if its delay exceeds this many times the median one, and `MIN_SLOW_DELAY`.
-const SLOW_FACTOR: u32 = 8;
+/// A worker is slow if its delay exceeds [`SLOW_FACTOR`] times the median one, and this.
 const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
 /// A worker that is descheduled, and not just busy, is slow at this fraction of that delay.
 const THROTTLING_DIVISOR: u32 = 4;
-/// A slow holder needs up to 8 round trips to finish its commits. Above this delay it ends its session
-/// instead, which takes one.
-const MAX_HOLDER_DELAY: Duration = Duration::from_millis(250);
 /// That median is over the workers that have sent within this time.
 const DELAY_WINDOW: Duration = Duration::from_secs(3);
 
@@ -90,6 +87,13 @@ fn find_median(mut delays: Vec<Duration>) -> Duration {
     delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
 }
 
+/// Returns the delay above which a worker is slow. Slow senders do not raise it beyond [`MAX_HOLDER_DELAY`].
+fn compute_slow_delay(own_delay: Duration, delays: impl Iterator<Item = Duration>) -> Duration {
+    // A new session has no sample yet.
+    let median = find_median(delays.filter(|it| !it.is_zero()).chain([own_delay]).collect());
+    (median * SLOW_FACTOR).clamp(MIN_SLOW_DELAY, MAX_HOLDER_DELAY.max(own_delay * SLOW_FACTOR))
+}
+
 pub(crate) struct Balancer {
     pub(crate) context: Rc<Context>,
     pub(crate) admission: Rc<Admission>,
@@ -107,6 +111,12 @@ impl Balancer {
     pub(crate) async fn balance_periodically(&self) {
         let mut previous_sample = Duration::ZERO;
         let mut previous_lateness = Duration::ZERO;
+        let peak = &self.worker.peak_delay;
+        peak.start_session(self.fabric.get_time());
+        if peak.is_late() {
+            let delay = peak.get_delay();
+            self.delegator.status.set(WorkerStatus { served_rate: 0, delay, peak_delay: delay });
+        }
         loop {
             let (start, cache_time) =
                 (self.fabric.get_time(), self.admission.get_lock_cache_time());
@@ -118,20 +128,34 @@ impl Balancer {
             }
             // On a fast network most links are idle when a worker is descheduled, so only its timers show that.
             let (now, lateness) = (self.fabric.get_time(), self.fabric.take_longest_lateness());
-            let sample = self.sample_round_trip().max(lateness);
+            let round_trips = self.sample_round_trips();
+            let senders = self.responder.list_senders(DELAY_WINDOW);
+            peak.record_sample(
+                (round_trips.iter().copied().max().unwrap_or_default(), lateness),
+                senders
+                    .iter()
+                    .map(|&(lease, status, active_at)| (lease, status.peak_delay, active_at)),
+                now,
+            );
+            let sample = find_median(round_trips).max(lateness);
             // A single pause does not count.
             let delay = sample.min(std::mem::replace(&mut previous_sample, sample));
             let lateness = lateness.min(std::mem::replace(&mut previous_lateness, lateness));
             self.delegator.hints.borrow_mut().remove_unused(now, cache_time * HINT_LIFETIME_FACTOR);
-            let slow_delay = self.compute_slow_delay(delay);
+            let delay = if peak.is_late() { peak.get_delay() } else { delay };
+            let slow_delay = compute_slow_delay(delay, senders.iter().map(|it| it.1.delay));
             self.responder.max_delay.set(slow_delay);
             let is_throttled = lateness > MIN_SLOW_DELAY.max(slow_delay / THROTTLING_DIVISOR);
-            let was_slow = self.is_slow.replace(delay > slow_delay || is_throttled);
+            let was_slow =
+                self.is_slow.replace(peak.is_late() || delay > slow_delay || is_throttled);
             if self.is_slow.get() && !was_slow {
                 self.fabric.count_event("worker_slow");
                 self.locks.release_unused_nodes();
-            } else if self.is_slow.get()
+            }
+            if self.is_slow.get()
+                && (was_slow || peak.is_paused_repeatedly())
                 && delay > MAX_HOLDER_DELAY
+                && !senders.is_empty()
                 && self.locks.get_held_leaf_count() > 0
             {
                 self.fabric.count_event("slow_holder_ended_session");
@@ -141,29 +165,27 @@ impl Balancer {
                 );
                 return;
             }
-            let mut senders = self.responder.list_senders(now - start);
+            let senders = self.responder.list_senders(now - start);
+            let mut senders: Vec<_> =
+                senders.into_iter().map(|(lease, status, _)| (lease, status)).collect();
             senders.retain(|&(lease, status)| {
                 status.delay <= slow_delay
+                    && status.peak_delay <= MAX_HOLDER_DELAY.max(peak.get_delay() * SLOW_FACTOR)
                     && !self.session.is_home_avoided(lease)
                     && self.delegator.can_delegate_to(lease)
             });
             let served_rate = self.hand_off_ranges(&senders, now - start) as u32;
-            self.delegator.status.set(WorkerStatus { served_rate, delay });
+            self.delegator.status.set(WorkerStatus {
+                served_rate,
+                delay,
+                peak_delay: peak.get_delay(),
+            });
         }
     }
 
-    fn sample_round_trip(&self) -> Duration {
+    fn sample_round_trips(&self) -> Vec<Duration> {
         let links = (0..self.session.get_member_count()).map(|it| self.session.get_member_link(it));
-        find_median(links.filter_map(Link::take_longest_round_trip).collect())
-    }
-
-    /// Returns the delay above which a worker is slow.
-    fn compute_slow_delay(&self, own_delay: Duration) -> Duration {
-        let senders = self.responder.list_senders(DELAY_WINDOW);
-        // A new session has no sample yet.
-        let delays = senders.iter().map(|(_, status)| status.delay).filter(|it| !it.is_zero());
-        let delays = delays.chain([own_delay]);
-        MIN_SLOW_DELAY.max(find_median(delays.collect()) * SLOW_FACTOR)
+        links.filter_map(Link::take_longest_round_trip).collect()
     }
 
     /// Returns the load that remains.

@@ -6,6 +6,7 @@
 //! | `delegator`, `peer`, `hints` | The operations that this worker sends, and where to |
 //! | `responder`, `parking` | The operations that it receives, and their wait for an echo |
 //! | `handoff` | Which worker should hold a hot range |
+//! | `slowness` | Whether this worker is too slow to hold any |
 
 mod delegator;
 mod handoff;
@@ -13,9 +14,11 @@ mod hints;
 mod parking;
 mod peer;
 mod responder;
+mod slowness;
 
 pub(crate) use self::delegator::Delegator;
 pub(crate) use self::handoff::Balancer;
 pub(crate) use self::hints::Destination;
 pub(crate) use self::parking::ParkedWrites;
 pub(crate) use self::responder::{RemoteRequest, Responder};
+pub(crate) use self::slowness::PeakDelay;

@@ -146,13 +146,13 @@ impl Responder {
         }
     }
 
-    /// Returns the live workers that have delegated an operation within `window`.
-    pub(super) fn list_senders(&self, window: Duration) -> Vec<(LeaseId, WorkerStatus)> {
+    /// Returns the live workers that have delegated an operation within `window`, with the time of the last.
+    pub(super) fn list_senders(&self, window: Duration) -> Vec<(LeaseId, WorkerStatus, Timestamp)> {
         let clients = self.clients.borrow();
         let recent = clients.iter().flatten().filter(|it| {
             it.active_at + window > self.fabric.get_time() && !it.sender.has_ended.get()
         });
-        recent.map(|client| (client.sender.lease, client.status)).collect()
+        recent.map(|client| (client.sender.lease, client.status, client.active_at)).collect()
     }
 
     /// Passes `result` to whoever waits for it.

@@ -1,0 +1,167 @@
+//! A worker that cannot commit promptly holds no contended leaf, whatever the reason.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use farleaf_sim::requests::create_put;
+use farleaf_sim::{Cluster, HostId, LOCK_RECOVERY_TIME, ServerId, Slowdown};
+use fastrand::Rng;
+
+use crate::support::{create_options, create_value};
+
+const STEP: Duration = Duration::from_millis(2);
+const DELAY: Duration = Duration::from_millis(300);
+const SECOND: Duration = Duration::from_secs(1);
+const TAIL_COUNT: u8 = 4;
+
+/// Submits inserts at random tails for `duration`: in each step one to the first of `workers`, and six to each
+/// other one. Returns the sorted latencies of the first. `inject_fault` gets the elapsed time before each step.
+fn measure_inserts(
+    cluster: &mut Cluster,
+    workers: &[HostId],
+    duration: Duration,
+    mut inject_fault: impl FnMut(&mut Cluster, Duration),
+) -> Vec<Duration> {
+    let start = cluster.network.get_time();
+    let (mut random, mut start_times, mut latencies) =
+        (Rng::with_seed(start.0), BTreeMap::new(), Vec::new());
+    while cluster.network.get_time() < start + duration || !start_times.is_empty() {
+        let now = cluster.network.get_time();
+        inject_fault(cluster, now - start);
+        let bursts = workers[1..].iter().flat_map(|worker| [worker; 6]);
+        for (index, &worker) in (now.0..).zip(bursts.chain(&workers[..1])) {
+            let key = [&[random.u8(..TAIL_COUNT)][..], &index.to_be_bytes()].concat();
+            let tag = cluster.submit(worker, create_put(&key, &create_value(index)));
+            if worker == workers[0] && now < start + duration {
+                start_times.insert(tag, now);
+            }
+        }
+        cluster.run_for(STEP);
+        let started = cluster.take_completions().filter_map(|it| start_times.remove(&it.tag));
+        latencies.extend(started.map(|started_at| now + STEP - started_at));
+    }
+    latencies.sort_unstable();
+    latencies
+}
+
+/// Returns a cluster and its workers, of which all but the first hold the tails.
+fn create_holders(holder_count: usize) -> (Cluster, Vec<HostId>) {
+    let mut options = create_options(None, 32);
+    (options.server_count, options.engine.timeout) = (4, 10 * SECOND);
+    options.network.batches_frames = true;
+    options.network.memory.scratch_slot_bytes = 2 << 20;
+    let mut cluster = Cluster::new(1, options);
+    let workers = cluster.connect_workers(1 + holder_count);
+    measure_inserts(&mut cluster, &[&workers[1..2], &workers[1..]].concat(), SECOND, |_, _| {});
+    measure_inserts(&mut cluster, &workers, SECOND, |_, _| {});
+    assert_ne!(cluster.find_busiest_holder(), workers[0]);
+    (cluster, workers)
+}
+
+/// Asserts that the first worker no longer waits for the others some seconds after their fault has begun.
+#[track_caller]
+fn assert_prompt_inserts(cluster: &mut Cluster, workers: &[HostId]) {
+    measure_inserts(cluster, workers, 6 * SECOND, |_, _| {});
+    let latencies = measure_inserts(cluster, workers, 4 * SECOND, |_, _| {});
+    let p90 = latencies[latencies.len() * 9 / 10];
+    assert!(p90 < DELAY / 4, "the p90 is {p90:?}");
+}
+
+#[test]
+fn a_holder_with_one_slow_link_gives_up_its_leaves() {
+    for server in (0..4).map(ServerId) {
+        let (mut cluster, workers) = create_holders(1);
+        cluster.network.set_link_delay(workers[1], server, DELAY);
+        assert_prompt_inserts(&mut cluster, &workers);
+        cluster.network.set_link_delay(workers[1], server, Duration::ZERO);
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_slow_majority_of_the_workers_gives_up_its_leaves() {
+    let (mut cluster, workers) = create_holders(4);
+    workers[1..].iter().for_each(|&worker| cluster.network.set_host_delay(worker, DELAY));
+    assert_prompt_inserts(&mut cluster, &workers);
+    workers[1..].iter().for_each(|&worker| cluster.network.set_host_delay(worker, Duration::ZERO));
+    cluster.finish();
+}
+
+#[test]
+fn a_holder_that_is_paused_again_and_again_frees_its_locks_within_2_s() {
+    for period in [400, 650, 900].map(Duration::from_millis) {
+        let (mut cluster, workers) = create_holders(1);
+        let latencies = measure_inserts(&mut cluster, &workers, 2 * SECOND, |cluster, elapsed| {
+            // It runs for less than a round trip, which renews its lease.
+            cluster.network.set_host_paused(workers[1], false);
+            if !elapsed.is_zero() && elapsed.as_millis() % period.as_millis() < STEP.as_millis() {
+                cluster.run_for(Duration::from_micros(100));
+            }
+            cluster.network.set_host_paused(workers[1], true);
+        });
+        assert!(latencies.last() < Some(&LOCK_RECOVERY_TIME), "{:?}", latencies.last());
+        cluster.network.set_host_paused(workers[1], false);
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_memory_server_that_is_slow_for_all_workers_makes_none_of_them_late() {
+    for server in (0..4).map(ServerId) {
+        let (mut cluster, workers) = create_holders(2);
+        cluster.network.set_slowdown(server, Slowdown { delay: DELAY, time_factor: 1 });
+        measure_inserts(&mut cluster, &workers, 5 * SECOND, |_, _| {});
+        assert_eq!(cluster.network.get_event_count("slow_holder_ended_session"), 0);
+    }
+}
+
+/// The holder needs an echo that is later than every write to the key (journal/bug-slow-holders.md).
+#[test]
+#[should_panic(expected = "known issue: a slow worker starves on a hot key")]
+fn a_slow_worker_writes_a_key_that_others_write_continuously() {
+    let mut cluster = Cluster::new(1, create_options(None, 4));
+    let workers = cluster.connect_workers(3);
+    cluster.network.set_host_delay(workers[2], Duration::from_millis(100));
+    let write_key = |cluster: &mut Cluster, key: &[u8]| {
+        let mut tag = None;
+        for step in 0.. {
+            if step == 500 {
+                tag = Some(cluster.submit(workers[2], create_put(key, b"slow")));
+            }
+            if let Some(tag) = tag.filter(|&tag| !cluster.is_pending(tag)) {
+                return cluster.wait_for_completion(tag).result;
+            }
+            workers[..2].iter().for_each(|&it| _ = cluster.submit(it, create_put(b"hot", b"fast")));
+            cluster.run_for(STEP);
+        }
+        unreachable!("every request completes")
+    };
+    write_key(&mut cluster, b"other").unwrap();
+    assert!(
+        write_key(&mut cluster, b"hot").is_ok(),
+        "known issue: a slow worker starves on a hot key"
+    );
+}
+
+/// The tails are unlocked between the rare writes of the first worker.
+#[test]
+fn a_slow_worker_locks_no_free_tail_in_its_next_sessions() {
+    let (mut cluster, workers) = create_holders(1);
+    cluster.network.set_host_delay(workers[1], DELAY);
+    measure_inserts(&mut cluster, &workers, 3 * SECOND, |_, _| {});
+    for index in 0..150_u64 {
+        let create_insert = |suffix| {
+            let time = cluster.network.get_time().0.to_be_bytes();
+            create_put(&[&[index as u8 % TAIL_COUNT][..], &time, &[suffix]].concat(), b"")
+        };
+        let [slow, prompt] = [0, 1].map(create_insert);
+        cluster.submit(workers[1], slow);
+        cluster.run_for(Duration::from_millis(100));
+        let started_at = cluster.network.get_time();
+        cluster.execute(workers[0], prompt).unwrap();
+        let latency = cluster.network.get_time() - started_at;
+        assert!(index < 30 || latency < DELAY / 4, "insert {index} took {latency:?}");
+    }
+    cluster.network.set_host_delay(workers[1], Duration::ZERO);
+    cluster.finish();
+}
