@@ -8,7 +8,7 @@ use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, LOCK_RECOVERY_TIME};
 use farleaf_tree::{Condition, Request, Response, Write};
 
 use crate::support::{
-    create_key, create_options, create_value, execute_all, get_value, load_entries,
+    create_key, create_options, create_range, create_value, execute_all, get_value, load_entries,
     replace_every_server,
 };
 
@@ -232,4 +232,34 @@ fn the_claims_of_a_lease_that_is_not_listed_yet_are_not_orphaned() {
         cluster.network.set_host_paused(writer, false);
         assert_eq!(cluster.finish().entries, 1);
     }
+}
+
+/// The leaves in the caches of the writers have been freed, and another worker keeps them locked as its
+/// spare nodes. It declines each write that it gets for them.
+#[test]
+fn a_declined_write_does_not_keep_its_route_to_a_freed_leaf() {
+    let mut retry_counts = Vec::new();
+    for seed in 0..10 {
+        let mut options = create_options(Some(4), 3);
+        options.network.memory.scratch_slot_bytes = 2 << 20;
+        let mut cluster = Cluster::new(seed, options);
+        let (other, writers) = (cluster.connect_worker(), cluster.connect_workers(30));
+        let keys: Vec<_> = (0..30).map(|index| create_key(40 * index)).collect();
+        load_entries(&mut cluster, other, 0..1200);
+        cluster.run_for(Duration::from_secs(2));
+        for (&writer, key) in writers.iter().zip(&keys).cycle().take(90) {
+            get_value(&mut cluster, writer, key);
+        }
+        execute_all(&mut cluster, other, [Request::DeleteRange(create_range(0..1200))]);
+        cluster.run_for(Duration::from_millis(300));
+        load_entries(&mut cluster, other, 10_000..10_400);
+        for (&writer, key) in writers.iter().zip(&keys) {
+            let initial_count = cluster.network.get_event_count("operation_retried");
+            execute_all(&mut cluster, writer, [create_put(key, b"")]);
+            retry_counts.push(cluster.network.get_event_count("operation_retried") - initial_count);
+        }
+        cluster.finish();
+    }
+    let max_retry_count = retry_counts.into_iter().max().unwrap();
+    assert!((1..=8).contains(&max_retry_count), "a write was declined {max_retry_count} times");
 }

@@ -295,7 +295,14 @@ impl Writer {
         if operation.set_may_apply(self, false) {
             self.fabric.count_event("operation_retried");
             operation.is_direct |= operation.retry_count >= DIRECT_RETRY_COUNT;
-            self.route_operation(operation);
+            // The cached leaf may have been freed, and its lock then leads to a worker that declines every time.
+            if operation.retry_count > UNCACHED_RETRY_COUNT
+                && operation.retry_count.is_power_of_two()
+            {
+                self.spawn_rerouting(Vec::from_iter(self.route_to_known_holder(operation)), None);
+            } else {
+                self.route_operation(operation);
+            }
         }
     }
 
@@ -324,6 +331,10 @@ impl Writer {
                 unrouted.extend(self.route_to_known_holder(operation));
             }
         }
+        self.spawn_rerouting(unrouted, link);
+    }
+
+    fn spawn_rerouting(self: &Rc<Self>, unrouted: Vec<Operation>, link: Option<LeftLink>) {
         if !unrouted.is_empty() {
             self.spawner.spawn(
                 Purpose::Misdirected.instrument(self.clone().route_by_parent(unrouted, link)),
