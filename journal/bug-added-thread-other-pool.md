@@ -10,7 +10,7 @@ went there. After all servers had lost their data and `init` had run again, adde
 **Cause.** Each thread had a `Joiner` of its own, which knew only the addresses of the options. The pool id, the members and
 the used starts were per thread. The saturation monitor was removed before an addition, and not restored after a failure.
 
-**Fix.** The threads of a `Client`, of `serve`, of `dump` and of `restore` share a `PoolIdentity`: the latest configuration and
+**Fix.** The threads of a `Client`, of `serve`, of `dump`, of `restore` and of `check` share a `PoolIdentity`: the latest configuration and
 the latest used start of each member. The first configuration that any thread reads decides the pool. A failed addition is
 repeated after 1 s.
 

@@ -25,6 +25,7 @@ mod installation;
 mod joiner;
 mod lease;
 mod lease_tables;
+mod lone_member;
 mod metadata;
 mod placement;
 mod pool_identity;

@@ -37,7 +37,9 @@ mod structure;
 mod write;
 mod write_order;
 
-pub use check::{CheckOptions, CheckReport, Problem, ProblemKind, check_pool};
+pub use check::{
+    CheckOptions, CheckReport, Problem, ProblemKind, check_identified_pool, check_pool,
+};
 pub use engine::{Engine, EngineState};
 pub use entries::Entries;
 pub use farleaf_pool::cluster::{FormatError, JoinError};

@@ -97,7 +97,7 @@ impl Worker {
 
     /// Joins the pool. The cache of the worker is that of `options` divided by its thread count.
     ///
-    /// It fails at once if the pool is unreachable, unformatted or incompatible, and otherwise tries
+    /// It fails at once if the pool refuses connections, or is unformatted or incompatible, and otherwise tries
     /// for the timeout of `options`. After that the worker rejoins by itself whenever it must.
     pub fn connect(options: &Options) -> Result<Self, ConnectError> {
         options.validate()?;
@@ -112,7 +112,9 @@ impl Worker {
         let timeout = options.get_connect_timeout();
         let is_permanent = |error: &JoinError| match error {
             // If any server has answered, the pool may be about to evict the unreachable one.
-            JoinError::Unreachable { .. } => fabric.get_traffic().received_bytes == 0,
+            JoinError::Unreachable { .. } => {
+                !error.is_silence() && fabric.get_traffic().received_bytes == 0
+            }
             JoinError::NotFormatted { .. } => true,
             _ => error.is_permanent(),
         };

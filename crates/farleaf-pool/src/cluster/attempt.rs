@@ -17,6 +17,7 @@ use super::configuration::Member;
 use super::contact::{Contact, describe_server, limit_request, raise_epoch, sleep_randomly};
 use super::error::JoinError;
 use super::heartbeat::{get_silence_timeout, monitor_link};
+use super::identity::describe_other_server;
 use super::joiner::{Discovery, Joiner};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::Record;
@@ -170,7 +171,13 @@ impl<'a> Attempt<'a> {
     async fn run_member(&self, member: usize) -> Result<Infallible, JoinError> {
         let PartialLease { id, mut members, .. } = self.get_lease();
         let open = match members[member].take() {
-            Some(open) => open,
+            Some(open) => {
+                if self.mode == Mode::Participant {
+                    // It has abstained while it read the configuration.
+                    Report::None.post(id, &open);
+                }
+                open
+            }
             None => {
                 let contact = self.connect_member(member).await?;
                 let address = contact.get_address();
@@ -209,11 +216,18 @@ impl<'a> Attempt<'a> {
             };
             let error = match contact {
                 Ok(contact) if !self.joiner.known_starts.is_member(&contact, incarnation) => {
-                    JoinError::Restarted { address: address.clone() }
+                    let error =
+                        describe_other_server(&self.lease.borrow().configuration, member, &contact);
+                    let is_other_member = !matches!(error, JoinError::Restarted { .. });
+                    if is_other_member && !self.joiner.has_moved_member.replace(true) {
+                        return Err(JoinError::Reconfiguring);
+                    }
+                    error
                 }
                 Ok(contact) if contact.info.epoch > epoch => {
                     let is_accepted = self.fabric.has_bug(SeededBug("open-in-later-epoch"));
-                    return is_accepted.then_some(contact).ok_or(JoinError::Reconfiguring);
+                    let error = self.joiner.record_later_epoch(&contact);
+                    return is_accepted.then_some(contact).ok_or(error);
                 }
                 Ok(contact) if contact.info.epoch == epoch => return Ok(contact),
                 Ok(contact) => {
@@ -224,6 +238,10 @@ impl<'a> Attempt<'a> {
                         }
                         Err(error) => error,
                     }
+                }
+                // Another member has accepted this process, so the fault is that of this one.
+                Err(JoinError::Incompatible { address, reason }) => {
+                    JoinError::Unreachable { address, reason }
                 }
                 Err(error) => error,
             };
@@ -340,7 +358,10 @@ impl<'a> Attempt<'a> {
         )?;
         if is_changing {
             lease.finish_possible_reinstatement(self.joiner).await?;
+        } else {
+            lease.confirm_starts(&self.starts.borrow());
         }
+        self.joiner.record_member_addresses(&lease);
         Ok(Lease { is_changing, ..lease.to_complete().expect("no member is missing") })
     }
 

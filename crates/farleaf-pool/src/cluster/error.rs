@@ -80,7 +80,8 @@ impl JoinError {
         Self::Unreachable { address: address.to_owned(), reason: SILENCE_REASON.to_owned() }
     }
 
-    pub(super) fn is_silence(&self) -> bool {
+    /// Returns whether a server has neither answered nor refused a connection.
+    pub fn is_silence(&self) -> bool {
         matches!(self, Self::Unreachable { reason, .. } if reason == SILENCE_REASON)
     }
 }
@@ -156,7 +157,9 @@ pub enum ChangeError {
     NoRoom { address: String },
     #[error("memory server {address} holds the only complete copy of a shard")]
     OnlyCopy { address: String },
-    #[error("memory server {address} is one of two members, and has not restarted")]
+    #[error(
+        "memory server {address} is one of two members, and may run elsewhere or return from its image"
+    )]
     NoMajority { address: String },
     #[error(
         "memory server {address} has data that is newer than the pool's: to discard that, stop the \

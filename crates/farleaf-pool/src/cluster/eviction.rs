@@ -73,13 +73,12 @@ impl PartialLease {
                 Either::Right((tally, _)) => tally?,
             };
             let mut error = get_error();
-            // Another incarnation at the address is proof of the loss.
-            let has_restarted = matches!(error, JoinError::Restarted { .. });
-            tally.has_quorum |= has_restarted;
+            // Another incarnation at the address is no fault of one link.
+            tally.has_quorum |= matches!(error, JoinError::Restarted { .. });
             let is_turn = tally.rank == 0 || previous.is_some_and(|it| it.has_quorum);
             // Of two members, one that does not answer may be evicting the other.
             let may_propose = self.members.len() >= MIN_MEMBERS
-                || has_restarted
+                || self.check_lone_eviction(&error).await?
                 || self.fabric.has_bug(SeededBug("evict-without-majority"));
             if !may_propose {
                 let address = self.configuration.members[suspect].address.clone();

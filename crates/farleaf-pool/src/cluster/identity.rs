@@ -6,20 +6,22 @@ use futures::future::try_join_all;
 use super::configuration::Configuration;
 use super::contact::Contact;
 use super::error::JoinError;
+use super::joiner::Joiner;
 use super::metadata::{CLAIM_WORD, read_word};
 use super::starts::KnownStarts;
 
 /// Fails if a server at one of `seed_addresses` belongs to another pool than `configuration`, which
-/// was read from the first of `contacts`.
+/// was read from the first of `contacts`, or is in a later epoch.
 ///
 /// The server of another pool may be the first to answer. So the addresses that are not among
 /// `contacts` are awaited, unless most of `seed_addresses` have answered as members.
 pub(super) async fn confirm_pool(
-    fabric: &Fabric,
+    joiner: &Joiner,
     seed_addresses: &[String],
     configuration: &Configuration,
     contacts: &[&Contact],
 ) -> Result<(), JoinError> {
+    let fabric = &joiner.fabric;
     if fabric.has_bug(SeededBug("trust-highest-epoch")) {
         return Ok(());
     }
@@ -34,32 +36,71 @@ pub(super) async fn confirm_pool(
     };
     let check_server = async |address: &String| {
         let Ok(contact) = Contact::connect(fabric, address).await else { return Ok(()) };
-        if contact.info.epoch == Epoch(0) || is_member(&contact) {
-            return Ok(());
+        if contact.info.epoch > Epoch(0) && !is_member(&contact) {
+            let read_claim = read_word(&contact.link, CLAIM_WORD);
+            if contact.run_with_lease(fabric, read_claim).await? != configuration.pool_id {
+                return Err(JoinError::ConflictingPools {
+                    first_address: contacts[0].get_address(),
+                    second_address: address.clone(),
+                });
+            }
         }
-        match contact.run_with_lease(fabric, read_word(&contact.link, CLAIM_WORD)).await? {
-            pool_id if pool_id == configuration.pool_id => Ok(()),
-            _ => Err(JoinError::ConflictingPools {
-                first_address: contacts[0].get_address(),
-                second_address: address.clone(),
-            }),
+        match contact.info.epoch > configuration.epoch {
+            true => Err(joiner.record_later_epoch(&contact)),
+            false => Ok(()),
         }
     };
-    try_join_all(seed_addresses.iter().filter(needs_check).map(check_server)).await.map(drop)
+    let checks = try_join_all(seed_addresses.iter().filter(needs_check).map(check_server));
+    let copy_checks =
+        try_join_all(contacts.iter().map(|it| reject_copy(fabric, configuration, it)));
+    futures::try_join!(checks, copy_checks).map(drop)
 }
 
-/// Returns whether another incarnation or an old image answers at the address of every member of
-/// `configuration`.
+/// Fails if the server of `contact` runs from a copy of the image of a member, which runs at its own address.
+/// Workers would otherwise mix the two, and take one for an old image of the other.
+async fn reject_copy(
+    fabric: &Fabric,
+    configuration: &Configuration,
+    contact: &Contact,
+) -> Result<(), JoinError> {
+    if configuration.find_address(contact.link.get_address()).is_none()
+        && let Some(member) = configuration.find_member(contact.info.incarnation)
+        && let Ok(original) = Contact::connect(fabric, &configuration.members[member].address).await
+        && original.info.incarnation == contact.info.incarnation
+        && original.starts.diverges_from(&contact.starts)
+    {
+        let (first_address, second_address) = (contact.get_address(), original.get_address());
+        return Err(JoinError::ConflictingPools { first_address, second_address });
+    }
+    Ok(())
+}
+
+/// Returns whether a server answers at the address of every member of `configuration`, and none of
+/// `contacts` is a member with its data.
 pub(super) fn is_pool_lost(
     configuration: &Configuration,
     contacts: &[Contact],
     known_starts: &KnownStarts,
 ) -> bool {
     configuration.members.iter().all(|member| {
-        let is_successor = |contact: &Contact| {
-            contact.link.get_address() == member.address
-                && !known_starts.is_member(contact, member.incarnation)
-        };
-        contacts.iter().any(is_successor)
+        contacts.iter().any(|contact| contact.link.get_address() == member.address)
+            && !contacts.iter().any(|contact| known_starts.is_member(contact, member.incarnation))
     })
+}
+
+/// Returns why the server of `contact` is not the expected member of `configuration`. Another member at
+/// its address says nothing about it: the two may have exchanged their addresses or their images.
+pub(super) fn describe_other_server(
+    configuration: &Configuration,
+    member: usize,
+    contact: &Contact,
+) -> JoinError {
+    let address = contact.get_address();
+    match configuration.find_member(contact.info.incarnation).filter(|&other| other != member) {
+        Some(other) => {
+            let reason = format!("member {} answers there", configuration.members[other].address);
+            JoinError::Unreachable { address, reason }
+        }
+        None => JoinError::Restarted { address },
+    }
 }

@@ -22,11 +22,14 @@ use super::identity::{confirm_pool, is_pool_lost};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::RecordSlot;
 use super::pool_identity::PoolIdentity;
+use super::report::Report;
 use super::slots::retain_slots;
 use super::starts::KnownStarts;
 
 /// After one formatted server has answered, the others get this long.
 const SURVEY_GRACE: Duration = Duration::from_millis(20);
+/// The number of times that [`observe`] starts again because the epoch changed.
+const MAX_OBSERVER_RESTARTS: u32 = 8;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(4);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -53,6 +56,12 @@ pub struct Joiner {
     suspect: RefCell<Option<String>>,
     /// Connections for the next lease, opened while the present one ends.
     spare_links: RefCell<Vec<Rc<Link>>>,
+    /// A server that was in a later epoch than the known one. The next survey waits for it.
+    later_address: RefCell<Option<String>>,
+    /// The addresses at which the last lease reached members that have other ones. Surveys wait for them.
+    moved_addresses: RefCell<Vec<String>>,
+    /// Whether a member has answered for another since the last lease. Surveys then wait for all members.
+    pub(super) has_moved_member: Cell<bool>,
     /// Whether a formatted server has ever answered.
     has_seen_pool: Cell<bool>,
     /// Whether some member's copy of the configuration failed its checksum.
@@ -86,6 +95,9 @@ impl Joiner {
             commit_log: RefCell::default(),
             suspect: RefCell::default(),
             spare_links: RefCell::default(),
+            later_address: RefCell::default(),
+            moved_addresses: RefCell::default(),
+            has_moved_member: Cell::new(false),
             has_seen_pool: Cell::new(false),
             has_seen_damage: Cell::new(false),
             last_error: RefCell::default(),
@@ -135,6 +147,19 @@ impl Joiner {
             sleep_randomly(&self.fabric, retry_delay).await;
             retry_delay = (2 * retry_delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         }
+    }
+
+    /// As [`observe`], for the pool of this joiner.
+    pub async fn observe_pool(&self) -> Result<Rc<Lease>, JoinError> {
+        for restart_count in 0..MAX_OBSERVER_RESTARTS {
+            match self.run_attempt(Mode::Observer).await {
+                Err(JoinError::Reconfiguring) => {
+                    self.fabric.sleep(MIN_RETRY_DELAY * restart_count).await
+                }
+                result => return result,
+            }
+        }
+        self.run_attempt(Mode::Observer).await
     }
 
     /// Returns why [`Joiner::join`] has not returned yet.
@@ -192,6 +217,23 @@ impl Joiner {
         self.installed_epoch.set(configuration.epoch);
         self.identity.record_configuration(&configuration);
         self.configuration.replace(Some(configuration));
+    }
+
+    /// Makes the next survey wait for the server of `contact`, since a former member may answer sooner.
+    /// Returns the error that ends this attempt.
+    pub(super) fn record_later_epoch(&self, contact: &Contact) -> JoinError {
+        self.later_address.replace(Some(contact.get_address()));
+        JoinError::Reconfiguring
+    }
+
+    /// Remembers where the complete `lease` has found the members.
+    pub(super) fn record_member_addresses(&self, lease: &PartialLease) {
+        let addresses = lease.list_links().filter_map(|(member, link)| {
+            let address = link.get_address();
+            (address != lease.configuration.members[member].address).then(|| address.to_owned())
+        });
+        self.moved_addresses.replace(addresses.collect());
+        self.has_moved_member.set(false);
     }
 
     pub(super) fn get_installed_epoch(&self) -> Epoch {
@@ -280,6 +322,8 @@ impl Joiner {
         let (address, epoch) = (contact.get_address(), contact.info.epoch);
         let request = async {
             let slot = contact.open_lease(lease_id).await?;
+            // The confirmation of the pool can take seconds, in which this lease cannot vote.
+            Report::Abstention.post(lease_id, &OpenLink { link: contact.link.clone(), slot });
             Ok((RecordSlot::for_configuration(epoch).read(&contact.link).await?, slot))
         };
         let (configuration, slot): (Option<Configuration>, _) =
@@ -290,8 +334,7 @@ impl Joiner {
             return Err(JoinError::DamagedConfiguration { address, epoch });
         };
         if self.configuration.borrow().is_none() {
-            let confirmation =
-                confirm_pool(&self.fabric, &self.seed_addresses, &configuration, contacts);
+            let confirmation = confirm_pool(self, &self.seed_addresses, &configuration, contacts);
             let heartbeats = monitor_link(&self.fabric, lease_id, &contact.link, || Duration::MAX);
             match select(pin!(confirmation), pin!(heartbeats)).await {
                 Either::Left((result, _)) => result?,
@@ -310,7 +353,10 @@ impl Joiner {
         let members = known.iter().flat_map(|configuration| &configuration.members);
         let mut addresses: Vec<&str> = members.map(|member| member.address.as_str()).collect();
         let member_count = addresses.len();
-        for seed in &self.seed_addresses {
+        let mut required_addresses = self.moved_addresses.borrow().clone();
+        required_addresses.retain(|address| !self.is_suspect(address));
+        required_addresses.extend(self.later_address.take());
+        for seed in self.seed_addresses.iter().chain(&required_addresses) {
             if !addresses.contains(&seed.as_str()) {
                 addresses.push(seed);
             }
@@ -319,6 +365,12 @@ impl Joiner {
             (member_count == 0 || index < member_count) && !self.is_suspect(addresses[index])
         };
         let mut is_pending: Vec<_> = (0..addresses.len()).map(is_awaited).collect();
+        // The grace period starts when these have answered or failed.
+        let get_requirement = |index: usize| {
+            required_addresses.iter().any(|address| address == addresses[index])
+                || is_pending[index] && self.has_moved_member.get()
+        };
+        let mut is_required: Vec<_> = (0..addresses.len()).map(get_requirement).collect();
         let spare_links = self.spare_links.take();
         let connect = async |(index, address): (usize, &&str)| {
             let is_usable =
@@ -334,13 +386,15 @@ impl Joiner {
         while let Some(Some((index, reply))) =
             self.fabric.run_with_timeout(deadline - self.fabric.get_time(), replies.next()).await
         {
-            is_pending[index] = false;
+            (is_pending[index], is_required[index]) = (false, false);
             match reply {
                 Ok(contact) => contacts.push(contact),
                 Err(_) if matches!(error, JoinError::Incompatible { .. }) => {}
                 Err(cause) => error = cause,
             }
-            if contacts.iter().any(|contact| contact.info.epoch > Epoch(0)) {
+            if contacts.iter().any(|contact| contact.info.epoch > Epoch(0))
+                && !is_required.contains(&true)
+            {
                 self.has_seen_pool.set(true);
                 let grace = SURVEY_GRACE + 4 * self.fabric.get_round_trip();
                 deadline = deadline.min(self.fabric.get_time() + grace);
@@ -359,10 +413,10 @@ impl Joiner {
     }
 }
 
-/// Makes one attempt to open a lease on every member. It never changes the configuration, and the
+/// Opens a lease on every member, and fails if one is missing. It never changes the configuration, and the
 /// lease takes no part in eviction votes.
 ///
 /// Use the lease inside [`Lease::run_with_heartbeats`], and then call [`Lease::release`].
 pub async fn observe(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<Rc<Lease>, JoinError> {
-    Joiner::new(fabric.clone(), addresses.to_vec()).run_attempt(Mode::Observer).await
+    Joiner::new(fabric.clone(), addresses.to_vec()).observe_pool().await
 }

@@ -34,8 +34,13 @@ impl Starts {
         Self(starts.iter().map(encode).collect())
     }
 
-    fn get_latest(&self) -> u64 {
+    pub(super) fn get_latest(&self) -> u64 {
         self.0[self.0.len() - 1]
+    }
+
+    /// Returns whether neither server descends from the other, although they have one incarnation.
+    pub(super) fn diverges_from(&self, other: &Self) -> bool {
+        self.lacks(other.get_latest()) && other.lacks(self.get_latest())
     }
 
     /// Returns whether `record` names a start of this incarnation from which the server does not

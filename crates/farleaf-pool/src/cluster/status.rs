@@ -185,7 +185,7 @@ async fn read_status(
         [] => true,
         [member] => {
             errors.len() >= MIN_MEMBERS
-                || matches!(errors[member], Some(JoinError::Restarted { .. }))
+                || lease.check_lone_eviction(errors[member].as_ref().expect("it is lost")).await?
         }
         _ => false,
     };

@@ -13,6 +13,7 @@ use futures::future::{Either, join_all, select};
 use super::contact::Contact;
 use super::error::{JoinError, SessionEnd};
 use super::heartbeat::{TICK, get_silence_timeout, sleep_in_steps, wait_for_isolation};
+use super::identity::describe_other_server;
 use super::joiner::Joiner;
 use super::lease::{Lease, PartialLease};
 
@@ -53,7 +54,10 @@ async fn resolve_alarms(lease: &Lease, joiner: &Joiner) -> SessionEnd {
         let mut others = lease.to_partial();
         let alarm = others.monitor_links(get_alarm_timeout).await;
         joiner.record_session_end(&alarm);
-        let suspect = alarm.get_suspect().and_then(|it| lease.configuration.find_address(it));
+        let suspect = alarm.get_suspect().and_then(|address| {
+            // A member may answer at another address than its own.
+            lease.links.iter().position(|link| link.get_address() == address)
+        });
         let Some(suspect) = suspect else { return alarm };
         tracing::debug!(%alarm, "a member is suspected");
         others.members[suspect] = None;
@@ -125,16 +129,18 @@ impl Suspicion<'_> {
     /// Opens a new connection to the suspect, which waits behind no backlog of this worker. Returns
     /// the evidence of a loss, or `None` if the member runs.
     async fn probe_suspect(&self) -> Option<JoinError> {
-        let member = &self.others.configuration.members[self.suspect];
-        match Contact::connect(&self.others.fabric, &member.address).await {
-            Ok(contact) if contact.info.incarnation == member.incarnation => None,
-            Ok(_) => Some(JoinError::Restarted { address: member.address.clone() }),
-            Err(error) => {
-                // The cause may be local, such as a lack of file descriptors.
-                self.link.wait_for_failure().await;
-                Some(error)
-            }
+        let PartialLease { fabric, configuration, .. } = self.others;
+        let incarnation = configuration.members[self.suspect].incarnation;
+        let error = match Contact::connect(fabric, self.link.get_address()).await {
+            Ok(contact) if contact.info.incarnation == incarnation => return None,
+            Ok(contact) => describe_other_server(configuration, self.suspect, &contact),
+            Err(error) => error,
+        };
+        if !matches!(error, JoinError::Restarted { .. }) {
+            // The cause may be local, such as a lack of file descriptors.
+            self.link.wait_for_failure().await;
         }
+        Some(error)
     }
 
     /// Waits for the second half of the silence timeout, which starts when all other members have

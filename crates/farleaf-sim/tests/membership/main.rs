@@ -1,5 +1,6 @@
 //! Scenarios of the membership protocol, on a pool without a tree. Durations are virtual time.
 
+mod addresses;
 mod failures;
 mod formatting;
 mod growth;
@@ -11,4 +12,5 @@ mod pool_identity;
 mod random;
 mod replacement;
 mod restarts;
+mod rolling_restart;
 mod slowness;

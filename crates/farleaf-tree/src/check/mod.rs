@@ -17,7 +17,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, LeaseId};
-use farleaf_pool::cluster::{JoinError, Lease, observe};
+use farleaf_pool::cluster::{JoinError, Joiner, Lease, PoolIdentity};
 use farleaf_pool::layout::{GROUP_NODES, NodeId};
 use fixedbitset::FixedBitSet;
 use futures::StreamExt;
@@ -45,21 +45,28 @@ pub async fn check_pool(
     addresses: &[String],
     options: CheckOptions,
 ) -> Result<CheckReport, JoinError> {
+    check_identified_pool(fabric, addresses, PoolIdentity::default(), options).await
+}
+
+/// As [`check_pool`]. All calls with clones of `identity` verify one pool.
+pub async fn check_identified_pool(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    identity: PoolIdentity,
+    options: CheckOptions,
+) -> Result<CheckReport, JoinError> {
+    let joiner = Joiner::with_identity(fabric.clone(), addresses.to_vec(), identity);
     for _ in 0..MAX_RESTARTS {
-        match check_one_epoch(fabric, addresses, options).await {
+        match check_one_epoch(&joiner, options).await {
             Err(JoinError::Reconfiguring) => fabric.sleep(RESTART_DELAY).await,
             result => return result,
         }
     }
-    check_one_epoch(fabric, addresses, options).await
+    check_one_epoch(&joiner, options).await
 }
 
-async fn check_one_epoch(
-    fabric: &Rc<Fabric>,
-    addresses: &[String],
-    options: CheckOptions,
-) -> Result<CheckReport, JoinError> {
-    let lease = observe(fabric, addresses).await?;
+async fn check_one_epoch(joiner: &Joiner, options: CheckOptions) -> Result<CheckReport, JoinError> {
+    let lease = joiner.observe_pool().await?;
     let check = async { Checker::new(&lease, options).await?.run().await };
     let report = lease.run_with_heartbeats(check).await;
     lease.release().await;

@@ -127,7 +127,7 @@ impl Pool {
         let addresses: Vec<_> = (0..3).map(|_| network.add_server().get_address()).collect();
         let configuration = network.run_task(async move |fabric| {
             format(&fabric, &addresses, |_| initial_nodes).await.unwrap();
-            observe(&fabric, &addresses).await.unwrap().configuration.clone()
+            farleaf_pool::cluster::observe(&fabric, &addresses).await.unwrap().configuration.clone()
         });
         Self { network, configuration }
     }

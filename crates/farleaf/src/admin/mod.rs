@@ -143,10 +143,11 @@ pub fn check_pool_part(
     let thread_count = NonZeroU32::new(options.thread_count as u32).expect("the options are valid");
     let (part_count, first_index) =
         (count.saturating_mul(thread_count), index * thread_count.get());
+    let identity = cluster::PoolIdentity::default();
     let check_part = |part_index| {
         let part = CheckOptions { part_count, part_index, ..CheckOptions::default() };
         run_on_fabric(options, async |fabric, addresses| {
-            farleaf_tree::check_pool(fabric, addresses, part).await
+            farleaf_tree::check_identified_pool(fabric, addresses, identity.clone(), part).await
         })
     };
     thread::scope(|scope| {

@@ -11,7 +11,7 @@ use crate::connect_client;
 
 /// Formats three servers under the names `PREFIX-INDEX.invalid`. Returns the cluster, the names and
 /// their addresses.
-fn start_named_cluster(prefix: &str) -> (TestCluster, Vec<String>, Vec<SocketAddr>) {
+pub fn start_named_cluster(prefix: &str) -> (TestCluster, Vec<String>, Vec<SocketAddr>) {
     let cluster = TestCluster::start_unformatted(3, |_| {});
     let names: Vec<_> = (0..3).map(|index| format!("{prefix}-{index}.invalid:7400")).collect();
     let addresses: Vec<SocketAddr> =

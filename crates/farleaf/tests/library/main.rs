@@ -3,6 +3,7 @@
 mod admin;
 mod client;
 mod concurrency;
+mod connecting;
 mod dns;
 mod lifecycle;
 mod model;

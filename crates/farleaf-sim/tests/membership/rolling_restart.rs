@@ -1,0 +1,45 @@
+//! A rolling restart under writes, in which each server is down for 3 s.
+
+use std::time::Duration;
+
+use farleaf_sim::requests::create_put;
+use farleaf_sim::{Cluster, ClusterOptions};
+use farleaf_tree::Error;
+
+/// Restarts each of three servers, and writes once while it is down. Returns the errors.
+fn restart_servers(waits_for_readiness: bool) -> Vec<Error> {
+    let mut options = ClusterOptions::default();
+    options.engine.timeout = Duration::from_millis(1500);
+    let mut cluster = Cluster::new(1, options);
+    let (worker, mut errors) = (cluster.connect_worker(), Vec::new());
+    for server in cluster.get_servers() {
+        let image = cluster.network.stop_server(server);
+        cluster.run_for(Duration::from_millis(100));
+        let tag = cluster.submit(worker, create_put(b"key", server.get_address().as_bytes()));
+        cluster.run_for(Duration::from_millis(2900));
+        errors.extend(cluster.wait_for_completion(tag).result.err());
+        cluster.network.resume_server(server, image.as_ref());
+        if waits_for_readiness {
+            cluster.wait_until(|cluster| cluster.network.get_memory(server).unwrap().is_ready());
+        }
+    }
+    cluster.wait_for_recovery();
+    cluster.finish();
+    errors
+}
+
+#[test]
+fn a_rolling_restart_that_waits_for_readiness_fails_no_write() {
+    assert_eq!(restart_servers(true), []);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rolling restart that ignores readiness fails writes")]
+fn a_rolling_restart_that_ignores_readiness_fails_no_write() {
+    let errors = restart_servers(false);
+    assert!(errors.iter().all(|it| matches!(it, Error::NotApplied(_))), "{errors:?}");
+    assert!(
+        errors.is_empty(),
+        "known issue: a rolling restart that ignores readiness fails writes"
+    );
+}
