@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Notify, SeededBug};
-use futures::future::{Either, join_all, select, try_join4};
+use futures::future::{Either, join_all, select, try_join, try_join4};
 
 use super::acceptor::AcceptorState;
 use super::admission::prepare_readmission;
@@ -217,8 +217,13 @@ impl Upkeep {
         self.lease.to_partial().decide_next(Some(&change)).await
     }
 
-    /// Completes the transfers, and then proposes the next planned change.
     async fn maintain_pool(&self, joiner: &Joiner) -> Result<Infallible, JoinError> {
+        try_join(self.advance_plan(joiner), self.readmit_servers()).await?;
+        std::future::pending().await
+    }
+
+    /// Completes the transfers, and then proposes the next step of a drain, a rebalancing or a growth.
+    async fn advance_plan(&self, joiner: &Joiner) -> Result<(), JoinError> {
         let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
         let skips_moves =
             fabric.has_bug(SeededBug("move-lowers-copy-count")) && configuration.has_moves();
@@ -240,14 +245,16 @@ impl Upkeep {
                 false => Change::Advance,
             });
         }
-        self.readmit_servers().await?;
-        std::future::pending().await
+        Ok(())
     }
 
-    /// Probes the evicted addresses until this worker has a proposal.
+    /// Probes the evicted addresses, once every replica is complete, until this worker has a proposal.
     async fn readmit_servers(&self) -> Result<(), JoinError> {
         let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
-        let is_urgent = !configuration.shards.iter().all(Shard::has_backup);
+        self.wait_for_transfers().await;
+        // The next step of a plan stops the writes anyway, and would end each of the waits below.
+        let is_urgent = !configuration.shards.iter().all(Shard::has_backup)
+            || configuration.has_unfinished_plan();
         if !is_urgent {
             fabric.sleep(READMISSION_DELAY).await;
         }

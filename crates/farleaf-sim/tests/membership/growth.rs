@@ -45,3 +45,22 @@ fn adding_a_member_turns_its_unused_capacity_into_shards() {
     assert!(status.shards >= 2 * initial_count && status.has_reserve, "{status:?}");
     pool.check_writes();
 }
+
+#[test]
+fn a_restarted_member_is_readmitted_during_a_rebalancing() {
+    let mut pool = Pool::with_workers(1, 4, 2);
+    pool.network.options.memory.capacity_bytes *= 8;
+    pool.network.options.round_trip = Duration::from_millis(20);
+    let server = pool.network.add_server();
+    let host = start_addition(&mut pool, server);
+    pool.wait_for_members(5);
+    pool.network.restart_server(ServerId(0));
+    pool.wait_for_members(4);
+    pool.wait_for_members(5);
+    let early_count = pool.get_event_count("shard_moved");
+    wait_for_exit(&mut pool, host);
+    pool.wait_until_stable(5);
+    let total_count = pool.get_event_count("shard_moved");
+    assert!(4 * early_count < total_count, "{early_count} of {total_count} moves came first");
+    pool.check_writes();
+}
