@@ -15,7 +15,8 @@ use crate::pool::PoolArguments;
 
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
-    /// Make the key ranges without a copy empty, and serve data that may be old. It implies --force
+    /// Make the key ranges without a copy empty, and serve data that may be old. It implies --force,
+    /// unless lost ranges are listed already
     #[arg(long)]
     accept_loss: bool,
     /// Give up memory servers that do not answer. They must never start again with their data
@@ -93,11 +94,11 @@ fn describe_report(report: &PrintedReport, needs_loss: bool) -> String {
     lines.push(match (&report.refusal, report.ok) {
         (Some(refusal), _) if needs_loss => format!(
             "REFUSED: {refusal}. Nothing was changed. To give up any newer values and serve the \
-             data that the pool has, repeat with --accept-loss."
+             data that the pool has, repeat with --force --accept-loss."
         ),
         (Some(refusal), _) => format!(
             "REFUSED: {refusal}. Nothing was changed. If no missing server can return with its \
-             data, stop them, remove their images, and repeat with --force or --accept-loss."
+             data, stop them, remove their images, and repeat with --force."
         ),
         (None, false) => "LOST: the pool serves all other keys. Requests for the lost ranges fail \
                           until `farleaf recover --accept-loss` makes them empty."

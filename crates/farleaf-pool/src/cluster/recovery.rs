@@ -78,7 +78,11 @@ impl Recovery {
 
     /// Returns whether the operator has overridden `risk`.
     pub fn accepts_risk(&self, risk: &RecoveryRisk) -> bool {
-        self.accepts_loss || self.is_forced && !risk.may_serve_old_data()
+        // With a loss record, the operator accepts its ranges, and may not know of a new failure.
+        let has_record =
+            self.configuration.borrow().as_ref().is_some_and(|it| it.loss_record.is_some());
+        (self.is_forced || self.accepts_loss && !has_record)
+            && (self.accepts_loss || !risk.may_serve_old_data())
     }
 
     /// Runs `work` under a new lease, while the pool may be in use. `work` must not write.

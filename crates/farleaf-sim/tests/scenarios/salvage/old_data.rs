@@ -170,3 +170,18 @@ fn a_server_with_the_last_copy_of_a_lost_range_is_reset_only_after_an_accepted_l
     accept_loss(&mut cluster);
     assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 4);
 }
+
+#[test]
+fn accepting_a_listed_loss_gives_up_no_silent_member() {
+    let (mut cluster, worker) = create_loaded_pool(4);
+    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    let report = run_recovery(&mut cluster, RecoveryOptions::default());
+    assert!(!report.lost_ranges.is_empty());
+    cluster.wait_for_recovery();
+    (2..4).for_each(|index| cluster.network.set_server_paused(ServerId(index), true));
+    let refusal = run_recovery(&mut cluster, ACCEPT_LOSS).refusal;
+    assert!(matches!(refusal, Some(RecoveryRisk::UnreachableCopy { .. })), "{refusal:?}");
+    (2..4).for_each(|index| cluster.network.set_server_paused(ServerId(index), false));
+    assert_eq!(accept_loss(&mut cluster).lost_ranges, report.lost_ranges);
+    assert_eq!(Some(cluster.scan_all(worker).len() as u64), report.entries);
+}
