@@ -327,6 +327,14 @@ impl Inbox {
         }
     }
 
+    /// Returns whether at least `min_length` bytes, and more than two rounds of their ring take, wait among the
+    /// answers for the sender with `slot`.
+    pub fn has_backlog(&self, slot: u32, min_length: usize) -> bool {
+        let answers = self.answers.borrow();
+        let writer = answers.get(slot as usize).and_then(|it| it.as_ref()?.writer.as_ref());
+        writer.is_some_and(|writer| writer.unsent.len() >= min_length && writer.has_backlog())
+    }
+
     /// Discards the answers for `sender`, which has `slot` and has ended.
     pub fn discard_answers(&self, slot: u32, sender: LeaseId) {
         if let Some(Some(answers)) = self.answers.borrow_mut().get_mut(slot as usize)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use farleaf_fabric::LeaseId;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, HostId, RequiredEvent};
-use farleaf_tree::{Cause, Error, MAX_VALUE_BYTES};
+use farleaf_tree::{Cause, Condition, Error, MAX_VALUE_BYTES, Request, Write};
 use fastrand::Rng;
 
 use crate::mailbox_streams::start_holder;
@@ -202,4 +202,33 @@ fn large_overwrites_of_one_key_are_not_declined_while_their_stream_advances() {
     assert_eq!(cluster.take_completions().find_map(|it| it.result.err()), None);
     let sent_count = cluster.get_statistics(sender).delegated_sent;
     assert!((20..30).contains(&sent_count), "{sent_count} requests were sent");
+}
+
+#[test]
+fn large_answers_beyond_the_rate_of_a_ring_do_not_pile_up_in_their_holder() {
+    let mut event = RequiredEvent::new("answer_backlog_declined");
+    let mut options = create_options(None, 8);
+    options.engine.timeout = Duration::from_millis(200);
+    options.network.round_trip = Duration::from_millis(1);
+    let mut cluster = Cluster::new(1, options);
+    let [holder, sender] = [(); 2].map(|()| cluster.connect_worker());
+    cluster.execute(holder, create_put(b"large", &[1; 16 << 10])).unwrap();
+    let (key, value, condition) = (b"large"[..].into(), Some(b""[..].into()), Condition::Absent);
+    let insert = Request::Write(Write { key, value, condition, return_previous: true });
+    let run_steps = |cluster: &mut Cluster, step_count: usize, insert_count: usize| {
+        for _ in 0..step_count {
+            (0..40).for_each(|key| _ = cluster.submit(holder, create_put(&[key], b"")));
+            (0..insert_count).for_each(|_| _ = cluster.submit(sender, insert.clone()));
+            cluster.run_for(Duration::from_millis(1));
+        }
+    };
+    run_steps(&mut cluster, 50, 0);
+    run_steps(&mut cluster, 500, 8);
+    run_steps(&mut cluster, 500, 0);
+    assert!(cluster.get_statistics(sender).delegated_sent > 100);
+
+    let tag = cluster.submit(sender, create_put(b"small", b""));
+    run_steps(&mut cluster, 20, 0);
+    assert!(!cluster.is_pending(tag) && cluster.wait_for_completion(tag).result.is_ok());
+    event.observe_network(&cluster.network);
 }

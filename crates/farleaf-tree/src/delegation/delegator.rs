@@ -24,7 +24,9 @@ use crate::write_order::WriteOrder;
 /// Writes are withheld from a holder while its unanswered requests have this length, which fills two commits.
 const MAX_UNANSWERED_BYTES: usize = 2 << 20;
 /// The same if its ring is far behind.
-const MAX_BACKLOG_BYTES: usize = 128 << 10;
+pub(super) const MAX_BACKLOG_BYTES: usize = 128 << 10;
+/// The same for the answers that those requests probably get, which fills two of the largest rings.
+pub(super) const MAX_EXPECTED_BYTES: usize = 512 << 10;
 /// A proxy that declines an operation after this many retries is closing, or is slow itself.
 const MAX_PROXY_RETRY_COUNT: u8 = 4;
 
@@ -90,8 +92,10 @@ impl Delegator {
     /// times out, so it would delay all later ones.
     #[inline]
     fn has_backlog(&self, holder: LeaseId, peer: &Peer) -> bool {
-        peer.unanswered_bytes >= MAX_BACKLOG_BYTES
-            && (peer.unanswered_bytes >= MAX_UNANSWERED_BYTES || self.outbox.has_backlog(holder))
+        peer.get_unanswered_count() * peer.estimate_answer_length() >= MAX_EXPECTED_BYTES as u64
+            || (peer.unanswered_bytes >= MAX_BACKLOG_BYTES
+                && (peer.unanswered_bytes >= MAX_UNANSWERED_BYTES
+                    || self.outbox.has_backlog(holder)))
     }
 
     /// Sends a new write straight from its request. Returns `false` if it must be withheld.

@@ -8,6 +8,7 @@ use farleaf_fabric::{LeaseId, Timestamp};
 use farleaf_pool::Inbox;
 use farleaf_pool::layout::Pointer;
 
+use super::delegator::{MAX_BACKLOG_BYTES, MAX_EXPECTED_BYTES};
 use crate::context::{Context, deref_to_context};
 use crate::message::{AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus};
 use crate::operation::{Operation, OperationResult, Origin, Redirect, RemoteOrigin, Sender};
@@ -169,6 +170,12 @@ impl Responder {
             }
             AnswerMessage::Result { sequence_step, result }.encode(stream);
         });
+    }
+
+    /// Returns whether `sender` may get a further answer with a value, after `length` bytes that are not
+    /// queued yet. A request of a few bytes can ask for the largest value.
+    pub(crate) fn has_answer_room(&self, sender: &Sender, length: usize) -> bool {
+        length < MAX_EXPECTED_BYTES && !self.inbox.has_backlog(sender.slot, MAX_BACKLOG_BYTES)
     }
 
     /// Returns a remote operation to its sender.

@@ -1,5 +1,7 @@
 //! The effect of one write on the local copy of a leaf.
 
+use rustc_hash::FxHashMap;
+
 use crate::entries::StoredValue;
 use crate::format::node::Node;
 use crate::format::split::SplitHint;
@@ -16,6 +18,8 @@ pub(super) struct LeafChanges {
     pub(super) has_grown: bool,
     pub(super) has_shrunk: bool,
     pub(super) overflow: OverflowChanges,
+    /// By the slot of a sender, the length of the previous values in its answers.
+    pub(super) answer_lengths: FxHashMap<u32, usize>,
 }
 
 /// Returns whether the result of `write` depends on the current value, and not only on its presence.

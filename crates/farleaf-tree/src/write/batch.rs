@@ -19,7 +19,7 @@ use crate::format::node::Node;
 use crate::format::overflow::MAX_INLINE_BYTES;
 use crate::key::{compare_keys, count_common_bytes, get_coordinate};
 use crate::locks::{Guard, HotRange};
-use crate::operation::{Action, Operation, OperationResult};
+use crate::operation::{Action, Operation, OperationResult, Redirect, Sender};
 use crate::request::Write;
 use crate::structure::{Change, PostedCommit, Structure};
 use crate::write_order::get_bucket;
@@ -262,7 +262,16 @@ impl BatchCommitter {
         let must_wait = !is_current || (!operation.was_parked && self.parked.is_blocked(bucket));
         let current =
             large_value.or(position.ok().map(|index| guard.node.entries.get_value(index)));
-        let (is_applied, result) = evaluate_write(write, current);
+        let (is_applied, result) = match operation.get_remote().zip(current) {
+            Some((remote, value))
+                if write.return_previous
+                    && !must_wait
+                    && !self.admit_answer(&remote.sender, value, changes) =>
+            {
+                (false, OperationResult::Declined(Redirect::Retry))
+            }
+            _ => evaluate_write(write, current),
+        };
         if must_wait || !is_applied {
             if let Some(delay) = operation.get_slow_delay().filter(|_| must_wait) {
                 self.structure.locks.cache_lock_for_retry(guard.get_state(), delay);
@@ -281,6 +290,17 @@ impl BatchCommitter {
         order.record_write(history, bucket, value.is_none(), operation.stamp);
         changes.store_value(&mut guard.node, position, &write.key, value);
         Outcome::Result(result)
+    }
+
+    /// Returns whether the answers for `sender` have room for `value`, and adds it to those of this batch if so.
+    fn admit_answer(&self, sender: &Sender, value: &[u8], changes: &mut LeafChanges) -> bool {
+        let length = changes.answer_lengths.entry(sender.slot).or_default();
+        let has_room = self.responder.has_answer_room(sender, *length);
+        match has_room {
+            true => *length += value.len(),
+            false => self.fabric.count_event("answer_backlog_declined"),
+        }
+        has_room
     }
 
     /// Moves the operations at the indexes in `parked` out of the batch, each to its bucket.
