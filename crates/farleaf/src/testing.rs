@@ -83,6 +83,13 @@ impl TestCluster {
         address
     }
 
+    /// Returns the leases that the running servers list, summed over those. One that has ended counts until
+    /// it is released.
+    pub fn count_leases(&self) -> usize {
+        let memories = self.servers.iter().flatten().map(Server::get_memory);
+        memories.map(|memory| memory.get_lease_table(Default::default()).leases.len()).sum()
+    }
+
     /// Stops the server at `index`, as in a crash.
     pub fn stop_server(&mut self, index: usize) {
         self.servers[index] = None;

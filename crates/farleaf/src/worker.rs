@@ -243,14 +243,20 @@ impl Worker {
 
     /// As [`Worker::close`], and passes the remaining completions to `handle_completion`.
     ///
-    /// It gives up after twice the operation timeout. The pool then recovers as from a crash, and a
-    /// range delete that is still running has no completion.
+    /// It gives up if requests are still pending after twice the operation timeout. The pool then recovers
+    /// as from a crash, and a range delete that is still running has no completion.
     pub fn close_with(mut self, mut handle_completion: impl FnMut(Completion)) {
         self.engine.close();
-        let closing = self.run_until(self.timeout.saturating_mul(2), |engine| {
+        let mut closing = self.run_until(self.timeout.saturating_mul(2), |engine| {
             iter::from_fn(|| engine.pop_completion()).for_each(&mut handle_completion);
-            matches!(engine.get_state(), EngineState::Closed)
+            engine.get_pending_count() == 0
         });
+        if closing.is_ok() && self.engine.get_pending_count() == 0 {
+            // The engine bounds the release of its locks, whatever the timeout of an operation is.
+            closing = self.run_until(Duration::MAX, |engine| {
+                matches!(engine.get_state(), EngineState::Closed)
+            });
+        }
         if let Err(error) = closing {
             tracing::warn!(%error, "the worker failed while it was closing");
         }
