@@ -10,6 +10,16 @@ use futures::executor::block_on;
 
 use crate::*;
 
+#[test]
+fn a_close_is_graceful_although_it_takes_longer_than_any_operation_may() {
+    let cluster = TestCluster::start_with(3, |server| server.latency = Duration::from_millis(20));
+    let initial_count = cluster.count_leases();
+    let options = cluster.get_options().with_timeout(Duration::from_millis(1));
+    connect_client(&options.with_connect_timeout(Duration::from_secs(60))).close();
+    // The lease of a crashed worker stays until another one has recovered it.
+    assert_eq!(cluster.count_leases(), initial_count);
+}
+
 /// Writes a key when its thread exits.
 struct FinalWriter(Client);
 
