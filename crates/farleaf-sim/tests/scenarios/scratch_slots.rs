@@ -50,10 +50,10 @@ fn workers_that_die_while_the_pool_is_stopped_keep_no_slot() {
 
 /// Kills workers in the middle of their commits until no further one gets a lease, and then restarts
 /// all servers from their images.
-fn fill_slots_with_crashed_sessions(seeded_bug: Option<SeededBug>) -> Cluster {
+fn fill_slots_with_crashed_sessions(seed: u64, seeded_bug: Option<SeededBug>) -> Cluster {
     let mut options = create_options(Some(4), 4);
     options.network.seeded_bug = seeded_bug;
-    let mut cluster = create_loaded_cluster(1, options);
+    let mut cluster = create_loaded_cluster(seed, options);
     for batch_size in [8, 48, 8] {
         let workers: Vec<_> = (0..batch_size).map(|_| cluster.start_worker()).collect();
         cluster.run_for(Duration::from_millis(100));
@@ -75,7 +75,7 @@ fn fill_slots_with_crashed_sessions(seeded_bug: Option<SeededBug>) -> Cluster {
 #[test]
 fn a_pool_whose_slots_are_held_by_ended_sessions_resumes_from_its_images() {
     for seeded_bug in [None, Some(SeededBug("retain-in-reserve"))] {
-        let mut cluster = fill_slots_with_crashed_sessions(seeded_bug);
+        let mut cluster = fill_slots_with_crashed_sessions(1, seeded_bug);
         assert_eq!(list_leases(&cluster, 0).len(), if seeded_bug.is_some() { 64 } else { 56 });
         let worker = cluster.start_worker();
         let has_joined = wait_for_lease(&mut cluster, worker, Duration::from_secs(4));
@@ -88,11 +88,11 @@ fn a_pool_whose_slots_are_held_by_ended_sessions_resumes_from_its_images() {
     }
 }
 
-#[test]
-fn a_worker_that_dies_while_it_releases_a_lease_leaves_no_lock() {
+/// Kills a worker at each verb of its release of an ended lease. Returns whether that lease had a lock.
+fn interrupt_release(seed: u64) -> bool {
     let mut interruption_count = 0;
     for verb_count in 0.. {
-        let mut cluster = fill_slots_with_crashed_sessions(None);
+        let mut cluster = fill_slots_with_crashed_sessions(seed, None);
         cluster.run_for(Duration::from_secs(4));
         let victim = cluster.start_worker();
         cluster.run_verbs(victim, verb_count);
@@ -107,7 +107,13 @@ fn a_worker_that_dies_while_it_releases_a_lease_leaves_no_lock() {
         assert!(cluster.list_lock_holders().into_iter().all(|holder| Some(holder) == own_lease));
         assert_eq!(cluster.finish().entries, KEY_COUNT);
     }
-    assert!(interruption_count > 0);
+    interruption_count > 0
+}
+
+#[test]
+fn a_worker_that_dies_while_it_releases_a_lease_leaves_no_lock() {
+    // The worker chooses a random lease, and about one in four has no lock.
+    assert!((0..16).any(interrupt_release));
 }
 
 /// The claims of the ended leases are in shards without a backup, so only an admission lets them be settled.
