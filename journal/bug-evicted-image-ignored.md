@@ -28,7 +28,10 @@ their group. Neither was built.
 **Cost.** After an eviction, the rollback of a lock waits for the copy of 1 MiB if the lost server was its backup. Writes to that node waited for it anyway.
 Each commit adds one entry to a local queue, and no verb.
 
-**Limit.** If a shard has no room for a backup, the returning server is that room. It is reset before the shard is copied to it.
+**Limit.** If a shard has no room for a backup, the returning server is that room. It is reset before the shard is copied to it. Admitting it with its
+extents in place would close that window, and was not attempted.
 
 **Tests.** `scenarios/salvage/former_members.rs`: `a_recovery_takes_the_uncopied_groups_from_the_image_of_an_evicted_member`,
-`a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image`, `the_locks_of_an_idle_holder_on_an_evicted_member_lose_no_key`, `commits_in_flight_at_the_eviction_change_no_answer`.
+`a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image`, `the_locks_of_an_idle_holder_on_an_evicted_member_lose_no_key`, `commits_in_flight_at_the_eviction_change_no_answer`,
+`random_stops_and_a_crash_change_only_the_listed_ranges`. Expected failures: `commits_of_a_killed_worker_at_the_eviction_lose_no_key`,
+`a_returning_server_is_not_reset_while_its_shards_have_no_backup`.

@@ -6,11 +6,11 @@ use std::time::Duration;
 use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::RecoveryRisk;
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent, ServerId};
+use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, ServerId, WorkloadShape};
 use farleaf_tree::{Error, RecoveryOptions, Response};
 use fastrand::Rng;
 
-use super::run_recovery;
+use super::{FORCE, accept_loss, run_recovery, scan_around};
 use crate::support::*;
 
 const ENTRY_COUNT: u64 = 2000;
@@ -225,4 +225,73 @@ fn commits_in_flight_at_the_eviction_change_no_answer() {
             |seed| catch_unwind(|| interrupt_commits(seed, is_killed, Some(bug))).is_err();
         assert!((0..100).any(is_caught), "no seed catches {bug:?}");
     }
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: a holder that dies with the primary loses its locked leaves"
+)]
+fn commits_of_a_killed_worker_at_the_eviction_lose_no_key() {
+    let is_complete = (0..12).all(|seed| interrupt_commits(seed, true, None) == 0);
+    assert!(
+        is_complete,
+        "known issue: a holder that dies with the primary loses its locked leaves"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a server is reset while its shards have one other copy")]
+fn a_returning_server_is_not_reset_while_its_shards_have_no_backup() {
+    let (mut cluster, _) = create_pool(1, 5, None);
+    cluster.network.kill_server(ServerId(4));
+    cluster.run_for(Duration::from_secs(5));
+    let image = cluster.network.stop_server(EVICTED);
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.get_status().unwrap().shards_without_backup > 0);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    cluster.wait_until(|cluster| cluster.network.get_event_count("admission_chosen") > 0);
+    let reset_count = cluster.network.get_event_count("former_member_reset");
+    assert!(
+        reset_count == 0,
+        "known issue: a server is reset while its shards have one other copy"
+    );
+}
+
+/// Stops one or two members at random points of a random workload, and then loses another. Only the
+/// listed ranges may vanish from the history.
+fn run_random_faults(seed: u64) {
+    let mut random = Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
+    let mut options = create_options([Some(4), Some(8), None][random.usize(..3)], 70);
+    (options.server_count, options.network.jitter_percent) = (random.usize(4..7), 100);
+    let mut shape = WorkloadShape::generate(&mut random);
+    shape.large_value_percent = shape.large_value_percent.min(5);
+    let (mut cluster, mut load) = (Cluster::new(seed, options), Load::new(shape, 4, random.fork()));
+    let workers = cluster.connect_workers(3);
+    load.run_requests(&mut cluster, random.usize(200..1500));
+    let mut servers = cluster.get_servers();
+    random.shuffle(&mut servers);
+
+    load.budget = 3000;
+    let mut images = Vec::new();
+    for &server in &servers[..random.usize(1..3)] {
+        load.run_for(&mut cluster, Duration::from_micros(random.u64(..100_000)));
+        images.push((server, cluster.network.stop_server(server)));
+    }
+    if random.bool() {
+        cluster.kill_host(workers[0], Crash::Process);
+    }
+    load.run_for(&mut cluster, Duration::from_micros(random.u64(..200_000)));
+    cluster.network.restart_server(servers[2]);
+    images.iter().for_each(|(server, it)| cluster.network.resume_server(*server, it.as_ref()));
+    let report = run_recovery(&mut cluster, FORCE);
+    assert_eq!(report.refusal, None);
+    scan_around(&mut cluster, workers[1], &report.lost_ranges);
+    accept_loss(&mut cluster);
+    load.run_requests(&mut cluster, 500);
+    cluster.finish();
+}
+
+#[test]
+fn random_stops_and_a_crash_change_only_the_listed_ranges() {
+    (0..20).for_each(run_random_faults);
 }
