@@ -40,7 +40,7 @@ faults it was overloaded in both runs, and its backlog cleared only minutes afte
 writes during a compute fault took 1,123 and 1,298 ms.
 
 The inconclusive keys have dozens of overlapping range deletes whose intervals nest. A reduction for deletes with unknown outcomes did not help, and was dropped. The two runs
-with torn reads had it.
+with torn reads had it. The search now [keeps only undominated states](bug-audit-nested-range-deletes.md).
 
 **Ended leases could take every scratch slot.** In seed 447323, four epochs and two restarts within 0.4 s ended 36 leases in addition to earlier ones. Only a live lease releases slots, so no worker
 could ever join again, and images keep the leases. Repeated resets of all connections did the same within a second. The last eighth of the slots is now kept for three sessions at a time, and only

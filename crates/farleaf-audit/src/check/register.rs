@@ -3,6 +3,10 @@
 //! no condition names are one value, and steps with the same effect are applied in one order.
 //!
 //! A write that takes effect *cancels* each pending step that had returned before that write began.
+//!
+//! A pending range delete is *hidden* once it could have taken effect unnoticed: while the key was
+//! absent, or just before an unconditional write. It is optional from then on. A state that has kept
+//! it *dominates* one that has applied it, and only undominated states stay.
 
 use std::collections::HashSet;
 
@@ -43,8 +47,13 @@ struct PendingWrite<'a> {
 
 impl Step {
     fn has_same_effect(&self, other: &Self) -> bool {
-        (self.condition, self.new_value, self.is_optional)
-            == (other.condition, other.new_value, other.is_optional)
+        (self.condition, self.new_value, self.is_optional, self.is_range_delete())
+            == (other.condition, other.new_value, other.is_optional, other.is_range_delete())
+    }
+
+    fn is_range_delete(&self) -> bool {
+        self.skips_absent_key
+            && (self.condition, self.new_value) == (Condition::Always, Some(ABSENT))
     }
 
     fn writes_over(&self, value: ValueId) -> bool {
@@ -64,6 +73,8 @@ struct State {
     value: ValueId,
     /// One bit for each slot whose step has taken effect or is cancelled.
     applied_slots: u128,
+    /// One bit for each hidden range delete that is not in `applied_slots`.
+    hidden_slots: u128,
 }
 
 impl State {
@@ -71,13 +82,37 @@ impl State {
         self.applied_slots >> slot & 1 == 1
     }
 
-    /// Applies every pending read that can be applied, which never excludes a linearization.
+    fn is_hidden(self, slot: usize) -> bool {
+        self.hidden_slots >> slot & 1 == 1
+    }
+
+    /// Returns the state after `write`, which stores `value`.
+    fn apply_write(self, write: &PendingWrite, value: ValueId, writes: &[PendingWrite]) -> Self {
+        let cancelled_slots =
+            if write.step.writes_over(self.value) { write.cancelled_slots } else { 0 };
+        let mut hidden_slots = self.hidden_slots;
+        if write.step.condition == Condition::Always {
+            let earlier_slots = self.applied_slots | cancelled_slots;
+            for delete in writes.iter().filter(|other| other.step.is_range_delete()) {
+                let cancels_no_more = delete.cancelled_slots & !earlier_slots == 0;
+                hidden_slots |= u128::from(cancels_no_more) << delete.slot;
+            }
+        }
+        let applied_slots = self.applied_slots | 1 << write.slot | cancelled_slots;
+        Self { value, applied_slots, hidden_slots }
+    }
+
+    /// Applies every pending read that can be applied, and hides the range deletes of an absent key.
+    /// Neither excludes a linearization.
     fn apply_reads(mut self, pending: &[(usize, &Step)]) -> Self {
         for (slot, step) in pending {
             if step.new_value.is_none() && step.condition.accepts(self.value) {
                 self.applied_slots |= 1 << slot;
+            } else if self.value == ABSENT && step.is_range_delete() {
+                self.hidden_slots |= 1 << slot;
             }
         }
+        self.hidden_slots &= !self.applied_slots;
         self
     }
 }
@@ -96,7 +131,7 @@ pub fn check_steps(steps: &[Step]) -> Result<(), Failure> {
     }
     events.sort_unstable();
 
-    let mut states = vec![State { value: ABSENT, applied_slots: 0 }];
+    let mut states = vec![State { value: ABSENT, applied_slots: 0, hidden_slots: 0 }];
     // In the order of completion.
     let mut pending: Vec<(usize, &Step)> = Vec::new();
     let mut used_slots = 0_u128;
@@ -108,6 +143,7 @@ pub fn check_steps(steps: &[Step]) -> Result<(), Failure> {
             states = complete_step(states, &pending, slot, step)?;
             pending.retain(|&(other, _)| other != slot);
             used_slots &= !(1 << slot);
+            states = remove_dominated(states, &pending);
         } else {
             let slot = used_slots.trailing_ones();
             used_slots |= 1_u128.checked_shl(slot).ok_or(Failure::TooManyStates)?;
@@ -162,26 +198,25 @@ fn complete_step(
     slot: usize,
     step: &Step,
 ) -> Result<Vec<State>, Failure> {
-    let mut results = if step.is_optional { states.clone() } else { Vec::new() };
+    let may_skip = |state: &State| step.is_optional || state.is_hidden(slot);
+    let mut results: Vec<_> = states.iter().copied().filter(may_skip).collect();
     let (writes, mut visited) = (list_writes(pending), HashSet::new());
     while let Some(state) = states.pop() {
         if state.has_applied(slot) {
             results.push(state);
             continue;
         }
-        for &PendingWrite { slot: other_slot, step: other, cancelled_slots, previous_slot } in
-            &writes
-        {
-            if let Some(value) = other.new_value
-                && !state.has_applied(other_slot)
-                && previous_slot.is_none_or(|previous| state.has_applied(previous))
-                && other.condition.accepts(state.value)
+        if state.value == ABSENT && state.is_hidden(slot) {
+            results.push(state);
+        }
+        for write in &writes {
+            if let Some(value) = write.step.new_value
+                && !state.has_applied(write.slot)
+                && write.previous_slot.is_none_or(|previous| state.has_applied(previous))
+                && write.step.condition.accepts(state.value)
+                && !(state.value == ABSENT && write.step.is_range_delete())
             {
-                let mut applied_slots = state.applied_slots | 1 << other_slot;
-                if other.writes_over(state.value) {
-                    applied_slots |= cancelled_slots;
-                }
-                let next = State { value, applied_slots }.apply_reads(pending);
+                let next = state.apply_write(write, value, &writes).apply_reads(pending);
                 if visited.insert(next) {
                     states.push(next);
                 }
@@ -193,10 +228,45 @@ fn complete_step(
     }
     for state in &mut results {
         state.applied_slots &= !(1 << slot);
+        state.hidden_slots &= !(1 << slot);
     }
     results.sort_unstable();
     results.dedup();
     if results.is_empty() { Err(Failure::Contradiction(*step)) } else { Ok(results) }
+}
+
+/// Removes each state for which another has the same value, no further step that must take effect,
+/// and every write that still can.
+fn remove_dominated(mut states: Vec<State>, pending: &[(usize, &Step)]) -> Vec<State> {
+    if states.len() == 1 {
+        return states;
+    }
+    let select_slots = |is_selected: fn(&Step) -> bool| -> u128 {
+        pending.iter().filter(|(_, step)| is_selected(step)).map(|(slot, _)| 1 << slot).sum()
+    };
+    let required = select_slots(|step| !step.is_optional);
+    let writes = select_slots(|step| step.new_value.is_some());
+    let fixed = required & writes & !select_slots(Step::is_range_delete);
+    // A state dominates another of its group if each of its masks is a subset.
+    let get_group = |state: &State| (state.value, state.applied_slots & fixed);
+    let get_masks = |state: &State| {
+        [required & !(state.applied_slots | state.hidden_slots), writes & state.applied_slots]
+    };
+    states.sort_by_cached_key(|state| (get_group(state), get_masks(state)));
+    let mut kept = Vec::new();
+    for group in states.chunk_by(|state, other| get_group(state) == get_group(other)) {
+        let start = kept.len();
+        for state in group {
+            let [due, used] = get_masks(state);
+            let dominates = |[other_due, other_used]: [u128; 2]| {
+                other_due & !due == 0 && other_used & !used == 0
+            };
+            if !kept[start..].iter().map(get_masks).any(dominates) {
+                kept.push(*state);
+            }
+        }
+    }
+    kept
 }
 
 #[cfg(test)]
@@ -226,12 +296,15 @@ mod tests {
     /// Returns up to 9 steps that have a linearization, with many equal times and effects.
     fn generate_valid_steps(random: &mut Rng) -> Vec<Step> {
         let (mut value, max_overlap) = (ABSENT, random.u64(..8));
+        let range_delete_share = random.u8(..3);
         let generate_step = |operation_index| {
             let time = 10 + operation_index as u64;
-            let new_value =
-                [None, Some(ABSENT), Some(random.u64(1..3)), Some(time)][random.usize(..4)];
+            let is_range_delete = random.u8(..4) < range_delete_share;
+            let new_value = [Some(ABSENT), None, Some(random.u64(1..3)), Some(time)]
+                [if is_range_delete { 0 } else { random.usize(..4) }];
             let other = if value == ABSENT { 1 } else { ABSENT };
             let condition = match random.u8(..if new_value.is_some() { 5 } else { 2 }) {
+                _ if is_range_delete => Condition::Always,
                 0 => Condition::Equals(value),
                 1 => Condition::Differs(other),
                 _ => Condition::Always,
@@ -247,7 +320,7 @@ mod tests {
                 time + random.u64(..=max_overlap)
             };
             let returned = if is_optional && random.bool() { time } else { u64::MAX };
-            let skips_absent_key = new_value == Some(ABSENT) && random.bool();
+            let skips_absent_key = new_value == Some(ABSENT) && (is_range_delete || random.bool());
             Step {
                 operation_index,
                 start,
@@ -284,7 +357,7 @@ mod tests {
     #[test]
     fn the_search_agrees_with_an_exhaustive_one() {
         let mut invalid_count = 0;
-        for seed in 0..30_000 {
+        for seed in 0..100_000 {
             let mut random = Rng::with_seed(seed);
             let mut steps = generate_valid_steps(&mut random);
             assert!(check_steps(&steps).is_ok(), "{steps:#?}");
@@ -293,21 +366,63 @@ mod tests {
             assert_eq!(check_steps(&steps).is_ok(), is_valid, "{steps:#?}");
             invalid_count += u32::from(!is_valid);
         }
-        assert!(invalid_count > 5000, "{invalid_count}");
+        assert!(invalid_count > 15_000, "{invalid_count}");
+    }
+
+    /// Returns `depth` range deletes with nested intervals. Each begins before a write and a read of
+    /// its own value, and may take effect just before that write.
+    fn create_nested_deletes(depth: u64) -> Vec<Step> {
+        let create_level = |level: u64| {
+            let (start, value) = (10 * level, 1 + level);
+            [
+                create_step(start, 10_000 - start, Condition::Always, Some(ABSENT)),
+                create_step(start + 1, start + 2, Condition::Always, Some(value)),
+                create_step(start + 3, start + 4, Condition::Equals(value), None),
+            ]
+        };
+        (0..depth).flat_map(create_level).collect()
+    }
+
+    fn create_step(start: u64, end: u64, condition: Condition, new_value: Option<ValueId>) -> Step {
+        Step {
+            operation_index: 0,
+            start,
+            end,
+            condition,
+            new_value,
+            is_optional: false,
+            returned: u64::MAX,
+            skips_absent_key: new_value == Some(ABSENT),
+        }
+    }
+
+    #[test]
+    fn nested_range_deletes_excuse_one_lost_write_each_and_no_stale_value() {
+        const DEPTH: u64 = 100;
+        let check_reads = |read_count, value| {
+            let mut steps = create_nested_deletes(DEPTH);
+            for start in (2000..).step_by(10).take(read_count) {
+                steps.push(create_step(start, start + 1, Condition::Always, Some(start)));
+                steps.push(create_step(start + 2, start + 3, Condition::Equals(value), None));
+            }
+            check_steps(&steps)
+        };
+        assert!(check_reads(DEPTH as usize, ABSENT).is_ok());
+        let lost_write = check_reads(DEPTH as usize + 1, ABSENT);
+        assert!(matches!(lost_write, Err(Failure::Contradiction(step)) if step.start == 3002));
+        let stale_value = check_reads(1, DEPTH);
+        assert!(matches!(stale_value, Err(Failure::Contradiction(step)) if step.start == 2002));
     }
 
     #[test]
     fn a_hundred_concurrent_writes_stay_within_max_states() {
-        let create_step = |index: usize| Step {
-            operation_index: index,
-            start: index as u64,
-            end: 1000 + index as u64,
-            condition: Condition::Always,
-            new_value: Some(if index.is_multiple_of(2) { ABSENT } else { index as u64 }),
-            is_optional: false,
-            returned: u64::MAX,
-            skips_absent_key: false,
-        };
-        assert!(check_steps(&(0..100).map(create_step).collect::<Vec<_>>()).is_ok());
+        for skips_absent_key in [false, true] {
+            let create_write = |index: u64| {
+                let value = if index.is_multiple_of(2) { ABSENT } else { index };
+                let step = create_step(index, 1000 + index, Condition::Always, Some(value));
+                Step { skips_absent_key: skips_absent_key && value == ABSENT, ..step }
+            };
+            assert!(check_steps(&(0..100).map(create_write).collect::<Vec<_>>()).is_ok());
+        }
     }
 }
