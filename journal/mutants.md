@@ -18,7 +18,7 @@ Each ran 2,000 seeds, then the unit tests of the pool and the tree, and the scen
 | Their code has been removed | 4 |
 | Equivalent, or covered by a second check | 19 |
 | They cost time, or give a less precise error | 13 |
-| **Not killed, and not shown to be equivalent** | **7** |
+| [Survived the first tests](#the-last-seven) | 7 |
 
 ## Bugs
 
@@ -64,13 +64,16 @@ These cost only time: parked writes neither come first nor block later ones (2),
 fenced without a fresh listing, and lock lists are read before the revocation, which a takeover repeats. These turn "not applied" or a success into an unknown outcome or a wait: a remote write or a block write waits for its shard under the
 lock (2), a cancelled or parked write keeps its flag (2), a write starts after its timeout, and a closing worker stops polling or releases its slots early (2).
 
-## Open
+## The last seven
 
-| Mutant | What it would need |
+Each test below fails with its mutant and passes without it. None found a bug in the code.
+
+| Mutant | Test or reason |
 | --- | --- |
-| A reader caches one leaf too many of an abandoned forecast. | Seed 107991 catches it, and no seed below 2,000 did. Three scripts failed to. |
-| `Guard::unlock` ignores a pin. | A merge of a leaf that waits for its downlink. Seed 100747 failed, but only in progress. |
-| A batch that is committed singly keeps stale operations. | A full pool, a stalled allocation and a withdrawal at once |
-| A sender that ended before its first request counts as live. | The next listing corrects it, so only the 2 s bound is at risk. |
-| A write that returns from a holder, or from the block writer, gets the stamp 0 (2). | Its leaf was locked here before it began, and has a delayed write to its key. For the block writer that takes a merge in progress. |
-| A route from a parent counts as a left link. | A stale route to an absorbed leaf, which enters the cache during the read |
+| A write that returns from a holder gets the stamp 0. | `a_delayed_write_does_not_overwrite_one_that_a_former_holder_has_declined`. A merge lets a worker hold a leaf for which it still has a hint. |
+| `Guard::unlock` ignores a pin. | `a_write_does_not_unlock_a_leaf_that_waits_for_its_downlink`. It checks the lock, and does not run the merge that the lock prevents. |
+| A batch that is committed singly keeps stale operations. | `a_holder_drops_the_writes_of_a_crashed_sender_from_a_batch_that_it_commits_singly`. With the mutant, 82 writes apply more than 2 s after the crash. |
+| A route from a parent counts as a left link. | `a_late_route_to_an_absorbed_leaf_does_not_count_as_a_left_link`. With the mutant, an acknowledged key reads as absent. |
+| A sender that ended before its first request counts as live. | It costs only time. A new sender has the echo 0, which is later than no stamp, so its writes are parked. An ended sender echoes no tick. |
+| A reader caches one leaf too many of an abandoned forecast. | **Open** |
+| A write that returns from the block writer gets the stamp 0. | **Open.** Its leaf must be locked here before it begins, and not be indexed for its key. That takes a merge in progress. |

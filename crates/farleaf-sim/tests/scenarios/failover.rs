@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, Network, RequiredEvent, ServerId};
+use farleaf_sim::{Cluster, Crash, HostId, Network, RequiredEvent, ServerId};
 use farleaf_tree::WriteMode;
 
 use crate::support::{create_key, create_options, create_value, execute_all, load_entries};
@@ -182,4 +182,57 @@ fn a_short_pause_of_a_server_costs_no_session() {
     assert!(network.get_event_count("suspect_cleared") > 0);
     assert_eq!(network.get_event_count("session_failed"), 0);
     scenario.finish();
+}
+
+#[test]
+fn a_single_write_keeps_the_lock_of_a_tail_only_among_many_workers() {
+    for (worker_count, expected_count) in [(2, 0), (12, 1)] {
+        let mut cluster = Cluster::new(1, create_options(Some(100), 8));
+        let worker = cluster.connect_workers(worker_count)[0];
+        cluster.run_for(Duration::from_secs(1));
+        cluster.execute(worker, create_put(&create_key(0), b"")).unwrap();
+        cluster.run_for(Duration::from_millis(10));
+        assert_eq!(cluster.network.list_lock_words().len(), expected_count);
+    }
+}
+
+#[test]
+fn a_recoverer_locks_only_the_leaves_that_lack_a_downlink() {
+    let mut event = RequiredEvent::new("linked_node_repaired");
+    for verb_count in (0..200).step_by(4) {
+        let mut cluster = Cluster::new(1, create_options(Some(32), 8));
+        let victim = cluster.connect_worker();
+        (0..200).for_each(|index| _ = cluster.submit(victim, create_put(&create_key(index), b"")));
+        cluster.run_verbs(victim, verb_count);
+        cluster.kill_host(victim, Crash::Immediate);
+        let unposted_count = cluster.check_pool().unfinished_splits;
+        cluster.connect_worker();
+        cluster.wait_for_released_leases();
+        let locked_count = cluster.network.get_event_count("linked_node_repaired");
+        assert!(locked_count <= unposted_count, "{locked_count} locks at verb_count {verb_count}");
+        event.observe_network(&cluster.network);
+    }
+}
+
+/// Each worker writes once to the unlocked tail, after all have contended for it.
+#[test]
+fn a_worker_lets_those_whose_home_is_the_primary_of_a_tail_lock_it_first() {
+    let mut cluster = Cluster::new(1, create_options(Some(100), 8));
+    let workers = cluster.connect_workers(12);
+    let create_write = || create_put(&create_key(0), b"");
+    for _ in 0..40 {
+        workers.iter().for_each(|&worker| _ = cluster.submit(worker, create_write()));
+        cluster.run_for(Duration::from_secs(1));
+    }
+    let measure_round_trips = |&worker: &HostId| {
+        cluster.run_for(Duration::from_secs(1));
+        let start = cluster.network.get_time();
+        cluster.execute(worker, create_write()).unwrap();
+        (cluster.network.get_time() - start).div_duration_f32(cluster.network.options.round_trip)
+    };
+    let round_trips: Vec<_> = workers.iter().map(measure_round_trips).collect();
+    let minimum = round_trips.iter().copied().fold(f32::INFINITY, f32::min);
+    let delayed_count = round_trips.iter().filter(|&&count| count > minimum + 2.5).count();
+    // The homes are spread evenly over the three members.
+    assert_eq!(delayed_count, 8, "round_trips is {round_trips:?}");
 }

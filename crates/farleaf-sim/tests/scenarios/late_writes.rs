@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_sim::requests::{create_delete, create_put};
+use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Cut, Direction, HostId};
 use farleaf_tree::{Bytes, Condition, Entries, KeyRange, Request, Write};
 
@@ -339,4 +339,47 @@ fn a_delayed_write_does_not_follow_a_later_delete_whose_leaf_has_split() {
         execute_all(cluster, holder, (10..60).map(|index| create_put(&[0xff, index], b"")));
     });
     assert_eq!(value, None);
+}
+
+/// The later write follows a hint to the former holder of a leaf that has been merged. That returns it to
+/// its own worker, which has locked the merged leaf in the meantime.
+#[test]
+fn a_delayed_write_does_not_overwrite_one_that_a_former_holder_has_declined() {
+    const KEY: &[u8] = &[0];
+    let mut cluster = Cluster::new(1, create_options(Some(8), 8));
+    let [former, holder, sender] = cluster.connect_workers(3)[..] else { unreachable!() };
+    let delegate_writes = |cluster: &mut Cluster, from: HostId, to: HostId| {
+        let served_count = cluster.get_statistics(to).delegated_served;
+        (0..3).for_each(|_| _ = execute_all(cluster, from, [create_put(&[0, 0], b"")]));
+        assert!(cluster.get_statistics(to).delegated_served >= served_count + 3);
+    };
+    execute_all(&mut cluster, former, (0..9).map(|index| create_put(&[0, index], b"")));
+    execute_all(&mut cluster, former, (0..3).map(|index| create_put(&[0, index], b"")));
+    delegate_writes(&mut cluster, holder, former);
+    execute_all(&mut cluster, holder, [Request::DeleteRange(ALL_KEYS)]);
+    cluster.wait_until(|cluster| cluster.get_statistics(holder).merges > 0);
+    (0..5).for_each(|_| lock_last_leaf(&mut cluster, holder));
+    delegate_writes(&mut cluster, sender, holder);
+
+    let cut = Cut { host: Some(sender), server: None, direction: Some(Direction::Requests) };
+    cluster.network.add_cut(cut);
+    let tag = cluster.submit(sender, create_put(KEY, b"old"));
+    cluster.run_for(STEP);
+    cluster.cancel_request(sender, tag);
+    assert!(cluster.wait_for_completion(tag).result.is_err());
+    // The request arrives, and its withdrawal does not.
+    cluster.network.set_host_paused(sender, true);
+    let count_served = |cluster: &Cluster| {
+        [former, holder].map(|worker| cluster.get_statistics(worker).delegated_served)
+    };
+    let served_counts = count_served(&cluster);
+    let tag = cluster.submit(holder, create_put(KEY, b"new"));
+    while cluster.is_pending(tag) {
+        lock_last_leaf(&mut cluster, holder);
+    }
+    cluster.network.heal_cut(cut);
+    (0..20).for_each(|_| lock_last_leaf(&mut cluster, holder));
+
+    assert_eq!(count_served(&cluster), served_counts.map(|count| count + 1));
+    assert_eq!(get_value(&mut cluster, holder, KEY).as_deref(), Some(&b"new"[..]));
 }

@@ -4,12 +4,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farleaf_pool::layout::NodeId;
-use farleaf_sim::requests::{create_delete, create_put};
+use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, LOCK_RECOVERY_TIME, Load, RequiredEvent};
 use farleaf_tree::{Entries, Request};
 
 use crate::support::{
-    create_key, create_options, execute_all, load_entries, replace_every_server, visit_lock_words,
+    crash_after_mark, create_key, create_options, execute_all, load_entries, replace_every_server,
+    visit_lock_words,
 };
 
 fn insert_keys(cluster: &mut Cluster, worker: HostId, indexes: std::ops::Range<u64>) {
@@ -140,7 +141,38 @@ fn a_chain_of_unposted_leaves_does_not_cost_a_descent_per_leaf() {
 }
 
 #[test]
+fn a_stale_reader_sees_the_writes_to_a_leaf_that_filled_up_between_its_mark_and_its_freeze() {
+    // Each group of six keys shares a long prefix, so a leaf holds them only in its smallest blocks.
+    let create_grouped_key = |index: u8| [&[index / 6][..], &[0; 60], &[index]].concat();
+    let store_keys = |cluster: &mut Cluster, worker, key_count, value: &[u8]| {
+        for key in (0..key_count).map(create_grouped_key) {
+            execute_all(cluster, worker, [create_put(&key, value)]);
+        }
+    };
+    let mut options = create_options(None, 4);
+    // The stores must end before the sweep of `writer` finds the mark.
+    options.network.round_trip = Duration::from_micros(10);
+    let mut cluster = Cluster::new(1, options);
+    let [writer, reader, merger] = cluster.connect_workers(3)[..] else { unreachable!() };
+    store_keys(&mut cluster, writer, 120, &[1; 8]);
+    cluster.scan_all(reader);
+    // While it is paused, its cache keeps naming the leaf that is merged away.
+    cluster.network.set_host_paused(reader, true);
+    let deletes = (0..120).map(|index| create_delete(&create_grouped_key(index)));
+    crash_after_mark(&mut cluster, merger, deletes);
+    store_keys(&mut cluster, writer, 72, &[2; 8]);
+    // Splices keep the block size, although a new layout would choose larger blocks for these values.
+    store_keys(&mut cluster, writer, 72, &[3; 16]);
+    cluster.run_for(Duration::from_secs(2));
+    store_keys(&mut cluster, writer, 72, &[4; 16]);
+    cluster.network.set_host_paused(reader, false);
+    execute_all(&mut cluster, reader, (0..72).map(|index| create_get(&create_grouped_key(index))));
+    cluster.finish();
+}
+
+#[test]
 fn a_holder_drops_the_rerouted_writes_of_a_crashed_sender() {
+    let mut event = RequiredEvent::new("stale_operation_declined");
     for seed in 0..8 {
         let mut options = create_options(Some(4), 8);
         options.network.round_trip = Duration::from_millis(5);
@@ -164,6 +196,7 @@ fn a_holder_drops_the_rerouted_writes_of_a_crashed_sender() {
         cluster.scan_all(holder);
         cluster.run_for(Duration::from_secs(10));
         cluster.finish();
+        event.observe_network(&cluster.network);
     }
 }
 
@@ -182,4 +215,39 @@ fn ended_leases_never_take_the_last_scratch_slots() {
         assert_eq!(cluster.finish().entries, 10);
         RequiredEvent::new("reserved_slot_refused").observe_network(&cluster.network);
     }
+}
+
+/// A batch that a full pool refuses is committed one write at a time, which here takes seconds.
+#[test]
+fn a_holder_drops_the_writes_of_a_crashed_sender_from_a_batch_that_it_commits_singly() {
+    let mut cluster = Cluster::new(1, create_options(None, 3));
+    let [holder, sender] = cluster.connect_workers(2)[..] else { unreachable!() };
+    cluster.fill_pool(holder);
+    let is_stored = |&key: &u8| cluster.execute(holder, create_put(&[0xff, key], b"old")).is_ok();
+    let keys: Vec<_> = (0..120).take_while(is_stored).map(|key| [0xff, key]).collect();
+    assert_eq!(keys.len(), 120);
+    cluster.network.options.round_trip = Duration::from_millis(20);
+    while cluster.get_statistics(holder).delegated_served < 3 {
+        (0..3).for_each(|key| _ = cluster.submit(holder, create_put(&keys[key], b"old")));
+        cluster.submit(sender, create_put(&keys[0], b"old"));
+        cluster.run_for(Duration::from_millis(40));
+    }
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    let initial_count = cluster.network.get_event_count("pool_full");
+    for key in &keys {
+        cluster.submit(sender, create_put(key, b"new"));
+        cluster.submit(sender, create_put(&[0xfe, key[1]], &[key[1]; 60]));
+    }
+    cluster.wait_until(|cluster| cluster.network.get_event_count("pool_full") > initial_count);
+    cluster.run_for(Duration::from_millis(300));
+    cluster.kill_host(sender, Crash::Immediate);
+
+    let mut count_new_values = |delay| {
+        cluster.run_for(delay);
+        cluster.scan_all(holder).iter().filter(|(_, value)| value == b"new").count()
+    };
+    let new_count = count_new_values(LOCK_RECOVERY_TIME);
+    assert_eq!(count_new_values(Duration::from_secs(10)), new_count);
+    assert!((1..keys.len() / 2).contains(&new_count), "new_count is {new_count}");
+    cluster.finish();
 }

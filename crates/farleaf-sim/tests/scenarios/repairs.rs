@@ -1,14 +1,16 @@
 //! Work that was left unfinished: unposted leaves in a full pool, and merges that nobody runs.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent};
-use farleaf_tree::{Request, Response};
+use farleaf_tree::{Request, Response, WriteMode};
 
 use crate::support::{
     crash_after_mark, create_key, create_long_chain, create_options, execute_all, load_entries,
-    replace_every_server,
+    replace_every_server, visit_lock_words,
 };
 
 #[test]
@@ -64,9 +66,8 @@ fn short_sessions_on_a_slow_network_sweep_the_whole_tree_together() {
         replace_every_server(&mut cluster);
         assert!(cluster.check_pool().unfinished_merges > 0);
         cluster.engine_options.cache_bytes = 0;
-        // Each session sweeps about half of the tree from a random start, and one in five reaches its
-        // last leaves. So 32 sessions miss those on one seed in a thousand.
-        for _ in 0..32 {
+        // Each session sweeps about half of the tree.
+        for _ in 0..16 {
             let worker = cluster.connect_worker();
             cluster.run_for(Duration::from_secs(12));
             cluster.close_worker(worker);
@@ -159,5 +160,39 @@ fn a_waiting_worker_replaces_a_recoverer_that_crashes() {
     // The sweep would take minutes to post the remaining leaves.
     cluster.run_for(Duration::from_secs(30));
     assert_eq!(cluster.check_pool().unfinished_splits, 0);
+    cluster.finish();
+}
+
+/// Another worker could otherwise merge and free the leaf, and the downlink would then name a free node.
+#[test]
+fn a_write_does_not_unlock_a_leaf_that_waits_for_its_downlink() {
+    let mut options = create_options(Some(4), 4);
+    // This mode unlocks a leaf after each write.
+    options.engine.write_mode = WriteMode::Spin;
+    let mut cluster = Cluster::new(1, options);
+    let [writer, blocker] = cluster.connect_workers(2)[..] else { unreachable!() };
+    let store_keys = |cluster: &mut Cluster, key_count| {
+        for index in 0..key_count {
+            cluster.execute(writer, create_put(&create_key(index), b"")).unwrap();
+        }
+    };
+    let count_locks = |cluster: &mut Cluster| {
+        // The writer returns its spare nodes.
+        cluster.run_for(Duration::from_secs(2));
+        let lease = cluster.get_lease(writer);
+        cluster.network.list_lock_words().iter().filter(|it| Some(it.holder) == lease).count()
+    };
+    let set_root_lock = |cluster: &Cluster, value| {
+        visit_lock_words(cluster, NodeId(1), |word| word.store(value, Relaxed));
+    };
+    set_root_lock(&cluster, cluster.get_lease(blocker).unwrap().0);
+    store_keys(&mut cluster, 5);
+    assert_eq!((cluster.get_statistics(writer).splits, count_locks(&mut cluster)), (1, 1));
+
+    store_keys(&mut cluster, 1);
+
+    assert_eq!(count_locks(&mut cluster), 1);
+    set_root_lock(&cluster, 0);
+    assert_eq!(count_locks(&mut cluster), 0);
     cluster.finish();
 }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use farleaf_sim::requests::create_put;
+use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, HostId, KeyOrder, Load, ServerId};
 use farleaf_tree::{EngineState, WriteMode};
 
-use crate::support::create_options;
+use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
 
 const SERVER_COUNT: usize = 5;
 
@@ -45,6 +45,30 @@ fn a_holder_keeps_its_tail_unless_the_shard_has_lost_a_copy() {
     let servers = create_cluster().get_servers();
     let kept_count = servers.into_iter().filter(|&server| check_holder_is_kept(server)).count();
     assert_eq!(kept_count, SERVER_COUNT - 2);
+}
+
+#[test]
+fn a_read_overtakes_the_writes_of_a_backlog_and_no_request_starves() {
+    const ENTRY_COUNT: u64 = 20_000;
+    for server in create_cluster().get_servers() {
+        let mut cluster = create_cluster();
+        let worker = cluster.connect_worker();
+        load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
+        end_session(&mut cluster, worker, server);
+
+        let keys = || (0..ENTRY_COUNT).map(create_key);
+        keys().for_each(|key| _ = cluster.submit(worker, create_put(&key, b"")));
+        get_value(&mut cluster, worker, &create_key(ENTRY_COUNT));
+
+        let pending_count = cluster.get_pending_count(None) as u64;
+        assert!(
+            pending_count > ENTRY_COUNT / 10 * 9,
+            "{pending_count} after the loss of {server:?}"
+        );
+        execute_all(&mut cluster, worker, keys().map(|key| create_get(&key)));
+        cluster.finish();
+        assert_eq!(cluster.get_counts().not_applied + cluster.get_counts().unknown, 0);
+    }
 }
 
 #[test]

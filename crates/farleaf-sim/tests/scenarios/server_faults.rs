@@ -77,7 +77,7 @@ fn a_lost_server_costs_seconds() {
         let link_bytes = 4 * link_speed.bytes_per_second * (server_count as u64 - 1);
         assert!(copied_bytes < link_bytes / 5);
 
-        let report = scenario.run_fault(Some(fault), 5, 2);
+        let report = scenario.run_fault(Some(fault), 4, 3);
         assert!(get_latencies(&report)[0] < 2 * scenario.normal_p99);
         assert_eq!(report.status.degraded_shards, 0);
     }

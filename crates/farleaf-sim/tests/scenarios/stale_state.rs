@@ -263,3 +263,36 @@ fn a_declined_write_does_not_keep_its_route_to_a_freed_leaf() {
     let max_retry_count = retry_counts.into_iter().max().unwrap();
     assert!((1..=8).contains(&max_retry_count), "a write was declined {max_retry_count} times");
 }
+
+/// A read of the parent is delayed, so that a route to a leaf that has been merged since enters the cache
+/// while a later lookup follows a left link.
+#[test]
+fn a_late_route_to_an_absorbed_leaf_does_not_count_as_a_left_link() {
+    for step_count in 2..12 {
+        let mut cluster = Cluster::new(1, create_options(None, 8));
+        let [reader, writer] = cluster.connect_workers(2)[..] else { unreachable!() };
+        let (key, step) = (create_key(600), cluster.network.options.round_trip / 4);
+        load_entries(&mut cluster, writer, 2999..3000);
+        get_value(&mut cluster, reader, &create_key(2999));
+        // Its sweep would otherwise refresh its cache.
+        cluster.network.set_host_paused(reader, true);
+        load_entries(&mut cluster, writer, 0..2999);
+        cluster.run_for(Duration::from_millis(100));
+        cluster.network.set_host_paused(reader, false);
+        cluster.submit(reader, create_get(&create_key(601)));
+        cluster.run_for(step * step_count);
+        let cut = Cut { host: Some(reader), server: None, direction: Some(Direction::Replies) };
+        cluster.network.add_cut(cut);
+        cluster.execute(writer, Request::DeleteRange(create_range(300..900))).unwrap();
+        cluster.wait_until(|cluster| cluster.get_statistics(writer).merges > 0);
+        cluster.run_for(Duration::from_millis(20));
+        cluster.execute(writer, create_put(&key, b"new")).unwrap();
+
+        let tag = cluster.submit(reader, create_get(&key));
+        cluster.run_for(step / 10);
+        cluster.network.heal_cut(cut);
+
+        let expected = Ok(Response::Value(Some(b"new"[..].into())));
+        assert_eq!(cluster.wait_for_completion(tag).result, expected, "step_count is {step_count}");
+    }
+}
