@@ -10,6 +10,7 @@ use std::ops::Range;
 use farleaf_fabric::LeaseId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::ChecksumKey;
 use crate::scratch::{Channel, MAX_PAGES, PAGE_BYTES};
 
 pub(super) const CHUNK_HEADER_BYTES: usize = 8;
@@ -96,8 +97,8 @@ impl StreamId {
         if self.matches_tag(word) { written_position.saturating_sub(lag) } else { 0 }
     }
 
-    fn compute_chunk_header(self, position: u64, bytes: &[u8]) -> u64 {
-        let checksum = xxhash_rust::xxh3::xxh3_64(bytes) >> 24 << 24;
+    fn compute_chunk_header(self, key: &ChecksumKey, position: u64, bytes: &[u8]) -> u64 {
+        let checksum = key.hash_body(bytes) >> 24 << 24;
         self.compute_seed(position) ^ checksum ^ bytes.len() as u64
     }
 
@@ -117,21 +118,33 @@ impl StreamId {
     }
 
     /// Replaces `chunk` with the chunk that holds `bytes` at `position`.
-    pub(super) fn encode_chunk(self, position: u64, bytes: &[u8], chunk: &mut Vec<u8>) {
+    pub(super) fn encode_chunk(
+        self,
+        key: &ChecksumKey,
+        position: u64,
+        bytes: &[u8],
+        chunk: &mut Vec<u8>,
+    ) {
         chunk.clear();
-        chunk.extend_from_slice(&self.compute_chunk_header(position, bytes).to_le_bytes());
+        chunk.extend_from_slice(&self.compute_chunk_header(key, position, bytes).to_le_bytes());
         chunk.extend_from_slice(bytes);
         chunk.resize(chunk.len().next_multiple_of(8), 0);
     }
 
     /// Appends the bytes of `chunks`, which start at `position`, to `stream`. Stops at a chunk that is
     /// incomplete or does not belong to this stream, and returns the length before it.
-    pub(super) fn decode_chunks(self, position: u64, chunks: &[u8], stream: &mut Vec<u8>) -> usize {
+    pub(super) fn decode_chunks(
+        self,
+        key: &ChecksumKey,
+        position: u64,
+        chunks: &[u8],
+        stream: &mut Vec<u8>,
+    ) -> usize {
         let mut length = 0;
         while let Some((header, rest)) = chunks[length..].split_first_chunk::<CHUNK_HEADER_BYTES>()
             && let header = u64::from_le_bytes(*header)
             && let Some(bytes) = rest.get(..header as u16 as usize)
-            && header == self.compute_chunk_header(position + length as u64, bytes)
+            && header == self.compute_chunk_header(key, position + length as u64, bytes)
         {
             stream.extend_from_slice(bytes);
             length += CHUNK_HEADER_BYTES + bytes.len().next_multiple_of(8);
@@ -156,15 +169,27 @@ mod tests {
         assert_eq!(own.decode_offset(own.encode_offset(position - 800), position), position - 800);
         assert_eq!(other.decode_offset(own.encode_offset(position), position), 0);
 
+        let key = &ChecksumKey::from([1; 32]);
         let (mut chunk, mut stream) = (Vec::new(), Vec::new());
-        own.encode_chunk(position, b"parcel", &mut chunk);
-        assert_eq!(other.decode_chunks(position, &chunk, &mut stream), 0);
-        assert_eq!(own.bind_ring(ring).decode_chunks(position, &chunk, &mut stream), 0);
-        assert_eq!(own.decode_chunks(position + 16_384, &chunk, &mut stream), 0);
-        assert_eq!(own.decode_chunks(position, &chunk[..8], &mut stream), 0);
-        assert_eq!(own.decode_chunks(position, &chunk, &mut stream), 16);
+        own.encode_chunk(key, position, b"parcel", &mut chunk);
+        assert_eq!(other.decode_chunks(key, position, &chunk, &mut stream), 0);
+        assert_eq!(own.bind_ring(ring).decode_chunks(key, position, &chunk, &mut stream), 0);
+        assert_eq!(own.decode_chunks(key, position + 16_384, &chunk, &mut stream), 0);
+        assert_eq!(own.decode_chunks(key, position, &chunk[..8], &mut stream), 0);
+        assert_eq!(own.decode_chunks(key, position, &chunk, &mut stream), 16);
         assert_eq!(stream, b"parcel");
         assert_eq!(own.peek_chunk_length(position, &chunk[..8]), 16);
         assert_eq!(own.peek_chunk_length(position, &[0xfe; 8]), 0);
+    }
+
+    /// The third word of these payloads cancels a constant of XXH3, which then ignores the fourth.
+    #[test]
+    fn no_payload_makes_a_torn_chunk_valid() {
+        let id = StreamId::new(LeaseId(5), LeaseId(6), Channel::Requests);
+        let (key, mut chunk) = (&ChecksumKey::from([1; 32]), Vec::new());
+        let start = b"0123456789abcdef\xde\xd4\x6d\xe9\x83\x90\x97\xdb";
+        id.encode_chunk(key, 0, &[&start[..], b"new word"].concat(), &mut chunk);
+        chunk[CHUNK_HEADER_BYTES + start.len()..].copy_from_slice(b"old word");
+        assert_eq!(id.decode_chunks(key, 0, &chunk, &mut Vec::new()), 0);
     }
 }

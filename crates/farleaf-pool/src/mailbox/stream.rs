@@ -160,7 +160,12 @@ impl StreamWriter {
         {
             let (rest, start) = (&self.unsent[sent_count..], self.written_position);
             let length = rest.len().min(room - CHUNK_HEADER_BYTES).min(MAX_CHUNK_BYTES);
-            stream.id.bind_ring(ring).encode_chunk(start, &rest[..length], &mut chunk);
+            stream.id.bind_ring(ring).encode_chunk(
+                session.get_checksum_key(),
+                start,
+                &rest[..length],
+                &mut chunk,
+            );
             self.written_position += chunk.len() as u64;
             let mut bytes = &chunk[..];
             for (offset, piece_length) in ring.split_range(start..self.written_position) {
@@ -270,7 +275,8 @@ impl StreamReader {
             [first, _] => first?,
         };
         let id = stream.id.bind_ring(self.ring?);
-        let decoded_length = id.decode_chunks(start, chunks, &mut self.unconsumed);
+        let decoded_length =
+            id.decode_chunks(session.get_checksum_key(), start, chunks, &mut self.unconsumed);
         self.read_position += decoded_length as u64;
         if (self.read_position..=start + chunks.len() as u64).contains(&self.announced_position) {
             // An announced chunk that is invalid was torn, or the slot of its writer was released.
