@@ -270,8 +270,10 @@ impl Splitter<'_> {
         let count = self.node.entries.len();
         let sample_interval = if self.node.entries.is_uniform() { LEAVES_PER_SAMPLE } else { 1 };
         let (mut cuts, mut start, mut capacity) = (Vec::<Cut>::new(), 0, 0);
-        // The leaves since the start of the current run. One that starts left of the node counts as long.
-        let mut leaf_count = if self.node.low.is_empty() { 0 } else { count };
+        // The leaves since the start of the current run. One that starts left of the node may be short, so
+        // its cut must waste little of this commit, which has few leaves if its keys have a long prefix.
+        let mut leaf_count =
+            if self.node.low.is_empty() { 0 } else { count / self.get_capacity(0) / 4 };
         for sample_index in 0.. {
             // The entries near the end would give too low a capacity.
             if sample_index % sample_interval == 0

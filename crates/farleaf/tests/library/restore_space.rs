@@ -80,6 +80,9 @@ fn a_full_pool_of_long_keys_fits() {
         let key = format!("{}/{:08}/{:0>100}", "d".repeat(90), index / 50, index % 50);
         (key.into(), vec![1; 16])
     });
+    check_full_pool(|index| {
+        (format!("{:08}/{}/{:04}", index / 200, "d".repeat(186), index % 200).into(), Vec::new())
+    });
 }
 
 /// Late inserts fill leaves beyond what a split or a load puts into them.
