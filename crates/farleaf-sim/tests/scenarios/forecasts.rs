@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId};
+use farleaf_tree::{Request, Response};
 
 use crate::support::{create_key, create_options, create_value, get_value};
 
@@ -102,4 +103,28 @@ fn an_idle_run_returns_the_nodes_of_its_forecast() {
     cluster.run_for(Duration::from_secs(1));
 
     assert_eq!(cluster.check_pool().spare_nodes, 0);
+}
+
+#[test]
+fn a_forecast_is_dropped_when_its_leaves_have_been_merged() {
+    let Run { mut cluster, writer, reader, key_count } = Run::start(None);
+    let newest = Request::Scan { range: ALL_KEYS, reverse: true, limit: 1 };
+    cluster.execute(reader, newest).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(
+        cluster.execute(writer, Request::DeleteRange(ALL_KEYS)),
+        Ok(Response::Deleted(key_count))
+    );
+    let key = create_key(key_count - 400);
+    cluster.execute(writer, create_put(&key, b"stored again")).unwrap();
+    cluster.run_for(Duration::from_secs(2));
+
+    let round_trips = [0; 4].map(|_| {
+        let tag = cluster.submit(reader, create_get(&key));
+        cluster.wait_for_completion(tag).round_trips
+    });
+
+    assert_eq!(cluster.network.get_event_count("read_sent_to_holder"), 0, "{round_trips:?}");
+    assert_eq!(round_trips[3], 1, "{round_trips:?}");
+    cluster.finish();
 }

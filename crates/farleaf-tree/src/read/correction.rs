@@ -186,6 +186,9 @@ pub(super) fn correct_read(
         Miss::Elsewhere => {
             locator.fabric.count_event("read_rerouted");
             progress.count_detour(REROUTING_WEIGHT);
+            let (probe, fresh_route) =
+                (operation.job.get_probe(), operation.fresh_route.as_deref());
+            locator.record_wrong_leaf(read.get_child().pointer, probe, fresh_route);
             Step::ReadParent
         }
         Miss::Unlocated if miss_count < MAX_PARTIAL_MISSES => {

@@ -76,6 +76,20 @@ impl Locator {
         }
     }
 
+    /// Learns that `leaf` has no current block for `probe`. A forecast that names it would otherwise override
+    /// the parent until its tail is read, which a lookup in its leaves never does.
+    pub(super) fn record_wrong_leaf(
+        &self,
+        leaf: Pointer,
+        probe: Probe<'_>,
+        fresh_route: Option<&Route>,
+    ) {
+        let cached_route = self.worker.cache.borrow().find_route(0, probe);
+        for route in fresh_route.into_iter().chain(&cached_route) {
+            self.tails.borrow_mut().drop_forecast(self, route.child.pointer, leaf);
+        }
+    }
+
     /// As [`Tails::find_linked_leaf`].
     #[inline]
     pub(super) fn find_linked_leaf(&self, tail: Pointer, key: &[u8]) -> Option<(Child, f32)> {

@@ -340,6 +340,14 @@ impl Tails {
         tail.forecast.find_leaf(leaf).is_some_and(|index| index < tail.linked_count)
     }
 
+    /// Drops the forecast of `tail` if it has linked `leaf`, which no longer has the keys of that forecast.
+    pub(super) fn drop_forecast(&mut self, context: &Context, tail: Pointer, leaf: Pointer) {
+        if self.is_linked(tail, leaf) {
+            context.fabric.count_event("forecast_dropped");
+            self.0.remove(&tail);
+        }
+    }
+
     /// Learns from a read of a leaf that may be a tail, for `probe`. `forecast` is `Some` if that was read
     /// too. Returns whether the leaf has a known forecast.
     pub(super) fn record_read(
