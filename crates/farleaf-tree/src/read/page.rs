@@ -16,6 +16,11 @@ const MAX_RESERVED_ENTRIES: usize = 1 << 15;
 /// The hardware prefetcher covers the rest of a longer page.
 const MAX_PREFETCH_BYTES: usize = 2048;
 
+/// A page that has found no entry in this many blocks reads ahead as if it needed this many entries for each
+/// further one. Its reads then multiply with each round trip, so it overtakes deletes that run ahead of it.
+const USUAL_EMPTY_BLOCKS: usize = 4;
+const ENTRIES_PER_EMPTY_BLOCK: usize = 8;
+
 pub(super) struct Page {
     /// The keys that have not been read yet.
     pub(super) span: Span,
@@ -25,6 +30,8 @@ pub(super) struct Page {
     pub(super) entries: Entries,
     /// Size of the overflow values that `entries` refers to.
     pub(super) overflow_bytes: usize,
+    /// The blocks before the first entry.
+    empty_block_count: usize,
 }
 
 impl Page {
@@ -36,6 +43,7 @@ impl Page {
             limit,
             entries: Entries::default(),
             overflow_bytes: 0,
+            empty_block_count: 0,
         }
     }
 
@@ -54,7 +62,12 @@ impl Page {
     pub(super) fn get_demand(&self) -> Demand<'_> {
         let Span { low, high } = &self.span;
         let far_end = if self.is_reverse { Probe::at(low) } else { Probe::below(high) };
-        Demand { entry_count: self.count_missing() as f32, is_reverse: self.is_reverse, far_end }
+        let mut entry_count = self.count_missing() as f32;
+        if self.empty_block_count > USUAL_EMPTY_BLOCKS && self.entries.is_empty() {
+            let further_count = self.empty_block_count - USUAL_EMPTY_BLOCKS;
+            entry_count += (further_count * ENTRIES_PER_EMPTY_BLOCK) as f32;
+        }
+        Demand { entry_count, is_reverse: self.is_reverse, far_end }
     }
 
     #[inline]
@@ -92,6 +105,7 @@ impl Page {
         let count = (end - start).min(self.count_missing());
         self.is_exhausted = is_at_end && count == end - start;
         let first_index = self.entries.len();
+        self.empty_block_count += usize::from(first_index + count == 0);
         if first_index == 0 && count > 0 {
             // The page is allocated this late so that its memory is still cached when it is filled.
             let capacity = if is_at_end { count } else { self.limit.min(MAX_RESERVED_ENTRIES) };

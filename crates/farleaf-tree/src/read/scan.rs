@@ -14,6 +14,7 @@ use crate::format::geometry::SlotGeometry;
 use crate::format::node::Child;
 use crate::format::view::View;
 use crate::key::KeyBuffer;
+use crate::options::EngineOptions;
 use crate::pending::RequestId;
 use crate::request::Response;
 use crate::routes::window::Window;
@@ -121,13 +122,17 @@ impl Scan {
         progress.record_hit();
         let page = &mut self.page;
         if !page.is_finished() {
-            let deadline = self.started_at + locator.worker.options.timeout / PAGES_PER_TIMEOUT;
-            if locator.fabric.get_time() < deadline {
+            let EngineOptions { timeout, outcome_timeout, .. } = locator.worker.options;
+            let elapsed = locator.fabric.get_time() - self.started_at;
+            if elapsed < timeout / PAGES_PER_TIMEOUT {
                 return None;
             } else if page.entries.is_empty() {
                 // An empty page cannot tell its caller how far it has come, so a repetition would
                 // time out on the same empty leaves.
-                locator.worker.pending.record_progress(self.id);
+                // A server must reply in time, and deletes can empty the leaves ahead for ever.
+                if outcome_timeout.is_none_or(|limit| elapsed <= limit) {
+                    locator.worker.pending.record_progress(self.id);
+                }
                 return (!locator.worker.pending.is_pending(self.id)).then_some(Step::Finish);
             }
         }

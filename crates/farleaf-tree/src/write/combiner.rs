@@ -481,6 +481,10 @@ impl Combiner {
                 && (operation.retry_count == 0 || !operation.is_write());
             if link.as_ref().is_some_and(|(low, _)| probe.is_before(low)) && !may_follow_holder {
                 misrouted.push(operation);
+            } else if span.is_none() && link.is_none() && operation.retry_count > 0 {
+                // The header is torn, or the node has been reused and its holder would decline again.
+                self.fabric.count_event("busy_node_unrecognized");
+                misrouted.push(operation);
             } else if let Some(holder) = holder.filter(|_| operation.is_remote()) {
                 let redirect =
                     span.clone().map(|span| Redirect::Successor(Box::new((holder, span))));

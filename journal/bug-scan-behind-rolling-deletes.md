@@ -1,0 +1,14 @@
+# A scan behind rolling deletes never ends
+
+**Found by** a model-run test of the read path. With a queue of 1,000-byte values at 40,000 inserts and deletes per second, `RANGE - + LIMIT 1` returned only when the deletes stopped.
+
+**Cause.** A page read ahead by its limit only, so it passed fewer emptied leaves per round trip than the deletes emptied. An empty page restarts its timeout, so it did not fail either.
+
+**Fix.** After four empty blocks, a page reads ahead in proportion to the blocks that it has passed, up to the usual 64 reads. With an outcome timeout, which `serve` sets,
+the timeout restarts only for that long. In the simulator, a reader with 2 ms of delay now overtakes 20,000 deletes per second in 32 round trips, and did not in 2 s before.
+
+**Tried.** A limit of 16 timeouts for the library too. Without a cache, a scan over 500 empty leaves that nobody merges then failed at every attempt, so the library has no limit.
+
+**Limit.** With 5 ms of delay, the reader did not overtake 10,000 deletes per second. `serve` then replies `TRYAGAIN`, and a library scan without an outcome timeout waits until the deletes slow down.
+
+**Cost.** One counter per block of a scan. **Tests.** `empty_leaves.rs`.
