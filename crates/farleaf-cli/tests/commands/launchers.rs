@@ -82,10 +82,14 @@ fn bench_reports_checked_answers_as_json() {
         assert!(report[field].as_f64().unwrap() > 0.0, "{field}");
     }
     assert!(report["frames_per_second"].as_f64().unwrap() > 0.0, "{report}");
-    let purposes = report["wire_bytes_by_purpose"].as_object().unwrap();
-    let total: f64 = purposes.values().map(|bytes| bytes.as_f64().unwrap()).sum();
-    assert!((total / report["wire_bytes_per_op"].as_f64().unwrap() - 1.0).abs() < 0.05, "{report}");
-    assert!(report["verbs_by_purpose"]["lookup"].as_f64().unwrap() > 0.5, "{report}");
+    for unit in ["wire_bytes", "verbs"] {
+        let purposes = report[format!("{unit}_by_purpose")].as_object().unwrap();
+        let total: f64 = purposes.values().map(|amount| amount.as_f64().unwrap()).sum();
+        let expected = report[format!("{unit}_per_op")].as_f64().unwrap();
+        assert!((total / expected - 1.0).abs() < 0.05, "{report}");
+        // The lookups that a stall has queued share their reads, so the simulator checks the amount.
+        assert!(purposes["lookup"].as_f64().unwrap() > 0.0, "{report}");
+    }
     for field in ["p99_ms", "p999_ms", "round_trips"] {
         for operation in ["lookup", "insert", "scan"] {
             assert!(report[field][operation].is_number(), "{field}.{operation}");

@@ -236,6 +236,8 @@ fn the_traffic_of_the_parcel_mix_has_a_purpose() {
 
     let get_bytes = |purpose| report.step.get_wire_bytes(&[purpose]);
     assert!((report.step.get_throughput() / 500_000.0 - 1.0).abs() < 0.05, "{report}");
+    let lookup_verb_count = report.step.counters.traffic[&Purpose::Lookup].verb_count;
+    assert!(2 * lookup_verb_count > report.step.counters.operation_count, "{report}");
     // The keys and values that the operations return or store are lower bounds.
     assert!(get_bytes(Purpose::Lookup) > 0.5 * 16.0, "{report}");
     assert!(get_bytes(Purpose::Scan) > 0.08 * 50.0 * 24.0, "{report}");
