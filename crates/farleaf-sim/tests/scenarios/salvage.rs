@@ -454,13 +454,19 @@ fn a_lost_shard_has_no_old_image_in_a_used_extent() {
     assert!(count_remaining_images(Some(SeededBug("keep-reset-images"))) > 0);
 }
 
-/// A leaf is on one pair of servers, so a key that is listed as lost for two pairs had a copy in one case.
 #[test]
 #[should_panic(expected = "known issue: a recovery discards a leaf whose split it cannot prove")]
 fn a_recovery_keeps_the_leaves_of_the_last_splits_of_a_crashed_worker() {
+    // The last leaves and their right sibling may happen to be on the same pair of servers.
+    (1..=30).for_each(check_leaves_after_crash);
+}
+
+/// Kills a worker after `batch_count` batches of inserts. A leaf is on one pair of servers, so a key that is
+/// listed as lost for two pairs had a copy in one case.
+fn check_leaves_after_crash(batch_count: usize) {
     let (mut cluster, worker) = create_loaded_pool(4);
     let mut indexes = ENTRY_COUNT..;
-    for _ in 0..20 {
+    for _ in 0..batch_count {
         let puts = indexes.by_ref().take(50).map(|index| create_put(&create_key(index), b""));
         execute_all(&mut cluster, worker, puts);
     }
