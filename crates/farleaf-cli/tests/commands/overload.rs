@@ -41,6 +41,15 @@ fn start_server(launcher: &Launcher, pool: &Pool, extra_arguments: &[&str]) -> N
     launcher.start_compute_servers(1, &addresses, &arguments, None).unwrap().remove(0)
 }
 
+fn pause_all_threads(node: &mut Node) {
+    node.pause();
+    let process = procfs::process::Process::new(node.get_id().cast_signed()).unwrap();
+    wait_until("every thread has stopped", || {
+        let mut states = process.tasks().unwrap().filter_map(|task| task.ok()?.stat().ok());
+        states.all(|stat| stat.state == 'T')
+    });
+}
+
 #[test]
 fn pipelines_of_large_pages_stay_within_the_memory_bound() {
     const BOUND_KIB: u64 = 256 << 10;
@@ -125,11 +134,7 @@ fn commands_that_have_waited_in_the_kernel_for_the_timeout_are_not_run() {
     let [mut waiting, mut closed] = [0; 2].map(|_| Connection::open(&server));
     assert!([&mut waiting, &mut closed].iter_mut().all(|it| it.run_command("PING") == "+PONG"));
 
-    server.pause();
-    let process = procfs::process::Process::new(server.get_id().cast_signed()).unwrap();
-    wait_until("every thread has stopped", || {
-        process.tasks().unwrap().all(|task| task.unwrap().stat().unwrap().state == 'T')
-    });
+    pause_all_threads(&mut server);
     let mut unaccepted = Connection::open(&server);
     [&mut waiting, &mut unaccepted].iter_mut().for_each(|it| it.send("SET late value\r\n"));
     // The end of this stream stays in the client's kernel, behind commands that the server has no room for.
@@ -153,8 +158,7 @@ fn a_write_that_waits_in_the_worker_is_cancelled_when_its_client_gives_up() {
     let mut pool = Pool::start(3);
     let mut server = start_server(&create_launcher(), &pool, &["--timeout=10min"]);
     let mut connection = Connection::open(&server);
-    pool.nodes.iter_mut().for_each(|node| node.pause());
-    thread::sleep(Duration::from_millis(100));
+    pool.nodes.iter_mut().for_each(pause_all_threads);
     connection.send("SET abandoned value\r\n");
     thread::sleep(Duration::from_millis(100));
     connection.0.get_ref().shutdown(Shutdown::Write).unwrap();
