@@ -117,7 +117,9 @@ fn a_backup_never_shows_a_value_that_a_rollback_erases() {
         SeededBug("clean-despite-lock"),
         SeededBug("skip-second-clean-word"),
     ] {
-        assert!((0..4).any(|seed| count_erased_values(seed, Some(bug)) > 0), "{bug:?}");
+        // Whether a seed reaches the race depends on the timing. The one that does must pass without `bug`.
+        let seed = (0..64).find(|&seed| count_erased_values(seed, Some(bug)) > 0);
+        assert_eq!(seed.map(|seed| count_erased_values(seed, None)), Some(0), "{bug:?}");
     }
 }
 
@@ -165,7 +167,9 @@ fn an_evicted_member_never_answers_a_worker_that_avoids_its_partner() {
     let count_all =
         |seed, bug| [0, 2, 3].map(|index| count_stale_values(seed, ServerId(index), bug));
     (0..4).for_each(|seed| assert_eq!(count_all(seed, None), [0; 3], "seed {seed}"));
-    assert!((0..4).any(|seed| count_all(seed, Some(SeededBug("witness-is-source"))) != [0; 3]));
+    let seed =
+        (0..64).find(|&seed| count_all(seed, Some(SeededBug("witness-is-source"))) != [0; 3]);
+    assert_eq!(seed.map(|seed| count_all(seed, None)), Some([0; 3]));
 }
 
 fn read_configuration(cluster: &mut Cluster) -> Rc<Configuration> {

@@ -191,18 +191,22 @@ fn a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf() {
     let mut event = RequiredEvent::new("merge_wait_timed_out");
     for commit_count in (5..=80).step_by(5) {
         let mut cluster = create_interrupted_merges(commit_count);
-        let worker = cluster.connect_worker();
+        // This worker recovers the lease of the merger, and keeps trying to finish its merges.
+        cluster.connect_worker();
         cluster.run_for(Duration::from_secs(5));
+        let loader = cluster.connect_worker();
         let indexes = (0..600).chain(KEY_COUNT - 600..KEY_COUNT).step_by(8);
-        count_successes(&mut cluster, worker, indexes.map(create_load));
+        count_successes(&mut cluster, loader, indexes.map(create_load));
         cluster.run_for(Duration::from_secs(1));
-        // A task that tries to absorb the leaf does so every 50 ms. The sweep may, for one timeout.
-        let is_quiet = |_| {
-            let helped_count = cluster.network.get_event_count("merge_helped");
-            cluster.run_for(Duration::from_millis(200));
-            cluster.network.get_event_count("merge_helped") == helped_count
+        let count_attempts = |cluster: &Cluster| {
+            let counts = cluster.network.get_fabric(loader).get_event_counts();
+            counts.get("merge_helped").copied().unwrap_or(0)
         };
-        assert!((0..27).any(is_quiet));
+        let initial_count = count_attempts(&cluster);
+        cluster.run_for(Duration::from_secs(5));
+        let attempt_count = count_attempts(&cluster) - initial_count;
+        // A task that tries to absorb the leaf sleeps for 25 ms on average. Only the sweep may still do so.
+        assert!(attempt_count < 250, "{attempt_count} attempts at commit_count {commit_count}");
         event.observe_network(&cluster.network);
         cluster.check_history();
     }
