@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::key::{Probe, copy_bytes};
 use crate::pending::RequestId;
 use crate::request::{Bytes, Error, Response, Span, Write};
+use crate::write_order::WriteOrder;
 
 pub(crate) enum Action {
     Write(Write),
@@ -66,7 +67,7 @@ pub(crate) enum Origin {
 pub(crate) struct Operation {
     pub(crate) action: Action,
     pub(crate) origin: Origin,
-    /// The stamp of [`WriteOrder`](crate::write_order::WriteOrder) at its arrival.
+    /// The stamp of [`WriteOrder`] at its arrival.
     pub(crate) stamp: u64,
     /// How often the operation has been routed to the wrong leaf or declined.
     pub(crate) retry_count: u8,
@@ -123,14 +124,18 @@ impl Operation {
         Self { action, origin, stamp, retry_count, is_direct, is_suspect, was_parked }
     }
 
-    /// Returns the operation of a write, unless it has timed out.
+    /// Returns the operation of a write, with the current stamp of `order`, unless it has timed out.
     #[inline]
-    pub(crate) fn for_request(context: &Context, id: RequestId, stamp: u64) -> Option<Self> {
+    pub(crate) fn for_request(
+        context: &Context,
+        id: RequestId,
+        order: &WriteOrder,
+    ) -> Option<Self> {
         let write = context.worker.pending.get_write(id)?;
         // The `clone` of a `SmallVec` copies byte by byte.
         let (key, value) = (copy_bytes(&write.key), write.value.as_deref().map(copy_bytes));
         let write = Write { key, value, condition: write.condition.clone(), ..*write };
-        Some(Self::new(Action::Write(write), Origin::Request(id), stamp))
+        Some(Self::new(Action::Write(write), Origin::Request(id), order.get_stamp()))
     }
 
     #[inline]

@@ -7,7 +7,7 @@ use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId};
 use farleaf_tree::{Request, Response};
 
-use crate::support::{create_key, create_options, create_value, get_value};
+use crate::support::{create_key, create_options, create_value, execute_all, get_value};
 
 const STEP: Duration = Duration::from_millis(10);
 const KEYS_PER_STEP: u64 = 50;
@@ -127,4 +127,30 @@ fn a_forecast_is_dropped_when_its_leaves_have_been_merged() {
     assert_eq!(cluster.network.get_event_count("read_sent_to_holder"), 0, "{round_trips:?}");
     assert_eq!(round_trips[3], 1, "{round_trips:?}");
     cluster.finish();
+}
+
+/// The writer is killed at each verb of a split, so the next leaf of its forecast may be written and never linked.
+#[test]
+fn a_reader_does_not_cache_the_unlinked_leaf_of_an_abandoned_forecast() {
+    for verb_count in 0..40 {
+        for offset in [25, 125, 225] {
+            let mut run = Run::start(None);
+            let (first, last) = (run.key_count, run.key_count + 499);
+            run.submit_keys(500, 1);
+            let Run { mut cluster, writer, reader, .. } = run;
+            cluster.run_verbs(writer, verb_count);
+            cluster.kill_host(writer, Crash::Immediate);
+            cluster.run_for(STEP * 30);
+            let successor = cluster.connect_worker();
+            // The reader learns the last link, and the successor then splits the tail without the forecast.
+            get_value(&mut cluster, reader, &create_key(last));
+            let puts = (first..=last).map(|index| create_put(&create_key(index), b"new"));
+            execute_all(&mut cluster, successor, puts);
+            for index in [last, first + offset] {
+                let value = get_value(&mut cluster, reader, &create_key(index));
+                assert_eq!(value.as_deref(), Some(&b"new"[..]), "verb_count is {verb_count}");
+            }
+            assert!(cluster.network.get_event_count("forecast_dropped") > 0);
+        }
+    }
 }

@@ -260,7 +260,7 @@ impl Delegator {
 
     fn restore_operation(&self, sent: Sent) -> Option<Operation> {
         match sent {
-            Sent::Request(id) => Operation::for_request(self, id, self.order.get_stamp()),
+            Sent::Request(id) => Operation::for_request(self, id, &self.order),
             Sent::Operation(operation) => Some(*operation),
         }
     }

@@ -357,8 +357,7 @@ impl BlockWriter {
     /// Returns `false` if the write has timed out.
     fn pass_to_combiner(&self, request: RoutedRequest, state: &Rc<NodeLockState>) -> bool {
         self.fabric.count_event("block_write_passed_on");
-        let operation =
-            Operation::for_request(self, request.id, self.structure.locks.order.get_stamp());
+        let operation = Operation::for_request(self, request.id, &self.structure.locks.order);
         let Some(operation) = operation else { return false };
         let retry_count = request.retry_count;
         self.combiner.enqueue_operation(state, Operation { retry_count, ..operation });

@@ -121,7 +121,7 @@ impl Writer {
 
     #[inline]
     fn route_request(self: &Rc<Self>, id: RequestId) {
-        if let Some(operation) = Operation::for_request(self, id, self.locks.order.get_stamp()) {
+        if let Some(operation) = Operation::for_request(self, id, &self.locks.order) {
             self.route_operation(operation);
         }
     }
