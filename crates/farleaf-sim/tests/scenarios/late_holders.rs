@@ -45,8 +45,8 @@ fn measure_inserts(
 }
 
 /// Returns a cluster and its workers, of which all but the first hold the tails.
-fn create_holders(holder_count: usize) -> (Cluster, Vec<HostId>) {
-    let mut options = create_options(None, 32);
+fn create_holders(holder_count: usize, max_node_entries: Option<usize>) -> (Cluster, Vec<HostId>) {
+    let mut options = create_options(max_node_entries, 32);
     (options.server_count, options.engine.timeout) = (4, 10 * SECOND);
     options.network.batches_frames = true;
     options.network.memory.scratch_slot_bytes = 2 << 20;
@@ -70,7 +70,7 @@ fn assert_prompt_inserts(cluster: &mut Cluster, workers: &[HostId]) {
 #[test]
 fn a_holder_with_one_slow_link_gives_up_its_leaves() {
     for server in (0..4).map(ServerId) {
-        let (mut cluster, workers) = create_holders(1);
+        let (mut cluster, workers) = create_holders(1, None);
         cluster.network.set_link_delay(workers[1], server, DELAY);
         assert_prompt_inserts(&mut cluster, &workers);
         cluster.network.set_link_delay(workers[1], server, Duration::ZERO);
@@ -80,7 +80,7 @@ fn a_holder_with_one_slow_link_gives_up_its_leaves() {
 
 #[test]
 fn a_slow_majority_of_the_workers_gives_up_its_leaves() {
-    let (mut cluster, workers) = create_holders(4);
+    let (mut cluster, workers) = create_holders(4, None);
     workers[1..].iter().for_each(|&worker| cluster.network.set_host_delay(worker, DELAY));
     assert_prompt_inserts(&mut cluster, &workers);
     workers[1..].iter().for_each(|&worker| cluster.network.set_host_delay(worker, Duration::ZERO));
@@ -89,8 +89,9 @@ fn a_slow_majority_of_the_workers_gives_up_its_leaves() {
 
 #[test]
 fn a_holder_that_is_paused_again_and_again_frees_its_locks_within_2_s() {
-    for period in [400, 650, 900].map(Duration::from_millis) {
-        let (mut cluster, workers) = create_holders(1);
+    for period in [400, 650, 800, 850, 900].map(Duration::from_millis) {
+        // Small nodes make most commits split, which takes several steps.
+        let (mut cluster, workers) = create_holders(1, Some(4));
         let latencies = measure_inserts(&mut cluster, &workers, 2 * SECOND, |cluster, elapsed| {
             // It runs for less than a round trip, which renews its lease.
             cluster.network.set_host_paused(workers[1], false);
@@ -108,7 +109,7 @@ fn a_holder_that_is_paused_again_and_again_frees_its_locks_within_2_s() {
 #[test]
 fn a_memory_server_that_is_slow_for_all_workers_makes_none_of_them_late() {
     for server in (0..4).map(ServerId) {
-        let (mut cluster, workers) = create_holders(2);
+        let (mut cluster, workers) = create_holders(2, None);
         cluster.network.set_slowdown(server, Slowdown { delay: DELAY, time_factor: 1 });
         measure_inserts(&mut cluster, &workers, 5 * SECOND, |_, _| {});
         assert_eq!(cluster.network.get_event_count("slow_holder_ended_session"), 0);
@@ -146,7 +147,7 @@ fn a_slow_worker_writes_a_key_that_others_write_continuously() {
 /// The tails are unlocked between the rare writes of the first worker.
 #[test]
 fn a_slow_worker_locks_no_free_tail_in_its_next_sessions() {
-    let (mut cluster, workers) = create_holders(1);
+    let (mut cluster, workers) = create_holders(1, None);
     cluster.network.set_host_delay(workers[1], DELAY);
     measure_inserts(&mut cluster, &workers, 3 * SECOND, |_, _| {});
     for index in 0..150_u64 {
