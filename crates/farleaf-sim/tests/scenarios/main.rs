@@ -15,6 +15,7 @@ mod fencing;
 mod forecasts;
 mod large_fleet;
 mod large_value_tail;
+mod late_holders;
 mod late_writes;
 mod limits;
 mod link_stalls;
