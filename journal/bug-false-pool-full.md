@@ -12,7 +12,8 @@ worker keeps spare nodes and the extents of its forecasts.
 
 - After a failed search, a worker frees its extents, writes its settlements, and searches again once they are in the tables. For a second it claims nothing ahead.
 - A worker with claims looks for a free node every 250 ms. If it finds none, it does the same and returns its spare nodes.
-- The first word of a table also counts its claimed nodes. A search that sees claims of other leases is repeated for 250 ms and 24 round trips, once after each success.
+- The first word of a table also counts its claimed nodes. A search that sees claims of other leases is repeated for 250 ms and 24 round trips, once after each success. Our first version forgot `status`, which read the whole word and so
+  counted every table with a claim as full.
 
 ## Cost
 

@@ -259,7 +259,9 @@ async fn count_used_nodes(
         .collect();
     let mut used_count = 0;
     for ticket in tickets {
-        used_count += wait_for_verb(link, ticket).await?.get_word(0).min(GROUP_NODES.into());
+        // The high half of the word counts the claimed nodes.
+        let count = wait_for_verb(link, ticket).await?.get_word(0) as u32;
+        used_count += u64::from(count.min(GROUP_NODES));
     }
     Ok(used_count * stride as u64)
 }

@@ -21,6 +21,18 @@ fn create_nearly_full_pool(value_count: usize) -> (Cluster, HostId) {
 }
 
 #[test]
+fn the_status_counts_each_claimed_node_once() {
+    let mut cluster = Cluster::new(1, create_options(None, 8));
+    let worker = cluster.connect_worker();
+    let initial_bytes = cluster.get_status().unwrap().used_bytes;
+    cluster.execute(worker, create_put(b"key", &[1; 2000])).unwrap();
+    let spare_count = cluster.check_pool().spare_nodes;
+    let added_count = (cluster.get_status().unwrap().used_bytes - initial_bytes) / (2 * 4096);
+    assert!(spare_count > 0);
+    assert_eq!(added_count, 1 + spare_count);
+}
+
+#[test]
 fn overwrites_reuse_the_nodes_that_they_have_freed() {
     let (mut cluster, worker) = create_nearly_full_pool(8);
     for index in 0..200 {
