@@ -29,6 +29,8 @@ fleet the free pages fell geometrically to none. The holder still consumed the r
 A move of a busy answer ring delays its sender once by half of the overdue time, at least 10 ms. While answers in a ring of an unsuitable size are that late, or others eight times as late, each poll has one more read of 8 bytes. If more than 900
 senders arrive before any ring has shrunk, the others wait for up to 300 ms. The doorbell and the chunk header have changed.
 
+In theory two workers can still wait for each other: each has no free page, and its oversized rings are unconsumed first requests to the other. That needs more than 900 new senders at both. We did not produce it.
+
 ## Tests
 
 `mailbox_rings.rs`: workers that start one by one, short-lived ones, a fleet that grows to 1,600, and the bytes of streams across moves in both directions.

@@ -33,4 +33,4 @@ A worker that ends abruptly with claims in more than 512 tables of one member ma
 
 ## Tests
 
-`lock_lists.rs`, with lists of 128 entries and 450 tables: the range delete ends, and after a crash in it no node leaks.
+`lock_lists.rs`, with lists of 128 entries and 450 tables: the range delete ends, and after a crash in it no node leaks. The original case, with 3 × 24 GiB, passed its one run.

@@ -24,6 +24,8 @@ We dropped a rule by which a waiter revokes a silent holder: it cannot tell that
 
 ## Cost
 
+The bound of 2 s has little margin: with pauses of 0.9 s, inserts wait up to 1.9 s, and one of 36 rounds on a busy machine took 2.01 s. Pauses just below the lease time leave none.
+
 One more number in the status of a sender. If a whole machine is paused twice in a row for more than 250 ms, its holders may end their sessions. The writes of a late worker take
 the processor time of its proxy, and two more round trips for an echo. Its loads, range deletes and repairs still take locks.
 

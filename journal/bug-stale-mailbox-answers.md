@@ -22,7 +22,7 @@ the answer ring from position 0, where the old answers were still valid. The sim
 ## Other assumptions about the order of tasks
 
 We read every `spawn` of the pool and the tree for state that only the new task sets. The others set their flag, or queue their work, before they spawn.
-The random seeds found no other such assumption.
+3,000 random seeds found no other such assumption.
 
 ## Cost
 
