@@ -93,6 +93,7 @@ fn a_recovery_reverses_a_pending_eviction() {
     cluster.network.restart_server(LOST);
     let report = run_recovery(&mut cluster, RecoveryOptions::default());
     assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
+    assert_eq!(cluster.network.get_event_count("reinstatement_chosen"), 1);
     cluster.connect_worker();
     assert_eq!(cluster.finish().entries, ENTRY_COUNT);
 }
