@@ -19,8 +19,9 @@ use crate::request::Bytes;
 /// After this many failed descents, the unreadable node is rewritten under its lock.
 const REPAIR_ATTEMPT: u32 = 4;
 
-/// The slots that are read of a parent whose slot for a probe is only interpolated.
-const GUESSED_SLOTS: f32 = 2.0;
+/// The mean number of slots that are read of a parent whose slot for a probe is only interpolated
+/// (journal/bug-cost-test-depends-on-seed.md).
+const GUESSED_SLOTS: f32 = 1.3;
 
 type InnerRead = LocalBoxFuture<'static, ReplyData>;
 
