@@ -151,3 +151,22 @@ fn workers_that_keep_crashing_block_no_readmission() {
     assert_eq!(cluster.get_status().unwrap().memory_servers.len(), 3);
     cluster.finish();
 }
+
+/// The proportions are those of 1,600 workers and 4,096 slots. They are more than the reserve holds.
+#[test]
+fn a_whole_fleet_rejoins_a_pool_whose_slots_are_held_by_ended_sessions() {
+    let mut options = create_options(None, 4);
+    (options.network.memory.scratch_slot_count, options.network.jitter_percent) = (256, 100);
+    options.network.memory.scratch_slot_bytes = 256 << 10;
+    let mut cluster = create_loaded_cluster(1, options);
+    for batch_size in [100, 100, 24] {
+        let workers = cluster.connect_workers(batch_size);
+        workers.into_iter().for_each(|worker| cluster.kill_host(worker, Crash::Immediate));
+    }
+    let started_at = cluster.network.get_time();
+    cluster.connect_workers(100);
+    let duration = cluster.network.get_time() - started_at;
+    assert!(duration < Duration::from_secs(10), "{duration:?}");
+    RequiredEvent::new("unsettled_lease_released").observe_network(&cluster.network);
+    assert_eq!(cluster.finish().entries, KEY_COUNT);
+}
