@@ -101,6 +101,11 @@ impl Fault {
         choose(random, faults)
     }
 
+    /// Returns whether this fault ends the lease of its victim however soon it is healed.
+    pub(crate) fn is_instantaneous(self) -> bool {
+        matches!(self, Self::KillWorker(..) | Self::ResetConnections(..))
+    }
+
     /// Returns the worker whose lease this fault ends if it lasts long enough.
     pub(crate) fn get_victim(self) -> Option<HostId> {
         match self {

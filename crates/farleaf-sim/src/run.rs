@@ -139,7 +139,12 @@ impl Run {
             active.push((fault, fault.inject(&mut self.cluster), class));
             self.fault_count += 1;
             match victim_lease {
-                Some(lease) if classes.len() == 1 && has_survivor && self.random.bool() => {
+                // A pause or a cut may also be too short to end the lease.
+                Some(lease)
+                    if classes.len() == 1
+                        && has_survivor
+                        && (self.random.bool() || fault.is_instantaneous()) =>
+                {
                     self.run_with_trickle(LOCK_RECOVERY_TIME);
                     let holders = self.cluster.list_lock_holders();
                     assert!(

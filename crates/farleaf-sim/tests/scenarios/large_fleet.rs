@@ -343,7 +343,7 @@ fn twice_the_peak_completes_at_90_percent_of_it_and_adds_few_bytes() {
 fn check_slow_holder(
     settling_time: Duration,
     run_slowly: impl FnOnce(&mut Cluster, HostId, Duration),
-) {
+) -> Result<(), String> {
     let mut fleet = Fleet::start_loaded();
     let normal_p99 = get_p99(&fleet.run_step(USUAL_RATE, WARMUP, SECOND / 2)).min(MAX_P99);
     fleet.start_step(USUAL_RATE, SECOND + settling_time, SECOND);
@@ -352,20 +352,31 @@ fn check_slow_holder(
     run_slowly(&mut fleet.cluster, host, settling_time + SECOND);
     let summary = fleet.finish_step();
     eprintln!("p99: {:?}, normal: {normal_p99:?}", get_p99(&summary));
-    assert!(get_p99(&summary) <= 2 * normal_p99, "the normal p99 is {normal_p99:?}: {summary:?}");
     fleet.runner.get_fleet().set_timed(index, true);
     fleet.finish();
+    (get_p99(&summary) <= 2 * normal_p99)
+        .then_some(())
+        .ok_or_else(|| format!("the normal p99 is {normal_p99:?}: {summary:?}"))
 }
 
 /// Its locks are free after about 1.2 s, and the backlog of its ranges can end in the third second.
 #[test]
 fn a_holder_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_3_s() {
-    check_slow_holder(3 * SECOND, |cluster, host, duration| {
-        cluster.network.set_host_delay(host, 600 * MILLISECOND);
-        cluster.run_for(duration);
-        cluster.network.set_host_delay(host, Duration::ZERO);
-        RequiredEvent::new("slow_holder_ended_session").observe_network(&cluster.network);
-    });
+    check_slow_holder(3 * SECOND, run_with_delay).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backlog of a delayed holder outlasts 2 s")]
+fn a_holder_with_600_ms_of_delay_at_most_doubles_the_p99_of_the_others_after_2_s() {
+    check_slow_holder(WARMUP, run_with_delay)
+        .expect("known issue: the backlog of a delayed holder outlasts 2 s");
+}
+
+fn run_with_delay(cluster: &mut Cluster, host: HostId, duration: Duration) {
+    cluster.network.set_host_delay(host, 600 * MILLISECOND);
+    cluster.run_for(duration);
+    cluster.network.set_host_delay(host, Duration::ZERO);
+    RequiredEvent::new("slow_holder_ended_session").observe_network(&cluster.network);
 }
 
 /// A CPU quota on Linux has a period of 100 ms.
@@ -379,5 +390,6 @@ fn a_holder_that_runs_a_fifth_of_the_time_at_most_doubles_the_p99_of_the_others_
             cluster.run_for(20 * MILLISECOND);
         }
         assert!(cluster.network.get_fabric(host).get_event_counts().contains_key("worker_slow"));
-    });
+    })
+    .unwrap();
 }

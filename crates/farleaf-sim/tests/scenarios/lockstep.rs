@@ -9,8 +9,13 @@ const SECOND: Duration = Duration::from_secs(1);
 /// The processors are nearly saturated at this rate, in operations per second.
 const PEAK_RATE: f64 = 1.2e6;
 
-/// Returns the cost of a second at the peak, and that of the fifth second at twice the peak.
-fn run_overload(seeded_bug: Option<SeededBug>) -> [StepCost; 2] {
+/// Returns the cost of a second at the peak, and that of a second at twice the peak after `warmup`.
+/// The workers take from `min_percent` of the processor time upward, `step_percent` apart.
+fn run_overload(
+    seeded_bug: Option<SeededBug>,
+    [min_percent, step_percent]: [u64; 2],
+    warmup: Duration,
+) -> [StepCost; 2] {
     let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Fast);
     options.fleet.overrides =
         vec!["depot_count = 36".to_owned(), "event_rate = 540_000".to_owned()];
@@ -20,14 +25,12 @@ fn run_overload(seeded_bug: Option<SeededBug>) -> [StepCost; 2] {
     let (mut cluster, _) = options.load_cluster().unwrap();
     let runner = options.start_workers(&mut cluster).unwrap();
     for (index, &host) in (0..).zip(runner.get_hosts()) {
-        cluster.network.set_processor_time(host, Some(300 + 18 * index));
+        cluster.network.set_processor_time(host, Some(min_percent + step_percent * index));
     }
     let mut run_step = |rate, timing| runner.run_step(&mut cluster, rate, timing, |_| {}).unwrap();
     run_step(PEAK_RATE / 2.0, [Duration::ZERO, SECOND]);
-    let costs = [
-        run_step(PEAK_RATE, [SECOND / 2, SECOND]),
-        run_step(2.0 * PEAK_RATE, [4 * SECOND, SECOND]),
-    ];
+    let costs =
+        [run_step(PEAK_RATE, [SECOND / 2, SECOND]), run_step(2.0 * PEAK_RATE, [warmup, SECOND])];
     if seeded_bug.is_none() {
         RequiredEvent::new("worker_held_back").observe_network(&cluster.network);
     }
@@ -43,13 +46,20 @@ fn is_level([peak, overload]: &[StepCost; 2]) -> bool {
 
 #[test]
 fn unequal_workers_complete_90_percent_of_the_peak_in_an_overload() {
-    let costs = run_overload(None);
+    let costs = run_overload(None, [300, 18], 4 * SECOND);
     assert!(is_level(&costs), "{}\n{}", costs[0], costs[1]);
     assert_eq!(costs[1].summary.failed_count, 0);
 }
 
 #[test]
 fn unequal_workers_that_do_not_stay_in_step_miss_those_limits() {
-    let costs = run_overload(Some(SeededBug("skip-lockstep")));
+    let costs = run_overload(Some(SeededBug("skip-lockstep")), [300, 18], 4 * SECOND);
     assert!(!is_level(&costs), "{}\n{}", costs[0], costs[1]);
+}
+
+#[test]
+fn slower_and_less_unequal_workers_meet_those_limits_a_second_earlier() {
+    let costs = run_overload(None, [360, 12], 3 * SECOND);
+    assert!(is_level(&costs), "{}\n{}", costs[0], costs[1]);
+    assert_eq!(costs[1].summary.failed_count, 0);
 }

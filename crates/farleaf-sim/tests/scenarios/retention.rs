@@ -45,13 +45,10 @@ fn inject_fault(
     cluster.wait_for_recovery();
     cluster.wait_for_released_leases();
     cluster.settle_killed_requests();
-    // A running worker may be in the middle of a merge of its own.
-    cluster.close_worker(successor);
-    cluster.wait_for_exit(&[successor]);
     // The sweep is too slow to have done this: the records of the killed worker sufficed.
     let report = cluster.check_pool();
     assert_eq!((report.unfinished_merges, report.leaked_nodes), (0, 0), "{report:?}");
-    cluster.connect_worker()
+    successor
 }
 
 fn run_retention(create_deletes: CreateDeletes, has_faults: bool) {
