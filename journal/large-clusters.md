@@ -120,7 +120,7 @@ Two more clusters of 200 compute machines were slower than that of `f816d3d`. Th
 | | 0.4.0 | 3M and the pause | It fell behind, and 133 generators were stopped 116 s after the pause. |
 
 The scans after two stopped runs reported 308 and 430 wrong pages, because `verify` requires every scheduled write, sent or not. Each names an entry that was due in
-the step that was stopped, the 308 after the pause. They neither show a loss nor rule one out.
+the step that was stopped, the 308 after the pause. They neither show a loss nor rule one out, and [nothing more can be established](bug-wrong-answers-of-benchmarks.md).
 
 The generators with failed attempts were not the same ones from run to run, and had loaded at the usual speed. So they are probably not slow machines, but workers whose
 [window](congestion.md) fell below their demand. That was not traced.

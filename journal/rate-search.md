@@ -43,6 +43,6 @@ Two things went wrong with probes of 0.6 s:
 - The bursts of a workload fell into the warm-up. `scripts/measure-workloads` now runs for at least their period.
 - A search of `uniform-updates` failed its checks after an overloaded probe. A repetition with two fixed rates gave 701 wrong answers, and 729 before the
   changes to cold writes. All were the checker's: a late update of another generator had followed an own one, which is excused within its step, but the
-  generator kept requiring its own version in later steps. The coordinator now tells all generators of a late write.
+  generator kept requiring its own version in later steps. The coordinator now tells all generators of a late write. An [independent check](bug-wrong-answers-of-benchmarks.md) agrees.
 
 Where p99 stays near the limit over a wide range of rates, the result is a matter of chance: `rolling-deletes` had p99 11 and 12 ms at 216k and 310k ops/s, and completed 2.8M in overload.

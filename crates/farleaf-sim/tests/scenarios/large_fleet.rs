@@ -32,7 +32,12 @@ struct Fleet {
 }
 
 impl Fleet {
-    fn start(server_count: usize, entry_count: u64, preloads_cache: bool) -> Self {
+    fn start(
+        server_count: usize,
+        entry_count: u64,
+        preloads_cache: bool,
+        capacity_bytes: Option<u64>,
+    ) -> Self {
         let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Slow);
         options.fleet.overrides = vec![format!("depot_count = {}", 4 * server_count)];
         options.fleet.entry_count = entry_count;
@@ -40,22 +45,19 @@ impl Fleet {
         options.fleet.write_timeout = 5 * SECOND;
         (options.server_count, options.preloads_cache) = (server_count, preloads_cache);
         options.link_speed.bytes_per_second /= 8;
-        if server_count == LARGE_POOL_SIZE {
-            // A readmission then takes one batch of moves.
-            options.capacity_bytes = 4 << 30;
-        }
+        options.capacity_bytes = capacity_bytes.unwrap_or(options.capacity_bytes);
         let (mut cluster, _) = options.load_cluster().unwrap();
         let runner = options.start_workers(&mut cluster).unwrap();
         Self { cluster, runner }
     }
 
     fn start_loaded() -> Self {
-        Self::start(4, 500_000, true)
+        Self::start(4, 500_000, true, None)
     }
 
     /// Returns the larger pool after its warm-up, and its normal p99.
-    fn start_large_pool() -> (Self, Duration) {
-        let mut fleet = Self::start(LARGE_POOL_SIZE, 1_000_000, true);
+    fn start_large_pool(capacity_bytes: Option<u64>) -> (Self, Duration) {
+        let mut fleet = Self::start(LARGE_POOL_SIZE, 1_000_000, true, capacity_bytes);
         let normal_p99 = get_p99(&fleet.run_step(LARGE_POOL_RATE, 3 * SECOND, SECOND / 2));
         assert!(normal_p99 <= MAX_P99, "the p99 is {normal_p99:?} without a fault");
         (fleet, normal_p99)
@@ -148,7 +150,7 @@ fn get_operation_bytes(counters: &Counters, excluded: &[Purpose]) -> f64 {
 /// The first leaves are on few servers, whose links delay the operations for several seconds.
 #[test]
 fn an_empty_pool_fails_no_operation() {
-    let mut fleet = Fleet::start(4, 1, false);
+    let mut fleet = Fleet::start(4, 1, false, None);
     let summary = fleet.run_step(USUAL_RATE, WARMUP, SECOND);
     assert_eq!(summary.failed_count, 0, "{summary:?}");
     assert_eq!(fleet.cluster.network.get_event_count("session_failed"), 0);
@@ -157,7 +159,7 @@ fn an_empty_pool_fails_no_operation() {
 
 #[test]
 fn cold_caches_fail_no_operation_and_have_a_normal_p99_after_2_s() {
-    let mut fleet = Fleet::start(4, 2_000_000, false);
+    let mut fleet = Fleet::start(4, 2_000_000, false, None);
     let summary = fleet.run_step(USUAL_RATE, WARMUP, SECOND);
     assert!(summary.failed_count == 0 && get_p99(&summary) <= MAX_P99, "{summary:?}");
     fleet.finish();
@@ -219,7 +221,8 @@ fn the_loss_of_a_memory_server_and_a_holder_breaks_no_promise() {
 /// Loses `VICTIM` under load, checks the time that this costs, and returns the fleet.
 fn check_loss(inject_fault: impl FnOnce(&mut Network)) -> Fleet {
     const LEAD_TIME: Duration = Duration::from_millis(300);
-    let (mut fleet, normal_p99) = Fleet::start_large_pool();
+    // With this capacity, a readmission takes one batch of moves.
+    let (mut fleet, normal_p99) = Fleet::start_large_pool(Some(4 << 30));
     fleet.start_step(LARGE_POOL_RATE, LEAD_TIME + 5 * SECOND, SECOND);
     fleet.cluster.run_for(LEAD_TIME);
     inject_fault(&mut fleet.cluster.network);
@@ -268,7 +271,7 @@ fn a_memory_server_whose_replies_are_cut_off_costs_seconds() {
 }
 
 fn check_slow_server(fault: ServerFault) {
-    let (mut fleet, normal_p99) = Fleet::start_large_pool();
+    let (mut fleet, normal_p99) = Fleet::start_large_pool(None);
     fault.inject(&mut fleet.cluster.network, VICTIM);
     let summary = fleet.run_step(LARGE_POOL_RATE, 10 * SECOND, SECOND);
     eprintln!("p99: {:?}, normal: {normal_p99:?}", get_p99(&summary));

@@ -24,17 +24,26 @@ struct Scenario {
 }
 
 impl Scenario {
-    fn calibrate() -> Self {
+    fn create_options(extra_overrides: &[&str]) -> BenchmarkOptions {
         let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Slow);
         (options.fleet.worker_count, options.fleet.entry_count) = (12, 2_000_000);
-        let overrides = [
-            "depot_count = 120",
-            "event_rate = 18000",
-            "lookup_cold_ratio = 1.0",
-            "scan_cold_ratio = 1.0",
-        ];
-        options.fleet.overrides = overrides.map(str::to_owned).to_vec();
+        let overrides = ["depot_count = 120", "event_rate = 18000"].iter().chain(extra_overrides);
+        options.fleet.overrides = overrides.map(|&it| it.to_owned()).collect();
         (options.rate, options.warmup) = (RATE, 2 * SECOND);
+        options
+    }
+
+    /// Returns the usual mix of reads instead, on links of a fixed speed.
+    fn create_with_fixed_links() -> Self {
+        let mut options = Self::create_options(&[]);
+        (options.server_count, options.link_speed.bytes_per_second) = (12, 12_000_000);
+        let mut scenario = Self { options, normal_p99: Duration::ZERO };
+        scenario.normal_p99 = get_latencies(&scenario.run_fault(None, 0, 2))[0];
+        scenario
+    }
+
+    fn calibrate() -> Self {
+        let options = Self::create_options(&["lookup_cold_ratio = 1.0", "scan_cold_ratio = 1.0"]);
         let mut scenario = Self { options, normal_p99: Duration::ZERO };
         let bytes_per_second =
             scenario.run_fault(None, 0, 1).step.get_wire_bytes(&Purpose::ALL) * RATE;
@@ -68,7 +77,26 @@ fn get_latencies(report: &BenchmarkReport) -> [Duration; 2] {
 
 #[test]
 fn a_lost_server_costs_seconds() {
-    let scenario = Scenario::calibrate();
+    check_loss(&Scenario::calibrate());
+}
+
+#[test]
+fn a_lost_server_costs_seconds_on_fixed_links() {
+    check_loss(&Scenario::create_with_fixed_links());
+}
+
+#[test]
+fn a_slow_server_is_named_and_relieved_within_10_s_on_fixed_links() {
+    let scenario = Scenario::create_with_fixed_links();
+    for fault in [ServerFault::Delay, ServerFault::Throttle] {
+        let report = scenario.run_fault(Some(fault), 10, 2);
+        let address = ServerId(scenario.options.server_count / 2).get_address();
+        assert_eq!(report.status.slow_servers, [address]);
+        assert!(get_latencies(&report)[0] < 2 * scenario.normal_p99);
+    }
+}
+
+fn check_loss(scenario: &Scenario) {
     let BenchmarkOptions { link_speed, server_count, .. } = scenario.options;
     for fault in [ServerFault::Kill, ServerFault::Pause] {
         let report = scenario.run_fault(Some(fault), 0, 4);
@@ -85,10 +113,12 @@ fn a_lost_server_costs_seconds() {
 
 #[test]
 fn a_readmission_finishes_under_load() {
-    let report = Scenario::calibrate().run_fault(Some(ServerFault::Restart), 0, 15);
-    let Status { evicted_servers, is_reconfiguring, has_reserve, .. } = &report.status;
-    assert!(evicted_servers.is_empty() && !is_reconfiguring && *has_reserve);
-    assert!(get_latencies(&report)[1] < 3 * SECOND);
+    for scenario in [Scenario::calibrate(), Scenario::create_with_fixed_links()] {
+        let report = scenario.run_fault(Some(ServerFault::Restart), 0, 15);
+        let Status { evicted_servers, is_reconfiguring, has_reserve, .. } = &report.status;
+        assert!(evicted_servers.is_empty() && !is_reconfiguring && *has_reserve);
+        assert!(get_latencies(&report)[1] < 3 * SECOND);
+    }
 }
 
 /// Shards of 16 groups are copied while workers write to them, and crash.
