@@ -186,4 +186,4 @@ With [workers in step](lockstep.md) too, p99 is back within 5 s. Over the last f
 a pause or a cut, **which misses the goal of 3 s.** The late ones are writes to the unposted leaves of a failed holder, which they reach by one lock attempt per
 left link. A readmission under that load finished in about 9 s, and its batch of moves delayed some writes by 3.1 s.
 
-With 3,072 running writes and one commit per pace, all three tests pass at 3 s. The margin is small, since the cause above remains.
+With 3,072 running writes and one commit per pace, all three tests pass at 3 s. The margin is small, also [since requests pass several links at once](bug-unposted-chains.md).

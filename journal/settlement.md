@@ -43,3 +43,4 @@ instead of 39,000. The old figures are of the 67 generators that finished. **Tha
 ## Open
 
 One recoverer still needs about 1.5 round trips per unposted node, since it follows the left links under locks. A writer to those keys waits as long.
+Both now pass [consecutive nodes](bug-unposted-chains.md) 16 at a time.

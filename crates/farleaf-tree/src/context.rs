@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use farleaf_fabric::{Fabric, LeaseId, Notify, Spawner};
+use farleaf_fabric::{Fabric, LeaseId, Notify, Spawner, Timestamp};
 use farleaf_pool::Session;
 use farleaf_pool::layout::Pointer;
 
@@ -40,6 +40,8 @@ pub(crate) struct Context {
     pub(crate) is_closing: Cell<bool>,
     /// This worker is much slower than the others, so it should not make them wait.
     pub(crate) is_slow: Cell<bool>,
+    /// Until then, the backlog of many workers from before a new epoch is on its way.
+    pub(crate) resuming_until: Cell<Timestamp>,
     is_aborted: Cell<bool>,
     aborted: Notify,
 }
@@ -54,6 +56,7 @@ impl Context {
             spawner,
             session,
             is_closing: false.into(),
+            resuming_until: Cell::default(),
             is_aborted: false.into(),
             aborted: Notify::default(),
         })

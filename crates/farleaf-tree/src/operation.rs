@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Timestamp};
+use farleaf_pool::layout::Pointer;
 use futures::channel::oneshot;
 
 use crate::context::Context;
@@ -78,6 +79,8 @@ pub(crate) struct Operation {
     pub(crate) is_suspect: bool,
     /// It has waited for its turn among the writes to its key.
     pub(crate) was_parked: bool,
+    /// The leaf that left links have led it to.
+    pub(crate) linked_leaf: Option<Pointer>,
 }
 
 /// The result of an operation at the holder of its leaf.
@@ -121,7 +124,16 @@ impl Operation {
     #[inline]
     pub(crate) fn new(action: Action, origin: Origin, stamp: u64) -> Self {
         let (retry_count, is_direct, is_suspect, was_parked) = Default::default();
-        Self { action, origin, stamp, retry_count, is_direct, is_suspect, was_parked }
+        Self {
+            action,
+            origin,
+            stamp,
+            retry_count,
+            is_direct,
+            is_suspect,
+            was_parked,
+            linked_leaf: None,
+        }
     }
 
     /// Returns the operation of a write, with the current stamp of `order`, unless it has timed out.

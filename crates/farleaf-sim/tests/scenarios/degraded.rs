@@ -9,7 +9,8 @@ use farleaf_tree::{Entries, Request};
 use fastrand::Rng;
 
 use crate::support::{
-    create_key, create_long_chain, create_options, create_range, create_value, load_entries,
+    SINGLE_LINKS, create_key, create_long_chain, create_options, create_range, create_value,
+    load_entries,
 };
 
 const KEY_COUNT: u64 = 24_000;
@@ -221,6 +222,7 @@ fn a_write_that_joins_the_commit_task_of_a_read_keeps_no_leaf_locked() {
         cluster.engine_options.memory_servers.rotate_left(server_index);
         remove_backups(&mut cluster);
         let worker = cluster.get_workers()[0];
+        cluster.network.get_fabric(worker).enable_bug(SINGLE_LINKS);
         let entries = cluster.scan_all(worker);
         // The parent routes this key to the last leaf, and the reader stops following its left links.
         let linked_key = entries.get_key(entries.len() - 300);

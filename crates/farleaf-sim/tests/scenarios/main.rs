@@ -49,3 +49,4 @@ mod stale_state;
 mod stalls;
 mod support;
 mod takeover;
+mod unposted_chains;

@@ -9,8 +9,8 @@ use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent};
 use farleaf_tree::{Request, Response, WriteMode};
 
 use crate::support::{
-    crash_after_mark, create_key, create_long_chain, create_options, execute_all, load_entries,
-    replace_every_server, visit_lock_words,
+    SINGLE_LINKS, crash_after_mark, create_key, create_long_chain, create_options, execute_all,
+    load_entries, replace_every_server, visit_lock_words,
 };
 
 #[test]
@@ -121,6 +121,7 @@ fn a_scan_over_many_empty_leaves_does_not_time_out() {
 fn start_long_settlement() -> Cluster {
     let mut options = create_options(Some(16), 64);
     options.network.round_trip = Duration::from_millis(40);
+    options.network.seeded_bug = Some(SINGLE_LINKS);
     options.network.memory.scratch_slot_bytes = 2 << 20;
     let mut cluster = Cluster::new(1, options);
     let victim = cluster.connect_workers(12)[0];

@@ -4,12 +4,16 @@ use std::ops::{Bound, Range};
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::replace_server;
 use farleaf_pool::layout::{Geometry, NodeId};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Crash, HostId};
 use farleaf_tree::{Bytes, Completion, Entries, KeyRange, Request, Response};
 use fastrand::Rng;
+
+/// Each left link then takes a round trip, as in a chain of leaves whose nodes are not consecutive.
+pub const SINGLE_LINKS: SeededBug = SeededBug("follow-links-singly");
 
 pub fn create_options(max_node_entries: Option<usize>, capacity_mib: u64) -> ClusterOptions {
     let mut options = ClusterOptions::default();

@@ -213,11 +213,13 @@ impl Balancer {
         candidates.rotate_left(rotation);
         let is_ahead = self.admission.lockstep.was_ahead(2 * INTERVAL);
         let noise_share = if is_ahead { AHEAD_NOISE_SHARE } else { NOISE_SHARE };
+        // A handoff would decline the whole backlog of its range.
+        let is_resuming = self.fabric.get_time() < self.resuming_until.get();
 
         for (tail, load, may_move) in ranges {
             // The holder of a tail on an avoided member is about to relocate it.
             if self.session.is_node_avoided(tail.pointer.node)
-                || !(may_move || holder.has_slow_home)
+                || !((may_move && !is_resuming) || holder.has_slow_home)
             {
                 continue;
             }

@@ -18,6 +18,8 @@ const MAX_RECLAIMED_COUNT: usize = 256;
 /// The other workers rejoin within about this time.
 const REJOIN_TIME: Duration = Duration::from_millis(100);
 const MAX_REJOIN_TIME: Duration = Duration::from_millis(300);
+/// The copies of the lost shards and the backlog of the writes take about this time.
+const RESUMPTION_TIME: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Records the number of workers, and the tails of this one while its writes can complete. By the end of the session they have
@@ -41,6 +43,7 @@ pub(crate) async fn sample_tails(locks: Rc<LockTable>, supervisor: Rc<Supervisor
 pub(crate) async fn wait_for_rejoins(locks: &LockTable) {
     let (directory, expected_count) = (&locks.session.directory, locks.worker.live_count.get());
     if expected_count >= MIN_CONTENDING_WORKERS {
+        locks.resuming_until.set(locks.fabric.get_time() + RESUMPTION_TIME);
         let have_joined = || 4 * directory.get_live_count() >= 3 * expected_count;
         locks
             .fabric

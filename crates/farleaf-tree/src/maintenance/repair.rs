@@ -119,6 +119,9 @@ impl TreeRepairer {
                 return Some(false);
             }
             child = node.left.filter(|_| probe.is_before(&node.low))?;
+            if child.pointer != pointer {
+                (_, child) = structure.routes.skip_left_links((node.low, child), probe).await;
+            }
             if child.pointer == pointer {
                 structure.waiter.defer_requests(pointer, RELEASE_REQUEST_DELAY);
                 let guard = structure.lock_node(pointer).await.filter(|it| !it.node.is_frozen)?;

@@ -173,6 +173,14 @@ pub(super) fn correct_read(
         Miss::Left { low, left, role } => {
             locator.fabric.count_event("read_stepped_left");
             progress.count_link(read.role == Role::Linked);
+            // An ascending scan needs each leaf of the chain.
+            let demand = operation.job.get_demand();
+            if [read.role, role] == [Role::Linked; 2]
+                && left.pointer.node.0 + 1 == read.get_child().pointer.node.0
+                && (demand.is_lookup() || demand.is_reverse)
+            {
+                return Step::SkipLinks(Box::new((read, (low, left))));
+            }
             step_left(locator, operation, read, &low, (left, role))
         }
         Miss::Inside { low, child } if link_high.is_some() => {
@@ -276,7 +284,7 @@ fn read_adjacent_slots(
 
 /// Goes on from a leaf with the low fence `low`, to its sibling `left` or to where the parent or
 /// a forecast leads further.
-fn step_left(
+pub(super) fn step_left(
     locator: &Locator,
     operation: &mut ReadOperation,
     read: LeafRead,

@@ -18,6 +18,7 @@ use crate::format::node::{Child, Route};
 use crate::key::Probe;
 use crate::pending::RequestId;
 use crate::request::Bytes;
+use crate::routes::LeftLink;
 use crate::routes::window::WindowRead;
 
 /// Why a leaf is read.
@@ -97,6 +98,9 @@ pub(super) enum Step {
     Resume,
     /// It reads the parent, and then the leaf that the parent names.
     ReadParent,
+    /// It reads the headers of the next leaves of a chain together. It has the read that has missed, and
+    /// the link of that leaf.
+    SkipLinks(Box<(LeafRead, LeftLink)>),
     /// It asks the holder of the lock for the block. It has the low fence and the left link of the
     /// leaf that it read last, if the probe is left of that.
     AskHolder(Option<Box<(Bytes, Child)>>),

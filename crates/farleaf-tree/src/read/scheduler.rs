@@ -12,14 +12,15 @@ use farleaf_fabric::{Purpose, prefetch};
 use smallvec::SmallVec;
 
 use super::advance::advance_operation;
+use super::correction::step_left;
 use super::holder::HolderReader;
 use super::locator::Locator;
-use super::operation::{Job, ReadOperation, Step};
+use super::operation::{Job, LeafRead, ReadOperation, Role, Step};
 use super::overflow::OverflowReader;
 use super::plan::{post_by_cache, post_by_route, restart_operation};
 use super::scan::LONG_PAGE_ENTRIES;
 use crate::range_map::PREFETCH_GROUP;
-use crate::routes::Routes;
+use crate::routes::{LeftLink, Routes};
 use crate::write::Writer;
 
 pub(super) struct Scheduler {
@@ -68,7 +69,9 @@ impl Scheduler {
                     .push_front(operation);
             }
             Step::Finish => return,
-            Step::WaitWithParent | Step::ReadParent | Step::AskHolder(_) => Purpose::Misdirected,
+            Step::WaitWithParent | Step::ReadParent | Step::SkipLinks(_) | Step::AskHolder(_) => {
+                Purpose::Misdirected
+            }
             Step::ReadValue(..) | Step::ReadPageValues => operation.job.get_purpose(),
         };
         self.locator.spawner.spawn(purpose.instrument(self.clone().run_step(operation, step)));
@@ -78,7 +81,8 @@ impl Scheduler {
         let next_step = match step {
             Step::WaitWithParent => self.wait_with_parent(&mut operation).await,
             Step::ReadParent => self.route_by_parent(&mut operation).await,
-            // This future is large and rare.
+            // These futures are large and rare.
+            Step::SkipLinks(miss) => Box::pin(self.skip_links(&mut operation, *miss)).await,
             Step::AskHolder(link) => {
                 Box::pin(self.holder_reader.ask_holder(&mut operation, link)).await
             }
@@ -184,6 +188,17 @@ impl Scheduler {
         let purpose = if is_first { operation.job.get_purpose() } else { Purpose::Misdirected };
         let _purpose = purpose.enter();
         post_by_cache(&self.locator, operation)
+    }
+
+    async fn skip_links(
+        &self,
+        operation: &mut ReadOperation,
+        (read, link): (LeafRead, LeftLink),
+    ) -> Step {
+        self.locator.fabric.count_event("read_skipped_links");
+        let (low, left) = self.routes.skip_left_links(link, operation.job.get_probe()).await;
+        operation.progress.record_descent(1);
+        step_left(&self.locator, operation, read, &low, (left, Role::Linked))
     }
 
     async fn wait_with_parent(&self, operation: &mut ReadOperation) -> Step {

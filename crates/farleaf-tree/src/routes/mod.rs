@@ -3,11 +3,13 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `descent` | Reads of inner nodes, which fill the cache |
+//! | `links` | Following several left links in one round trip |
 //! | `preload`, `fences` | Filling the cache ahead of need, and cutting a range into parts |
 //! | `window` | A part of a node, as one read returns it |
 
 mod descent;
 pub(crate) mod fences;
+mod links;
 pub(crate) mod preload;
 pub(crate) mod window;
 
@@ -21,6 +23,7 @@ use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use rustc_hash::FxHashSet;
 
 use self::descent::InnerReads;
+pub(crate) use self::links::LeftLink;
 use crate::context::{Context, deref_to_context};
 use crate::format::image::decode_node;
 use crate::format::node::Node;

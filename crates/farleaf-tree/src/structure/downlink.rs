@@ -115,6 +115,8 @@ impl Structure {
         {
             self.fabric.sleep(FORECAST_DELAY).await;
         }
+        // An inner node is locked until then, so the downlinks of other workers wait for it.
+        let _suspension = (level > 0).then(|| self.fabric.suspend_pace());
         for high in &highs {
             while self
                 .downlinks

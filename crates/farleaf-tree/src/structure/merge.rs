@@ -138,16 +138,17 @@ impl Structure {
         };
         let probe = Probe::below(&high);
         // A node that the growth of the root never linked may be above the root.
-        if self.routes.descend(level, probe, true, &mut 0).await.is_none() {
+        let Some(route) = self.routes.descend(level, probe, true, &mut 0).await else {
             return Ok(false);
-        }
+        };
         // This absorbs the node if it is frozen. A node that the search misses is never linked later.
         let live = self.acquire_node(level, probe).await?;
         if live.get_state().pointer != pointer {
             return Ok(false);
         }
         let marked = if level > 0 { list_marked_children(&live.node) } else { Vec::new() };
-        if pointer == ROOT {
+        // The node would stay locked during the wait for its parent, and block the downlinks of its children.
+        if pointer == ROOT || (route.child.pointer == pointer && !route.child.is_marked) {
             drop(live);
         } else {
             self.fabric.count_event("linked_node_repaired");

@@ -19,13 +19,13 @@ use super::batch::{BatchCommitter, BatchError, PostedBatch};
 use crate::admission::MIN_CONTENDING_WORKERS;
 use crate::context::{Context, deref_to_context};
 use crate::delegation::{Delegator, Destination};
-use crate::format::node::Child;
 use crate::format::view::View;
 use crate::key::OPEN_RANGE_POSITION;
 use crate::locks::{Guard, HotRange, LockClass, LockOutcome, NodeLockState};
 use crate::operation::{Operation, OperationResult, Origin, Redirect};
 use crate::options::WriteMode;
 use crate::request::{Bytes, Span};
+use crate::routes::LeftLink;
 use crate::structure::Structure;
 
 /// In `handover` mode, the lock is released after this many commits, so that other workers get it.
@@ -41,9 +41,6 @@ const YIELD_ROUND_TRIPS: u32 = 3;
 const MAX_HEADER_RETRIES: u8 = 4;
 const HELP_RETRY_COUNT: u8 = 8;
 const PREFETCHED_ENTRY_COUNT: usize = 20;
-
-/// The low fence and the left sibling of the leaf that operations were wrongly sent to.
-pub(super) type LeftLink = (Bytes, Child);
 
 /// The operations that wait for one leaf. It has exactly one commit task, or is due for one.
 #[derive(Default)]

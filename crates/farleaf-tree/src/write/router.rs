@@ -12,7 +12,7 @@ use futures::channel::oneshot;
 
 use super::batch::BatchCommitter;
 use super::block::BlockWriter;
-use super::combiner::{Combiner, LeftLink};
+use super::combiner::Combiner;
 use crate::context::{Context, deref_to_context};
 use crate::delegation::{Delegator, ParkedWrites, RemoteRequest, Responder};
 use crate::format::node::Route;
@@ -20,6 +20,7 @@ use crate::key::{Probe, copy_bytes};
 use crate::locks::{LockTable, NodeLockState};
 use crate::operation::{Action, Operation, Origin, Redirect};
 use crate::pending::RequestId;
+use crate::routes::LeftLink;
 use crate::structure::Structure;
 
 /// After this many retries an operation stops trusting the cache.
@@ -29,6 +30,8 @@ const MAX_RETRY_COUNT: u8 = 12;
 /// After this many retries an operation is not delegated. It then takes the leaf from its holder,
 /// which makes the operations of all other workers retry too.
 const DIRECT_RETRY_COUNT: u8 = 48;
+/// This many reads of left links count as one retry.
+const LINK_READS_PER_RETRY: usize = 4;
 const REVISIT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The write path of one session.
@@ -299,10 +302,21 @@ impl Writer {
             if operation.retry_count > UNCACHED_RETRY_COUNT
                 && operation.retry_count.is_power_of_two()
             {
+                operation.linked_leaf = None;
                 self.spawn_rerouting(Vec::from_iter(self.route_to_known_holder(operation)), None);
+            } else if let Some(pointer) = operation.linked_leaf.take() {
+                self.route_to_linked_leaf(pointer, operation);
             } else {
                 self.route_operation(operation);
             }
+        }
+    }
+
+    /// Routes `operation` to a leaf that the parent did not name. Its retries start there too.
+    fn route_to_linked_leaf(self: &Rc<Self>, pointer: Pointer, operation: Operation) {
+        let operation = Operation { linked_leaf: Some(pointer), ..operation };
+        if let Some(operation) = self.route_to_known_holder(operation) {
+            self.route_to_pointer(pointer, operation);
         }
     }
 
@@ -325,6 +339,7 @@ impl Writer {
         let mut unrouted = Vec::new();
         for mut operation in operations {
             operation.retry_count = operation.retry_count.saturating_add(1);
+            operation.linked_leaf = None;
             if operation.is_remote() && operation.retry_count >= MAX_RETRY_COUNT {
                 self.responder.decline_operation(operation, Redirect::Lock);
             } else if operation.set_may_apply(self, false) {
@@ -344,6 +359,7 @@ impl Writer {
 
     async fn route_by_parent(self: Rc<Self>, operations: Vec<Operation>, link: Option<LeftLink>) {
         self.fabric.count_event("write_rerouted");
+        let mut chained = Vec::new();
         for (index, operation) in operations.into_iter().enumerate() {
             // A revised forecast can name a leaf left of the key. Its link would lead ever further away.
             let probe = operation.action.get_probe();
@@ -360,10 +376,35 @@ impl Writer {
                     }
                 }
             };
-            if let Some(operation) = self.route_to_known_holder(operation) {
+            if operation.retry_count > 1 && link.is_some_and(|(_, left)| left.pointer == pointer) {
+                chained.push(operation);
+            } else if let Some(operation) = self.route_to_known_holder(operation) {
                 self.route_to_pointer(pointer, operation);
             }
         }
+        if let Some(link) = link.filter(|_| !chained.is_empty()) {
+            self.route_by_links(chained, link).await;
+        }
+    }
+
+    /// Follows `link` and those after it by their headers. An attempt on each lock would take longer, and
+    /// keep the leaves from the repair that inserts their downlinks.
+    async fn route_by_links(self: &Rc<Self>, mut operations: Vec<Operation>, mut link: LeftLink) {
+        for _ in 0..LINK_READS_PER_RETRY {
+            let mut links = self.structure.routes.read_left_links(link.1.pointer).await;
+            for operation in std::mem::take(&mut operations) {
+                let probe = operation.action.get_probe();
+                match links.iter().take_while(|(low, _)| probe.is_before(low)).count() {
+                    0 => self.route_to_linked_leaf(link.1.pointer, operation),
+                    count if count == links.len() => operations.push(operation),
+                    count => self.route_to_linked_leaf(links[count - 1].1.pointer, operation),
+                }
+            }
+            let Some(last) = links.pop().filter(|_| !operations.is_empty()) else { return };
+            self.fabric.count_event("write_stepped_left");
+            link = last;
+        }
+        self.reroute_operations(operations, Some(link));
     }
 
     /// Returns the route of `operation`. Only the first operation of a batch bypasses the cache.

@@ -1,0 +1,74 @@
+//! Leaves without downlinks, which a holder leaves behind when it fails.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use farleaf_fabric::SeededBug;
+use farleaf_pool::layout::NodeId;
+use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::{Cluster, Crash, LOCK_RECOVERY_TIME};
+use farleaf_tree::{Bytes, Request};
+
+use crate::support::{
+    SINGLE_LINKS, create_key, create_options, execute_all, load_entries, visit_lock_words,
+};
+
+const KEY_COUNT: u64 = 3000;
+
+/// Kills a holder with at least 128 unposted leaves, and returns the time until another worker has finished one
+/// request for each of 10 keys in them.
+fn measure_requests(
+    seeded_bug: Option<SeededBug>,
+    create_request: impl Fn(&Bytes) -> Request,
+) -> Duration {
+    let mut options = create_options(Some(16), 4);
+    options.network.round_trip = Duration::from_millis(20);
+    options.network.memory.scratch_slot_bytes = 2 << 20;
+    options.network.seeded_bug = seeded_bug;
+    options.engine.timeout = Duration::from_secs(30);
+    let mut cluster = Cluster::new(1, options);
+    let [victim, worker] = cluster.connect_workers(2)[..] else { unreachable!() };
+    load_entries(&mut cluster, victim, 0..100);
+    // The victim inserts no downlink while the root, which is the only parent, is locked.
+    let blocker = cluster.get_lease(worker).unwrap().0;
+    cluster.run_for(Duration::from_secs(1));
+    visit_lock_words(&cluster, NodeId(1), |word| word.store(blocker, Relaxed));
+    execute_all(
+        &mut cluster,
+        victim,
+        (100..KEY_COUNT).map(|index| create_put(&create_key(index), b"")),
+    );
+    visit_lock_words(&cluster, NodeId(1), |word| word.store(0, Relaxed));
+    cluster.kill_host(victim, Crash::Immediate);
+    let killed_at = cluster.network.get_time();
+    let keys = (200..KEY_COUNT).step_by(280).map(create_key);
+    execute_all(&mut cluster, worker, keys.map(|key| create_request(&key)));
+    let duration = cluster.network.get_time() - killed_at;
+    cluster.run_for(Duration::from_secs(30));
+    let repaired_count = cluster.network.get_event_count("linked_node_repaired");
+    assert!(repaired_count >= 128, "repaired_count is {repaired_count}");
+    assert_eq!(cluster.check_pool().unfinished_splits, 0);
+    cluster.finish();
+    duration
+}
+
+#[test]
+fn writes_to_the_unposted_leaves_of_a_killed_holder_finish_in_2_s() {
+    let duration = measure_requests(None, |key| create_put(key, b"new"));
+    assert!(duration <= LOCK_RECOVERY_TIME, "{duration:?}");
+}
+
+#[test]
+fn lookups_in_the_unposted_leaves_of_a_killed_holder_finish_in_2_s() {
+    let duration = measure_requests(None, |key| create_get(key));
+    assert!(duration <= LOCK_RECOVERY_TIME, "{duration:?}");
+}
+
+#[test]
+fn requests_that_take_a_round_trip_per_link_miss_that_limit() {
+    let durations = [
+        measure_requests(Some(SINGLE_LINKS), |key| create_put(key, b"new")),
+        measure_requests(Some(SINGLE_LINKS), |key| create_get(key)),
+    ];
+    assert!(durations.iter().all(|&duration| duration > LOCK_RECOVERY_TIME), "{durations:?}");
+}

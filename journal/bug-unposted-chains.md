@@ -1,0 +1,50 @@
+# Bug: requests to the unposted leaves of a failed holder took seconds
+
+**Found by** the simulated [loss of a memory server among 200 workers](failover.md#with-200-workers), whose slowest operation took 2.9 to 4.5 s
+depending on the seed. The limit is 3 s.
+
+## Causes
+
+A trace of each step of the slowest operations, of the repairs and of the downlinks showed these. A round trip took about 50 ms.
+
+| Cause | Change |
+| --- | --- |
+| A write made a lock attempt for each left link, a read and a repair a read. Chains had up to 130 leaves. | Most leaves of a chain are consecutive nodes, so 16 headers are read at once. A header counts only if the link before it names its node. |
+| A write that was withheld from a stalled holder began again at the tail. | It returns to the leaf that the links had led it to. |
+| A new inner node stayed locked for 2 s while 16 workers passed the root on, so no leaf below it got a downlink. | The downlink of an inner node ignores the pace. A repair no longer locks the parent of a node that has its downlink. |
+| A tail was handed off while up to 20,000 writes waited for their echoes. All were declined, sent again and parked again. | Load moves no tail in the first 2 s of an epoch, if there are 8 or more workers. |
+
+The headers are hints. A request still takes its answer from a valid block, or under the lock.
+
+## Result
+
+With a killed holder, about 190 unposted leaves and a round trip of 20 ms, writes and lookups take 0.5 s instead of 4 s (`unposted_chains.rs`, whose
+control reads one header at a time).
+
+**The margin with 200 workers is still small.** These are the slowest operations in seconds, after a cut of the replies and after a pause. Other changes
+fell between the rows, and any change moves a figure by about 0.3 s. So only the first cause has a measured gain of its own.
+
+| Code | Seed 0 | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- | --- |
+| Before | 2.9, 3.5 | 4.5, 3.5 | Not run, 4.5 | Not run |
+| The first change, with 24 headers and two dropped attempts | 2.6, 2.5 | 3.1, 3.4 | 3.2, 2.9 | 2.8, 2.9 |
+| The first three | 2.7, 3.1 | 3.5, 3.3 | 3.4, 3.8 | Not run |
+| All four | 2.6, 2.7 | 3.5, 3.1 | 3.4, 3.4 | 2.8, 2.6 |
+
+It costs about 1 KB for each step through a chain, from the second link on, and an uneven load for 2 s after a new epoch.
+
+## What failed
+
+None of these had a gain beyond the noise.
+
+- A recoverer read the headers of all claims first, and ignored the pace until it had the lock lists. The repairs still began 1.5 s after the fault, since the rollback takes 0.7 to 1.2 s.
+- Every wait for an inner node ignored the pace.
+- A declined write read the parent before it tried the tail again, and did not yield the tail.
+- In a new epoch, the holder of a tail locked the leaves below it for its senders.
+
+## Open
+
+- The writes to a tail wait for the copy of its shard until up to 1.5 s after the fault. Their backlog then takes about a second, since each waits for an echo at the new lock.
+  A write that failed with an unknown outcome, and is repeated by its caller, is up to 0.3 s older than the fault.
+- With seed 2 the p99 is still about 1 s after 5 s. In the one run that was traced, the tail of the largest depot was handed off then.
+- A chain whose nodes are not consecutive still takes a round trip per leaf, and so does an ascending scan.
