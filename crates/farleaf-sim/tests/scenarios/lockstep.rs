@@ -12,6 +12,7 @@ const PEAK_RATE: f64 = 1.2e6;
 /// Returns the cost of a second at the peak, and that of a second at twice the peak after `warmup`.
 /// The workers take from `min_percent` of the processor time upward, `step_percent` apart.
 fn run_overload(
+    seed: u64,
     seeded_bug: Option<SeededBug>,
     [min_percent, step_percent]: [u64; 2],
     warmup: Duration,
@@ -21,7 +22,7 @@ fn run_overload(
         vec!["depot_count = 36".to_owned(), "event_rate = 540_000".to_owned()];
     (options.fleet.entry_count, options.fleet.read_history_entries) = (2_000_000, None);
     (options.fleet.worker_count, options.fleet.write_timeout) = (12, 20 * SECOND);
-    (options.server_count, options.seeded_bug) = (6, seeded_bug);
+    (options.server_count, options.seed, options.seeded_bug) = (6, seed, seeded_bug);
     let (mut cluster, _) = options.load_cluster().unwrap();
     let runner = options.start_workers(&mut cluster).unwrap();
     for (index, &host) in (0..).zip(runner.get_hosts()) {
@@ -46,20 +47,31 @@ fn is_level([peak, overload]: &[StepCost; 2]) -> bool {
 
 #[test]
 fn unequal_workers_complete_90_percent_of_the_peak_in_an_overload() {
-    let costs = run_overload(None, [300, 18], 4 * SECOND);
+    let costs = run_overload(0, None, [300, 18], 4 * SECOND);
     assert!(is_level(&costs), "{}\n{}", costs[0], costs[1]);
     assert_eq!(costs[1].summary.failed_count, 0);
 }
 
+/// The bytes of single runs vary by about as much as lockstep saves, so the test compares the sums of several.
 #[test]
-fn unequal_workers_that_do_not_stay_in_step_miss_those_limits() {
-    let costs = run_overload(Some(SeededBug("skip-lockstep")), [300, 18], 4 * SECOND);
-    assert!(!is_level(&costs), "{}\n{}", costs[0], costs[1]);
+fn unequal_workers_that_do_not_stay_in_step_add_more_bytes_in_an_overload() {
+    let start_run = |seed, seeded_bug| {
+        std::thread::spawn(move || {
+            let [peak, overload] = run_overload(seed, seeded_bug, [300, 18], 4 * SECOND);
+            overload.get_wire_bytes(&Purpose::ALL) / peak.get_wire_bytes(&Purpose::ALL)
+        })
+    };
+    let runs = [None, Some(SeededBug("skip-lockstep"))]
+        .map(|seeded_bug| [0, 1, 2].map(|seed| start_run(seed, seeded_bug)));
+    let ratios = runs.map(|runs| runs.map(|run| run.join().unwrap()));
+    let [in_step, out_of_step] = ratios.map(|ratios| ratios.iter().sum::<f64>());
+    eprintln!("the bytes grow by {ratios:.3?}");
+    assert!(out_of_step > 1.03 * in_step, "{ratios:?}");
 }
 
 #[test]
 fn slower_and_less_unequal_workers_meet_those_limits_a_second_earlier() {
-    let costs = run_overload(None, [360, 12], 3 * SECOND);
+    let costs = run_overload(0, None, [360, 12], 3 * SECOND);
     assert!(is_level(&costs), "{}\n{}", costs[0], costs[1]);
     assert_eq!(costs[1].summary.failed_count, 0);
 }
