@@ -130,7 +130,7 @@ Left as it is:
   nodes without a bound. Going down after some links would end the chase, but multiply the cost of an unposted chain in a full pool.
   With default nodes the reviewer's load peaked at 114 ms.
 - On a congested network, readers that are stuck on a parent count toward the limit of descents, and can delay all other reads of their
-  worker. That needs a torn parent in a shard without a backup, and was not reproduced.
+  worker. That needs a torn parent in a shard without a backup, and was [reproduced and fixed](bug-unreadable-parent-without-backup.md) later.
 - After the round trip had risen from 0.5 to 3 ms without any queue, 13,000 updates of one worker took 1.5 s instead of 0.16. The
   manual states this.
 - The tree sees the whole `Link` of a member, of which it needs the window and two counters.

@@ -10,7 +10,7 @@ use fastrand::Rng;
 
 use crate::support::{
     SINGLE_LINKS, create_key, create_long_chain, create_options, create_range, create_value,
-    load_entries,
+    get_value, load_entries,
 };
 
 const KEY_COUNT: u64 = 24_000;
@@ -267,5 +267,32 @@ fn random_workloads_keep_no_lock_without_backups_and_recover_with_them() {
         cluster.wait_for_recovery();
         load.run_requests(&mut cluster, 100);
         cluster.finish();
+    }
+}
+
+#[test]
+fn reads_pass_an_inner_node_that_a_crash_left_unreadable_in_a_shard_without_a_backup() {
+    let mut event = RequiredEvent::new("unreadable_node_kept");
+    for (verb_count, server_index) in (0..100).flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+        let mut options = create_options(Some(4), 3);
+        options.server_count = 4;
+        let mut cluster = Cluster::new(1, options);
+        let addresses = cluster.engine_options.memory_servers.clone();
+        let servers = cluster.get_servers();
+        let drain = async move |fabric| drain_server(&fabric, &addresses, &addresses[0]).await;
+        cluster.run_task(drain).unwrap();
+        let victim = cluster.connect_worker();
+        load_entries(&mut cluster, victim, 0..16);
+        cluster.run_for(Duration::from_millis(20));
+        cluster.submit(victim, create_put(&create_key(16), b"grows the root"));
+        cluster.run_verbs(victim, verb_count);
+        cluster.kill_host(victim, Crash::Immediate);
+        cluster.network.kill_server(servers[server_index]);
+        let reader = cluster.connect_worker();
+        for index in 0..16 {
+            let value = get_value(&mut cluster, reader, &create_key(index));
+            assert_eq!(value.as_deref(), Some(&create_value(index)[..]));
+        }
+        event.observe_network(&cluster.network);
     }
 }

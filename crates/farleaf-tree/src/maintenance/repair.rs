@@ -144,6 +144,9 @@ impl TreeRepairer {
     async fn repair_image(self: Rc<Self>, pointer: Pointer) {
         if let Some(mut guard) = self.structure.lock_node(pointer).await {
             self.fabric.count_event("image_repaired");
+            if guard.image.has_retired_block && !self.session.has_backup(pointer.node) {
+                self.structure.routes.keep_image(pointer, &guard.node);
+            }
             _ = self.structure.commit_shrunk(&mut guard).await;
         }
         self.structure.routes.finish_repair(pointer);

@@ -165,8 +165,13 @@ impl Routes {
         loop {
             *round_trips += 1;
             let data = self.read_inner(Window::for_node(Child::new(pointer, None))).await;
+            let kept = self.kept_images.borrow().get(&pointer).cloned();
             let (view, is_via_link) = (
-                View::from_start(self.session.get_checksum_key(), pointer, &data),
+                View::from_start(
+                    self.session.get_checksum_key(),
+                    pointer,
+                    kept.as_deref().unwrap_or(&data),
+                ),
                 std::mem::take(&mut follows_link),
             );
             let is_linked = is_via_link || view.header.is_some_and(|header| !header.is_frozen);

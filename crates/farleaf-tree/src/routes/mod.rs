@@ -20,12 +20,12 @@ use std::rc::Rc;
 
 use farleaf_fabric::Notify;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::descent::InnerReads;
 pub(crate) use self::links::LeftLink;
 use crate::context::{Context, deref_to_context};
-use crate::format::image::decode_node;
+use crate::format::image::{Image, Layout, decode_node};
 use crate::format::node::Node;
 use crate::format::overflow::{self, decode_reference, get_chunk_capacity, get_node_length};
 
@@ -37,6 +37,8 @@ pub(crate) struct Routes {
     unreadable_nodes: RefCell<FxHashSet<Pointer>>,
     repair_queue: RefCell<VecDeque<Pointer>>,
     repair_requested: Notify,
+    /// Readable images of the unreadable nodes in shards without a backup, which do not change in this session.
+    kept_images: RefCell<FxHashMap<Pointer, Rc<[u8]>>>,
 }
 
 deref_to_context!(Routes);
@@ -44,7 +46,15 @@ deref_to_context!(Routes);
 impl Routes {
     pub(crate) fn new(context: Rc<Context>) -> Rc<Self> {
         let (inner_reads, unreadable_nodes, repair_queue, repair_requested) = Default::default();
-        Rc::new(Self { context, inner_reads, unreadable_nodes, repair_queue, repair_requested })
+        let kept_images = RefCell::default();
+        Rc::new(Self {
+            context,
+            inner_reads,
+            unreadable_nodes,
+            repair_queue,
+            repair_requested,
+            kept_images,
+        })
     }
 
     /// Returns the next inner node that descents fail to read. The caller rewrites it under its lock,
@@ -57,6 +67,15 @@ impl Routes {
     /// Allows `pointer` to be reported as unreadable again.
     pub(crate) fn finish_repair(&self, pointer: Pointer) {
         self.unreadable_nodes.borrow_mut().remove(&pointer);
+    }
+
+    /// Lets descents use `node`, which was read under the lock of `pointer` and cannot be rewritten.
+    pub(crate) fn keep_image(&self, pointer: Pointer, node: &Node) {
+        if let Some(layout) = Layout::plan_any_size(node) {
+            self.fabric.count_event("unreadable_node_kept");
+            let image = Image::encode(self.session.get_checksum_key(), pointer, node, layout);
+            self.kept_images.borrow_mut().insert(pointer, image.bytes.into());
+        }
     }
 
     fn request_repair(&self, pointer: Pointer) {
