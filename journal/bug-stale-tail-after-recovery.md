@@ -9,8 +9,7 @@ wrong fences.
 old node images there still validated for old pointers. A worker kept such pointers in `held_tails`, locked one in its next
 session, and served its range from it. The forecast in a surviving tail could have led there too.
 
-**Fix.** A reset into a used extent erases every node image, so no cache or forecast can reach one. The worker also forgets its
-tails when the tree has been rebuilt.
+**Fix.** A reset into a used extent erases every node image, so no cache or forecast can reach one. The worker keeps its `held_tails`, and finds no valid image at those that were removed.
 
 **Cost.** A recovery writes 1 MiB of zeros per group of a lost shard that gets a used extent.
 
