@@ -3,6 +3,7 @@
 mod bench;
 mod chaos;
 mod data;
+mod known_issues;
 mod launchers;
 mod losses;
 mod maintenance;

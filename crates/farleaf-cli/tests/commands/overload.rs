@@ -9,39 +9,39 @@ use farleaf_launcher::{Launcher, Node, list_addresses};
 
 use crate::support::*;
 
-struct Connection(BufReader<TcpStream>);
+pub struct Connection(pub BufReader<TcpStream>);
 
 impl Connection {
-    fn open(server: &Node) -> Self {
+    pub fn open(server: &Node) -> Self {
         let stream = TcpStream::connect(server.get_address()).unwrap();
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         Self(BufReader::new(stream))
     }
 
-    fn send(&mut self, commands: &str) {
+    pub fn send(&mut self, commands: &str) {
         self.0.get_mut().write_all(commands.as_bytes()).unwrap();
     }
 
-    fn read_line(&mut self) -> String {
+    pub fn read_line(&mut self) -> String {
         let mut line = String::new();
         self.0.read_line(&mut line).unwrap();
         line.trim_end().to_owned()
     }
 
-    fn run_command(&mut self, command: &str) -> String {
+    pub fn run_command(&mut self, command: &str) -> String {
         self.send(&format!("{command}\r\n"));
         self.read_line()
     }
 }
 
-fn start_server(launcher: &Launcher, pool: &Pool, extra_arguments: &[&str]) -> Node {
+pub fn start_server(launcher: &Launcher, pool: &Pool, extra_arguments: &[&str]) -> Node {
     let arguments: Vec<_> =
         ["--threads=1"].iter().chain(extra_arguments).map(ToString::to_string).collect();
     let addresses = list_addresses(&pool.nodes);
     launcher.start_compute_servers(1, &addresses, &arguments, None).unwrap().remove(0)
 }
 
-fn pause_all_threads(node: &mut Node) {
+pub fn pause_all_threads(node: &mut Node) {
     node.pause();
     let process = procfs::process::Process::new(node.get_id().cast_signed()).unwrap();
     wait_until("every thread has stopped", || {
