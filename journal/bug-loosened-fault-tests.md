@@ -16,7 +16,7 @@ Found by a model-run review of the history. Each earlier form was run again. Non
 | --- | --- | --- |
 | c7261c3 | 16 sessions sweep the tree. | Restored |
 | c4531d9 | No merge is unfinished while the successor still runs. | Restored |
-| 4227a7d | Links of 12 MB/s, and a normal p99 after 4 s | Restored, beside the calibrated links |
+| 4227a7d | Links of 12 MB/s, and a normal p99 after 4 s | Restored, beside the calibrated links. The throttled server is an [expected failure](bug-throttled-server-not-named.md). |
 | f3e4a5d | Slow servers with the default capacity | Restored |
 | 604ed2b | Slower and less unequal workers are level after 3 s. | Restored, beside the later form. Its seeded bug shows only in that one. |
 | 4a2e083 | A holder with 600 ms of delay costs the others no more than twice their p99 after 2 s. | **It fails,** with 778 and 1,049 ms on two builds, against about 200 ms without a fault. Its backlog ends in the third second. It is an expected failure now. |
