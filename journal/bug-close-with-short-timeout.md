@@ -4,7 +4,7 @@
 
 **Cause.** `Worker::close_with` gave up after twice the timeout of an operation. A closing worker serves its contended leaves for up to 1 s before it releases a lock.
 
-**Fix.** That limit now covers only the pending requests. The release that follows has the limits of the engine: 3 s, and 4.5 s more while scratch slots are scarce.
+**Fix.** The pending requests [keep their own timeouts](bug-close-omits-completion.md). The release that follows has the limits of the engine: 3 s, and 4.5 s more while scratch slots are scarce.
 
 **Cost.** With a short timeout, `close` can take that long.
 

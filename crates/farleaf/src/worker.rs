@@ -88,7 +88,6 @@ pub struct Worker {
     next_completion: Option<Completion>,
     /// Whether a request has read the clock since the last poll.
     is_time_current: bool,
-    timeout: Duration,
 }
 
 impl Worker {
@@ -106,9 +105,7 @@ impl Worker {
         engine_options.cache_bytes /= options.thread_count;
         let fabric = driver.get_fabric();
         let engine = Engine::new(fabric.clone(), engine_options);
-        let timeout = options.get_timeout();
-        let mut worker =
-            Self { engine, driver, next_completion: None, is_time_current: false, timeout };
+        let mut worker = Self { engine, driver, next_completion: None, is_time_current: false };
         let timeout = options.get_connect_timeout();
         let is_permanent = |error: &JoinError| match error {
             // If any server has answered, the pool may be about to evict the unreachable one.
@@ -243,22 +240,19 @@ impl Worker {
 
     /// As [`Worker::close`], and passes the remaining completions to `handle_completion`.
     ///
-    /// It gives up if requests are still pending after twice the operation timeout. The pool then recovers
-    /// as from a crash, and a range delete that is still running has no completion.
+    /// Each request keeps its own timeout, so a range delete runs for as long as it makes progress. To stop
+    /// it instead, call [`Worker::cancel_requests`] first.
     pub fn close_with(mut self, mut handle_completion: impl FnMut(Completion)) {
         self.engine.close();
-        let mut closing = self.run_until(self.timeout.saturating_mul(2), |engine| {
+        // The engine bounds each request, and the release of its locks.
+        let closing = self.run_until(Duration::MAX, |engine| {
             iter::from_fn(|| engine.pop_completion()).for_each(&mut handle_completion);
-            engine.get_pending_count() == 0
+            matches!(engine.get_state(), EngineState::Closed)
         });
-        if closing.is_ok() && self.engine.get_pending_count() == 0 {
-            // The engine bounds the release of its locks, whatever the timeout of an operation is.
-            closing = self.run_until(Duration::MAX, |engine| {
-                matches!(engine.get_state(), EngineState::Closed)
-            });
-        }
         if let Err(error) = closing {
             tracing::warn!(%error, "the worker failed while it was closing");
+            self.engine.cancel_requests(|_| true);
+            iter::from_fn(|| self.engine.pop_completion()).for_each(&mut handle_completion);
         }
         self.next_completion.into_iter().for_each(handle_completion);
     }

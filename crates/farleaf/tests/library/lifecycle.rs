@@ -1,11 +1,12 @@
 //! Calls that must end, and the end of a client.
 
 use std::cell::RefCell;
+use std::ops::Bound::Unbounded;
 use std::task::Poll;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use farleaf::{Cause, Error};
+use farleaf::{Cause, Error, KeyRange, Request, Response, Worker};
 use futures::executor::block_on;
 
 use crate::*;
@@ -117,4 +118,23 @@ fn close_returns_although_a_started_batch_is_not_polled() {
         client.as_async().close().await;
         assert_eq!(call.await, Err(Error::Incomplete(Cause::Closed)));
     });
+}
+
+#[test]
+fn a_closing_worker_finishes_a_range_delete_that_takes_longer_than_two_timeouts() {
+    let cluster = TestCluster::start_with(3, |server| server.latency = Duration::from_millis(10));
+    let options = cluster.get_options().with_max_node_entries(4);
+    connect_client(&options.clone().with_timeout(Duration::from_secs(60)))
+        .bulk_load(create_entries(1000))
+        .unwrap();
+    let timeout = Duration::from_secs(1);
+    let options = options.with_timeout(timeout).with_connect_timeout(Duration::from_secs(60));
+    let mut worker = Worker::connect(&options).unwrap();
+    let (mut results, started_at) = (Vec::new(), Instant::now());
+    worker.submit(1, Request::DeleteRange(KeyRange { start: Unbounded, end: Unbounded }));
+    worker.close_with(|completion| results.push(completion.result));
+    assert_eq!(results, [Ok(Response::Deleted(1000))]);
+    let duration = started_at.elapsed();
+    assert!(duration > 2 * timeout, "the set-up needs more entries: the delete took {duration:?}");
+    assert_pool_is_clean(&cluster, 0);
 }
