@@ -11,7 +11,7 @@ volumes rotated, `serve` exited with a false `PoolLost`.
 choose alone. Only the survey matched servers by incarnation, and it ended after 20 ms. A session also took the index of a suspect from
 the configuration by address, so it blamed the wrong one of two exchanged members.
 
-**Fix.** Another member at an address makes the next survey wait for all addresses, so both are used where they are. If the expected member
+**Fix.** Another member at an address starts a [search](bug-crash-after-exchanged-addresses.md) of all addresses, so both are used where they are. If the expected member
 is still missing, it is unreachable. A pool is lost only if no member answers anywhere.
 
 An empty server proves no more: the member may run elsewhere, or resume later from its image. So at most one of two members may ever

@@ -160,6 +160,11 @@ async fn run_steps(
         let upkeep = Upkeep::new(lease.clone());
         let advance = async {
             upkeep.wait_for_transfers().await;
+            // The operator names a server by the address at which it runs.
+            if let Some(change) = joiner.agreed_addresses.prepare_relocation(&lease).await {
+                upkeep.propose_change(change);
+                return std::future::pending().await;
+            }
             loop {
                 match plan_step(&lease).await? {
                     // An accepted change, such as an eviction, could undo the result.

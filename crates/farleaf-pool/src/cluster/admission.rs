@@ -64,7 +64,9 @@ async fn reset_former_member(lease: &Lease, contact: &Contact) -> Result<(), Adm
     if pool_id != configuration.pool_id {
         return Err(JoinError::OtherPool { address }.into());
     }
-    let evicted = configuration.find_evicted(&address);
+    let evicted =
+        configuration.evicted_servers.iter().find(|it| it.incarnation == info.incarnation);
+    let evicted = evicted.or(configuration.find_evicted(&address));
     let has_unknown_epoch = info.epoch > configuration.epoch
         || evicted.is_some_and(|it| it.incarnation == info.incarnation && it.epoch <= info.epoch);
     if !evicted.is_some_and(|it| it.is_discarded)

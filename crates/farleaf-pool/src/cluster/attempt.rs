@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use farleaf_fabric::{Fabric, Notify, SeededBug};
+use farleaf_fabric::{Fabric, SeededBug};
 use futures::StreamExt;
 use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -17,7 +17,7 @@ use super::configuration::Member;
 use super::contact::{Contact, describe_server, limit_request, raise_epoch, sleep_randomly};
 use super::error::JoinError;
 use super::heartbeat::{get_silence_timeout, monitor_link};
-use super::identity::describe_other_server;
+use super::joiner::search::Search;
 use super::joiner::{Discovery, Joiner};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::Record;
@@ -56,12 +56,10 @@ pub(super) struct Attempt<'a> {
     fabric: &'a Fabric,
     mode: Mode,
     lease: RefCell<PartialLease>,
-    /// The connections that the survey has left, by member.
-    contacts: RefCell<Vec<Option<Contact>>>,
+    search: Search<'a>,
     /// The starts of each member that the survey has found or on which the lease is open.
     starts: RefCell<Vec<Option<Starts>>>,
     failures: RefCell<Vec<Failures>>,
-    changed: Notify,
 }
 
 impl<'a> Attempt<'a> {
@@ -80,11 +78,15 @@ impl<'a> Attempt<'a> {
             joiner,
             fabric: &joiner.fabric,
             mode,
-            lease: RefCell::new(PartialLease { id: lease_id, fabric, configuration, members }),
+            lease: RefCell::new(PartialLease {
+                id: lease_id,
+                fabric,
+                configuration: configuration.clone(),
+                members,
+            }),
             starts: RefCell::new(contacts.iter().map(get_starts).collect()),
-            contacts: RefCell::new(contacts),
+            search: Search::new(joiner, configuration, contacts),
             failures: RefCell::new(vec![Failures::default(); member_count]),
-            changed: Notify::default(),
         }
     }
 
@@ -150,8 +152,11 @@ impl<'a> Attempt<'a> {
     }
 
     fn get_error(&self, member: usize) -> JoinError {
-        let latest = self.failures.borrow()[member].latest.clone();
-        latest.unwrap_or_else(|| JoinError::from_silence(&self.get_member(member).address))
+        match self.failures.borrow()[member].latest.clone() {
+            Some(JoinError::Restarted { .. }) => self.search.describe_absence(member),
+            Some(error) => error,
+            None => JoinError::from_silence(&self.get_member(member).address),
+        }
     }
 
     async fn run_with_members<T>(
@@ -161,8 +166,9 @@ impl<'a> Attempt<'a> {
         let member_count = self.failures.borrow().len();
         let mut tasks: FuturesUnordered<_> =
             (0..member_count).map(|member| self.run_member(member)).collect();
-        match select(tasks.select_next_some(), pin!(work)).await {
-            Either::Left((Err(error), _)) => Err(error),
+        let search = pin!(self.search.run(|| self.failures.borrow().iter().any(|it| it.count > 0)));
+        match select(select(tasks.select_next_some(), search), pin!(work)).await {
+            Either::Left((Either::Left((Err(error), _)), _)) => Err(error),
             Either::Right((result, _)) => result,
         }
     }
@@ -193,7 +199,7 @@ impl<'a> Attempt<'a> {
             self.joiner.clear_suspect();
         }
         self.lease.borrow_mut().members[member] = Some(open.clone());
-        self.changed.notify_all();
+        self.search.mark_open(member);
         let end =
             monitor_link(self.fabric, id, &open.link, || get_silence_timeout(self.fabric)).await;
         // After an eviction the next survey need not wait for the previous suspect.
@@ -205,24 +211,31 @@ impl<'a> Attempt<'a> {
 
     /// Returns a connection to `member` in the epoch of the attempt, however long that takes.
     async fn connect_member(&self, member: usize) -> Result<Contact, JoinError> {
-        let Member { address, incarnation, .. } = self.get_member(member);
+        let incarnation = self.get_member(member).incarnation;
         let epoch = self.lease.borrow().configuration.epoch;
-        let mut surveyed = self.contacts.borrow_mut()[member].take();
-        let mut retry_delay = RECONNECT_DELAY;
+        let wait_for_contact =
+            || self.search.changed.wait_until(|| self.search.has_contact(member));
+        let (mut raised, mut retry_delay) = (None, RECONNECT_DELAY);
         loop {
-            let contact = match surveyed.take() {
-                Some(contact) => Ok(contact),
-                None => connect_persistently(self.fabric, &address).await,
+            let address = self.search.get_address(member);
+            let contact = match raised.take().or_else(|| self.search.take_contact(member)) {
+                Some(contact) => {
+                    self.failures.borrow_mut()[member].latest = None;
+                    Ok(contact)
+                }
+                None => {
+                    let connect = pin!(connect_persistently(self.fabric, &address));
+                    match select(connect, pin!(wait_for_contact())).await {
+                        Either::Left((result, _)) => result,
+                        Either::Right(_) => continue,
+                    }
+                }
             };
+            let mut reply = None;
             let error = match contact {
                 Ok(contact) if !self.joiner.known_starts.is_member(&contact, incarnation) => {
-                    let error =
-                        describe_other_server(&self.lease.borrow().configuration, member, &contact);
-                    let is_other_member = !matches!(error, JoinError::Restarted { .. });
-                    if is_other_member && !self.joiner.has_moved_member.replace(true) {
-                        return Err(JoinError::Reconfiguring);
-                    }
-                    error
+                    reply = Some(contact);
+                    JoinError::Restarted { address: address.clone() }
                 }
                 Ok(contact) if contact.info.epoch > epoch => {
                     let is_accepted = self.fabric.has_bug(SeededBug("open-in-later-epoch"));
@@ -233,7 +246,7 @@ impl<'a> Attempt<'a> {
                 Ok(contact) => {
                     match limit_request(self.fabric, &address, self.await_epoch(contact)).await {
                         Ok(contact) => {
-                            surveyed = Some(contact);
+                            raised = Some(contact);
                             continue;
                         }
                         Err(error) => error,
@@ -247,8 +260,8 @@ impl<'a> Attempt<'a> {
             };
             let count = self.failures.borrow()[member].count + 1;
             self.failures.borrow_mut()[member] = Failures { count, latest: Some(error) };
-            self.changed.notify_all();
-            self.fabric.sleep(retry_delay).await;
+            self.search.record_reply(&address, reply);
+            self.fabric.run_with_timeout(retry_delay, wait_for_contact()).await;
             retry_delay = (retry_delay * 3 / 2).min(MAX_RECONNECT_DELAY);
         }
     }
@@ -288,13 +301,16 @@ impl<'a> Attempt<'a> {
     async fn wait_until_settled(&self) {
         let is_settled = || {
             let missing = self.lease.borrow().list_missing();
-            missing.iter().all(|&member| self.failures.borrow()[member].count > 0)
+            let has_failed = |&member: &usize| {
+                self.failures.borrow()[member].latest.is_some() && !self.search.has_contact(member)
+            };
+            missing.is_empty() || missing.iter().all(has_failed) && self.search.is_complete()
         };
         let timeout = 2 * get_silence_timeout(self.fabric);
         let configuration = self.lease.borrow().configuration.clone();
         loop {
             let started_at = self.fabric.get_time();
-            self.fabric.run_with_timeout(timeout, self.changed.wait_until(is_settled)).await;
+            self.fabric.run_with_timeout(timeout, self.search.changed.wait_until(is_settled)).await;
             let has_awaited_lookup =
                 |member: &Member| self.fabric.has_awaited_lookup(&member.address, started_at);
             if is_settled() || !configuration.members.iter().any(has_awaited_lookup) {
@@ -315,7 +331,7 @@ impl<'a> Attempt<'a> {
         let count_missing = || self.lease.borrow().list_missing().len();
         let started_at = self.fabric.get_time();
         while count_missing() > 1 {
-            self.fabric.run_with_timeout(POLL_INTERVAL, self.changed.wait()).await;
+            self.fabric.run_with_timeout(POLL_INTERVAL, self.search.changed.wait()).await;
             let missing = self.lease.borrow().list_missing();
             let elapsed = self.fabric.get_time() - started_at;
             if missing.len() > 1 && elapsed > get_silence_timeout(self.fabric) / 2 {
@@ -329,7 +345,7 @@ impl<'a> Attempt<'a> {
         }
         let lease = self.get_lease();
         if let [suspect] = lease.list_missing()[..] {
-            let wait_until_open = || self.changed.wait_until(|| count_missing() == 0);
+            let wait_until_open = || self.search.changed.wait_until(|| count_missing() == 0);
             select(pin!(wait_until_open()), pin!(self.wait_until_suspected(suspect))).await;
             if count_missing() > 0 {
                 if !self.fabric.has_bug(SeededBug("vote-with-old-image")) {
@@ -379,9 +395,11 @@ impl<'a> Attempt<'a> {
             }
             elapsed += POLL_INTERVAL;
             let failures = self.failures.borrow()[member].clone();
-            let has_failed = match failures.latest {
+            let has_failed = match failures.latest.map(|_| self.get_error(member)) {
                 Some(JoinError::Restarted { .. }) => return,
-                Some(JoinError::Unreachable { .. }) => failures.count > initial_count + 1,
+                Some(JoinError::Unreachable { .. }) => {
+                    failures.count > initial_count + 1 && self.search.is_complete()
+                }
                 Some(error @ (JoinError::Reconfiguring | JoinError::NoFreeSlot { .. })) => {
                     self.joiner.set_last_error(error);
                     elapsed = Duration::ZERO;

@@ -51,6 +51,8 @@ pub(super) enum Change {
     Recover { owner: u64, missing_mask: u128, successors: Vec<Successor>, has_all_shards: bool },
     /// A step of the owner, which has seen every transfer complete.
     ContinueRecovery { loss_record: Option<LossRecord>, is_finished: bool },
+    /// Gives each member index the address with the other index, among the members and then the evicted servers.
+    Relocate { moves: Vec<(u8, u8)> },
 }
 
 impl Change {
@@ -148,6 +150,7 @@ impl Configuration {
                         transfer.to_move().expect("precopies have no other transfer beside them");
                 }
             }
+            Change::Relocate { moves } => next.relocate_members(moves),
             Change::Stop { address } => next.newer_server = Some(address.clone()),
             Change::Recover { owner, missing_mask, successors, has_all_shards } => {
                 next.start_recovery(*owner, *missing_mask, successors, *has_all_shards)?;

@@ -179,6 +179,7 @@ fn get_event_name(change: &Change) -> &'static str {
         Change::Admit { .. } => "admission_chosen",
         Change::Drain { .. } => "drain_chosen",
         Change::Advance | Change::Grow | Change::StartMoves { .. } => "advance_chosen",
+        Change::Relocate { .. } => "relocation_chosen",
         Change::Stop { .. } => "stop_chosen",
         Change::Recover { .. } | Change::ContinueRecovery { .. } => "recovery_step_chosen",
     }

@@ -87,20 +87,3 @@ pub(super) fn is_pool_lost(
             && !contacts.iter().any(|contact| known_starts.is_member(contact, member.incarnation))
     })
 }
-
-/// Returns why the server of `contact` is not the expected member of `configuration`. Another member at
-/// its address says nothing about it: the two may have exchanged their addresses or their images.
-pub(super) fn describe_other_server(
-    configuration: &Configuration,
-    member: usize,
-    contact: &Contact,
-) -> JoinError {
-    let address = contact.get_address();
-    match configuration.find_member(contact.info.incarnation).filter(|&other| other != member) {
-        Some(other) => {
-            let reason = format!("member {} answers there", configuration.members[other].address);
-            JoinError::Unreachable { address, reason }
-        }
-        None => JoinError::Restarted { address },
-    }
-}

@@ -1,7 +1,11 @@
 //! Finds the current configuration and obtains a lease in it.
 
+mod relocation;
+pub(super) mod search;
+
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,6 +15,7 @@ use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 
+use self::relocation::AgreedAddresses;
 use super::attempt::{Attempt, Mode};
 use super::avoidance::Verdicts;
 use super::commit_log::CommitLog;
@@ -60,8 +65,7 @@ pub struct Joiner {
     later_address: RefCell<Option<String>>,
     /// The addresses at which the last lease reached members that have other ones. Surveys wait for them.
     moved_addresses: RefCell<Vec<String>>,
-    /// Whether a member has answered for another since the last lease. Surveys then wait for all members.
-    pub(super) has_moved_member: Cell<bool>,
+    pub(super) agreed_addresses: AgreedAddresses,
     /// Whether a formatted server has ever answered.
     has_seen_pool: Cell<bool>,
     /// Whether some member's copy of the configuration failed its checksum.
@@ -97,7 +101,7 @@ impl Joiner {
             spare_links: RefCell::default(),
             later_address: RefCell::default(),
             moved_addresses: RefCell::default(),
-            has_moved_member: Cell::new(false),
+            agreed_addresses: AgreedAddresses::default(),
             has_seen_pool: Cell::new(false),
             has_seen_damage: Cell::new(false),
             last_error: RefCell::default(),
@@ -233,7 +237,13 @@ impl Joiner {
             (address != lease.configuration.members[member].address).then(|| address.to_owned())
         });
         self.moved_addresses.replace(addresses.collect());
-        self.has_moved_member.set(false);
+    }
+
+    /// Returns every address at which a server of `configuration` could be found.
+    pub(super) fn list_known_addresses(&self, configuration: &Configuration) -> BTreeSet<String> {
+        let addresses = configuration.list_servers().map(|(_, address)| address.to_owned());
+        let moved_addresses = self.moved_addresses.borrow().clone();
+        addresses.chain(self.seed_addresses.iter().cloned()).chain(moved_addresses).collect()
     }
 
     pub(super) fn get_installed_epoch(&self) -> Epoch {
@@ -366,10 +376,8 @@ impl Joiner {
         };
         let mut is_pending: Vec<_> = (0..addresses.len()).map(is_awaited).collect();
         // The grace period starts when these have answered or failed.
-        let get_requirement = |index: usize| {
-            required_addresses.iter().any(|address| address == addresses[index])
-                || is_pending[index] && self.has_moved_member.get()
-        };
+        let get_requirement =
+            |index: usize| required_addresses.iter().any(|address| address == addresses[index]);
         let mut is_required: Vec<_> = (0..addresses.len()).map(get_requirement).collect();
         let spare_links = self.spare_links.take();
         let connect = async |(index, address): (usize, &&str)| {

@@ -7,7 +7,8 @@
 //! only if none has accepted a value. [`Change::Reinstate`] is proposed only in a lower ballot.
 
 use farleaf_fabric::{Link, SeededBug};
-use futures::future::try_join_all;
+use futures::StreamExt;
+use futures::future::{ready, try_join_all};
 
 use super::acceptor::{AcceptorState, SESSION_BALLOT};
 use super::change::Change;
@@ -15,6 +16,7 @@ use super::contact::Contact;
 use super::error::JoinError;
 use super::heartbeat::get_silence_timeout;
 use super::joiner::Joiner;
+use super::joiner::search::probe_addresses;
 use super::lease::PartialLease;
 use super::metadata::{ACCEPTOR_WORD, read_word, wait_for_verb};
 
@@ -61,7 +63,7 @@ impl PartialLease {
     }
 
     /// Returns [`Change::Reinstate`] if this epoch began with an eviction, has had no session, and the
-    /// evicted member answers. Its starts are verified once it is a member again.
+    /// evicted member answers at a known address. Its starts are verified once it is a member again.
     pub(super) async fn prepare_reinstatement(
         &self,
         joiner: &Joiner,
@@ -71,13 +73,14 @@ impl PartialLease {
         if states.iter().any(|state| state.promised >= SESSION_BALLOT) {
             return Ok(None);
         }
-        let connect = Contact::connect(&self.fabric, &former.member.address);
-        let contact =
-            self.fabric.run_with_timeout(get_silence_timeout(&self.fabric), connect).await;
         let is_intact = |contact: Contact| {
             joiner.known_starts.is_member(&contact, former.member.incarnation)
                 && contact.info.epoch < former.epoch
         };
-        Ok(contact.is_some_and(|it| it.is_ok_and(is_intact)).then_some(Change::Reinstate))
+        let probes = probe_addresses(&self.fabric, self.list_other_addresses(joiner));
+        let search = probes.any(|(_, contact)| ready(contact.is_some_and(is_intact)));
+        let is_found =
+            self.fabric.run_with_timeout(get_silence_timeout(&self.fabric), search).await;
+        Ok((is_found == Some(true)).then_some(Change::Reinstate))
     }
 }

@@ -12,16 +12,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use farleaf_fabric::{Incarnation, Link, SeededBug};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::commit_log::Certificates;
-use super::configuration::{FormerMember, FormerReplica, Purpose, Role, Transfer};
+use super::configuration::{Configuration, FormerMember, FormerReplica, Purpose, Role, Transfer};
 use super::contact::{Contact, generate_lease_id, limit_request};
 use super::copy::{
     LOCK_WORDS_BYTES, get_group_marker, list_incomplete_groups, list_used_nodes, split_chunks,
 };
 use super::error::JoinError;
+use super::joiner::Joiner;
+use super::joiner::search::{Replies, probe_addresses};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::{read_word, wait_for_verb};
 use crate::layout::{NODE_BYTES, NodeId};
@@ -46,30 +48,28 @@ impl FormerCopies {
         lease: &PartialLease,
         lost_shards: &BTreeSet<usize>,
     ) -> Result<Self, JoinError> {
+        let joiner = &Joiner::new(lease.fabric.clone(), Vec::new());
         let former_members = &lease.configuration.former_members;
-        let connect = async |former: &FormerMember| {
-            let is_lost = |replica: &FormerReplica| lost_shards.contains(&replica.shard);
-            (!former.is_abandoned && former.replicas.iter().any(is_lost)).then_some(())?;
-            Some(Contact::connect(&lease.fabric, &former.member.address).await)
-        };
-        let results = join_all(former_members.iter().map(connect)).await;
-        let mut copies = Self { contacts: vec![None; results.len()], unreachable_address: None };
+        let (mut contacts, replies) = find_former_members(joiner, lease, lost_shards).await?;
+        let mut copies = Self { contacts: vec![None; contacts.len()], unreachable_address: None };
         // The shards for which an earlier former member can still be of use.
         let mut open_shards = lost_shards.clone();
-        for (index, result) in results.into_iter().enumerate().rev() {
-            let FormerMember { member, epoch, replicas, .. } = &former_members[index];
+        for (index, former) in former_members.iter().enumerate().rev() {
+            let FormerMember { member, is_abandoned, replicas, .. } = former;
             let is_needed =
                 |it: &FormerReplica| open_shards.contains(&it.shard) && !it.may_be_ahead;
-            match result.filter(|_| replicas.iter().any(is_needed)) {
-                Some(Err(_)) => copies.unreachable_address = Some(member.address.clone()),
-                Some(Ok(contact))
-                    if contact.info.incarnation == member.incarnation
-                        && contact.info.epoch < *epoch
-                        && contact.starts.check_recorded(lease, member.start_slot).await? =>
+            if !is_abandoned && replicas.iter().any(is_needed) {
+                copies.contacts[index] = contacts[index].take();
+                let absence = replies.describe_absence(
+                    &lease.configuration,
+                    member.incarnation,
+                    &member.address,
+                );
+                if copies.contacts[index].is_none()
+                    && !matches!(absence, JoinError::Restarted { .. })
                 {
-                    copies.contacts[index] = Some(contact)
+                    copies.unreachable_address = Some(member.address.clone());
                 }
-                _ => {}
             }
             for replica in replicas {
                 // As in `find_source`.
@@ -102,6 +102,40 @@ impl FormerCopies {
         sources.release().await;
         result?
     }
+}
+
+/// Probes the known addresses until it has found each former member with a replica of one of `lost_shards`.
+/// Returns, by former member, a connection if it has the contents with which it was removed.
+async fn find_former_members(
+    joiner: &Joiner,
+    lease: &PartialLease,
+    lost_shards: &BTreeSet<usize>,
+) -> Result<(Vec<Option<Contact>>, Replies), JoinError> {
+    let Configuration { members, former_members, .. } = &*lease.configuration;
+    let is_lost = |replica: &FormerReplica| lost_shards.contains(&replica.shard);
+    let mut pending: BTreeMap<_, _> = (former_members.iter().enumerate())
+        .filter(|(_, former)| !former.is_abandoned && former.replicas.iter().any(is_lost))
+        .map(|(index, former)| (former.member.incarnation, index))
+        .collect();
+    let (mut contacts, mut replies) = (vec![None; former_members.len()], Replies::default());
+    for (member, link) in lease.list_links() {
+        replies.record_reply(link.get_address(), Some(members[member].incarnation));
+    }
+    let mut probes = probe_addresses(&lease.fabric, lease.list_other_addresses(joiner));
+    while !pending.is_empty()
+        && let Some((address, contact)) = probes.next().await
+    {
+        replies.record_reply(&address, contact.as_ref().map(|it| it.info.incarnation));
+        if let Some(contact) = contact
+            && let Some(&index) = pending.get(&contact.info.incarnation)
+            && contact.info.epoch < former_members[index].epoch
+            && contact.starts.check_recorded(lease, former_members[index].member.start_slot).await?
+        {
+            pending.remove(&contact.info.incarnation);
+            contacts[index] = Some(contact);
+        }
+    }
+    Ok((contacts, replies))
 }
 
 /// A replica on a former member.

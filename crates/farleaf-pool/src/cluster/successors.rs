@@ -1,5 +1,7 @@
 //! Finds the empty servers that replace the missing members in a recovery.
 
+use std::collections::BTreeSet;
+
 use farleaf_fabric::Epoch;
 use futures::future::join_all;
 
@@ -22,10 +24,17 @@ impl PartialLease {
         create_change: impl Fn(Vec<Successor>) -> Change,
     ) -> Result<Change, ChangeError> {
         let (configuration, missing) = (&self.configuration, self.list_missing());
-        let has_restarted = |it: &&usize| matches!(errors[**it], Some(JoinError::Restarted { .. }));
-        let claims = missing.iter().filter(has_restarted).map(|&it| self.claim_successor(it, None));
-        let mut successors: Vec<_> =
-            join_all(claims).await.into_iter().flatten().take(MAX_SUCCESSORS).collect();
+        // The empty server may run at an address that another server has left. It still gets that of the
+        // missing member, so that both stay in the configuration until a relocation.
+        let claims = missing.iter().filter_map(|&member| match &errors[member] {
+            Some(JoinError::Restarted { address }) => Some(self.claim_successor(member, address)),
+            _ => None,
+        });
+        let mut incarnations = BTreeSet::new();
+        let mut successors: Vec<_> = (join_all(claims).await.into_iter().flatten())
+            .filter(|it| incarnations.insert(it.incarnation))
+            .take(MAX_SUCCESSORS)
+            .collect();
         let addresses = configuration.list_evicted_addresses().chain(seed_addresses);
         let mut spare_addresses = addresses
             .filter(|it| configuration.find_address(it).is_none() && it.len() <= MAX_ADDRESS_BYTES);
@@ -39,28 +48,29 @@ impl PartialLease {
                 |&&member: &&usize| successors.iter().all(|it| member != usize::from(it.member));
             let (&member, address) =
                 missing.iter().find(is_vacant).zip(spare_addresses.next()).ok_or(error)?;
-            let spare = self.claim_successor(member, Some(address.clone())).await;
-            let is_new = |spare: &Successor| {
-                configuration.find_member(spare.incarnation).is_none()
-                    && successors.iter().all(|it| it.incarnation != spare.incarnation)
-            };
-            successors.extend(spare.filter(is_new));
+            let spare = self.claim_successor(member, address).await;
+            let spare = spare.filter(|it| incarnations.insert(it.incarnation));
+            successors.extend(spare.map(|it| Successor { address: Some(address.clone()), ..it }));
         }
     }
 
-    /// Claims the server at `address`, or else at the address of the missing `member`, if it is empty and
-    /// fits the pool.
-    async fn claim_successor(&self, member: usize, address: Option<String>) -> Option<Successor> {
+    /// Claims the server at `address` for the missing `member`, if it is empty and fits the pool.
+    async fn claim_successor(&self, member: usize, address: &str) -> Option<Successor> {
         let Self { fabric, configuration, .. } = self;
-        let target = address.as_ref().unwrap_or(&configuration.members[member].address);
-        let contact = Contact::connect(fabric, target).await.ok()?;
+        let contact = Contact::connect(fabric, address).await.ok()?;
         let extent_count = Member::count_extents(&contact.info, configuration.geometry);
         let claim = claim_server(&contact.link, configuration.pool_id);
         let is_usable = contact.info.epoch == Epoch(0)
+            && configuration.find_member(contact.info.incarnation).is_none()
             && configuration.matches_scratch(&contact.info)
             && extent_count > 0
             && contact.run_with_lease(fabric, claim).await.ok()?;
         let incarnation = contact.info.incarnation;
-        is_usable.then_some(Successor { member: member as u8, address, incarnation, extent_count })
+        is_usable.then_some(Successor {
+            member: member as u8,
+            address: None,
+            incarnation,
+            extent_count,
+        })
     }
 }

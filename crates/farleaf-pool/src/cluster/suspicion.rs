@@ -13,8 +13,8 @@ use futures::future::{Either, join_all, select};
 use super::contact::Contact;
 use super::error::{JoinError, SessionEnd};
 use super::heartbeat::{TICK, get_silence_timeout, sleep_in_steps, wait_for_isolation};
-use super::identity::describe_other_server;
 use super::joiner::Joiner;
+use super::joiner::search::Replies;
 use super::lease::{Lease, PartialLease};
 
 /// A vote gets half of the silence timeout and this many round trips. Then the fault is probably
@@ -133,7 +133,11 @@ impl Suspicion<'_> {
         let incarnation = configuration.members[self.suspect].incarnation;
         let error = match Contact::connect(fabric, self.link.get_address()).await {
             Ok(contact) if contact.info.incarnation == incarnation => return None,
-            Ok(contact) => describe_other_server(configuration, self.suspect, &contact),
+            Ok(contact) => {
+                let (mut replies, address) = (Replies::default(), self.link.get_address());
+                replies.record_reply(address, Some(contact.info.incarnation));
+                replies.describe_absence(configuration, incarnation, address)
+            }
             Err(error) => error,
         };
         if !matches!(error, JoinError::Restarted { .. }) {

@@ -218,7 +218,7 @@ impl Upkeep {
     }
 
     async fn maintain_pool(&self, joiner: &Joiner) -> Result<Infallible, JoinError> {
-        try_join(self.advance_plan(joiner), self.readmit_servers()).await?;
+        try_join(self.advance_plan(joiner), self.readmit_servers(joiner)).await?;
         std::future::pending().await
     }
 
@@ -249,9 +249,15 @@ impl Upkeep {
     }
 
     /// Probes the evicted addresses, once every replica is complete, until this worker has a proposal.
-    async fn readmit_servers(&self) -> Result<(), JoinError> {
+    /// Moved members get their addresses first, since one may run at an evicted address.
+    async fn readmit_servers(&self, joiner: &Joiner) -> Result<(), JoinError> {
         let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
+        let relocation = joiner.agreed_addresses.prepare_relocation(&self.lease).await;
         self.wait_for_transfers().await;
+        if let Some(change) = relocation {
+            self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
+            self.propose_unless_proposing(change);
+        }
         // The next step of a plan stops the writes anyway, and would end each of the waits below.
         let is_urgent = !configuration.shards.iter().all(Shard::has_backup)
             || configuration.has_unfinished_plan();

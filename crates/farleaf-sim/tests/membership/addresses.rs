@@ -29,6 +29,12 @@ fn rotate_images(pool: &mut Pool, servers: &[ServerId]) {
     }
 }
 
+/// Checks that the only change of the configuration has been one that records addresses.
+fn check_only_relocation(pool: &mut Pool) {
+    pool.network.run_for(Duration::from_secs(3));
+    assert_eq!((pool.get_status().epoch, pool.get_event_count("relocation_chosen")), (2, 1));
+}
+
 /// Stops both members of a pool of two, and lets a new worker reach each in turn. At the address of the
 /// other member it finds an empty server, or else the member that it reaches. Returns the epoch of each.
 fn reach_members_in_turn(seeded_bug: Option<SeededBug>, has_empty_server: bool) -> [u64; 2] {
@@ -83,7 +89,7 @@ fn members_with_exchanged_images_are_intact_although_they_answer_late() {
     });
     assert_eq!(damage.unwrap().missing_servers, [""; 0]);
     pool.check_writes();
-    assert_eq!(pool.get_status().epoch, 1);
+    check_only_relocation(&mut pool);
 }
 
 #[test]
@@ -93,7 +99,7 @@ fn a_pool_whose_images_have_all_moved_is_not_lost() {
     rotate_images(&mut pool, &servers);
     pool.network.run_for(milliseconds(100));
     pool.check_writes();
-    assert_eq!(pool.get_status().epoch, 1);
+    check_only_relocation(&mut pool);
 }
 
 #[test]
@@ -104,8 +110,66 @@ fn the_loss_of_a_member_at_another_address_evicts_that_member() {
     pool.check_writes();
     pool.network.kill_server(ServerId(0));
     assert!(pool.wait_for_members(3) < milliseconds(200));
-    assert_eq!(pool.wait_until_stable(3).evicted_servers, ["memory-1"]);
+    assert_eq!(pool.wait_until_stable(3).evicted_servers, ["memory-0"]);
     pool.check_writes();
+}
+
+/// Returns a pool without a worker, whose first two members have exchanged their images.
+fn create_exchanged_pool() -> Pool {
+    let mut pool = Pool::with_workers(1, 4, 1);
+    kill_workers(&mut pool);
+    rotate_images(&mut pool, &[0, 1].map(ServerId));
+    pool
+}
+
+#[test]
+fn a_moved_member_that_restarts_empty_is_readmitted() {
+    for has_session in [false, true] {
+        let mut pool = create_exchanged_pool();
+        if has_session {
+            pool.start_workers(1);
+            pool.network.run_for(Duration::from_secs(1));
+        }
+        pool.network.restart_server(ServerId(0));
+        pool.start_worker();
+        pool.wait_for_members(3);
+        assert_eq!(pool.wait_until_stable(4).evicted_servers, [""; 0]);
+        assert_eq!(pool.get_event_count("relocation_chosen"), 1);
+        assert_eq!(pool.get_event_count("eviction_chosen"), 1);
+        pool.check_writes();
+    }
+}
+
+#[test]
+fn a_process_with_one_address_finds_a_member_at_an_evicted_address() {
+    let faults: [fn(&mut Network, ServerId); 3] =
+        [Network::restart_server, Network::kill_server, |it, id| it.set_server_paused(id, true)];
+    for inject_fault in faults {
+        let mut pool = create_exchanged_pool();
+        inject_fault(&mut pool.network, ServerId(0));
+        pool.start_worker();
+        pool.wait_for_members(3);
+        kill_workers(&mut pool);
+        add_delay(&mut pool, &[ServerId(1)]);
+        pool.servers = vec![ServerId(2)];
+        let status = pool.get_status();
+        assert!(status.degraded_shards > 0 && !status.is_stopped, "{status:?}");
+        assert_eq!(status.memory_servers[0].state, MemberState::Slow);
+        pool.start_workers(1);
+        pool.check_writes();
+        assert_eq!(pool.get_event_count("eviction_chosen"), 1);
+    }
+}
+
+#[test]
+fn a_drain_empties_the_server_that_runs_at_its_address() {
+    let mut pool = create_exchanged_pool();
+    let addresses = pool.get_addresses();
+    let drain = async move |fabric| drain_server(&fabric, &addresses, &addresses[0]).await;
+    pool.network.run_task(drain).unwrap();
+    pool.network.kill_server(ServerId(0));
+    let status = pool.get_status();
+    assert_eq!((status.memory_servers.len(), status.degraded_shards), (3, 0));
 }
 
 #[test]

@@ -141,6 +141,34 @@ fn a_recovery_takes_the_uncopied_groups_from_the_image_of_an_evicted_member() {
 }
 
 #[test]
+fn a_recovery_finds_an_evicted_member_at_the_address_of_a_lost_one() {
+    let (mut cluster, worker) = create_pool(1, 4, None);
+    let image = cluster.network.stop_server(EVICTED);
+    wait_for_eviction(&mut cluster, worker);
+    cluster.network.kill_server(LOST);
+    cluster.network.restart_server(EVICTED);
+    assert!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal.is_some());
+    cluster.network.resume_server(LOST, image.as_ref());
+    let report = run_recovery(&mut cluster, RecoveryOptions::default());
+    assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
+    assert_eq!(read_all_keys(&mut cluster, worker), 0);
+    assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 4);
+    assert_eq!(cluster.finish().entries, ENTRY_COUNT);
+}
+
+#[test]
+fn a_pending_eviction_is_reversed_for_a_member_at_the_address_of_a_lost_one() {
+    let mut cluster = create_pending_eviction(4);
+    let image = cluster.network.stop_server(EVICTED);
+    cluster.network.restart_server(EVICTED);
+    cluster.network.resume_server(LOST, image.as_ref());
+    let worker = cluster.connect_worker();
+    assert_eq!(read_all_keys(&mut cluster, worker), 0);
+    assert_eq!(cluster.network.get_event_count("reinstatement_chosen"), 1);
+    assert_eq!(cluster.finish().entries, ENTRY_COUNT);
+}
+
+#[test]
 fn a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image() {
     let (mut cluster, worker) = create_pool(1, 4, None);
     let image = cluster.network.stop_server(EVICTED);
