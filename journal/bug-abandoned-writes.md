@@ -17,7 +17,7 @@ The engine can now fail a pending request at any time, on the path of a timeout.
 In the library a dropped future sets a flag, which the engine reads after it has received replies and before it uses them. A write
 can follow a later one only by a lock or a tick that arrives after that one began. So the drop is in effect at once, with no wake-up and no clock.
 
-`serve` cancels after a reset, and after an end of the stream that comes 30 ms or more behind the last data (`TCP_INFO`), or during a pause. An earlier end
+`serve` cancels after a reset, and after an end of the stream that comes 30 ms or more behind the last data ([as measured](bug-prompt-half-close-cancelled.md)), or during a pause. An earlier end
 may be that of a client that still reads. Such a client used to be refused in overload and for a second after any stall. Now its timeouts begin no later than the
 last reply that its kernel has acknowledged, which a closed socket never does.
 
@@ -25,7 +25,7 @@ last reply that its kernel has acknowledged, which a closed socket never does.
 
 A command used to get one timeout for admission and another in the worker, so replies took 3 s in overload, after stock clients had resent the command. Its
 timeout now begins at a lower bound of its arrival: the start of the poll before the one that reported it, or the handshake of a new connection. That holds wherever
-a pause falls. Once input has expired, all further input does until the client has acknowledged a reply. During a range delete the server receives ahead, to see the end of the stream.
+a pause falls. A write also needs [proof that its client is connected](bug-closed-connection-multi-key-delete.md).
 
 The first version still answered after up to 3.8 s on a starved host. The probable cause was one pass over 200 connections that each refused 4,096 expired commands, so a turn now
 refuses 128. With four busy loops on its two cores, the slowest reply of two runs fell from 2.3 to 1.5 s. No test covers that bound.
@@ -39,7 +39,7 @@ refuses 128. With four busy loops on its two cores, the slowest reply of two run
 ## What remains, and why
 
 RESP carries no deadline. A command that a proxy or a network delivers late, with or without the close behind it, has the same bytes and
-times at the server as a new command of a live client, which must run. The same holds for a close behind more input than the server may buffer, during a range delete.
+times at the server as a new command of a live client, which must run.
 Within the timeout, a close right behind the command cannot be told from a half-close either.
 
 ## Cost

@@ -1,4 +1,4 @@
-# Open: commands of a half-closed client time out while it reads replies
+# Commands of a half-closed client time out while it reads replies
 
 **Found by.** A model-run test of the RESP server.
 
@@ -8,6 +8,8 @@ commands got `TRYAGAIN` on an idle pool. It is a regression: none failed on b4c0
 **Cause.** `update_probe` needs an ACK beyond `sent_count`, which includes the whole send buffer of the kernel (4 MiB), and
 then advances only to the time of the previous probe.
 
-**Fix.** None yet.
+**Fix.** Any new ACK is [proof that the client is connected](bug-closed-connection-multi-key-delete.md), and so is its full receive buffer. Only writes need that proof.
 
-**Test.** None. A port of the reproduction did not reach the failure within 25 s.
+**Cost.** The reads of a closed connection that passes for a half-closed one run until the first reply causes a reset.
+
+**Test.** `the_commands_of_a_half_closed_client_run_for_as_long_as_it_reads`.

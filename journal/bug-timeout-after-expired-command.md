@@ -1,4 +1,4 @@
-# Open: after an expired command, the next pipeline of the connection fails at once
+# After an expired command, the next pipeline of the connection fails at once
 
 **Found by.** A model-run test of the RESP server.
 
@@ -8,6 +8,6 @@ connection got `TRYAGAIN` after 0.2 ms, on 20 of 20 connections. It is a regress
 **Cause.** The event loop reads `connected_at` for the submitter before `run_turn` calls `update_probe`. That turn clears
 the probe, but backdates its submissions to the stale time of the probe.
 
-**Fix.** None yet.
+**Fix.** The [proof that the client is connected](bug-closed-connection-multi-key-delete.md) is updated before it is read, and no longer depends on expired input. It costs nothing.
 
-**Test.** `a_pipeline_after_an_expired_command_gets_the_whole_timeout`, an expected failure.
+**Test.** `a_pipeline_after_an_expired_command_gets_the_whole_timeout`.

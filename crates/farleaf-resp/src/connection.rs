@@ -9,6 +9,7 @@ use mio::event::Event;
 
 use crate::admission::Lane;
 use crate::deadline::CommandTimer;
+use crate::liveness::Liveness;
 use crate::pipeline::{Pipeline, Room, StopReason, Turn};
 use crate::reservation::MAX_LOOKUP_BYTES;
 use crate::scheduler::Submission;
@@ -39,6 +40,8 @@ pub(crate) enum Progress {
     Runnable,
     /// It waits for an event or a completion.
     Waiting,
+    /// Its next write waits for proof that the client is connected, which raises no event.
+    Polling,
     /// It has more work, and must wait in this admission queue.
     NotAdmitted(Lane),
     Finished,
@@ -48,6 +51,7 @@ pub(crate) struct Connection {
     pub(crate) socket: Socket,
     pub(crate) pipeline: Pipeline,
     pub(crate) timer: CommandTimer,
+    pub(crate) liveness: Liveness,
     accepted_at: Instant,
     /// When the client last accepted unsent bytes, or sent bytes while none were unsent.
     progressed_at: Instant,
@@ -70,9 +74,11 @@ impl Connection {
         // The connection may have waited in the backlog of the listener, during a pause.
         let is_drained = socket.count_queued_bytes() == 0;
         let age = socket.read_activity()?.send_idle_duration;
+        let connected_at = now.checked_sub(age).unwrap_or(shared.started_at);
         Ok(Self {
             socket,
-            timer: CommandTimer::new(now.checked_sub(age).unwrap_or(shared.started_at)),
+            timer: CommandTimer::new(connected_at),
+            liveness: Liveness::new(connected_at, !is_drained, shared.options.client.get_timeout()),
             pipeline: Pipeline::new(shared),
             accepted_at: now,
             progressed_at: now,
@@ -114,27 +120,45 @@ impl Connection {
         observed_at: Instant,
         now: Instant,
     ) -> bool {
-        let had_hangup = self.socket.has_hangup();
-        self.socket.handle_event(event);
-        if had_hangup || !self.socket.has_hangup() {
-            return false;
+        let is_new_hangup =
+            !self.socket.has_hangup() && (event.is_read_closed() || event.is_error());
+        if is_new_hangup {
+            // A failure leaves the older proof.
+            _ = self.liveness.update_proof(&self.socket, observed_at, now);
         }
-        self.timer.start_probe(&self.socket, observed_at);
-        (!self.pipeline.is_idle() || self.count_input_bytes() > 0)
+        self.socket.handle_event(event);
+        is_new_hangup
+            && (!self.pipeline.is_idle() || self.count_input_bytes() > 0)
             && (now - observed_at >= MIN_PAUSE_DURATION
-                || (self.socket.read_activity().ok())
-                    .is_none_or(|activity| activity.hangup_delay >= MIN_ABANDONMENT_DELAY))
+                || (self.measure_hangup_delay(observed_at).ok())
+                    .is_none_or(|delay| delay >= MIN_ABANDONMENT_DELAY))
+    }
+
+    /// Returns a lower bound of the time from the last input to the end of the stream, which has
+    /// arrived after `observed_at`.
+    fn measure_hangup_delay(&self, observed_at: Instant) -> io::Result<Duration> {
+        let activity = self.socket.read_activity()?;
+        // The last segment is the end of the stream only if the client has no reply to acknowledge.
+        let hangup_age = match self.socket.get_sent_count() {
+            0 => activity.segment_idle_duration,
+            _ => observed_at.elapsed(),
+        };
+        Ok(activity.receive_idle_duration.saturating_sub(hangup_age))
     }
 
     /// Returns whether a range delete is pending, and the client may have left `timeout` ago.
-    pub(crate) fn has_abandoned_range_delete(&mut self, timeout: Duration, now: Instant) -> bool {
-        self.socket.has_hangup()
-            && self.pipeline.scheduler.has_range_delete()
-            && (self.timer.update_probe(&self.socket, now).is_err()
-                || now - self.timer.get_connected_at(now) >= timeout)
+    pub(crate) fn has_abandoned_range_delete(
+        &mut self,
+        timeout: Duration,
+        observed_at: Instant,
+        now: Instant,
+    ) -> bool {
+        self.pipeline.scheduler.has_range_delete()
+            && (self.liveness.update_proof(&self.socket, observed_at, now).is_err()
+                || now - self.liveness.get_connected_at() >= timeout)
     }
 
-    fn count_input_bytes(&self) -> usize {
+    pub(crate) fn count_input_bytes(&self) -> usize {
         self.socket.get_input().len() + self.socket.count_queued_bytes()
     }
 
@@ -145,8 +169,7 @@ impl Connection {
 
     /// Updates the timer at the start of a turn, and fails the input that has timed out.
     #[inline]
-    fn check_timer(&mut self, turn: &Turn<'_, impl FnMut(Submission, Request)>) -> io::Result<()> {
-        self.timer.update_probe(&self.socket, turn.submitter.now)?;
+    fn check_timer(&mut self, turn: &Turn<'_, impl FnMut(Submission, Request)>) {
         // The wait for the client to read, or for its own range delete, does not count.
         if std::mem::take(&mut self.is_drained)
             || self.socket.get_unsent_length() > 0
@@ -161,24 +184,30 @@ impl Connection {
             } else {
                 Cause::Overloaded
             });
-            if self.pipeline.has_expired_input() {
-                // The kernel of a client that has left may still hold further commands, and the end
-                // of the stream behind them.
-                self.timer.start_probe(&self.socket, started_at);
-            }
+            // That applies to no input that arrives later.
+            self.timer.advance_start(turn.observed_at);
         }
-        Ok(())
     }
 
     /// Sends the complete replies with one system call, and starts commands after at most one more.
+    /// Call [`Liveness::update_proof`] before it.
     pub(crate) fn run_turn(
+        &mut self,
+        turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
+    ) -> io::Result<Progress> {
+        let progress = self.transfer_commands(turn);
+        self.liveness.record_turn_end(&self.socket);
+        progress
+    }
+
+    fn transfer_commands(
         &mut self,
         turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
     ) -> io::Result<Progress> {
         if self.socket.is_broken() {
             return Err(io::ErrorKind::ConnectionReset.into());
         }
-        self.check_timer(turn)?;
+        self.check_timer(turn);
         let unsent_length = self.socket.get_unsent_length();
         self.socket.flush()?;
         if unsent_length == 0 || self.socket.get_unsent_length() < unsent_length {
@@ -190,6 +219,10 @@ impl Connection {
             return self.continue_closing();
         }
 
+        let awaits_reply = self.pipeline.awaits_reply();
+        let defers_writes = turn.grant.accepts_writes
+            && self.liveness.is_proof_pending(&self.socket, awaits_reply, turn.submitter.now);
+        turn.grant.accepts_writes &= !defers_writes;
         let mut room = self.create_room(turn);
         let (free_bytes, limits) = (room.free_bytes, self.pipeline.get_limits());
         let stop_reason = if self.socket.get_unsent_length() < limits.unsent_bytes {
@@ -205,10 +238,10 @@ impl Connection {
         };
         self.is_backlogged = matches!(stop_reason, StopReason::WindowFull | StopReason::GrantUsed);
         self.is_drained = stop_reason == StopReason::IncompleteInput && !self.socket.is_readable();
-        // A range delete is cancelled when its client leaves, and the end of the stream arrives only
-        // after all other input.
+        // A long write continues only while its client is connected, and the end of the stream arrives
+        // only after all other input.
         let has_read_ahead = self.is_backlogged
-            && self.pipeline.scheduler.has_range_delete()
+            && self.pipeline.has_long_write()
             && self.socket.is_readable()
             && self.socket.get_input().len() < limits.input_bytes
             && self.receive_input(&mut room, turn)?;
@@ -221,6 +254,9 @@ impl Connection {
             };
         if is_runnable {
             return Ok(Progress::Runnable);
+        }
+        if stop_reason == StopReason::GrantUsed && room.is_write_refused && defers_writes {
+            return Ok(Progress::Polling);
         }
         if stop_reason == StopReason::GrantUsed && !turn.is_running {
             if turn.grant.window == 0 {
@@ -326,12 +362,19 @@ impl Connection {
         if can_grow {
             self.socket.reserve_input(STREAMING_INPUT_BYTES);
         }
-        self.socket.receive()?;
+        self.receive_once()?;
         self.is_streaming = self.socket.is_readable();
         if can_grow || !is_small {
             room.take_bytes(self.socket.get_capacity_bytes() - capacity_bytes);
         }
         Ok(true)
+    }
+
+    fn receive_once(&mut self) -> io::Result<()> {
+        let length = self.socket.get_input().len();
+        self.socket.receive()?;
+        self.liveness.record_receive(self.socket.get_input().len() - length);
+        Ok(())
     }
 
     fn start_commands(
@@ -365,7 +408,7 @@ impl Connection {
 
     fn continue_closing(&mut self) -> io::Result<Progress> {
         self.is_backlogged = false;
-        self.socket.receive()?;
+        self.receive_once()?;
         self.has_discarded_input |= !self.socket.get_input().is_empty();
         self.socket.consume_input(self.socket.get_input().len());
         self.is_stalled = self.socket.get_unsent_length() > 0;

@@ -1,16 +1,11 @@
 //! When the timeout of a command begins.
 //!
 //! It begins when the command arrives, which can be long before this thread learns of it. A command
-//! that waits for earlier ones of its own connection counts as arriving with the start of its
-//! predecessor, so that a long pipeline does not time out while it advances. That holds only while the
-//! client is known to be connected: no timeout begins after a client may have left
-//! (journal/bug-abandoned-writes.md).
+//! that waits for earlier ones of its own connection counts as arriving when they advance, so that a
+//! long pipeline does not time out. For a write, [`crate::liveness`] limits that.
 
 use std::collections::VecDeque;
-use std::io;
 use std::time::Instant;
-
-use farleaf_socket::Socket;
 
 /// A poll that reports events for this many connections may have left others to the next one.
 const MIN_FULL_POLL_EVENTS: usize = 512;
@@ -44,67 +39,24 @@ impl PollHistory {
     }
 }
 
-/// The wait for proof that a client is connected. Its kernel acknowledges a reply if it is, also
-/// after it has closed its sending side, and resets the connection otherwise.
-struct Probe {
-    /// The client was connected at this time.
-    connected_at: Instant,
-    /// The bytes beyond `sent_count` were sent after `sent_after`.
-    sent_count: u64,
-    sent_after: Instant,
-}
-
-/// The start of the timeouts of one connection.
-pub(crate) struct CommandTimer {
-    /// For the commands that have not started.
-    started_at: Instant,
-    /// Set while the client may have left.
-    probe: Option<Probe>,
-}
+/// The start of the timeouts of the commands of one connection that have not started.
+pub(crate) struct CommandTimer(Instant);
 
 impl CommandTimer {
     pub(crate) fn new(started_at: Instant) -> Self {
-        Self { started_at, probe: None }
+        Self(started_at)
     }
 
     /// Returns when the timeout of the commands in the input began.
     #[inline]
     pub(crate) fn get_start(&self, observed_at: Instant) -> Instant {
-        self.started_at.min(self.get_connected_at(observed_at))
-    }
-
-    /// Returns the latest time at which the client is known to have been connected.
-    #[inline]
-    pub(crate) fn get_connected_at(&self, observed_at: Instant) -> Instant {
-        self.probe.as_ref().map_or(observed_at, |probe| probe.connected_at)
+        self.0.min(observed_at)
     }
 
     /// Counts the commands in the input as having arrived no earlier than `time`.
     #[inline]
     pub(crate) fn advance_start(&mut self, time: Instant) {
-        self.started_at = self.started_at.max(time);
-    }
-
-    /// Records that the client may have left at any time after `connected_at`.
-    pub(crate) fn start_probe(&mut self, socket: &Socket, connected_at: Instant) {
-        let sent_count = socket.get_sent_count();
-        self.probe.get_or_insert(Probe { connected_at, sent_count, sent_after: connected_at });
-    }
-
-    /// Looks for the acknowledgement that a probe awaits. Call it before replies are sent.
-    #[inline]
-    pub(crate) fn update_probe(&mut self, socket: &Socket, now: Instant) -> io::Result<()> {
-        let Some(probe) = &mut self.probe else { return Ok(()) };
-        let sent_count = socket.get_sent_count();
-        if sent_count == probe.sent_count {
-            probe.sent_after = now;
-        } else if socket.read_activity()?.acknowledged_count > probe.sent_count {
-            *probe = Probe { connected_at: probe.sent_after, sent_count, sent_after: now };
-            if !socket.has_hangup() {
-                (self.started_at, self.probe) = (now, None);
-            }
-        }
-        Ok(())
+        self.0 = self.0.max(time);
     }
 }
 

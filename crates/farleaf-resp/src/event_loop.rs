@@ -26,6 +26,8 @@ const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(8);
 const MAX_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// A sleep cannot be told from a pause, so a command can lose two of these from its timeout.
 const POLLS_PER_MAINTENANCE: u32 = 8;
+/// The longest sleep while commands are pending. Two of them bound the error in the time of a hangup.
+const MAX_BUSY_SLEEP_DURATION: Duration = Duration::from_millis(5);
 /// During a shutdown, a client may accept none of its replies for this long.
 const MAX_SHUTDOWN_STALL_DURATION: Duration = Duration::from_secs(5);
 /// While connections wait for memory, a client that holds some may stall for this long.
@@ -38,7 +40,7 @@ struct Entry {
     running: RunningOperations,
     /// The share of this connection in the memory of the thread.
     used_bytes: usize,
-    /// Whether its operations are to fail.
+    /// Whether its running operations are to fail at the end of this iteration.
     is_cancelled: bool,
     is_queued: bool,
     /// The latest turn that began with no backlog of commands.
@@ -55,6 +57,8 @@ pub(crate) struct EventLoop {
     /// Indexed by token.
     entries: Slab<Entry>,
     run_queue: VecDeque<usize>,
+    /// The connections that get a turn after the next poll, which may sleep.
+    poll_queue: VecDeque<usize>,
     admission: Admission,
     /// The events of the sockets before this time have been handled.
     observed_at: Instant,
@@ -96,7 +100,8 @@ fn create_submitter(
         let lane = if is_read { Lane::Read } else { Lane::Write };
         totals.iter_mut().for_each(|total| total.add_operation(lane, reserved_bytes));
         let tag = encode_tag(index, lane, sequence);
-        worker.submit_backdated(tag, request, started_at.min(connected_at));
+        let started_at = if is_read { started_at } else { started_at.min(connected_at) };
+        worker.submit_backdated(tag, request, started_at);
     };
     Submitter { now, combining_bytes: 0, submit }
 }
@@ -118,6 +123,7 @@ impl EventLoop {
             inbox,
             entries: Slab::new(),
             run_queue: VecDeque::new(),
+            poll_queue: VecDeque::new(),
             observed_at: Instant::now(),
             has_timeout: [false; 2],
             has_cancellation: false,
@@ -140,8 +146,12 @@ impl EventLoop {
             .is_none_or(|deadline| now < deadline + client_timeout && !self.entries.is_empty())
         {
             let wake_at = if self.run_queue.is_empty() { self.next_maintenance_at } else { now };
-            let max_sleep_duration = self.maintenance_interval / POLLS_PER_MAINTENANCE;
+            let mut max_sleep_duration = self.maintenance_interval / POLLS_PER_MAINTENANCE;
+            if !self.admission.running.is_empty() || !self.poll_queue.is_empty() {
+                max_sleep_duration = max_sleep_duration.min(MAX_BUSY_SLEEP_DURATION);
+            }
             self.worker.poll(Some(max_sleep_duration.min(wake_at - now)))?;
+            self.run_queue.append(&mut self.poll_queue);
             let event_count = self.worker.get_user_events().count();
             self.observed_at = polls.record_poll(now, event_count, self.entries.len());
             now = Instant::now();
@@ -174,6 +184,7 @@ impl EventLoop {
             self.admit_waiters(now);
             if std::mem::take(&mut self.has_cancellation) {
                 self.worker.cancel_requests(|tag| self.entries[decode_tag(tag).0].is_cancelled);
+                self.entries.iter_mut().for_each(|(_, entry)| entry.is_cancelled = false);
             }
         }
         self.worker.cancel_requests(|_| true);
@@ -204,7 +215,7 @@ impl EventLoop {
             {
                 if connection.handle_event(event, self.observed_at, now) {
                     self.admission.record_abandonment(now);
-                    self.has_cancellation |= entry.cancel_commands();
+                    self.has_cancellation |= entry.cancel_commands(usize::MAX);
                 }
                 entry.enqueue(event.token().0, &mut self.run_queue);
             }
@@ -246,11 +257,13 @@ impl EventLoop {
         let (kind, received_at, submitted_at) =
             connection.pipeline.scheduler.describe_operation(sequence);
         self.counters.record_completion(kind, &completion, now - received_at);
-        let is_range_delete = kind == OperationKind::DeleteRange;
-        connection.timer.advance_start(if is_range_delete {
-            self.observed_at
-        } else {
+        // In overload the wait for a predecessor counts, or replies would come after clients have resent.
+        let is_wait_counted = kind != OperationKind::DeleteRange
+            && (self.admission.has_waiters() || is_timeout(&completion.result));
+        connection.timer.advance_start(if is_wait_counted {
             submitted_at
+        } else {
+            self.observed_at
         });
         if is_timeout(&completion.result) {
             self.has_timeout[lane as usize] = true;
@@ -258,7 +271,9 @@ impl EventLoop {
                 connection.expire_input(Cause::Timeout);
             }
         }
-        let connected_at = connection.timer.get_connected_at(self.observed_at);
+        // A failure leaves the older proof, and recurs in the turn.
+        _ = connection.liveness.update_proof(&connection.socket, self.observed_at, now);
+        let connected_at = connection.liveness.get_connected_at();
         let (pipeline, free_bytes) = (&mut connection.pipeline, self.admission.get_free_bytes());
         let buffer_bytes = entry.used_bytes - pipeline.scheduler.get_reserved_bytes();
         let combining_bytes = self.admission.get_shared_bytes() / 2;
@@ -290,7 +305,10 @@ impl EventLoop {
         let grant =
             self.admission.create_grant(entry.used_bytes, connection_count, dequeued_lane, now);
         let (observed_at, is_running) = (self.observed_at, !entry.running.is_empty());
-        let connected_at = connection.timer.get_connected_at(observed_at);
+        if connection.liveness.update_proof(&connection.socket, observed_at, now).is_err() {
+            return self.close_connection(index);
+        }
+        let connected_at = connection.liveness.get_connected_at();
         let totals = [&mut entry.running, &mut self.admission.running];
         let progress = connection.run_turn(&mut Turn {
             shared: &self.shared,
@@ -309,6 +327,7 @@ impl EventLoop {
         let waiting_lane = entry.waiting_lane.take().filter(|_| dequeued_lane.is_none());
         match progress {
             Ok(Progress::Runnable) => entry.enqueue(index, &mut self.run_queue),
+            Ok(Progress::Polling) => entry.enqueue(index, &mut self.poll_queue),
             Ok(Progress::Waiting) => {}
             Ok(Progress::NotAdmitted(lane)) => {
                 entry.waiting_lane = waiting_lane.or_else(|| {
@@ -380,7 +399,7 @@ impl EventLoop {
 
     fn close_connection(&mut self, index: usize) {
         let entry = &mut self.entries[index];
-        self.has_cancellation |= entry.cancel_commands();
+        self.has_cancellation |= entry.cancel_commands(usize::MAX);
         (entry.connection, entry.waiting_lane) = (None, None);
         self.admission
             .update_usage(&mut entry.used_bytes, entry.running.reserved_bytes.iter().sum());
@@ -420,16 +439,21 @@ impl EventLoop {
                 return self.evict_connection(index, "the client does not read its last replies");
             }
         }
-        let is_cancelled = self.cancellation_deadline.is_some_and(|deadline| deadline <= now)
-            || connection.has_abandoned_range_delete(timeout, now);
+        let cancelled_length = if self.cancellation_deadline.is_some_and(|it| it <= now) {
+            Some(usize::MAX)
+        } else {
+            // The client may be connected after all, and its later commands then run.
+            (connection.has_abandoned_range_delete(timeout, self.observed_at, now))
+                .then(|| connection.count_input_bytes())
+        };
         // Other connections may have freed the memory that a stalled one lacks.
-        if is_cancelled
+        if cancelled_length.is_some()
             || connection.is_stalled()
             || (entry.waiting_lane.is_some() && now - connection.timer.get_start(now) >= timeout)
         {
             entry.enqueue(index, &mut self.run_queue);
         }
-        self.has_cancellation |= is_cancelled && entry.cancel_commands();
+        self.has_cancellation |= cancelled_length.is_some_and(|it| entry.cancel_commands(it));
     }
 
     fn run_maintenance(&mut self, now: Instant) {
@@ -459,12 +483,14 @@ impl EventLoop {
 }
 
 impl Entry {
-    /// Fails the commands that are not running. Returns whether the worker must cancel others.
-    fn cancel_commands(&mut self) -> bool {
+    /// Fails the commands that are not running, up to the end of `input_length` bytes of input.
+    /// Returns whether the worker must cancel others.
+    fn cancel_commands(&mut self, input_length: usize) -> bool {
         if let Some(connection) = &mut self.connection {
-            connection.pipeline.cancel_commands();
+            connection.pipeline.cancel_commands(input_length);
         }
-        !std::mem::replace(&mut self.is_cancelled, true) && !self.running.is_empty()
+        self.is_cancelled = !self.running.is_empty();
+        self.is_cancelled
     }
 
     #[inline]

@@ -26,6 +26,7 @@ mod exposition;
 mod http;
 mod inline;
 mod introspection;
+mod liveness;
 mod metrics;
 mod parser;
 mod pipeline;

@@ -137,6 +137,19 @@ impl Pipeline {
         self.replies.get_reply_count() == 0
     }
 
+    /// Returns whether a command before the one that starts the next operation has yet to reply.
+    #[inline]
+    pub(crate) fn awaits_reply(&self) -> bool {
+        self.replies.get_reply_count() > usize::from(self.remaining_keys.is_some())
+    }
+
+    /// Returns whether a command that can write for longer than a timeout holds back all replies.
+    pub(crate) fn has_long_write(&self) -> bool {
+        self.scheduler.has_range_delete()
+            || (matches!(self.remaining_keys, Some((KeysCommand::Delete, _)))
+                && !self.awaits_reply())
+    }
+
     pub(crate) fn get_used_bytes(&self) -> usize {
         self.scheduler.get_reserved_bytes()
             + self.scheduler.get_capacity_bytes()
@@ -162,9 +175,9 @@ impl Pipeline {
         }
     }
 
-    /// Fails every operation that has not been submitted, and all later ones.
-    pub(crate) fn cancel_commands(&mut self) {
-        self.expire_input(usize::MAX, Cause::Cancelled);
+    /// Fails every operation that has not been submitted, and those in the next `length` bytes of input.
+    pub(crate) fn cancel_commands(&mut self, length: usize) {
+        self.expire_input(length, Cause::Cancelled);
         self.scheduler.cancel_waiting();
     }
 

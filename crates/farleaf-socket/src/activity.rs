@@ -4,6 +4,9 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
+/// The `tcpi_state` of a connection that was reset.
+const TCP_CLOSE: u8 = 7;
+
 /// The recent events of a connection. Durations have the resolution of the kernel's tick.
 #[derive(Clone, Copy)]
 pub struct Activity {
@@ -11,8 +14,14 @@ pub struct Activity {
     pub acknowledged_count: u64,
     /// The time since data was last sent, or since the handshake if none was.
     pub send_idle_duration: Duration,
-    /// The time from the last data of the peer to its last segment, such as the end of its stream.
-    pub hangup_delay: Duration,
+    /// The time since data last arrived.
+    pub receive_idle_duration: Duration,
+    /// The time since any segment last arrived, such as the end of the stream or a window update.
+    pub segment_idle_duration: Duration,
+    /// The smoothed round trip.
+    pub round_trip: Duration,
+    /// Whether sent bytes wait only for the peer to read earlier ones.
+    pub is_peer_buffer_full: bool,
 }
 
 #[expect(unsafe_code, reason = "neither socket2 nor rustix has TCP_INFO")]
@@ -29,10 +38,14 @@ pub(crate) fn read_activity(socket: impl AsFd) -> io::Result<Activity> {
     {
         return Err(io::Error::last_os_error());
     }
-    let hangup_delay_ms = info.tcpi_last_data_recv.saturating_sub(info.tcpi_last_ack_recv);
     Ok(Activity {
         acknowledged_count: info.tcpi_bytes_acked,
         send_idle_duration: Duration::from_millis(info.tcpi_last_data_sent.into()),
-        hangup_delay: Duration::from_millis(hangup_delay_ms.into()),
+        receive_idle_duration: Duration::from_millis(info.tcpi_last_data_recv.into()),
+        segment_idle_duration: Duration::from_millis(info.tcpi_last_ack_recv.into()),
+        round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+        is_peer_buffer_full: info.tcpi_state != TCP_CLOSE
+            && info.tcpi_unacked == 0
+            && info.tcpi_notsent_bytes > 0,
     })
 }

@@ -3,7 +3,6 @@
 mod bench;
 mod chaos;
 mod data;
-mod known_issues;
 mod launchers;
 mod losses;
 mod maintenance;
@@ -14,3 +13,4 @@ mod restarts;
 mod sandbox;
 mod support;
 mod survival;
+mod timeouts;

@@ -1,9 +1,11 @@
 //! The commands of clients that have left, and those that wait for a long range delete.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use farleaf::blocking::Client;
 
 use crate::support::*;
 
@@ -15,11 +17,18 @@ fn check_abandoned_range_delete(timeout: Duration, later_commands: &str, delay: 
     let deleter = fixture.start_slow_range_delete(&client, later_commands);
     sleep(Duration::from_millis(100));
     drop(deleter);
+    check_later_writes(&fixture, &client, delay);
+}
+
+/// Checks that keys that are written after `delay` keep their values until the server has closed all
+/// connections.
+fn check_later_writes(fixture: &Fixture, client: &Client, delay: Duration) {
+    // `INFO` counts a connection only after the next maintenance.
+    let mut observer = fixture.connect();
     sleep(delay);
     let keys = (0..SLOW_RANGE_ENTRIES).step_by(400).map(|index| format!("old:{index:05}:new"));
     let keys: Vec<_> = keys.chain(["last".to_owned()]).collect();
     client.put_many(keys.iter().map(|key| (key, "acknowledged"))).unwrap();
-    let mut observer = fixture.connect();
     wait_until(|| observer.run_command("INFO").contains(r"connected_clients:1\r"));
     let values = client.get_many(&keys).unwrap();
     assert!(values.iter().all(|it| it.as_deref() == Some(b"acknowledged")), "{values:?}");
@@ -35,6 +44,74 @@ fn a_range_delete_stops_when_its_client_gives_up() {
 fn the_waiting_commands_of_a_closed_connection_do_not_run_after_the_timeout() {
     let commands = "GET absent\r\n".repeat(100_000) + "SET last abandoned\r\n";
     check_abandoned_range_delete(TIMEOUT, &commands, TIMEOUT * 3 / 2);
+}
+
+/// Sends `length` bytes of commands, or as many as the server accepts, and closes the connection.
+fn close_behind_input(mut client: RawClient, length: usize) {
+    let stream = client.0.get_mut();
+    stream.set_write_timeout(Some(TIMEOUT / 5)).unwrap();
+    let commands = "GET absent\r\n".repeat(1000);
+    _ = (0..length / commands.len()).try_for_each(|_| stream.write_all(commands.as_bytes()));
+}
+
+/// Returns a `DEL` that takes about 50 windows of operations, and whose last key is `last`.
+fn create_long_delete() -> String {
+    let keys: String = (0..200_000).map(|index| format!(" {index:x}")).collect();
+    format!("DEL{keys} last\r\n")
+}
+
+#[test]
+fn a_range_delete_stops_if_the_end_of_the_stream_is_behind_more_input_than_the_server_buffers() {
+    let (fixture, client) = Fixture::start_with_slow_range(TIMEOUT);
+    close_behind_input(fixture.start_slow_range_delete(&client, ""), usize::MAX);
+    check_later_writes(&fixture, &client, TIMEOUT * 3 / 2);
+}
+
+#[test]
+fn a_multi_key_delete_stops_if_the_end_of_the_stream_is_behind_further_commands() {
+    for length in [16 << 20, usize::MAX] {
+        let (fixture, client) = Fixture::start_with_latency(Duration::from_millis(30), TIMEOUT);
+        // The later writes are in other leaves than the first keys, and so do not delay the delete.
+        client.bulk_load((0..100).map(|index| (format!("g{index:02}"), [0; 900]))).unwrap();
+        let mut deleter = fixture.connect();
+        deleter.send(create_long_delete());
+        close_behind_input(deleter, length);
+        check_later_writes(&fixture, &client, TIMEOUT * 3 / 2);
+    }
+}
+
+#[test]
+fn a_multi_key_delete_of_a_connected_client_can_take_longer_than_the_timeout() {
+    let (fixture, _) = Fixture::start_with_latency(Duration::from_millis(30), 3 * TIMEOUT);
+    let mut client = fixture.connect();
+    client.check_script(&[("SET last v", "+OK")]);
+    client.send(create_long_delete() + &"SET other v\r\n".repeat(100_000));
+    assert_eq!(client.receive_reply(), ":1");
+    (0..100_000).for_each(|_| assert_eq!(client.receive_reply(), "+OK"));
+}
+
+#[test]
+fn the_commands_of_a_half_closed_client_run_for_as_long_as_it_reads() {
+    let (fixture, client) = Fixture::start_with_latency(Duration::ZERO, 2 * TIMEOUT);
+    let value = "v".repeat(farleaf::MAX_VALUE_BYTES);
+    client.put("k", &value).unwrap();
+    // The replies exceed the pending and the unsent bytes. A client that is descheduled before its
+    // shutdown counts as having given up.
+    let mut reader = loop {
+        let (mut reader, sent_at) = (fixture.connect(), Instant::now());
+        reader.send("GET k\r\n".repeat(1500) + "SET last v\r\n");
+        reader.0.get_ref().shutdown(Shutdown::Write).unwrap();
+        if sent_at.elapsed() < Duration::from_millis(15) {
+            break reader;
+        }
+    };
+    let expected = format!("{value:?}");
+    for index in 0..1500 {
+        let reply = reader.receive_reply();
+        assert!(reply == expected, "reply {index}: {reply:.80}");
+        sleep(Duration::from_millis(if index < 30 { 150 } else { 0 }));
+    }
+    assert_eq!(reader.receive_reply(), "+OK");
 }
 
 #[test]

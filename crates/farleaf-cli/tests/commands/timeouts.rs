@@ -1,10 +1,11 @@
-//! Expected failures for open bugs of `farleaf serve`. Each has a file in `journal/`.
+//! `farleaf serve` gives the commands of a connected client their whole timeout.
 
+use std::io::Write;
 use std::net::Shutdown;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farleaf_launcher::Node;
+use farleaf_launcher::{MemorySettings, Node};
 
 use crate::overload::{Connection, pause_all_threads, start_server};
 use crate::support::{Pool, create_launcher, wait_until};
@@ -26,7 +27,6 @@ fn open_ready_connection(server: &Node) -> Connection {
 
 /// journal/bug-timeout-after-expired-command.md
 #[test]
-#[should_panic(expected = "known issue: a pipeline timed out before its timeout")]
 fn a_pipeline_after_an_expired_command_gets_the_whole_timeout() {
     let (_pool, mut server) = start_cluster(1, "--timeout=1s");
     let mut connections: Vec<_> = (0..20).map(|_| open_ready_connection(&server)).collect();
@@ -46,14 +46,39 @@ fn a_pipeline_after_an_expired_command_gets_the_whole_timeout() {
         let duration = sent_at.elapsed();
         assert!(
             !reply.contains("timed out") || duration >= Duration::from_millis(500),
-            "known issue: a pipeline timed out before its timeout of 1s, after {duration:?}: {reply}"
+            "a pipeline timed out before its timeout of 1s, after {duration:?}: {reply}"
         );
     }
 }
 
+/// journal/bug-long-pipeline-times-out.md
+#[test]
+fn a_command_beyond_the_window_gets_the_whole_timeout_after_a_slow_predecessor() {
+    let mut settings = MemorySettings::new(64 << 20);
+    settings.latency = Duration::from_millis(20);
+    let mut pool =
+        Pool { nodes: create_launcher().start_memory_servers(3, &settings, None).unwrap() };
+    pool.run(&["init"]);
+    let server = start_server(&create_launcher(), &pool, &["--timeout=4s"]);
+    let mut connection = open_ready_connection(&server);
+    let mut stream = connection.0.get_ref().try_clone().unwrap();
+    pool.nodes.iter_mut().for_each(pause_all_threads);
+    thread::scope(|scope| {
+        scope.spawn(move || stream.write_all("GET absent\r\n".repeat(500_000).as_bytes()));
+        thread::sleep(Duration::from_millis(700));
+        let resumed_at = Instant::now();
+        pool.nodes.iter_mut().for_each(|node| node.resume());
+        assert_eq!(connection.read_line(), "$-1");
+        pool.nodes.iter_mut().for_each(pause_all_threads);
+        while connection.read_line() == "$-1" {}
+        let duration = resumed_at.elapsed();
+        connection.0.get_ref().shutdown(Shutdown::Both).unwrap();
+        assert!(duration > Duration::from_millis(3700), "a GET failed after {duration:?}");
+    });
+}
+
 /// journal/bug-prompt-half-close-cancelled.md
 #[test]
-#[should_panic(expected = "known issue: a prompt half-close cancelled a command")]
 fn a_prompt_half_close_during_a_short_pause_cancels_nothing() {
     let (_pool, mut server) = start_cluster(64 << 10, "--timeout=10min");
     for _ in 0..20 {
@@ -76,10 +101,7 @@ fn a_prompt_half_close_during_a_short_pause_cancels_nothing() {
         // A close after 30 ms or a pause of 500 ms cancels commands by design.
         if close_delay < Duration::from_millis(15) && pause_duration < Duration::from_millis(250) {
             let reply = replies.lines().last().unwrap();
-            assert!(
-                reply == "+OK",
-                "known issue: a prompt half-close cancelled a command: {reply:.200}"
-            );
+            assert!(reply == "+OK", "a prompt half-close cancelled a command: {reply:.200}");
         }
     }
 }
