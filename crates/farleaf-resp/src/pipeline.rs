@@ -295,7 +295,7 @@ impl Pipeline {
         has_unread_commands: bool,
     ) {
         let may_continue = has_unread_commands
-            || (self.session.resends_pipelines && self.burst_length >= MIN_DIVIDED_BYTES);
+            || (self.session.may_resend_pipelines() && self.burst_length >= MIN_DIVIDED_BYTES);
         self.replies.encode_complete(&mut self.scheduler, may_continue, output, max_length);
     }
 

@@ -20,8 +20,9 @@ pub(crate) struct Session {
     /// `MULTI` is accepted, and its commands and `EXEC` are refused. After an error for `MULTI`, go-redis
     /// up to 9.23 reads no further reply, and takes those of the transaction for its next commands.
     is_in_transaction: bool,
-    /// Whether the client has announced a library that resends a pipeline after `TRYAGAIN`.
-    pub(crate) resends_pipelines: bool,
+    has_sent_hello: bool,
+    /// Whether the library of the client is go-redis, if it has named one.
+    is_go_redis: Option<bool>,
 }
 
 impl Session {
@@ -32,8 +33,16 @@ impl Session {
             protocol: Protocol::default(),
             is_authenticated: shared.options.password.is_none(),
             is_in_transaction: false,
-            resends_pipelines: false,
+            has_sent_hello: false,
+            is_go_redis: None,
         }
+    }
+
+    /// Returns whether the client may be go-redis 9, which resends a pipeline after `TRYAGAIN`. That
+    /// library need not name itself, but always sends `HELLO`.
+    #[inline]
+    pub(crate) fn may_resend_pipelines(&self) -> bool {
+        self.is_go_redis.unwrap_or(self.has_sent_hello)
     }
 
     /// Identifies the command in `arguments`, if this session may run it.
@@ -159,7 +168,7 @@ impl Session {
         if let Some(name) = name {
             name.clone_into(&mut self.name);
         }
-        self.protocol = protocol;
+        (self.protocol, self.has_sent_hello) = (protocol, true);
         Ok(())
     }
 
@@ -192,8 +201,9 @@ impl Session {
                 encoder.write_status("OK");
             }
             (b"SETINFO", 4) => {
-                self.resends_pipelines |= is_keyword(arguments.get(2), "LIB-NAME")
-                    && arguments.get(3).starts_with(b"go-redis");
+                if is_keyword(arguments.get(2), "LIB-NAME") {
+                    self.is_go_redis = Some(arguments.get(3).starts_with(b"go-redis"));
+                }
                 encoder.write_status("OK");
             }
             (b"REPLY", 3) if !is_keyword(arguments.get(2), "ON") => {

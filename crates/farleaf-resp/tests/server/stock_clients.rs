@@ -30,27 +30,36 @@ fn a_client_that_expects_no_reply_gets_none_for_a_later_command() {
 }
 
 /// Returns the reply to the first command of a pipeline whose other commands are delayed until then.
-fn fail_first_command(library_name: &str, value_length: usize) -> String {
+/// The connection begins with the commands of `handshake`.
+fn fail_first_command(handshake: &[&str], value_length: usize) -> String {
     let mut fixture = Fixture::start_with(|options| {
         options.client = options.client.clone().with_timeout(Duration::from_millis(200));
     });
     let mut client = fixture.connect();
-    client.check_script(&[(&format!("CLIENT SETINFO LIB-NAME {library_name}"), "+OK")]);
+    assert!(handshake.iter().all(|command| !client.run_command(command).starts_with('-')));
     (0..3).for_each(|index| fixture.cluster.stop_server(index));
     client.run_command(&format!("SET k {}", "v".repeat(value_length)))
 }
 
 #[test]
 fn go_redis_gets_tryagain_only_for_a_pipeline_that_is_too_short_to_be_divided() {
-    assert!(fail_first_command("go-redis(,go1.24.0)", 4096).starts_with("-UNKNOWN this command"));
-    assert!(fail_first_command("go-redis(,go1.24.0)", 100).starts_with("-TRYAGAIN "));
+    let handshake = ["hello 3", "client setinfo LIB-NAME go-redis(,go1.24.0)"];
+    assert!(fail_first_command(&handshake, 4096).starts_with("-UNKNOWN this command"));
+    assert!(fail_first_command(&handshake, 100).starts_with("-TRYAGAIN "));
 }
 
 #[test]
-#[should_panic(expected = "known issue: go-redis would resend a pipeline")]
 fn go_redis_with_disabled_identity_gets_no_tryagain_within_a_divided_pipeline() {
-    let is_resent = fail_first_command("unknown", 4096).starts_with("-TRYAGAIN ");
-    assert!(!is_resent, "known issue: go-redis would resend a pipeline whose later writes apply");
+    for hello in ["hello 2", "hello 3"] {
+        assert!(fail_first_command(&[hello], 4096).starts_with("-UNKNOWN this command"));
+    }
+}
+
+#[test]
+fn a_client_that_cannot_be_go_redis_gets_tryagain_for_a_large_command() {
+    for handshake in [&[][..], &["HELLO 3", "CLIENT SETINFO LIB-NAME redis-py"]] {
+        assert!(fail_first_command(handshake, 4096).starts_with("-TRYAGAIN "));
+    }
 }
 
 #[test]
