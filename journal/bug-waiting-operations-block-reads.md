@@ -12,7 +12,7 @@ behind an unfinished reply, are charged like buffers, of which each connection k
 connections that arrive one after another add up to more than the budget. So a waiting lookup no longer reserves 128 KiB. It does so when it joins a combined write, from
 half of the free shared memory, and otherwise runs alone.
 
-**Cost.** A thread can run twice as many operations, within its memory budget. Replies that are complete behind a long `DELRANGE` are real memory, and can still fill it.
+**Cost.** A thread can run twice as many operations, within its memory budget. Replies that are complete behind a long `DELRANGE` [still filled it](bug-held-replies-block-thread.md).
 
 **Tests.** `waiting_writes_block_no_read_and_refuse_no_client_that_has_closed_its_sending_side` and
 `commands_that_wait_for_a_range_delete_neither_time_out_nor_block_other_connections`.

@@ -3,6 +3,9 @@
 //! All memory that the thread holds for clients is charged to one budget. While that budget or the
 //! number of running operations is exhausted, connections wait in a queue, and their requests stay
 //! in the sockets. Writes have a limit and a queue of their own, so that stalled ones block no read.
+//!
+//! A reply to `MGET` can exceed any share, and stays for as long as its client takes to read it. One
+//! connection at a time has the exemption, which keeps such a reply outside of the budget.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -62,11 +65,16 @@ pub(crate) struct Grant {
     pub(crate) accepts_writes: bool,
     /// The memory of the connection at which it starts no further command.
     pub(crate) allowed_bytes: usize,
+    /// Whether an incomplete reply may grow beyond that.
+    pub(crate) is_exempt: bool,
 }
 
 pub(crate) struct Admission {
     budget_bytes: usize,
     used_bytes: usize,
+    /// The connection with the exemption, and its part of `used_bytes` that is outside of the budget.
+    exempt_index: Option<usize>,
+    exempt_bytes: usize,
     pub(crate) running: RunningOperations,
     /// By [`Lane`], for each waiting connection, the start of its backlog and its index. Some may have stopped
     /// waiting. The order is that of their pushes, or that of the starts while the newest is first.
@@ -80,6 +88,8 @@ impl Admission {
         Self {
             budget_bytes: max_bytes - MAX_EXCESS_BYTES.min(max_bytes / 8 * 3),
             used_bytes: 0,
+            exempt_index: None,
+            exempt_bytes: 0,
             running: RunningOperations::default(),
             queues: Default::default(),
             newest_first_until: now,
@@ -92,7 +102,7 @@ impl Admission {
 
     #[inline]
     pub(crate) fn get_free_bytes(&self) -> usize {
-        self.budget_bytes.saturating_sub(self.used_bytes)
+        (self.budget_bytes + self.exempt_bytes).saturating_sub(self.used_bytes)
     }
 
     /// Returns the free memory in the part of the budget that any connection may take.
@@ -113,10 +123,25 @@ impl Admission {
         self.used_bytes = self.used_bytes - std::mem::replace(charged_bytes, new_bytes) + new_bytes;
     }
 
-    /// Returns the grant of a connection with `charged_bytes`. If its wait has just ended, that was in
-    /// `dequeued_lane`.
+    /// Gives the exemption to the connection at `index`, and returns `true`, unless another one has it.
+    pub(crate) fn request_exemption(&mut self, index: usize) -> bool {
+        *self.exempt_index.get_or_insert(index) == index
+    }
+
+    /// If the connection at `index` has the exemption, applies it to `reply_bytes`, or ends it at 0.
+    #[inline]
+    pub(crate) fn update_exemption(&mut self, index: usize, reply_bytes: usize) {
+        if self.exempt_index == Some(index) {
+            self.exempt_index = (reply_bytes > 0).then_some(index);
+            self.exempt_bytes = reply_bytes.min(MAX_MULTI_GET_BYTES);
+        }
+    }
+
+    /// Returns the grant of the connection at `index`, which has `charged_bytes`. If its wait has just
+    /// ended, that was in `dequeued_lane`.
     pub(crate) fn create_grant(
         &self,
+        index: usize,
         charged_bytes: usize,
         connection_count: usize,
         dequeued_lane: Option<Lane>,
@@ -125,24 +150,31 @@ impl Admission {
         let get_waiter_count = |lane| self.queues[lane as usize].len();
         let must_wait = |lane| get_waiter_count(lane) > 0 || self.is_exhausted(lane);
         if dequeued_lane.is_none() && must_wait(Lane::Read) {
-            return Grant { window: 0, accepts_writes: false, allowed_bytes: 0 };
+            return Grant { window: 0, accepts_writes: false, allowed_bytes: 0, is_exempt: false };
         }
         let accepts_writes = match dequeued_lane {
             Some(_) => self.running.is_empty() || !self.is_exhausted(Lane::Write),
             None => !must_wait(Lane::Write),
         };
-        let other_bytes = self.used_bytes - charged_bytes;
-        let shared_bytes = (self.budget_bytes / 4 * 3).saturating_sub(other_bytes);
-        let allowed_bytes = shared_bytes.max(self.budget_bytes / 4 / connection_count);
+        let has_exemption = self.exempt_index == Some(index);
+        // Without free memory, only the connection that ends a deadlock gets here.
+        let is_exempt = has_exemption || self.get_free_bytes() == 0;
+        let exempt_bytes = if has_exemption { 0 } else { self.exempt_bytes };
+        let available_bytes =
+            (self.budget_bytes + exempt_bytes + charged_bytes).saturating_sub(self.used_bytes);
+        // Shares of the whole reserve would add up to more than it, if connections arrive one by one.
+        let reserve_bytes = available_bytes.min(self.budget_bytes / 4);
+        let allowed_bytes = (available_bytes - reserve_bytes).max(reserve_bytes / connection_count);
         let share_count = dequeued_lane.map_or(0, get_waiter_count) + 1;
         if share_count == 1 || now < self.newest_first_until {
-            return Grant { window: MAX_WINDOW, accepts_writes, allowed_bytes };
+            return Grant { window: MAX_WINDOW, accepts_writes, allowed_bytes, is_exempt };
         }
         // Equal shares let the whole queue advance in the time that the running operations take.
         Grant {
             window: (MAX_RUNNING_COUNT / share_count).clamp(MIN_WINDOW, MAX_WINDOW),
             accepts_writes,
             allowed_bytes: allowed_bytes.min(charged_bytes + self.budget_bytes / 2 / share_count),
+            is_exempt,
         }
     }
 

@@ -7,7 +7,7 @@ use farleaf::{Cause, Request};
 use farleaf_socket::Socket;
 use mio::event::Event;
 
-use crate::admission::Lane;
+use crate::admission::{Grant, Lane};
 use crate::deadline::CommandTimer;
 use crate::liveness::Liveness;
 use crate::pipeline::{Pipeline, Room, StopReason, Turn};
@@ -42,6 +42,8 @@ pub(crate) enum Progress {
     Waiting,
     /// Its next write waits for proof that the client is connected, which raises no event.
     Polling,
+    /// Its incomplete reply can grow only with the exemption from the memory budget.
+    NotExempt,
     /// It has more work, and must wait in this admission queue.
     NotAdmitted(Lane),
     Finished,
@@ -55,6 +57,8 @@ pub(crate) struct Connection {
     accepted_at: Instant,
     /// When the client last accepted unsent bytes, or sent bytes while none were unsent.
     progressed_at: Instant,
+    /// When the incomplete reply first needed the exemption. Without that, growth restarts no timeout.
+    oversized_at: Option<Instant>,
     /// Whether the connection can do nothing until the client reads.
     is_stalled: bool,
     /// Whether the last turn left input that it could not start or receive.
@@ -82,6 +86,7 @@ impl Connection {
             pipeline: Pipeline::new(shared),
             accepted_at: now,
             progressed_at: now,
+            oversized_at: None,
             is_stalled: false,
             is_backlogged: false,
             is_streaming: false,
@@ -94,6 +99,13 @@ impl Connection {
 
     pub(crate) fn get_used_bytes(&self) -> usize {
         self.pipeline.get_used_bytes() + self.socket.get_capacity_bytes()
+    }
+
+    /// Returns the size of the incomplete and the unsent replies if it exceeds `grant`, and otherwise 0.
+    #[inline]
+    pub(crate) fn get_oversized_reply_bytes(&self, grant: Grant) -> usize {
+        let length = self.pipeline.get_incomplete_reply_length() + self.socket.get_unsent_length();
+        if length > grant.allowed_bytes.max(MIN_GRANTED_BYTES) { length } else { 0 }
     }
 
     pub(crate) fn is_stalled(&self) -> bool {
@@ -177,8 +189,11 @@ impl Connection {
         {
             self.timer.advance_start(turn.observed_at);
         }
-        let started_at = self.timer.get_start(turn.observed_at);
-        if turn.submitter.now - started_at >= turn.shared.options.client.get_timeout() {
+        let timeout = turn.shared.options.client.get_timeout();
+        let is_expired = |started_at| turn.submitter.now - started_at >= timeout;
+        if self.oversized_at.take_if(|it| !turn.grant.is_exempt && is_expired(*it)).is_some()
+            || is_expired(self.timer.get_start(turn.observed_at))
+        {
             self.expire_input(if turn.grant.accepts_writes {
                 Cause::Timeout
             } else {
@@ -265,6 +280,10 @@ impl Connection {
                 return Ok(Progress::NotAdmitted(Lane::Write));
             }
             self.is_stalled = self.socket.get_unsent_length() > 0;
+            if !self.is_stalled && self.needs_exemption(turn.grant) {
+                self.oversized_at.get_or_insert(room.started_at);
+                return Ok(Progress::NotExempt);
+            }
         }
         Ok(Progress::Waiting)
     }
@@ -310,11 +329,19 @@ impl Connection {
         self.pipeline.shrink_buffers();
     }
 
+    #[inline]
+    fn needs_exemption(&self, grant: Grant) -> bool {
+        self.get_oversized_reply_bytes(grant) > 0
+            && !grant.is_exempt
+            && !self.pipeline.has_expired_input()
+    }
+
     fn create_room(&self, turn: &Turn<'_, impl FnMut(Submission, Request)>) -> Room {
         let is_idle = !turn.is_running && self.socket.get_unsent_length() == 0;
         let min_bytes = match (is_idle, turn.grant.window) {
             (false, _) => 0,
             (true, 0) => MIN_LOCAL_BYTES,
+            (true, _) if self.needs_exemption(turn.grant) => 0,
             (true, _) => MIN_GRANTED_BYTES,
         };
         let free_bytes = turn.grant.allowed_bytes.saturating_sub(self.get_used_bytes());
@@ -400,6 +427,7 @@ impl Connection {
             buffer.clear();
             self.pipeline.encode_replies(buffer, SEND_CHUNK_BYTES, has_unread_commands);
             self.socket.send(buffer)?;
+            self.oversized_at.take_if(|_| !buffer.is_empty());
             if buffer.len() < SEND_CHUNK_BYTES {
                 return Ok(());
             }

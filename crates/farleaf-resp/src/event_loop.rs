@@ -274,9 +274,9 @@ impl EventLoop {
         // A failure leaves the older proof, and recurs in the turn.
         _ = connection.liveness.update_proof(&connection.socket, self.observed_at, now);
         let connected_at = connection.liveness.get_connected_at();
-        let (pipeline, free_bytes) = (&mut connection.pipeline, self.admission.get_free_bytes());
+        let (pipeline, free_bytes) = (&mut connection.pipeline, self.admission.get_shared_bytes());
         let buffer_bytes = entry.used_bytes - pipeline.scheduler.get_reserved_bytes();
-        let combining_bytes = self.admission.get_shared_bytes() / 2;
+        let combining_bytes = free_bytes / 2;
         let totals = [&mut entry.running, &mut self.admission.running];
         pipeline.finish_operation(
             sequence,
@@ -302,8 +302,13 @@ impl EventLoop {
         if !was_backlogged {
             entry.backlog_started_at = now;
         }
-        let grant =
-            self.admission.create_grant(entry.used_bytes, connection_count, dequeued_lane, now);
+        let grant = self.admission.create_grant(
+            index,
+            entry.used_bytes,
+            connection_count,
+            dequeued_lane,
+            now,
+        );
         let (observed_at, is_running) = (self.observed_at, !entry.running.is_empty());
         if connection.liveness.update_proof(&connection.socket, observed_at, now).is_err() {
             return self.close_connection(index);
@@ -324,10 +329,16 @@ impl EventLoop {
             connection.shrink_buffers();
         }
         self.admission.update_usage(&mut entry.used_bytes, connection.get_used_bytes());
+        self.admission.update_exemption(index, connection.get_oversized_reply_bytes(grant));
         let waiting_lane = entry.waiting_lane.take().filter(|_| dequeued_lane.is_none());
         match progress {
             Ok(Progress::Runnable) => entry.enqueue(index, &mut self.run_queue),
-            Ok(Progress::Polling) => entry.enqueue(index, &mut self.poll_queue),
+            Ok(Progress::NotExempt) if self.admission.request_exemption(index) => {
+                entry.enqueue(index, &mut self.run_queue);
+            }
+            Ok(Progress::Polling | Progress::NotExempt) => {
+                entry.enqueue(index, &mut self.poll_queue)
+            }
             Ok(Progress::Waiting) => {}
             Ok(Progress::NotAdmitted(lane)) => {
                 entry.waiting_lane = waiting_lane.or_else(|| {
@@ -401,6 +412,7 @@ impl EventLoop {
         let entry = &mut self.entries[index];
         self.has_cancellation |= entry.cancel_commands(usize::MAX);
         (entry.connection, entry.waiting_lane) = (None, None);
+        self.admission.update_exemption(index, 0);
         self.admission
             .update_usage(&mut entry.used_bytes, entry.running.reserved_bytes.iter().sum());
         if entry.running.is_empty() {

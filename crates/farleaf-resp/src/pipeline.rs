@@ -99,6 +99,8 @@ pub(crate) struct Pipeline {
     /// The commands that begin within this many bytes of input fail with `expiry_cause`.
     expired_length: usize,
     expiry_cause: Cause,
+    /// Why the deferred lookups fail in the next turn.
+    lookup_expiry_cause: Option<Cause>,
     /// The commands that have started and the expired operations, since the event loop took them.
     pub(crate) command_count: u64,
     pub(crate) expired_count: u64,
@@ -117,6 +119,7 @@ impl Pipeline {
             burst_length: 0,
             expired_length: 0,
             expiry_cause: Cause::Timeout,
+            lookup_expiry_cause: None,
             command_count: 0,
             expired_count: 0,
             is_closed: false,
@@ -157,6 +160,11 @@ impl Pipeline {
             + self.parser.get_capacity_bytes()
     }
 
+    #[inline]
+    pub(crate) fn get_incomplete_reply_length(&self) -> usize {
+        self.replies.get_incomplete_length()
+    }
+
     /// Starts no further command. Those that have started still run and reply.
     pub(crate) fn close(&mut self) {
         self.is_closed = true;
@@ -168,8 +176,10 @@ impl Pipeline {
         self.is_closed && self.remaining_keys.is_none() && !self.scheduler.has_deferred_lookup()
     }
 
-    /// Fails the operations in the next `length` bytes of input as not applied, for `cause`.
+    /// Fails the deferred lookups and the operations in the next `length` bytes of input as not
+    /// applied, for `cause`.
     pub(crate) fn expire_input(&mut self, length: usize, cause: Cause) {
+        self.lookup_expiry_cause = self.scheduler.has_deferred_lookup().then_some(cause);
         if length > self.expired_length {
             (self.expired_length, self.expiry_cause) = (length, cause);
         }
@@ -203,7 +213,9 @@ impl Pipeline {
         turn: &mut Turn<'_, impl FnMut(Submission, Request)>,
     ) -> StopReason {
         if self.scheduler.has_deferred_lookup() {
-            if turn.grant.window > 0 {
+            if let Some(cause) = self.lookup_expiry_cause.take() {
+                self.scheduler.fail_deferred_lookups(cause, &mut turn.submitter);
+            } else if turn.grant.window > 0 {
                 room.take_bytes(self.scheduler.resume_lookups(
                     room.free_bytes,
                     room.started_at,

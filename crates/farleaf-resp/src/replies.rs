@@ -60,6 +60,12 @@ impl Replies {
         self.literals.len()
     }
 
+    /// Returns the size of the values that wait for the last key of their `MGET`.
+    #[inline]
+    pub(crate) fn get_incomplete_length(&self) -> usize {
+        self.aggregate.encoded_values.get_length()
+    }
+
     pub(crate) fn get_capacity_bytes(&self) -> usize {
         self.queue.capacity() * size_of::<(Source, Protocol)>()
             + self.literals.capacity()
@@ -163,6 +169,7 @@ impl Aggregate {
             Err(error) => {
                 self.may_have_applied |= error.may_have_applied();
                 self.error.get_or_insert(error);
+                self.encoded_values = ByteQueue::default();
             }
         }
     }

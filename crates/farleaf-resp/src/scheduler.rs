@@ -220,6 +220,22 @@ impl Scheduler {
         self.deferred_count > 0
     }
 
+    /// Fails the deferred lookups as not applied, for `cause`.
+    #[cold]
+    pub(crate) fn fail_deferred_lookups(
+        &mut self,
+        cause: Cause,
+        submitter: &mut Submitter<impl FnMut(Submission, Request)>,
+    ) {
+        for index in 0..self.operations.len() {
+            if matches!(self.operations[index].state, State::Deferred) {
+                let sequence = self.get_sequence(index);
+                self.finish_operation(sequence, Err(Error::NotApplied(cause)), submitter);
+            }
+        }
+        self.deferred_count = 0;
+    }
+
     /// Submits the oldest deferred lookups with a reservation for any value, until those add
     /// `free_bytes`. Their timeouts began at `started_at`. Returns the bytes that they add.
     #[cold]

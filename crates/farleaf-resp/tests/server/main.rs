@@ -3,6 +3,7 @@
 mod abandonment;
 mod commands;
 mod limits;
+mod memory;
 mod operation;
 mod pipelines;
 mod sessions;
