@@ -6,15 +6,26 @@
 were listed as lost although their leaf had a copy.
 
 **Cause.** A split writes its new leaves, links them by the commit of their right sibling, and later marks them as linked. If that
-sibling is lost in between, the surviving bytes are the same whether the commit took place or not. If it did not, the sibling may
-have been rolled back and its keys changed since, so keeping the leaf could serve old values. The same holds for a frozen leaf
-whose right sibling is lost.
+sibling is lost in between, the leaf has the same bytes whether the commit took place or not. If it did not, the sibling may
+have been rolled back and its keys changed since, so keeping the leaf could serve old values.
 
-**Fix.** Only in part: the left link of a frozen leaf now counts as a proof, since only linked leaves are frozen. The forecast of
-a surviving tail proves nothing more, since its nodes share a shard and are lost together.
+**Fix.** The sibling can change only after its lock has left the lease that claimed the leaf. That takes a revocation or a later
+epoch, and both are now recorded. A worker that has revoked a lease on all members marks its slot on all of them before it takes a
+lock. A recovery stores the last epoch that could have a session. It keeps the claimed leaves of the unmarked leases of that
+epoch, unless a surviving sibling overlaps them. If such a split was not committed, its writes have an unknown outcome, so they may take effect.
 
-Not tried yet: a claimed leaf is also current if its lease was never revoked and no epoch has begun since, because its sibling has
-then stayed locked. The recovery would have to record that before it changes the epoch itself. That covers two simultaneous
-losses, but not successive ones.
+A flag that `Revoke` sets was rejected: when two servers die together, workers revoke each other on the survivors, and no such
+revocation completes. The left link of a frozen leaf counts as a proof too, since only linked leaves are frozen.
 
-**Test.** `a_recovery_keeps_the_leaves_of_the_last_splits_of_a_crashed_worker`, which is expected to fail.
+**Cost.** One more round trip before a worker takes its first lock from an ended lease, or sends its writes elsewhere. The layouts of
+the scratch slot and of the configuration have one more field each.
+
+**What remains.** Three kinds of leaf are still discarded if their right sibling is lost: a frozen one, and a claimed one whose lease
+was revoked or is of an earlier epoch, until a worker has settled the claim. Each has two histories with the same surviving bytes.
+In one, nothing has touched its keys since. In the other, the sibling has absorbed the leaf or was rolled back, and has then
+acknowledged a write to one of them, which reached only the two lost servers. No recovery can keep the leaf in the first and
+discard it in the second. Only a protocol in which that write first waits for the leaf to be freed would tell them apart. It would make writes
+wait for the settlement of a failed worker, which can take seconds, and was not built.
+
+**Tests.** `claimed_leaves.rs`, with the seeded bugs `salvage-ignores-revocation` and `salvage-ignores-epoch`, and
+`a_recovery_keeps_the_leaves_of_the_last_splits_of_a_crashed_worker`. `a_crash_at_any_point_of_a_merge_discards_no_leaf_with_a_copy` is expected to fail.

@@ -43,6 +43,7 @@ mod successors;
 mod supervisor;
 mod suspicion;
 mod transfers;
+mod unrevoked;
 mod upkeep;
 
 pub(crate) use self::contact::sleep_randomly;

@@ -15,6 +15,8 @@ use farleaf_fabric::{LeaseId, Notify};
 use futures::future::join_all;
 
 use crate::cluster::{Lease, sleep_randomly};
+use crate::scratch::locate_revocation_mark;
+use crate::session::wait_for_reply;
 
 /// The shortest time between two listings of one table.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -146,7 +148,17 @@ impl Directory {
     pub(crate) async fn revoke_everywhere(&self, id: LeaseId) {
         if !self.revoked.borrow().contains(&id) && !self.is_of_earlier_epoch(id) {
             self.call_everywhere(&Call::Revoke { lease: id }).await;
+            join_all((0..self.tables.len()).map(|member| self.mark_revoked(member, id))).await;
             self.revoked.borrow_mut().insert(id);
+        }
+    }
+
+    /// Tells a recovery of the pool that `id` may have lost a lock. It follows the answers of all
+    /// members, so a revocation that waits for a lost member leaves no mark.
+    async fn mark_revoked(&self, member: usize, id: LeaseId) {
+        if let Some(slot) = self.find_slot(member, id).await {
+            let address = locate_revocation_mark(self.lease.scratch_slot_bytes, slot);
+            wait_for_reply(self.lease.links[member].write_word(address, 1)).await;
         }
     }
 

@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | Flags | recoverers | How far the recovery of this lease has come |
 //! | Unlisted claims | the owner | Its lease id, while it has claims in tables that its lock lists omit |
+//! | Revocation mark | peers | Nonzero before any of them takes a lock from this lease in its epoch |
 //! | Lock list | the owner | The nodes that it may have locked, and its unfinished work |
 //! | Doorbells | peers | One word per channel and slot: how far that peer has written |
 //! | Consumed offsets | the owner | One word per channel and slot: how far it has read from that peer |
@@ -22,6 +23,7 @@ pub(crate) const PAGE_BYTES: u64 = 256;
 /// A doorbell has 13 bits for the first page of a ring.
 pub(crate) const MAX_PAGES: u64 = 1 << 13;
 const UNLISTED_CLAIMS_OFFSET: u64 = 16;
+const REVOCATION_MARK_OFFSET: u64 = 24;
 const LOCK_LIST_OFFSET: u64 = 64;
 const MAX_LOCK_LIST_ENTRIES: u64 = 8192;
 
@@ -48,6 +50,12 @@ pub(crate) enum Channel {
 
 impl Channel {
     pub(crate) const ALL: [Self; 2] = [Self::Requests, Self::Answers];
+}
+
+/// A late write can mark the next lease of the slot. That only withholds a proof from a recovery.
+pub(crate) fn locate_revocation_mark(slot_bytes: u32, slot: u32) -> Address {
+    let offset = u64::from(slot) * u64::from(slot_bytes) + REVOCATION_MARK_OFFSET;
+    Address { region: Region::Scratch, offset }
 }
 
 #[derive(Clone, Copy)]

@@ -214,6 +214,8 @@ pub(super) struct RecoveryState {
     pub(super) owner: u64,
     /// Whether nodes may be missing.
     pub(super) needs_salvage: bool,
+    /// The epoch before the first one of this recovery and of the interrupted ones that it resumes.
+    pub(super) last_session_epoch: Epoch,
 }
 
 /// The nodes in which a recovery has listed the data that has no copy.

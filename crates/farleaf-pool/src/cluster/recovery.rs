@@ -5,11 +5,12 @@
 //! without locks. Another recovery replaces the owner in a new epoch, which fences the first.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Fabric, Link, ReplyData, SeededBug};
+use farleaf_fabric::{Fabric, LeaseId, Link, ReplyData, SeededBug};
 use futures::future::try_join_all;
 
 use super::attempt::{Attempt, Mode};
@@ -300,6 +301,11 @@ impl Survivors {
             lost_shard_count: self.sources.iter().filter(|it| it.is_none()).count() as u64,
             risk: risk.filter(|_| !self.lease.fabric.has_bug(SeededBug("recover-despite-risk"))),
         }
+    }
+
+    /// Returns the leases from which no worker has taken a lock.
+    pub async fn list_unrevoked_leases(&self) -> Result<BTreeSet<LeaseId>, JoinError> {
+        self.lease.list_unrevoked_leases().await
     }
 
     /// Returns `node_count` images of one shard from `first` on, or `None` if the shard is lost.

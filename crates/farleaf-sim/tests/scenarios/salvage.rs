@@ -1,6 +1,7 @@
 //! The recovery of pools that have lost all copies of some shards.
 
 mod allocations;
+mod claimed_leaves;
 mod former_members;
 mod old_data;
 mod successors;
@@ -455,14 +456,12 @@ fn a_lost_shard_has_no_old_image_in_a_used_extent() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a recovery discards a leaf whose split it cannot prove")]
 fn a_recovery_keeps_the_leaves_of_the_last_splits_of_a_crashed_worker() {
     // The last leaves and their right sibling may happen to be on the same pair of servers.
     (1..=30).for_each(check_leaves_after_crash);
 }
 
-/// Kills a worker after `batch_count` batches of inserts. A leaf is on one pair of servers, so a key that is
-/// listed as lost for two pairs had a copy in one case.
+/// Kills a worker after `batch_count` batches of inserts.
 fn check_leaves_after_crash(batch_count: usize) {
     let (mut cluster, worker) = create_loaded_pool(4);
     let mut indexes = ENTRY_COUNT..;
@@ -471,18 +470,7 @@ fn check_leaves_after_crash(batch_count: usize) {
         execute_all(&mut cluster, worker, puts);
     }
     cluster.kill_host(worker, Crash::Immediate);
-    let mut listed_keys = HashSet::new();
-    for pair in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
-        pair.iter().for_each(|&index| cluster.network.set_server_paused(ServerId(index), true));
-        let report = run_recovery(&mut cluster, RecoveryOptions::default());
-        assert!(report.refusal.is_some(), "{report:?}");
-        pair.iter().for_each(|&index| cluster.network.set_server_paused(ServerId(index), false));
-        for key in (ENTRY_COUNT..indexes.start).map(create_key) {
-            let is_lost = |it: &KeyRange| (it.start.clone(), it.end.clone()).contains(&key);
-            assert!(
-                !report.lost_ranges.iter().any(is_lost) || listed_keys.insert(key),
-                "known issue: a recovery discards a leaf whose split it cannot prove"
-            );
-        }
-    }
+    let is_discarded =
+        claimed_leaves::check_discarded_key(&mut cluster, ENTRY_COUNT..indexes.start);
+    assert!(!is_discarded, "a key with a copy is listed as lost after {batch_count} batches");
 }

@@ -3,12 +3,15 @@
 //! A valid image proves nothing: an interrupted split leaves new leaves that were never linked, and a
 //! merge leaves frozen ones whose entries have changed since. A leaf is current if
 //!
-//! - it is not frozen, and its table, any inner node or any frozen leaf says that it was linked, or
-//! - it is the left sibling of a current leaf.
+//! - it is not frozen, and its table, any inner node or any frozen leaf says that it was linked,
+//! - it is the left sibling of a current leaf, or
+//! - it is not frozen, the lease that claimed it has lost no lock, and no other current leaf overlaps it.
+//!   If its split was not committed, the node that it was split off has stayed locked. The leaf then has
+//!   the entries of that node, with writes whose outcome is unknown.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use farleaf_fabric::{Fabric, SeededBug};
+use farleaf_fabric::{Fabric, LeaseId, SeededBug};
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{RecoveryError, Survivors};
 use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
@@ -38,7 +41,7 @@ pub(super) struct Leaf {
     /// The key and the nodes of each overflow value. In a [`Survey`], only those that are lost.
     pub(super) references: Vec<(Bytes, Vec<Pointer>)>,
     entry_count: u32,
-    is_claimed: bool,
+    state: NodeState,
 }
 
 /// The allocated nodes of one group that have a valid image.
@@ -63,6 +66,7 @@ pub(super) struct PoolContents {
     tables: BTreeMap<NodeId, Table>,
     groups: BTreeMap<NodeId, GroupNodes>,
     old_record: StoredRecord,
+    unrevoked_leases: BTreeSet<LeaseId>,
 }
 
 pub(super) struct Survey {
@@ -116,7 +120,8 @@ pub(super) async fn survey_pool(
         tables.insert(table_node, table);
     }
     let old_record = read_loss_record(survivors).await?;
-    Ok(PoolContents { tables, groups: nodes_by_group, old_record })
+    let unrevoked_leases = survivors.list_unrevoked_leases().await?;
+    Ok(PoolContents { tables, groups: nodes_by_group, old_record, unrevoked_leases })
 }
 
 impl GroupNodes {
@@ -154,7 +159,7 @@ impl GroupNodes {
             is_frozen: node.is_frozen,
             references: references.map(decode_reference).collect(),
             entry_count: node.entries.len() as u32,
-            is_claimed: entry.state != NodeState::InUse,
+            state: entry.state,
             span: Span { low: node.low, high: node.high },
         };
         self.posted_leaves.extend(leaf.left.filter(|_| leaf.is_frozen));
@@ -178,13 +183,15 @@ impl ValidNodes {
         nodes
     }
 
-    /// Removes the current leaves, and returns them in key order.
-    fn take_current_leaves(&mut self, fabric: &Fabric) -> Vec<Leaf> {
+    /// Removes the leaves that are proven to be linked, and returns them in key order.
+    fn take_linked_leaves(&mut self, fabric: &Fabric) -> Vec<Leaf> {
         let trusts_frozen = fabric.has_bug(SeededBug("salvage-frozen-leaves"));
         let trusts_claimed = fabric.has_bug(SeededBug("salvage-claimed-leaves"));
         let is_current = |(pointer, leaf): &(&Pointer, &Leaf)| {
             (!leaf.is_frozen || trusts_frozen)
-                && (!leaf.is_claimed || trusts_claimed || self.posted_leaves.contains(pointer))
+                && (leaf.state == NodeState::InUse
+                    || trusts_claimed
+                    || self.posted_leaves.contains(pointer))
         };
         let mut pending: Vec<_> = self.leaves.iter().filter(is_current).map(|it| *it.0).collect();
         let mut leaves = Vec::new();
@@ -197,6 +204,35 @@ impl ValidNodes {
         leaves.sort_unstable_by(|a, b| a.span.low.cmp(&b.span.low));
         leaves
     }
+
+    /// Removes the other current leaves: those of `unrevoked_leases` and their left siblings, as far as
+    /// they lie in the gaps of `linked`. It goes from right to left, so a node that has not committed its
+    /// split precedes the leaves of that split, which overlap it.
+    fn take_claimed_leaves(
+        &mut self,
+        linked: &[Leaf],
+        unrevoked_leases: &BTreeSet<LeaseId>,
+    ) -> Vec<Leaf> {
+        let is_candidate = |leaf: &&Leaf| {
+            !leaf.is_frozen
+                && matches!(leaf.state, NodeState::Claimed(id) if unrevoked_leases.contains(&id))
+        };
+        let get_sort_key =
+            |leaf: &Leaf| (leaf.span.high.is_empty(), leaf.span.high.clone(), leaf.child.pointer);
+        let mut pending: BinaryHeap<_> =
+            self.leaves.values().filter(is_candidate).map(get_sort_key).collect();
+        let mut leaves = Vec::<Leaf>::new();
+        while let Some((.., pointer)) = pending.pop() {
+            let Some(leaf) = self.leaves.remove(&pointer) else { continue };
+            let index = linked.partition_point(|it| it.span.low < leaf.span.low);
+            let neighbors = linked[index.saturating_sub(1)..].iter().take(2);
+            if !neighbors.chain(leaves.last()).any(|it| it.span.overlaps(&leaf.span)) {
+                pending.extend(leaf.left.and_then(|left| self.leaves.get(&left)).map(get_sort_key));
+                leaves.push(leaf);
+            }
+        }
+        leaves
+    }
 }
 
 impl PoolContents {
@@ -205,7 +241,9 @@ impl PoolContents {
         let (mut tables, mut nodes) =
             (Tables::new(self.tables), ValidNodes::from_groups(self.groups));
         let (old_ranges, old_record) = (self.old_record.decode_ranges(), self.old_record.pointers);
-        let mut leaves = nodes.take_current_leaves(fabric);
+        let mut leaves = nodes.take_linked_leaves(fabric);
+        leaves.extend(nodes.take_claimed_leaves(&leaves, &self.unrevoked_leases));
+        leaves.sort_unstable_by(|a, b| a.span.low.cmp(&b.span.low));
         if let Some([a, b]) = leaves.array_windows().find(|[a, b]| a.span.overlaps(&b.span)) {
             let [first, second] = [a, b].map(|leaf| leaf.child.pointer.node.0);
             return Err(RecoveryError::OverlappingNodes { first, second });

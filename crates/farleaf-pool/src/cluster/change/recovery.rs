@@ -1,6 +1,6 @@
 //! The configurations of a recovery.
 
-use farleaf_fabric::Incarnation;
+use farleaf_fabric::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::configuration::{
@@ -98,7 +98,9 @@ impl Configuration {
         // An interrupted recovery may have left any state behind.
         let needs_salvage = self.recovery.is_some()
             || self.transfers.iter().any(|transfer| transfer.purpose == Purpose::Reset);
-        self.recovery = Some(RecoveryState { owner, needs_salvage });
+        let last_session_epoch =
+            self.recovery.map_or(Epoch(self.epoch.0 - 1), |state| state.last_session_epoch);
+        self.recovery = Some(RecoveryState { owner, needs_salvage, last_session_epoch });
         Ok(())
     }
 

@@ -1,0 +1,132 @@
+//! Leaves whose split or merge is unfinished when their right sibling is lost.
+
+use std::collections::HashSet;
+use std::ops::RangeBounds;
+use std::time::Duration;
+
+use farleaf_fabric::SeededBug;
+use farleaf_sim::requests::{create_delete, create_get, create_put};
+use farleaf_sim::{Cluster, Crash, HostId, ServerId};
+use farleaf_tree::{Error, KeyRange, RecoveryOptions, Response};
+
+use super::{FORCE, run_recovery};
+use crate::support::*;
+
+const SERVER_PAIRS: [[usize; 2]; 6] = [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]];
+const KEY_COUNT: u64 = 64;
+
+/// Returns a pool with the even keys below [`KEY_COUNT`], and its worker.
+fn create_pool(seed: u64, server_count: usize) -> (Cluster, HostId) {
+    let mut options = create_options(Some(4), 10);
+    options.server_count = server_count;
+    let mut cluster = Cluster::new(seed, options);
+    let worker = cluster.connect_worker();
+    let puts = (0..KEY_COUNT).step_by(2).map(|index| create_put(&create_key(index), b"old"));
+    execute_all(&mut cluster, worker, puts);
+    cluster.run_for(Duration::from_secs(2));
+    (cluster, worker)
+}
+
+/// Submits the odd keys, which split every leaf.
+fn submit_inserts(cluster: &mut Cluster, worker: HostId) {
+    for index in (1..KEY_COUNT).step_by(2) {
+        cluster.submit(worker, create_put(&create_key(index), b"old"));
+    }
+}
+
+/// Returns whether a recovery lists one of the keys at `indexes` as lost for two pairs of servers. A
+/// leaf is on one pair, so that key had a copy in one case.
+pub(super) fn check_discarded_key(
+    cluster: &mut Cluster,
+    indexes: impl Iterator<Item = u64> + Clone,
+) -> bool {
+    let mut listed_keys = HashSet::new();
+    SERVER_PAIRS.into_iter().any(|pair| {
+        pair.iter().for_each(|&index| cluster.network.set_server_paused(ServerId(index), true));
+        let report = run_recovery(cluster, RecoveryOptions::default());
+        assert!(report.refusal.is_some(), "{report:?}");
+        pair.iter().for_each(|&index| cluster.network.set_server_paused(ServerId(index), false));
+        indexes.clone().map(create_key).any(|key| {
+            let is_lost = |it: &KeyRange| (it.start.clone(), it.end.clone()).contains(&key);
+            report.lost_ranges.iter().any(is_lost) && !listed_keys.insert(key)
+        })
+    })
+}
+
+#[test]
+fn a_crash_at_any_point_of_a_split_discards_no_leaf_with_a_copy() {
+    for verb_count in (0..600).step_by(15) {
+        let (mut cluster, worker) = create_pool(verb_count, 4);
+        submit_inserts(&mut cluster, worker);
+        cluster.run_verbs(worker, verb_count);
+        cluster.kill_host(worker, Crash::Immediate);
+        assert!(!check_discarded_key(&mut cluster, 0..KEY_COUNT), "after {verb_count} verbs");
+    }
+}
+
+/// Kills a worker during splits, overwrites keys on another one before it has freed the leaves of
+/// those, and loses two servers. Returns whether an overwritten value is read after the recovery.
+fn check_stale_read(seed: u64, changes_epoch: bool, seeded_bug: Option<SeededBug>) -> bool {
+    let (mut cluster, victim) = create_pool(seed, 4 + usize::from(changes_epoch));
+    cluster.network.options.seeded_bug = seeded_bug;
+    // The first of them settles the victim, and the others wait for their turn.
+    let workers = cluster.connect_workers(4);
+    submit_inserts(&mut cluster, victim);
+    cluster.run_verbs(victim, seed * 37 % 300);
+    cluster.kill_host(victim, Crash::Immediate);
+    if changes_epoch {
+        cluster.network.kill_server(ServerId(4));
+    }
+    let keys: Vec<_> = (0..KEY_COUNT).step_by(2).map(create_key).collect();
+    let writer = workers[seed as usize % workers.len()];
+    let tags: Vec<_> =
+        keys.iter().map(|it| cluster.submit(writer, create_put(it, b"new"))).collect();
+    cluster.wait_until(|it| tags.iter().filter(|&&tag| !it.is_pending(tag)).count() > 24);
+    let finished: Vec<_> = keys.iter().zip(tags).filter(|it| !cluster.is_pending(it.1)).collect();
+    let written: Vec<_> = finished
+        .into_iter()
+        .filter(|it| cluster.wait_for_completion(it.1).result.is_ok())
+        .collect();
+    workers.iter().for_each(|&worker| cluster.kill_host(worker, Crash::Immediate));
+    for index in SERVER_PAIRS[seed as usize % SERVER_PAIRS.len()] {
+        cluster.network.restart_server(ServerId(index));
+    }
+    run_recovery(&mut cluster, FORCE);
+    let reader = cluster.connect_worker();
+    written.iter().any(|(key, _)| match cluster.execute(reader, create_get(key)) {
+        Ok(Response::Value(value)) => value.as_deref() != Some(b"new"),
+        Err(Error::DataLost) => false,
+        other => panic!("a read failed: {other:?}"),
+    })
+}
+
+#[test]
+fn the_leaf_of_an_uncommitted_split_is_discarded_once_its_lease_can_have_lost_a_lock() {
+    for (changes_epoch, bug) in [
+        (false, SeededBug("salvage-ignores-revocation")),
+        (true, SeededBug("salvage-ignores-epoch")),
+    ] {
+        let seeds: Vec<_> =
+            (0..60).filter(|&seed| check_stale_read(seed, changes_epoch, Some(bug))).collect();
+        assert!(!seeds.is_empty(), "no seed catches {bug:?}");
+        seeds.into_iter().for_each(|seed| assert!(!check_stale_read(seed, changes_epoch, None)));
+    }
+}
+
+/// journal/bug-recovery-discards-unproven-leaves.md
+#[test]
+#[should_panic(expected = "known issue: a recovery discards a frozen leaf")]
+fn a_crash_at_any_point_of_a_merge_discards_no_leaf_with_a_copy() {
+    for verb_count in 0..100 {
+        let (mut cluster, worker) = create_pool(verb_count, 4);
+        let indexes = (0..KEY_COUNT).step_by(2).filter(|index| index % 8 > 0);
+        indexes.for_each(|index| _ = cluster.submit(worker, create_delete(&create_key(index))));
+        cluster.wait_until(|cluster| cluster.network.get_event_count("merge_marked") > 0);
+        cluster.run_verbs(worker, verb_count);
+        cluster.kill_host(worker, Crash::Immediate);
+        assert!(
+            !check_discarded_key(&mut cluster, (0..KEY_COUNT).step_by(8)),
+            "known issue: a recovery discards a frozen leaf whose right sibling is lost"
+        );
+    }
+}
