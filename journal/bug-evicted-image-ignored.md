@@ -16,7 +16,7 @@ backup lacks from the former member, and refuses without `--force` while that on
 | It was the backup of a commit in flight | The primary rolls a split back and frees the new leaf. The former copy still links to it. | A rollback first has its group copied, so the former copy of that group is never used. |
 | It was the primary of a commit in flight | Readers have seen the commit on the promoted backup. | A node that is locked on it is restored only if its holder has left a certificate. Otherwise its range is listed as lost. |
 | The new backup was removed too | Nobody knows which groups took writes. | Its own copy words decide if it answers. Otherwise the shard is lost. |
-| The shard had no room for a new backup | A rollback cannot wait for a copy. | A former backup of such a shard is not used. A former primary is. |
+| The shard had no room for a new backup | A rollback cannot wait for a copy. | It [records its node](bug-returning-server-reset.md), which counts as lost. |
 
 The first version gave up every locked node. It still lost 0.5 to 2.4% of the keys in 5 of 5 runs, because a holder keeps its new leaves locked, and an idle holder
 looks like one whose commit reached only the backup. Now each session logs its unacknowledged commits in local memory. Its successor has their groups copied, and writes
@@ -28,10 +28,6 @@ their group. Neither was built.
 **Cost.** After an eviction, the rollback of a lock waits for the copy of 1 MiB if the lost server was its backup. Writes to that node waited for it anyway.
 Each commit adds one entry to a local queue, and no verb.
 
-**Limit.** If a shard has no room for a backup, the returning server is that room. It is reset before the shard is copied to it. Admitting it with its
-extents in place would close that window, and was not attempted.
-
 **Tests.** `scenarios/salvage/former_members.rs`: `a_recovery_takes_the_uncopied_groups_from_the_image_of_an_evicted_member`,
 `a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image`, `the_locks_of_an_idle_holder_on_an_evicted_member_lose_no_key`, `commits_in_flight_at_the_eviction_change_no_answer`,
-`random_stops_and_a_crash_change_only_the_listed_ranges`. Expected failures: `commits_of_a_killed_worker_at_the_eviction_lose_no_key`,
-`a_returning_server_is_not_reset_while_its_shards_have_no_backup`.
+`random_stops_and_a_crash_change_only_the_listed_ranges`. Expected failure: `commits_of_a_killed_worker_at_the_eviction_lose_no_key`.

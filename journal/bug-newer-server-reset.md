@@ -12,12 +12,11 @@ either shows a history that the pool lacks, the workers choose `Stop`. No sessio
 A server that was removed before a recovery is also not reset while that recovery's lost ranges are not accepted.
 
 **Why the rest cannot be fixed.** Old images of all members are byte for byte a pool that was stopped then, and a memory server has no state besides its image.
-With one member missing, they are a pool that has restarted and lost one machine, which must resume by itself. So the old values are served until the newer server
-answers and the re-replication has ended.
+With one member missing, the pool [waits for it](bug-unverified-images.md).
 
 **Cost.** Two more round trips for each readmission. A pool that used to go on with old data now stops. After `recover --force`, a returning server waits for
 `--accept-loss` unless its image is removed.
 
 **Tests.** `scenarios/salvage/old_data.rs`: `a_server_with_newer_data_stops_the_pool_and_is_reset_only_after_an_accepted_loss`,
 `a_pool_stops_when_it_meets_the_servers_of_a_second_pool_and_resets_none`, `a_server_with_the_last_copy_of_a_lost_range_is_reset_only_after_an_accepted_loss`, and the
-expected failure `old_images_of_all_running_servers_are_not_served`.
+expected failure `old_images_of_all_members_are_not_served`.

@@ -194,7 +194,15 @@ impl Session {
         self.fabric.count_event("lock_rolled_back");
         let configuration = &self.lease.configuration;
         // An evicted backup may hold the commit too, and a recovery would take an uncopied group from it.
-        if configuration.has_former_backup(configuration.geometry.get_shard(node))
+        let shard = configuration.geometry.get_shard(node);
+        if configuration.needs_rollback_record(shard)
+            && !self.fabric.has_bug(SeededBug("roll-back-without-record"))
+            && self.lease.record_rollback(node).await.is_err()
+        {
+            // The failed link ends the session.
+            std::future::pending::<()>().await;
+        }
+        if configuration.has_former_backup(shard)
             && !self.fabric.has_bug(SeededBug("roll-back-before-copy"))
         {
             self.wait_until_writable(node).await;

@@ -1,15 +1,17 @@
-//! Turns the server at an address into an empty server that the pool has claimed.
+//! Turns the server at an address into an empty server that the pool has claimed, unless the pool needs
+//! the replicas that it has from an earlier membership.
 
-use farleaf_fabric::Epoch;
 use farleaf_fabric::control::Call;
-use futures::future::try_join;
+use farleaf_fabric::{Epoch, SeededBug};
+use futures::future::{try_join, try_join_all};
 
 use super::change::Change;
+use super::configuration::{FormerMember, Purpose, Replica, Transfer};
 use super::contact::{Contact, limit_request, send_call};
 use super::error::{AdminError, ChangeError, JoinError};
 use super::format::claim_server;
 use super::lease::Lease;
-use super::metadata::{CLAIM_WORD, read_word};
+use super::metadata::{CLAIM_WORD, locate_marker, locate_start_record, read_word, wait_for_verb};
 use super::starts::{check_newer_records, read_start_records};
 
 /// Returns the change that admits the server at an evicted `address`, or that stops the pool if that
@@ -27,7 +29,7 @@ pub(super) async fn prepare_readmission(
     }
 }
 
-/// Returns the change that admits the server at `address`. A former member is reset first, so the
+/// Returns the change that admits the server at `address`. A former member may be reset first, so the
 /// caller must have seen every transfer complete.
 pub(super) async fn prepare_admission(
     lease: &Lease,
@@ -39,7 +41,22 @@ pub(super) async fn prepare_admission(
     if contact.info.epoch > Epoch(0)
         && configuration.find_member(contact.info.incarnation).is_none()
     {
-        reset_former_member(lease, &contact).await?;
+        verify_former_member(lease, &contact).await?;
+        if let Some(former) = find_needed_member(lease, &contact).await? {
+            let change = Change::Readmit {
+                address: address.to_owned(),
+                incarnation: contact.info.incarnation,
+                adds_shards,
+                has_complete_replicas: prepare_needed_member(lease, &contact, former).await?,
+            };
+            configuration.apply(&change)?;
+            return Ok(change);
+        }
+        fabric.count_event("former_member_reset");
+        tracing::info!(address, "resetting a former member");
+        let reset =
+            send_call(&contact.link, &Call::Reset { incarnation: contact.info.incarnation });
+        limit_request(fabric, address, reset).await?;
         contact = Contact::connect(fabric, address).await?;
     }
     let change = Change::Admit { address: address.to_owned(), info: contact.info, adds_shards };
@@ -54,9 +71,57 @@ pub(super) async fn prepare_admission(
     }
 }
 
-/// Resets a server that is not a member in the epoch of `lease`, if it was one earlier and has no data
+/// Returns the former member that runs at `contact`, if a recovery could need one of its replicas. If this
+/// returns `None`, so does every later call, and a delayed reset thus never reaches a member.
+async fn find_needed_member<'a>(
+    lease: &'a Lease,
+    contact: &Contact,
+) -> Result<Option<&'a FormerMember>, JoinError> {
+    let configuration = &lease.configuration;
+    let Some(index) = configuration.find_former_member(contact.info.incarnation) else {
+        return Ok(None);
+    };
+    let former = &configuration.former_members[index];
+    let is_needed = !former.is_abandoned
+        && configuration.has_needed_replica(index)
+        && !lease.fabric.has_bug(SeededBug("reset-needed-member"))
+        && contact.starts.check_recorded(&lease.to_partial(), former.member.start_slot).await?;
+    Ok(is_needed.then_some(former))
+}
+
+/// Makes `former`, which runs at `contact`, no witness for the other former members: it has missed records
+/// about them. Returns whether each of its replicas of a shard without a backup is complete.
+async fn prepare_needed_member(
+    lease: &Lease,
+    contact: &Contact,
+    former: &FormerMember,
+) -> Result<bool, JoinError> {
+    // A connection opens only one lease.
+    let contact =
+        &Contact { link: lease.fabric.connect(contact.link.get_address()), ..contact.clone() };
+    let replicas =
+        former.replicas.iter().filter(|it| !lease.configuration.shards[it.shard].has_backup());
+    let checks = replicas.map(async |replica| {
+        let Some(epoch) = replica.transfer_epoch else { return Ok::<_, JoinError>(true) };
+        let (shard, target) = (replica.shard, Replica { member: 0, extent: replica.extent });
+        let transfer =
+            Transfer { shard, purpose: Purpose::Replicate, target, epoch, is_dirty: true };
+        Ok(read_word(&contact.link, locate_marker(target.extent)).await? == transfer.get_marker())
+    });
+    let prepare = async {
+        let others = lease.configuration.former_members.iter().map(|it| &it.member);
+        for other in others.filter(|it| it.incarnation != former.member.incarnation) {
+            contact.link.write_word(locate_start_record(other.start_slot), 0);
+        }
+        wait_for_verb(&contact.link, contact.link.ping()).await?;
+        Ok(!try_join_all(checks).await?.contains(&false))
+    };
+    contact.run_with_lease(&lease.fabric, prepare).await
+}
+
+/// Fails unless a server that is not a member in the epoch of `lease` was one earlier, and has no data
 /// that the pool lacks.
-async fn reset_former_member(lease: &Lease, contact: &Contact) -> Result<(), AdminError> {
+async fn verify_former_member(lease: &Lease, contact: &Contact) -> Result<(), AdminError> {
     let (fabric, configuration) = (&lease.fabric, &lease.configuration);
     let (address, info) = (contact.get_address(), contact.info);
     let reads = try_join(read_word(&contact.link, CLAIM_WORD), read_start_records(&contact.link));
@@ -82,12 +147,9 @@ async fn reset_former_member(lease: &Lease, contact: &Contact) -> Result<(), Adm
         return Err(ChangeError::UnacceptedLoss { address }.into());
     }
     // A server in a later epoch may have been admitted after this lease opened. One in an earlier epoch
-    // has left for good: only a server in epoch 0 is admitted, and this session rules out a reinstatement.
+    // returns only through `find_needed_member`, since this session rules out a reinstatement.
     if info.epoch > configuration.epoch {
         return Err(JoinError::Reconfiguring.into());
     }
-    fabric.count_event("former_member_reset");
-    tracing::info!(address, "resetting a former member");
-    let reset = send_call(&contact.link, &Call::Reset { incarnation: contact.info.incarnation });
-    Ok(limit_request(fabric, &address, reset).await.map(drop)?)
+    Ok(())
 }

@@ -142,9 +142,13 @@ impl<'a> Attempt<'a> {
     async fn check_starts(&self, lease: &PartialLease) -> Result<(), JoinError> {
         let (known, starts) = (&self.joiner.known_starts, self.starts.borrow().clone());
         match self.mode {
-            Mode::Participant => known.record(lease, &starts).await,
-            Mode::Observer => known.verify(lease, &starts).await.map(drop),
+            Mode::Participant => known.record(lease, &starts).await?,
+            Mode::Observer => drop(known.verify(lease, &starts).await?),
         }
+        if lease.list_missing().is_empty() {
+            lease.mark_starts_verified(&starts);
+        }
+        Ok(())
     }
 
     fn get_member(&self, member: usize) -> Member {

@@ -5,8 +5,8 @@ mod recovery;
 
 use std::collections::BTreeSet;
 
-use farleaf_fabric::Epoch;
 use farleaf_fabric::control::ServerInfo;
+use farleaf_fabric::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::recovery::{MAX_SUCCESSORS, Successor};
@@ -26,7 +26,7 @@ const MAX_STAGED_SHARDS: usize = 2048;
 
 /// The difference between one configuration and the next.
 ///
-/// `Admit`, `Grow`, `Drain` and `Advance` are *planned*. Their proposer has seen every transfer complete, apart
+/// `Admit`, `Readmit`, `Grow`, `Drain` and `Advance` are *planned*. Their proposer has seen every transfer complete, apart
 /// from precopies, so they also finish the current batch of moves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Change {
@@ -36,6 +36,14 @@ pub(super) enum Change {
     Reinstate,
     /// Adds an empty server. With `adds_shards`, its capacity becomes new shards.
     Admit { address: String, info: ServerInfo, adds_shards: bool },
+    /// Adds a former member without a reset, since it has replicas of shards without a backup. With
+    /// `has_complete_replicas`, its proposer has seen each of those complete.
+    Readmit {
+        address: String,
+        incarnation: Incarnation,
+        adds_shards: bool,
+        has_complete_replicas: bool,
+    },
     /// Turns the unused capacity of the members into new shards.
     Grow,
     /// Starts to empty the member at `address`, or forgets that evicted address.
@@ -113,12 +121,12 @@ impl Configuration {
             Change::Evict { address } => next.evict_member(address)?,
             Change::Reinstate => next.reinstate_member(),
             Change::Admit { address, info, adds_shards } => {
-                next.finish_transfers();
-                next.transfers.clear();
+                next.start_admission(address, *adds_shards);
                 next.add_member(address, info)?;
-                next.is_rebalancing = true;
-                next.is_growing |=
-                    *adds_shards || self.find_evicted(address).is_some_and(|it| it.adds_shards);
+            }
+            Change::Readmit { address, incarnation, adds_shards, has_complete_replicas } => {
+                next.start_admission(address, *adds_shards);
+                next.readmit_member(address, *incarnation, *has_complete_replicas)?;
             }
             Change::Grow => {
                 next.finish_transfers();
@@ -162,7 +170,11 @@ impl Configuration {
         next.assign_backups();
         let is_planned = matches!(
             change,
-            Change::Admit { .. } | Change::Grow | Change::Drain { .. } | Change::Advance
+            Change::Admit { .. }
+                | Change::Readmit { .. }
+                | Change::Grow
+                | Change::Drain { .. }
+                | Change::Advance
         );
         if next.transfers.is_empty() && is_planned {
             next.plan_transfers();
@@ -175,16 +187,31 @@ impl Configuration {
         self.members.iter().position(|member| member.is_draining)
     }
 
+    fn start_admission(&mut self, address: &str, adds_shards: bool) {
+        self.finish_transfers();
+        self.transfers.clear();
+        self.is_rebalancing = true;
+        self.is_growing |=
+            adds_shards || self.find_evicted(address).is_some_and(|it| it.adds_shards);
+    }
+
     fn add_member(&mut self, address: &str, info: &ServerInfo) -> Result<(), ChangeError> {
         let members = self.members.iter().chain(self.former_members.iter().map(|it| &it.member));
         let is_free = |slot: &u8| members.clone().all(|member| member.start_slot != *slot);
         let start_slot = (0..=u8::MAX).find(is_free).expect("there are fewer members than slots");
-        let member = Member::new(address, info, self.geometry, start_slot);
-        let address = address.to_owned();
+        self.insert_member(Member::new(address, info, self.geometry, start_slot))?;
+        if !self.matches_scratch(info) || info.scratch_slot_count > MAX_SCRATCH_SLOTS {
+            return Err(ChangeError::ScratchMismatch { address: address.to_owned() });
+        }
+        Ok(())
+    }
+
+    fn insert_member(&mut self, member: Member) -> Result<(), ChangeError> {
+        let address = member.address.clone();
         if address.len() > MAX_ADDRESS_BYTES {
             return Err(ChangeError::AddressTooLong { address });
         }
-        if self.find_address(&address).or(self.find_member(info.incarnation)).is_some() {
+        if self.find_address(&address).or(self.find_member(member.incarnation)).is_some() {
             return Err(ChangeError::DuplicateServer { address });
         }
         if self.members.len() == MAX_MEMBERS {
@@ -193,9 +220,6 @@ impl Configuration {
         if member.extent_count == 0 {
             let extent_bytes = self.geometry.get_extent_bytes();
             return Err(ChangeError::ServerTooSmall { address, extent_bytes });
-        }
-        if !self.matches_scratch(info) || info.scratch_slot_count > MAX_SCRATCH_SLOTS {
-            return Err(ChangeError::ScratchMismatch { address });
         }
         self.evicted_servers.retain(|evicted| evicted.address != address);
         self.members.push(member);

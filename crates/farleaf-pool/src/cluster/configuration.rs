@@ -178,7 +178,7 @@ pub(super) struct FormerReplica {
     /// The epoch of the transfer that was filling it. It then has only the groups with that marker.
     pub(super) transfer_epoch: Option<Epoch>,
     /// Whether it is a backup that may hold a commit which the shard has rolled back. That happens only
-    /// while the shard has no new backup.
+    /// once the shard has been without a new backup, and each such rollback is recorded.
     pub(super) may_be_ahead: bool,
 }
 
@@ -291,7 +291,7 @@ impl Configuration {
         replicas.into_iter().map(|replicas| replicas.into_iter().find(is_present)).collect()
     }
 
-    /// Returns whether a recovery could take the uncopied groups of `shard` from a former backup.
+    /// Returns whether `shard` has a former backup that no rollback in an uncopied group has passed.
     pub(crate) fn has_former_backup(&self, shard: usize) -> bool {
         self.former_members.iter().any(|FormerMember { replicas, .. }| {
             let replica =

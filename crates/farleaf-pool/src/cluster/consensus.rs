@@ -176,7 +176,7 @@ fn get_event_name(change: &Change) -> &'static str {
     match change {
         Change::Evict { .. } => "eviction_chosen",
         Change::Reinstate => "reinstatement_chosen",
-        Change::Admit { .. } => "admission_chosen",
+        Change::Admit { .. } | Change::Readmit { .. } => "admission_chosen",
         Change::Drain { .. } => "drain_chosen",
         Change::Advance | Change::Grow | Change::StartMoves { .. } => "advance_chosen",
         Change::Relocate { .. } => "relocation_chosen",

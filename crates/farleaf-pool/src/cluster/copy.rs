@@ -134,10 +134,6 @@ impl GroupCopy<'_> {
         if is_dirty || table != Table::default() {
             link.write(geometry.locate_image(target.extent, self.table), table.as_bytes());
         }
-        if is_dirty {
-            fabric.count_event("dirty_extent_zeroed");
-            link.write(geometry.locate_lock(target.extent, self.table), &[0; LOCK_WORDS_BYTES]);
-        }
         // Pointers do lead to the nodes of a lost shard, and the extent may have held that shard before.
         if is_dirty && purpose == Purpose::Reset && !fabric.has_bug(SeededBug("keep-reset-images"))
         {
@@ -147,6 +143,11 @@ impl GroupCopy<'_> {
         }
         if !matches!(purpose, Purpose::Reset | Purpose::Clear) {
             post_copies(self.lease, target, &list_used_nodes(self.table, &table)).await?;
+        }
+        // Until its nodes are copied, the locks on a readmitted primary tell which of them may be behind.
+        if is_dirty {
+            fabric.count_event("dirty_extent_zeroed");
+            link.write(geometry.locate_lock(target.extent, self.table), &[0; LOCK_WORDS_BYTES]);
         }
         Ok(())
     }

@@ -162,6 +162,11 @@ pub enum ChangeError {
     )]
     NoMajority { address: String },
     #[error(
+        "all other members have resumed from images, and memory server {address} may have newer data: \
+         start it, or run `farleaf recover`"
+    )]
+    UnverifiedImages { address: String },
+    #[error(
         "memory server {address} has data that is newer than the pool's: to discard that, stop the \
          server and remove its image"
     )]

@@ -84,7 +84,7 @@ impl PartialLease {
                 let address = self.configuration.members[suspect].address.clone();
                 error = JoinError::CannotEvict(ChangeError::NoMajority { address });
             } else if tally.has_quorum && is_turn {
-                match self.prepare_eviction(suspect).await {
+                match self.prepare_eviction(suspect, &error).await {
                     Ok(change) => self.install_next(joiner, Some(&change)).await?,
                     Err(refusal @ JoinError::CannotEvict(_)) => {
                         error = refusal;
@@ -152,13 +152,25 @@ impl PartialLease {
     }
 
     /// Returns the change that evicts `suspect`, unless that would discard the only complete copy
-    /// of a shard. Markers are never cleared, so the result stays valid throughout the epoch.
-    async fn prepare_eviction(&self, suspect: usize) -> Result<Change, JoinError> {
+    /// of a shard, or the only evidence of old images. `error` is why it is missing.
+    /// Markers are never cleared, so the result stays valid throughout the epoch.
+    async fn prepare_eviction(
+        &self,
+        suspect: usize,
+        error: &JoinError,
+    ) -> Result<Change, JoinError> {
         let configuration = &self.configuration;
         let member = &configuration.members[suspect];
         let change = Change::Evict { address: member.address.clone() };
         configuration.apply(&change).map_err(JoinError::CannotEvict)?;
-        let progress = self.read_progress(&configuration.transfers).await?;
+        let (progress, has_unverified_images) = futures::try_join!(
+            self.read_progress(&configuration.transfers),
+            self.check_unverified_images(error)
+        )?;
+        if has_unverified_images {
+            let address = member.address.clone();
+            return Err(JoinError::CannotEvict(ChangeError::UnverifiedImages { address }));
+        }
         let is_only_copy =
             configuration.transfers.iter().zip(progress).any(|(transfer, progress)| {
                 transfer.purpose == Purpose::Replicate

@@ -1,14 +1,15 @@
 //! Verifies that the addresses that a process was given lead to one pool.
 
 use farleaf_fabric::{Epoch, Fabric, SeededBug};
+use futures::StreamExt;
 use futures::future::try_join_all;
 
 use super::configuration::Configuration;
 use super::contact::Contact;
 use super::error::JoinError;
 use super::joiner::Joiner;
+use super::joiner::search::{Replies, probe_addresses};
 use super::metadata::{CLAIM_WORD, read_word};
-use super::starts::KnownStarts;
 
 /// Fails if a server at one of `seed_addresses` belongs to another pool than `configuration`, which
 /// was read from the first of `contacts`, or is in a later epoch.
@@ -75,15 +76,33 @@ async fn reject_copy(
     Ok(())
 }
 
-/// Returns whether a server answers at the address of every member of `configuration`, and none of
-/// `contacts` is a member with its data.
-pub(super) fn is_pool_lost(
+/// Returns whether every member of `configuration` has restarted without its data. `contacts` is the result
+/// of a survey. The members may have moved, so all known addresses are probed before that conclusion.
+pub(super) async fn check_pool_lost(
+    joiner: &Joiner,
     configuration: &Configuration,
     contacts: &[Contact],
-    known_starts: &KnownStarts,
 ) -> bool {
-    configuration.members.iter().all(|member| {
-        contacts.iter().any(|contact| contact.link.get_address() == member.address)
-            && !contacts.iter().any(|contact| known_starts.is_member(contact, member.incarnation))
+    let (fabric, members) = (&joiner.fabric, &configuration.members);
+    let is_member = |contact: &Contact| {
+        members.iter().any(|it| joiner.known_starts.is_member(contact, it.incarnation))
+    };
+    let has_answered = |address: &str| contacts.iter().any(|it| it.link.get_address() == address);
+    if contacts.iter().any(is_member) || !members.iter().all(|it| has_answered(&it.address)) {
+        return false;
+    }
+    let mut probes = probe_addresses(fabric, joiner.list_known_addresses(configuration));
+    let mut replies = Replies::default();
+    while let Some((address, contact)) = probes.next().await {
+        if contact.as_ref().is_some_and(is_member) {
+            return false;
+        }
+        replies.record_reply(&address, contact.map(|it| it.info.incarnation));
+    }
+    members.iter().all(|it| {
+        matches!(
+            replies.describe_absence(configuration, it.incarnation, &it.address),
+            JoinError::Restarted { .. }
+        )
     })
 }

@@ -23,7 +23,7 @@ use super::configuration::Configuration;
 use super::contact::{Contact, generate_lease_id, limit_request, sleep_randomly};
 use super::error::{JoinError, SessionEnd};
 use super::heartbeat::monitor_link;
-use super::identity::{confirm_pool, is_pool_lost};
+use super::identity::{check_pool_lost, confirm_pool};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::RecordSlot;
 use super::pool_identity::PoolIdentity;
@@ -291,8 +291,10 @@ impl Joiner {
         // The random order spreads the reads of all workers over the members.
         contacts.sort_by_cached_key(|c| (Reverse(c.info.epoch), self.fabric.generate_random()));
         let mut error = JoinError::NotFormatted { address: contacts[0].get_address() };
-        let is_lost =
-            known.as_ref().is_some_and(|it| is_pool_lost(it, &contacts, &self.known_starts));
+        let is_lost = match &known {
+            Some(configuration) => check_pool_lost(self, configuration, &contacts).await,
+            None => false,
+        };
         contacts.retain(|contact| !self.known_starts.is_old_image(contact));
         let mut contacts: Vec<_> = contacts.into_iter().map(|contact| (contact, None)).collect();
         while contacts.first().is_some_and(|(contact, _)| contact.info.epoch > known_epoch) {

@@ -15,6 +15,7 @@ pub(super) const MAX_SCRATCH_SLOTS: u32 = 32_768;
 pub(super) const PROPOSAL_SLOT_COUNT: u32 = 256;
 /// The default number of scratch slots. With more, one certificate can replace another.
 pub(super) const CERTIFICATE_COUNT: u32 = 4096;
+pub(super) const ROLLBACK_RECORD_COUNT: usize = 3584;
 /// Per extent: the marker word, then the copy lock word.
 pub(super) const TRANSFER_ENTRY_BYTES: usize = 16;
 
@@ -28,6 +29,8 @@ pub(super) const CLAIM_WORD: Address = Address { region: Region::Metadata, offse
 pub(super) const ACCEPTOR_WORD: Address = CLAIM_WORD.add_offset(64);
 /// The latest start of this server that has had a session with all members. See [`lone_member`](super::lone_member).
 pub(super) const CONFIRMED_START_WORD: Address = CLAIM_WORD.add_offset(1024);
+/// The latest start of this server that was verified against the records on all members.
+pub(super) const VERIFIED_START_WORD: Address = CLAIM_WORD.add_offset(1032);
 /// One word for each `start_slot`.
 const START_RECORDS: Address = CLAIM_WORD.add_offset(2048);
 const PROPOSALS: Address = CLAIM_WORD.add_offset(4096);
@@ -40,9 +43,15 @@ const CONFIGURATIONS: Address =
 const CERTIFICATES: Address =
     CONFIGURATIONS.add_offset(CONFIGURATION_SLOT_COUNT * CONFIGURATION_SLOT_BYTES as u64);
 
-const _: () = assert!(
-    CERTIFICATES.offset + CERTIFICATE_COUNT as u64 * WORD_BYTES as u64 <= METADATA_REGION_BYTES
-);
+const ROLLBACK_RECORDS: Address =
+    CERTIFICATES.add_offset(CERTIFICATE_COUNT as u64 * WORD_BYTES as u64);
+
+const _: () =
+    assert!(locate_rollback_record(ROLLBACK_RECORD_COUNT).offset <= METADATA_REGION_BYTES);
+
+pub(super) const fn locate_rollback_record(index: usize) -> Address {
+    ROLLBACK_RECORDS.add_offset((index * WORD_BYTES) as u64)
+}
 
 /// Returns the address of the certificate of the lease that had scratch slot `slot` on a former member.
 pub(super) fn locate_certificate(slot: u32) -> Address {

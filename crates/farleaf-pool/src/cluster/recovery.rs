@@ -60,6 +60,8 @@ pub struct Survivors {
     /// By shard: its complete replica.
     sources: Vec<Option<Replica>>,
     former_copies: FormerCopies,
+    /// A missing member that could prove the images of all survivors to be old.
+    missing_witness: Option<usize>,
 }
 
 impl Recovery {
@@ -111,8 +113,14 @@ impl Recovery {
             let Survivors { lease, errors, .. } = survivors;
             let sources = lease.configuration.shards.iter().map(|it| Some(it.primary)).collect();
             let (lease, errors) = (lease.clone(), errors.clone());
-            work(&Survivors { lease, errors, sources, former_copies: FormerCopies::default() })
-                .await
+            work(&Survivors {
+                lease,
+                errors,
+                sources,
+                missing_witness: None,
+                former_copies: FormerCopies::default(),
+            })
+            .await
         };
         self.inspect_pool(run_as_owner).await
     }
@@ -265,12 +273,18 @@ impl Recovery {
                             || errors[shard.backup.get_member_index()].is_none())
                 };
                 let lost_shards = (0..sources.len()).filter(is_restorable).collect();
-                Ok((sources, FormerCopies::connect(&lease, &lost_shards).await?))
+                Ok((
+                    sources,
+                    FormerCopies::connect(&self.joiner, &lease, &lost_shards).await?,
+                    lease.find_missing_witness(&errors).await?,
+                ))
             };
             lease.run_with_heartbeats(find_copies).await?
         };
         match find_sources.await {
-            Ok((sources, former_copies)) => Ok(Survivors { lease, errors, sources, former_copies }),
+            Ok((sources, former_copies, missing_witness)) => {
+                Ok(Survivors { lease, errors, sources, former_copies, missing_witness })
+            }
             Err(error) => {
                 lease.release().await;
                 Err(error)
@@ -296,6 +310,8 @@ impl Survivors {
             &self.sources,
             unreachable_former,
         );
+        let witness = self.missing_witness.map(get_address);
+        let risk = risk.or(witness.map(|address| RecoveryRisk::UnverifiedImages { address }));
         Damage {
             missing_servers: self.lease.list_missing().into_iter().map(get_address).collect(),
             lost_shard_count: self.sources.iter().filter(|it| it.is_none()).count() as u64,

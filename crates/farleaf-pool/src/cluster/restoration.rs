@@ -4,17 +4,20 @@
 //! former member has it, apart from the commits that were in flight when that member was removed:
 //!
 //! - A former backup can be ahead. No rollback discards such a commit before its group is copied, so it
-//!   may still take effect.
+//!   may still take effect. If the shard has no new backup, the rollback is recorded, and its node is lost.
 //! - A former primary can be behind in the nodes that are locked on it, and readers may have seen the
 //!   later version. Such a node is lost, unless its holder has left a certificate.
+
+mod rollback_log;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use farleaf_fabric::{Incarnation, Link, SeededBug};
+use farleaf_fabric::{Epoch, Incarnation, Link, SeededBug};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use self::rollback_log::RollbackLog;
 use super::commit_log::Certificates;
 use super::configuration::{Configuration, FormerMember, FormerReplica, Purpose, Role, Transfer};
 use super::contact::{Contact, generate_lease_id, limit_request};
@@ -45,21 +48,21 @@ impl FormerCopies {
     /// Connects to each former member that had a replica of one of `lost_shards`. No group of those may
     /// have taken a write on a missing member of `lease`.
     pub(super) async fn connect(
+        joiner: &Joiner,
         lease: &PartialLease,
         lost_shards: &BTreeSet<usize>,
     ) -> Result<Self, JoinError> {
-        let joiner = &Joiner::new(lease.fabric.clone(), Vec::new());
         let former_members = &lease.configuration.former_members;
-        let (mut contacts, replies) = find_former_members(joiner, lease, lost_shards).await?;
-        let mut copies = Self { contacts: vec![None; contacts.len()], unreachable_address: None };
+        let (contacts, replies) = find_former_members(joiner, lease, lost_shards).await?;
+        let mut copies =
+            Self { contacts: vec![None; former_members.len()], unreachable_address: None };
         // The shards for which an earlier former member can still be of use.
         let mut open_shards = lost_shards.clone();
         for (index, former) in former_members.iter().enumerate().rev() {
             let FormerMember { member, is_abandoned, replicas, .. } = former;
-            let is_needed =
-                |it: &FormerReplica| open_shards.contains(&it.shard) && !it.may_be_ahead;
+            let is_needed = |it: &FormerReplica| open_shards.contains(&it.shard);
             if !is_abandoned && replicas.iter().any(is_needed) {
-                copies.contacts[index] = contacts[index].take();
+                copies.contacts[index] = contacts.get(&member.incarnation).cloned();
                 let absence = replies.describe_absence(
                     &lease.configuration,
                     member.incarnation,
@@ -73,13 +76,20 @@ impl FormerCopies {
             }
             for replica in replicas {
                 // As in `find_source`.
-                let is_usable = copies.contacts[index].is_some() && !replica.may_be_ahead;
+                let is_usable = copies.contacts[index].is_some();
                 if is_usable == replica.transfer_epoch.is_none() {
                     open_shards.remove(&replica.shard);
                 }
             }
         }
         Ok(copies)
+    }
+
+    /// Returns the first index with the same server as `index`. A readmitted member can be removed again.
+    fn find_first_contact(&self, index: usize) -> usize {
+        let get_incarnation =
+            |index: usize| self.contacts[index].as_ref().map(|it| it.info.incarnation);
+        (0..index).find(|&it| get_incarnation(it) == get_incarnation(index)).unwrap_or(index)
     }
 
     /// Completes each group of a [`Purpose::Reset`] transfer that has a current copy. Only the owner of
@@ -89,14 +99,20 @@ impl FormerCopies {
             return Ok(());
         }
         let (fabric, id) = (&lease.fabric, generate_lease_id(&lease.fabric));
-        let open_link = async |contact: &Option<Contact>| {
-            let Some(contact) = contact else { return Ok(None) };
+        let open_link = async |(index, contact): (usize, &Option<Contact>)| {
+            let Some(contact) =
+                contact.as_ref().filter(|_| self.find_first_contact(index) == index)
+            else {
+                return Ok(None);
+            };
             let slot =
                 limit_request(fabric, &contact.get_address(), contact.open_lease(id)).await?;
             Ok::<_, JoinError>(Some(OpenLink { link: contact.link.clone(), slot }))
         };
         // The links of this lease are indexed like the former members.
-        let members = try_join_all(self.contacts.iter().map(open_link)).await?;
+        let links = try_join_all(self.contacts.iter().enumerate().map(open_link)).await?;
+        let members =
+            (0..links.len()).map(|it| links[self.find_first_contact(it)].clone()).collect();
         let sources = PartialLease { id, members, ..lease.to_partial() };
         let result = sources.run_with_heartbeats(restore_shards(lease, &sources)).await;
         sources.release().await;
@@ -105,34 +121,41 @@ impl FormerCopies {
 }
 
 /// Probes the known addresses until it has found each former member with a replica of one of `lost_shards`.
-/// Returns, by former member, a connection if it has the contents with which it was removed.
+/// Returns a connection to each that has the contents with which it was removed, or was readmitted with them.
 async fn find_former_members(
     joiner: &Joiner,
     lease: &PartialLease,
     lost_shards: &BTreeSet<usize>,
-) -> Result<(Vec<Option<Contact>>, Replies), JoinError> {
+) -> Result<(BTreeMap<Incarnation, Contact>, Replies), JoinError> {
     let Configuration { members, former_members, .. } = &*lease.configuration;
     let is_lost = |replica: &FormerReplica| lost_shards.contains(&replica.shard);
-    let mut pending: BTreeMap<_, _> = (former_members.iter().enumerate())
-        .filter(|(_, former)| !former.is_abandoned && former.replicas.iter().any(is_lost))
-        .map(|(index, former)| (former.member.incarnation, index))
+    let mut pending: BTreeSet<_> = (former_members.iter())
+        .filter(|former| !former.is_abandoned && former.replicas.iter().any(is_lost))
+        .map(|former| former.member.incarnation)
         .collect();
-    let (mut contacts, mut replies) = (vec![None; former_members.len()], Replies::default());
+    let (mut contacts, mut replies) = (BTreeMap::new(), Replies::default());
+    let mut addresses = lease.list_other_addresses(joiner);
     for (member, link) in lease.list_links() {
         replies.record_reply(link.get_address(), Some(members[member].incarnation));
+        if pending.contains(&members[member].incarnation) {
+            addresses.insert(link.get_address().to_owned());
+        }
     }
-    let mut probes = probe_addresses(&lease.fabric, lease.list_other_addresses(joiner));
+    let mut probes = probe_addresses(&lease.fabric, addresses);
     while !pending.is_empty()
         && let Some((address, contact)) = probes.next().await
     {
         replies.record_reply(&address, contact.as_ref().map(|it| it.info.incarnation));
         if let Some(contact) = contact
-            && let Some(&index) = pending.get(&contact.info.incarnation)
-            && contact.info.epoch < former_members[index].epoch
+            && let incarnation = contact.info.incarnation
+            && pending.contains(&incarnation)
+            && let Some(index) = lease.configuration.find_former_member(incarnation)
+            && (contact.info.epoch < former_members[index].epoch
+                || lease.configuration.find_member(incarnation).is_some())
             && contact.starts.check_recorded(lease, former_members[index].member.start_slot).await?
         {
-            pending.remove(&contact.info.incarnation);
-            contacts[index] = Some(contact);
+            pending.remove(&incarnation);
+            contacts.insert(incarnation, contact);
         }
     }
     Ok((contacts, replies))
@@ -143,6 +166,8 @@ async fn find_former_members(
 struct Source<'a> {
     replica: FormerReplica,
     incarnation: Incarnation,
+    /// The first epoch in which the extent was a former backup.
+    backup_epoch: Option<Epoch>,
     /// It is `None` if the replica is unusable.
     link: Option<&'a Rc<Link>>,
 }
@@ -151,18 +176,26 @@ async fn restore_shards(lease: &Lease, sources: &PartialLease) -> Result<(), Joi
     let mut by_shard = BTreeMap::<usize, Vec<Source>>::new();
     for (index, former) in lease.configuration.former_members.iter().enumerate().rev() {
         for &replica in &former.replicas {
-            let link = sources.get_link(index).filter(|_| !replica.may_be_ahead);
-            let source = Source { replica, incarnation: former.member.incarnation, link };
-            by_shard.entry(replica.shard).or_default().push(source);
+            let link = sources.get_link(index);
+            let (candidates, incarnation) =
+                (by_shard.entry(replica.shard).or_default(), former.member.incarnation);
+            let backup_epoch = match replica.role {
+                Role::Backup => Some(former.epoch),
+                Role::Primary => candidates
+                    .iter()
+                    .rfind(|it| it.incarnation == incarnation)
+                    .and_then(|it| it.backup_epoch),
+            };
+            candidates.push(Source { replica, incarnation, backup_epoch, link });
         }
     }
-    let certificates = Certificates::read(lease).await?;
+    let evidence = futures::try_join!(Certificates::read(lease), RollbackLog::read(lease))?;
     // The reset of a dirty extent erases what an interrupted restoration has left.
     let is_restorable = |it: &&Transfer| it.purpose == Purpose::Reset && it.is_dirty;
     for transfer in lease.configuration.transfers.iter().filter(is_restorable) {
         let Some(candidates) = by_shard.get(&transfer.shard) else { continue };
         let restore = async |table| match find_source(lease, transfer, candidates, table).await? {
-            Some(source) => restore_group(lease, transfer, source, &certificates, table).await,
+            Some(source) => restore_group(lease, transfer, source, &evidence, table).await,
             None => Ok(()),
         };
         let tables = stream::iter(list_incomplete_groups(lease, transfer).await?).map(Ok);
@@ -198,8 +231,8 @@ async fn find_source<'a>(
 async fn restore_group(
     lease: &Lease,
     transfer: &Transfer,
-    Source { replica: source, incarnation, link: source_link }: Source<'_>,
-    certificates: &Certificates,
+    Source { replica: source, incarnation, backup_epoch, link: source_link }: Source<'_>,
+    (certificates, rollback_log): &(Certificates, RollbackLog),
     table: NodeId,
 ) -> Result<(), JoinError> {
     let (geometry, extent) = (lease.configuration.geometry, transfer.target.extent);
@@ -216,13 +249,15 @@ async fn restore_group(
         Ok::<_, JoinError>(())
     };
     try_join_all(split_chunks(&nodes).map(copy_chunk)).await?;
-    if source.role == Role::Primary && !lease.fabric.has_bug(SeededBug("restore-locked-nodes")) {
-        let get_lock_word = |node: &NodeId| locks.get_word((node.0 - table.0) as usize);
-        for &node in
-            nodes.iter().filter(|it| certificates.may_be_behind(get_lock_word(it), incarnation))
-        {
-            link.write(geometry.locate_image(extent, node), &[0; NODE_BYTES]);
-        }
+    let checks_locks =
+        source.role == Role::Primary && !lease.fabric.has_bug(SeededBug("restore-locked-nodes"));
+    let may_differ = |node: &&NodeId| {
+        let lock_word = locks.get_word((node.0 - table.0) as usize);
+        checks_locks && certificates.may_be_behind(lock_word, incarnation)
+            || backup_epoch.is_some_and(|epoch| rollback_log.may_have_rollback(**node, epoch))
+    };
+    for &node in nodes.iter().filter(may_differ) {
+        link.write(geometry.locate_image(extent, node), &[0; NODE_BYTES]);
     }
     link.write(geometry.locate_image(extent, table), &table_image);
     link.write(geometry.locate_lock(extent, table), &[0; LOCK_WORDS_BYTES]);

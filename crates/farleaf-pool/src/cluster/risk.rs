@@ -24,6 +24,11 @@ pub enum RecoveryRisk {
          resumed from old images, or it has gone on as a second pool"
     )]
     NewerServer { address: String },
+    #[error(
+        "memory server {address} does not answer, and may have newer data than the images from which \
+         all other members have resumed"
+    )]
+    UnverifiedImages { address: String },
 }
 
 impl RecoveryRisk {

@@ -3,6 +3,9 @@
 //! A server lists the starts from which its contents descend. Before a worker uses a member, it
 //! records the last of them on every member that its lease is open on. So each write that an image
 //! lacks was preceded by the record of a start that the image lacks too.
+//!
+//! If all members that answer have resumed from images, only a missing one can have such a record. So
+//! that one is not evicted unless it has lost its data.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -15,7 +18,7 @@ use futures::future::try_join_all;
 use super::contact::{Contact, describe_server};
 use super::error::JoinError;
 use super::lease::{Lease, PartialLease};
-use super::metadata::{locate_start_record, read_word, wait_for_verb};
+use super::metadata::{VERIFIED_START_WORD, locate_start_record, read_word, wait_for_verb};
 use super::pool_identity::PoolIdentity;
 
 /// The bits of a record that come from the incarnation. They tell it from the record of an earlier
@@ -174,6 +177,47 @@ impl KnownStarts {
             self.own.borrow_mut().insert(incarnation, starts.get_latest());
         }
         Ok(())
+    }
+}
+
+impl PartialLease {
+    /// Posts to each member that the records on all members agree with its `starts`.
+    pub(super) fn mark_starts_verified(&self, starts: &[Option<Starts>]) {
+        for ((_, link), starts) in self.list_links().zip(starts.iter().flatten()) {
+            link.write_word(VERIFIED_START_WORD, starts.get_latest());
+        }
+    }
+
+    /// Returns a member for whose entry of `errors` [`PartialLease::check_unverified_images`] holds.
+    pub(super) async fn find_missing_witness(
+        &self,
+        errors: &[Option<JoinError>],
+    ) -> Result<Option<usize>, JoinError> {
+        for (member, error) in errors.iter().enumerate() {
+            if let Some(error) = error
+                && self.check_unverified_images(error).await?
+            {
+                return Ok(Some(member));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether a member that is missing with `error` could prove that all open members run from old
+    /// images: each of them has restarted since all members last answered together.
+    pub(super) async fn check_unverified_images(
+        &self,
+        error: &JoinError,
+    ) -> Result<bool, JoinError> {
+        if matches!(error, JoinError::Restarted { .. }) {
+            return Ok(false);
+        }
+        let checks = self.list_links().map(async |(_, link)| {
+            let (word, (_, starts)) =
+                futures::try_join!(read_word(link, VERIFIED_START_WORD), describe_server(link))?;
+            Ok::<_, JoinError>(starts.0.len() > 1 && word != starts.get_latest())
+        });
+        Ok(!try_join_all(checks).await?.contains(&false))
     }
 }
 

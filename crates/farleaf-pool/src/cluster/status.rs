@@ -184,8 +184,9 @@ async fn read_status(
     let can_evict = match lost_members[..] {
         [] => true,
         [member] => {
-            errors.len() >= MIN_MEMBERS
-                || lease.check_lone_eviction(errors[member].as_ref().expect("it is lost")).await?
+            let error = errors[member].as_ref().expect("it is lost");
+            (errors.len() >= MIN_MEMBERS || lease.check_lone_eviction(error).await?)
+                && !lease.check_unverified_images(error).await?
         }
         _ => false,
     };

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use farleaf_fabric::Incarnation;
+
 use crate::cluster::configuration::{
-    Configuration, FormerMember, FormerReplica, MAX_EVICTED_ADDRESSES, Purpose, Replica, Role,
-    Transfer,
+    Configuration, FormerMember, FormerReplica, MAX_EVICTED_ADDRESSES, Member, Purpose, Replica,
+    Role, Transfer,
 };
+use crate::cluster::error::ChangeError;
 use crate::cluster::metadata::RecordSlot;
 
 impl Configuration {
@@ -72,6 +75,67 @@ impl Configuration {
     /// Returns the member whose eviction has led to this configuration, if it had a replica.
     pub(in crate::cluster) fn find_just_evicted(&self) -> Option<&FormerMember> {
         self.former_members.last().filter(|it| it.epoch == self.epoch && !self.is_recovering())
+    }
+
+    /// Returns whether `shard` has a former backup whose groups a rollback cannot have copied first.
+    pub(crate) fn needs_rollback_record(&self, shard: usize) -> bool {
+        let mut replicas = self.former_members.iter().flat_map(|former| &former.replicas);
+        replicas.any(|replica| replica.shard == shard && replica.may_be_ahead)
+    }
+
+    /// Returns the latest record of the removal of `incarnation`.
+    pub(in crate::cluster) fn find_former_member(&self, incarnation: Incarnation) -> Option<usize> {
+        self.former_members.iter().rposition(|it| it.member.incarnation == incarnation)
+    }
+
+    /// Returns whether the former member at `index` had the last second replica of a shard without a backup.
+    /// Once this is false, it stays so until that server is removed again.
+    pub(in crate::cluster) fn has_needed_replica(&self, index: usize) -> bool {
+        let later_replicas = self.former_members[index + 1..].iter().flat_map(|it| &it.replicas);
+        let replaced: BTreeSet<_> = later_replicas.map(|replica| replica.shard).collect();
+        (self.former_members[index].replicas.iter())
+            .any(|it| !self.shards[it.shard].has_backup() && !replaced.contains(&it.shard))
+    }
+
+    /// Makes a former member a member again. No transfer is left, so it has only replicas of shards without
+    /// a backup. Each becomes the incomplete backup of its shard, and stays a source for a recovery: the copy
+    /// changes only the nodes whose commit was in flight at the removal.
+    pub(super) fn readmit_member(
+        &mut self,
+        address: &str,
+        incarnation: Incarnation,
+        has_complete_replicas: bool,
+    ) -> Result<(), ChangeError> {
+        let index = self.find_former_member(incarnation).expect("it has a needed replica");
+        let FormerMember { member, replicas, .. } = self.former_members[index].clone();
+        let member_index = self.members.len() as u16;
+        self.insert_member(Member { address: address.to_owned(), is_draining: false, ..member })?;
+        let (purpose, epoch) = (Purpose::Replicate, self.epoch);
+        for &FormerReplica { shard, extent, .. } in &replicas {
+            let target = Replica { member: member_index, extent };
+            self.shards[shard].backup = target;
+            self.transfers.push(Transfer { shard, purpose, target, epoch, is_dirty: true });
+        }
+        // The new transfers overwrite the copy words, which told where an earlier replica is out of date.
+        // Only a complete one of the same server stays valid, since it is the same extent.
+        let mut shards: BTreeSet<_> = replicas.iter().map(|replica| replica.shard).collect();
+        if !has_complete_replicas {
+            let invalid = self.former_members[..index].iter().flat_map(|earlier| {
+                let is_other_server = earlier.member.incarnation != incarnation;
+                earlier
+                    .replicas
+                    .iter()
+                    .filter(move |it| is_other_server || it.transfer_epoch.is_some())
+            });
+            shards = &shards & &invalid.map(|replica| replica.shard).collect();
+        }
+        for earlier in &mut self.former_members[..index] {
+            earlier.replicas.retain(|replica| !shards.contains(&replica.shard));
+        }
+        if has_complete_replicas {
+            self.former_members[index].replicas.iter_mut().for_each(|it| it.transfer_epoch = None);
+        }
+        Ok(())
     }
 
     /// Gives the last former member its replicas back, and frees the extents that its eviction assigned.

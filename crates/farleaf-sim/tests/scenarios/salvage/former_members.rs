@@ -6,7 +6,9 @@ use std::time::Duration;
 use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::RecoveryRisk;
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, ServerId, WorkloadShape};
+use farleaf_sim::{
+    Cluster, Crash, Cut, Direction, HostId, Load, RequiredEvent, ServerId, WorkloadShape,
+};
 use farleaf_tree::{Error, RecoveryOptions, Response};
 use fastrand::Rng;
 
@@ -37,16 +39,21 @@ fn wait_for_eviction(cluster: &mut Cluster, worker: HostId) {
     });
 }
 
-/// Reads every key, which the history records. Returns how many of them are in a lost range.
-fn read_all_keys(cluster: &mut Cluster, worker: HostId) -> usize {
+/// Reads every key, which the history records. The value of one in a lost range is `None`.
+fn read_all_values(cluster: &mut Cluster, worker: HostId) -> Vec<Option<Vec<u8>>> {
     let submit = |index| cluster.submit(worker, create_get(&create_key(index)));
     let tags: Vec<_> = (0..ENTRY_COUNT).map(submit).collect();
-    let is_lost = |&tag: &u64| match cluster.wait_for_completion(tag).result {
-        Ok(Response::Value(Some(_))) => false,
-        Err(Error::DataLost) => true,
+    let wait_for_value = |tag| match cluster.wait_for_completion(tag).result {
+        Ok(Response::Value(Some(value))) => Some(value.to_vec()),
+        Err(Error::DataLost) => None,
         other => panic!("a lookup returned {other:?}"),
     };
-    tags.iter().copied().filter(is_lost).count()
+    tags.into_iter().map(wait_for_value).collect()
+}
+
+/// As [`read_all_values`]. Returns how many keys are in a lost range.
+fn read_all_keys(cluster: &mut Cluster, worker: HostId) -> usize {
+    read_all_values(cluster, worker).iter().filter(|value| value.is_none()).count()
 }
 
 /// Returns a pool without a worker, in which the eviction of a running member is chosen and not installed.
@@ -154,6 +161,39 @@ fn a_recovery_finds_an_evicted_member_at_the_address_of_a_lost_one() {
     assert_eq!(read_all_keys(&mut cluster, worker), 0);
     assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 4);
     assert_eq!(cluster.finish().entries, ENTRY_COUNT);
+}
+
+#[test]
+fn a_recovery_finds_an_evicted_member_at_a_new_address_of_its_own_list() {
+    let (mut cluster, worker) = create_pool(1, 4, None);
+    let image = cluster.network.stop_server(EVICTED);
+    wait_for_eviction(&mut cluster, worker);
+    [EVICTED, LOST].into_iter().for_each(|server| cluster.network.restart_server(server));
+    let moved = cluster.network.add_server();
+    cluster.network.resume_server(moved, image.as_ref());
+    cluster.engine_options.memory_servers.push(moved.get_address());
+    let report = run_recovery(&mut cluster, RecoveryOptions::default());
+    assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
+    assert_eq!(read_all_keys(&mut cluster, worker), 0);
+}
+
+#[test]
+fn evicted_servers_at_the_addresses_of_all_members_are_no_lost_pool() {
+    let mut options = create_options(None, 10);
+    options.server_count = 4;
+    let mut cluster = Cluster::new(1, options);
+    let (worker, mut images) = (cluster.connect_worker(), Vec::new());
+    cluster.execute(worker, create_put(b"key", b"value")).unwrap();
+    for server in cluster.get_servers() {
+        images.push(cluster.network.stop_server(server));
+        cluster.run_for(Duration::from_secs(2));
+    }
+    for (index, image) in images.iter().enumerate() {
+        assert_ne!(cluster.execute(worker, create_get(b"key")), Err(Error::PoolLost));
+        cluster.network.resume_server(ServerId((index + 2) % 4), image.as_ref());
+        cluster.run_for(Duration::from_secs(5));
+    }
+    assert_eq!(get_value(&mut cluster, worker, b"key").as_deref(), Some(&b"value"[..]));
 }
 
 #[test]
@@ -268,21 +308,70 @@ fn commits_of_a_killed_worker_at_the_eviction_lose_no_key() {
     );
 }
 
-#[test]
-#[should_panic(expected = "known issue: a server is reset while its shards have one other copy")]
-fn a_returning_server_is_not_reset_while_its_shards_have_no_backup() {
-    let (mut cluster, _) = create_pool(1, 5, None);
+/// Stops a member of a pool without a reserve `stop_count` times, and loses another during its readmission.
+/// With `has_commits`, the first stop interrupts writes. Checks the history, and returns how many keys are lost.
+fn interrupt_readmission(
+    seed: u64,
+    stop_count: u64,
+    has_commits: bool,
+    bug: Option<SeededBug>,
+) -> usize {
+    let mut random = Rng::with_seed(seed);
+    let (mut cluster, worker) = create_pool(seed, 5, bug);
     cluster.network.kill_server(ServerId(4));
     cluster.run_for(Duration::from_secs(5));
-    let image = cluster.network.stop_server(EVICTED);
-    cluster.run_for(Duration::from_secs(5));
-    assert!(cluster.get_status().unwrap().shards_without_backup > 0);
-    cluster.network.resume_server(EVICTED, image.as_ref());
-    cluster.wait_until(|cluster| cluster.network.get_event_count("admission_chosen") > 0);
-    let reset_count = cluster.network.get_event_count("former_member_reset");
+    let cut = Cut { host: None, server: Some(EVICTED), direction: Some(Direction::Replies) };
+    if has_commits {
+        for _ in 0..500 {
+            cluster.submit(worker, create_put(&create_key(random.u64(..ENTRY_COUNT)), b"new"));
+            cluster.run_for(Duration::from_micros(2));
+        }
+        // Commits reach the backup, and the worker does not learn it.
+        cluster.network.add_cut(cut);
+        cluster.run_for(Duration::from_millis(5));
+    }
+    let mut expected_values = Vec::new();
+    for admission_count in 0..stop_count {
+        let image = cluster.network.stop_server(EVICTED);
+        cluster.run_for(Duration::from_secs(5));
+        if has_commits && admission_count == 0 {
+            cluster.network.heal_cut(cut);
+        }
+        assert!(cluster.get_status().unwrap().shards_without_backup > 0);
+        cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        expected_values = read_all_values(&mut cluster, worker);
+        cluster.network.resume_server(EVICTED, image.as_ref());
+        cluster.wait_until(|it| it.network.get_event_count("admission_chosen") > admission_count);
+        cluster.run_for(Duration::from_millis(seed % 4 * 30));
+    }
+    cluster.network.restart_server(ServerId(random.usize(1..4)));
+    cluster.network.restart_server(ServerId(4));
+    assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, None);
+    let values = read_all_values(&mut cluster, worker);
+    let is_unchanged = values
+        .iter()
+        .zip(&expected_values)
+        .all(|(value, expected)| value.is_none() || value == expected);
+    assert!(is_unchanged, "a commit has taken effect after its rollback");
+    assert!(cluster.check_pool().ok);
+    cluster.check_history();
+    values.iter().filter(|value| value.is_none()).count()
+}
+
+#[test]
+fn a_returning_server_is_not_reset_while_its_shards_have_no_backup() {
+    for seed in 0..8 {
+        assert_eq!(interrupt_readmission(seed, 1 + seed / 4, false, None), 0, "seed {seed}");
+    }
+    assert!(interrupt_readmission(1, 1, false, Some(SeededBug("reset-needed-member"))) > 0);
+}
+
+#[test]
+fn rollbacks_in_a_shard_without_a_backup_change_no_answer() {
+    (0..8).for_each(|seed| _ = interrupt_readmission(seed, 1 + seed / 4, true, None));
+    let bug = Some(SeededBug("roll-back-without-record"));
     assert!(
-        reset_count == 0,
-        "known issue: a server is reset while its shards have one other copy"
+        (0..40).any(|seed| { catch_unwind(|| interrupt_readmission(seed, 1, true, bug)).is_err() })
     );
 }
 

@@ -55,6 +55,7 @@ fn a_server_with_newer_data_stops_the_pool_and_is_reset_only_after_an_accepted_l
     let (mut cluster, server) = (create_pool(4), ServerId(3));
     let incarnation = get_incarnation(&cluster, server);
     let images = restore_old_images(&mut cluster, 3);
+    assert_eq!(run_recovery(&mut cluster, FORCE).refusal, None);
     let worker = cluster.connect_worker();
     cluster.network.resume_server(server, images[0].as_ref());
     cluster.run_for(SETTLE_TIME);
@@ -70,18 +71,70 @@ fn a_server_with_newer_data_stops_the_pool_and_is_reset_only_after_an_accepted_l
 }
 
 #[test]
-#[should_panic(expected = "known issue: old images are served while no newer server answers")]
-fn old_images_of_all_running_servers_are_not_served() {
-    let serves_old_value = |old_count| {
-        let mut cluster = create_pool(4);
-        restore_old_images(&mut cluster, old_count);
+fn old_images_are_not_served_while_the_only_current_member_is_stopped() {
+    for server_count in [3, 4] {
+        let (mut cluster, server) = (create_pool(server_count), ServerId(server_count - 1));
+        let images = restore_old_images(&mut cluster, server.0);
         let worker = cluster.start_worker();
-        check_old_value(&mut cluster, worker)
-    };
-    let results = [3, 4].map(serves_old_value);
+        assert!(!check_old_value(&mut cluster, worker));
+        assert!(cluster.get_status().unwrap().is_stopped);
+        let risk = RecoveryRisk::UnverifiedImages { address: server.get_address() };
+        assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, Some(risk));
+        cluster.network.resume_server(server, images[0].as_ref());
+        assert!(!check_old_value(&mut cluster, worker));
+        assert_eq!(cluster.network.get_event_count("eviction_chosen"), 0);
+    }
+}
+
+#[test]
+fn a_member_is_evicted_after_a_restart_of_all_if_it_has_answered_or_is_empty() {
+    for is_empty in [false, true] {
+        let mut cluster = create_pool(4);
+        for server in cluster.get_servers() {
+            let image = cluster.network.stop_server(server);
+            cluster.network.resume_server(server, image.as_ref());
+        }
+        if is_empty {
+            cluster.network.restart_server(ServerId(3));
+        } else {
+            cluster.get_status().unwrap();
+            cluster.network.kill_server(ServerId(3));
+        }
+        let worker = cluster.connect_worker();
+        assert!(check_old_value(&mut cluster, worker));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: old images of all members are served")]
+fn old_images_of_all_members_are_not_served() {
+    let mut cluster = create_pool(4);
+    restore_old_images(&mut cluster, 4);
+    let worker = cluster.start_worker();
     assert!(
-        results == [false; 2],
-        "known issue: old images are served while no newer server answers"
+        !check_old_value(&mut cluster, worker),
+        "known issue: old images of all members are served"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: copies of all images are served while no original answers")]
+fn copies_of_all_images_at_other_addresses_are_not_served() {
+    let mut cluster = create_pool(3);
+    let (servers, mut addresses) = (cluster.get_servers(), Vec::new());
+    for &server in &servers {
+        let (image, copy) = (cluster.network.stop_server(server), cluster.network.add_server());
+        [server, copy].into_iter().for_each(|it| cluster.network.resume_server(it, image.as_ref()));
+        addresses.push(copy.get_address());
+    }
+    write_value(&mut cluster, b"new");
+    servers.iter().for_each(|&server| cluster.network.set_server_paused(server, true));
+    cluster.engine_options.memory_servers = addresses;
+    let worker = cluster.start_worker();
+    cluster.run_for(SETTLE_TIME);
+    assert!(
+        !check_old_value(&mut cluster, worker),
+        "known issue: copies of all images are served while no original answers"
     );
 }
 
@@ -145,6 +198,18 @@ fn the_servers_that_a_recovery_abandons_take_no_write() {
     let (mut cluster, worker, _) = split_pool();
     let result = cluster.execute(worker, create_put(KEY, b"new"));
     assert!(result.is_err(), "known issue: abandoned servers go on as a second pool");
+}
+
+#[test]
+fn abandoned_servers_that_restart_from_their_images_serve_nothing() {
+    let mut cluster = create_pool(3);
+    let images = [0, 1].map(|index| cluster.network.stop_server(ServerId(index)));
+    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
+    cluster.network.set_server_paused(ServerId(2), true);
+    (0..2).for_each(|index| cluster.network.resume_server(ServerId(index), images[index].as_ref()));
+    let worker = cluster.start_worker();
+    assert!(!check_old_value(&mut cluster, worker));
+    assert_eq!(cluster.network.get_event_count("eviction_chosen"), 0);
 }
 
 #[test]

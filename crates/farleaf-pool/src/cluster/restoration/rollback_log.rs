@@ -1,0 +1,85 @@
+//! Records the nodes in which a former backup may be ahead for good.
+//!
+//! A rollback in a shard without a backup cannot wait for the copy of its group. So it first adds its node to
+//! a hash table on every member. A word has the epoch in its high half and the node in its low half.
+
+use std::collections::BTreeMap;
+
+use farleaf_fabric::wire::WORD_BYTES;
+use farleaf_fabric::{Epoch, Link};
+use futures::future::try_join_all;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cluster::error::JoinError;
+use crate::cluster::lease::Lease;
+use crate::cluster::metadata::{ROLLBACK_RECORD_COUNT, locate_rollback_record, wait_for_verb};
+use crate::layout::NodeId;
+
+/// A node is recorded in one of this many consecutive words.
+const PROBE_COUNT: usize = 32;
+/// The index of the word that has the last epoch in which a record found no room.
+const OVERFLOW_INDEX: usize = ROLLBACK_RECORD_COUNT - 1;
+
+impl Lease {
+    /// Records the rollback of `node` on every member.
+    pub(crate) async fn record_rollback(&self, node: NodeId) -> Result<(), JoinError> {
+        try_join_all(self.links.iter().map(|link| self.insert_rollback_record(link, node)))
+            .await
+            .map(drop)
+    }
+
+    async fn insert_rollback_record(&self, link: &Link, node: NodeId) -> Result<(), JoinError> {
+        let (epoch, oldest_epoch) =
+            (self.configuration.epoch, self.configuration.former_members[0].epoch);
+        let record = epoch.0 << 32 | u64::from(node.0);
+        let first_index = xxh3_64(&record.to_le_bytes()) as usize % (OVERFLOW_INDEX - PROBE_COUNT);
+        loop {
+            let read = link.read(locate_rollback_record(first_index), PROBE_COUNT * WORD_BYTES);
+            let words = wait_for_verb(link, read).await?;
+            let is_usable =
+                |&(_, word): &(usize, u64)| word == record || word >> 32 < oldest_epoch.0;
+            let Some((index, word)) =
+                (0..PROBE_COUNT).map(|it| (first_index + it, words.get_word(it))).find(is_usable)
+            else {
+                let write = link.write_word(locate_rollback_record(OVERFLOW_INDEX), epoch.0);
+                return wait_for_verb(link, write).await.map(drop);
+            };
+            let swap = link.compare_and_swap(locate_rollback_record(index), word, record);
+            if wait_for_verb(link, swap).await?.get_word(0) == word {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// The records on all members.
+#[derive(Default)]
+pub(super) struct RollbackLog {
+    /// By node: the epoch of its last rollback.
+    epochs: BTreeMap<NodeId, Epoch>,
+    overflow_epoch: Epoch,
+}
+
+impl RollbackLog {
+    pub(super) async fn read(lease: &Lease) -> Result<Self, JoinError> {
+        let (mut log, length) = (Self::default(), ROLLBACK_RECORD_COUNT * WORD_BYTES);
+        let reads = lease
+            .links
+            .iter()
+            .map(|it| wait_for_verb(it, it.read(locate_rollback_record(0), length)));
+        for words in try_join_all(reads).await? {
+            log.overflow_epoch = log.overflow_epoch.max(Epoch(words.get_word(OVERFLOW_INDEX)));
+            for word in (0..OVERFLOW_INDEX).map(|index| words.get_word(index)) {
+                let epoch = log.epochs.entry(NodeId(word as u32)).or_default();
+                *epoch = Epoch(word >> 32).max(*epoch);
+            }
+        }
+        Ok(log)
+    }
+
+    /// Returns whether `node` may have been rolled back in `first_epoch` or later.
+    pub(super) fn may_have_rollback(&self, node: NodeId, first_epoch: Epoch) -> bool {
+        self.overflow_epoch >= first_epoch
+            || self.epochs.get(&node).is_some_and(|&it| it >= first_epoch)
+    }
+}
