@@ -52,6 +52,6 @@ Within the timeout, a close right behind the command cannot be told from a half-
 ## Tests
 
 `the_writes_of_dropped_futures_do_not_follow_later_writes` (library), `cancelled_writes_overwrite_no_later_write_and_fail_no_other` (simulator),
-`tests/server/abandonment.rs` of the RESP server, and on processes `commands_that_have_waited_in_the_kernel_for_the_timeout_are_not_run` and
+`tests/server/abandonment.rs` and `the_wait_for_admission_counts_toward_the_timeout` of the RESP server, and on processes `commands_that_have_waited_in_the_kernel_for_the_timeout_are_not_run` and
 `a_write_that_waits_in_the_worker_is_cancelled_when_its_client_gives_up`. The expected failure for the rest is
 `a_command_that_reaches_the_server_after_its_client_has_left_does_not_run`.

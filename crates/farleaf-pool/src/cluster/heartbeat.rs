@@ -108,7 +108,12 @@ async fn wait_for_silence(
     while silence < get_timeout() {
         let earlier_count = link.get_reply_count();
         let is_awaited = link.get_in_flight_count() + link.get_unsent_count() > 0;
+        let started_at = fabric.get_time();
         wait_for_tick(fabric, lease).await;
+        // If the next ticks are as late, the lease would end before the link counts as quiet.
+        if fabric.get_time() - started_at > TICKS_PER_HEARTBEAT * TICK {
+            link.ping();
+        }
         if link.get_reply_count() > earlier_count {
             (silence, quiet_tick_count) = (Duration::ZERO, 0);
             continue;

@@ -39,6 +39,17 @@ fn a_range_delete_stops_when_its_client_gives_up() {
     check_abandoned_range_delete(TEST_TIMEOUT, "SET last a\r\nDELRANGE [l +\r\n", TIMEOUT);
 }
 
+/// The second attempt ends sooner here, because its range is shorter.
+#[test]
+fn an_abandoned_range_delete_has_stopped_when_its_repetition_returns() {
+    let (fixture, client) = Fixture::start_with_slow_range(TEST_TIMEOUT);
+    let deleter = fixture.start_slow_range_delete(&client, "");
+    sleep(TIMEOUT);
+    drop(deleter);
+    fixture.connect().check_script(&[("DELRANGE [old:z (old;", ":0")]);
+    check_later_writes(&fixture, &client, Duration::ZERO);
+}
+
 /// The commands exceed the buffers of the server's socket, and the end of the stream is behind them.
 #[test]
 fn the_waiting_commands_of_a_closed_connection_do_not_run_after_the_timeout() {

@@ -1,7 +1,7 @@
 //! Bad input and bad clients.
 
 use std::io::{ErrorKind, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farleaf_fabric::Token;
 
@@ -190,4 +190,25 @@ fn the_completions_of_a_closed_connection_reach_no_other() {
         fixture.connect().send(format!("PING\r\n{}", "GET absent\r\n".repeat(2000)));
         fixture.connect().check_script(&[("SET k v", "+OK"), ("GET k", r#""v""#)]);
     }
+}
+
+#[test]
+fn the_wait_for_admission_counts_toward_the_timeout() {
+    let timeout = Duration::from_secs(4);
+    let (mut fixture, client) = Fixture::start_with_latency(Duration::ZERO, timeout);
+    client.close();
+    // Small results lower the reservations, so that the next lookups reach the limit on running ones.
+    let mut others = [0; 5].map(|_| fixture.connect());
+    let warm_up = format!("EXISTS{}", " absent".repeat(100));
+    others.iter_mut().for_each(|other| other.check_script(&[(&warm_up, ":0")]));
+    (0..3).for_each(|index| fixture.cluster.stop_server(index));
+    others.iter_mut().for_each(|other| other.send("GET k\r\n".repeat(4096)));
+    std::thread::sleep(timeout / 16);
+    let (mut client, sent_at) = (fixture.connect(), Instant::now());
+    client.send("GET k\r\n");
+    std::thread::sleep(timeout * 3 / 4);
+    drop(others);
+    assert!(client.receive_reply().starts_with("-TRYAGAIN "));
+    let duration = sent_at.elapsed();
+    assert!(duration < timeout * 4 / 3, "the reply took {duration:?}");
 }

@@ -1,6 +1,7 @@
 //! A graceful stop delivers the reply to every command that ran.
 
-use std::io::{BufRead, Write};
+use std::io::{BufRead, Read, Write};
+use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
 
@@ -38,4 +39,27 @@ fn a_long_range_delete_is_stopped_and_answered_with_the_commands_behind_it() {
     let replies = reader.join().unwrap();
     let codes: Vec<_> = replies.lines().filter_map(|line| line.split(' ').next()).collect();
     assert_eq!(codes, ["-UNKNOWN", "+OK", "-TRYAGAIN"], "{replies}");
+}
+
+#[test]
+fn a_connection_that_is_accepted_during_the_stop_runs_no_later_command() {
+    for _ in 0..5 {
+        let Fixture { server, cluster: _cluster } = Fixture::start();
+        let (address, (sender, receiver)) = (server.get_address(), std::sync::mpsc::channel());
+        thread::spawn(move || {
+            (0..100)
+                .map_while(|_| TcpStream::connect(address).ok())
+                .try_for_each(|it| sender.send(it))
+        });
+        let mut streams: Vec<_> = receiver.iter().take(10).collect();
+        let stopping = thread::spawn(|| server.shutdown());
+        streams.extend(receiver);
+        wait_until(|| TcpStream::connect(address).is_err());
+        thread::sleep(Duration::from_millis(500));
+        for mut stream in streams {
+            let reply = stream.write_all(b"PING\r\n").and_then(|()| stream.read_exact(&mut [0]));
+            assert!(reply.is_err(), "a connection is open after the stop");
+        }
+        stopping.join().unwrap();
+    }
 }

@@ -208,9 +208,16 @@ impl RangeDeleter {
         if now - pass.reported_at.get()
             >= self.worker.options.timeout / PROGRESS_REPORTS_PER_TIMEOUT
         {
-            pass.reported_at.set(now);
+            // A queue behind short passes is an overload, which timeouts must end.
+            let is_long = pass.reported_at.replace(now) != Timestamp::default();
+            let blocks_all = is_long && self.queue.get_pass_count() >= MAX_PASSES;
             let waiting = self.queue.waiting.borrow();
-            let blocked = waiting.iter().filter(|request| request.span.overlaps(&pass.span));
+            let blocked_oldest = waiting.front().filter(|it| it.span.overlaps(&pass.span));
+            let blocked = waiting.iter().filter(|RangeDelete { span, .. }| {
+                blocks_all
+                    || span.overlaps(&pass.span)
+                    || blocked_oldest.is_some_and(|oldest| span.overlaps(&oldest.span))
+            });
             pass.requests
                 .iter()
                 .chain(blocked)

@@ -182,7 +182,11 @@ impl Scan {
     fn read_after_page(&mut self, range: Option<KeyRange>, page: &Entries) {
         let is_long =
             page.len() == MAX_PAGE_ENTRIES || page.get_byte_count() >= PARALLEL_PAGE_BYTES;
-        if is_long && range.is_some() {
+        // All reads can be on one thread, together with a request for fences.
+        let max_read_count = (READS_PER_THREAD * self.client.get_inboxes().len())
+            .min(self.client.0.threads.options.engine.max_pending - 1)
+            .clamp(1, MAX_READS);
+        if is_long && range.is_some() && max_read_count > 1 {
             self.part_entry_count = (page.len() * 3 / 4).max(1);
         }
         // Pages of large values end early, and a limit far above their length reads in vain.
@@ -198,7 +202,6 @@ impl Scan {
                 self.reads.push_front(read);
             }
         }
-        let max_read_count = (READS_PER_THREAD * self.client.get_inboxes().len()).min(MAX_READS);
         let part_count = self.part_entry_count;
         // A short page says little about the next keys.
         let can_extrapolate = (1..page.len() * 4).contains(&part_count);

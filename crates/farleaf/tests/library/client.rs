@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpListener;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farleaf::{
     BulkLoadError, Bytes, Cause, ConnectError, Error, MAX_KEY_BYTES, MAX_VALUE_BYTES, Request,
@@ -182,6 +182,20 @@ fn batches_larger_than_the_pending_limit_succeed() {
 }
 
 #[test]
+fn a_lone_call_succeeds_with_any_pending_limit() {
+    let cluster = start_cluster(128);
+    for (max_pending, thread_count) in [(1, 1), (2, 1), (1, 3), (3, 3)] {
+        let options = cluster.get_options().with_timeout(Duration::from_secs(60));
+        let client =
+            connect_client(&options.with_max_pending(max_pending).with_threads(thread_count));
+        let keys = (0..400_000_u64).map(|index| index.pow(3).to_be_bytes());
+        assert_eq!(client.bulk_load(keys.map(|key| (key, "arrived"))), Ok(400_000));
+        assert_eq!(collect_entries(client.scan(..)).len(), 400_000);
+        assert_eq!(client.bulk_delete(..), Ok(400_000));
+    }
+}
+
+#[test]
 fn overload_is_refused_as_not_applied() {
     let cluster = TestCluster::start_with(3, |server| server.latency = Duration::from_millis(5));
     let client = connect_client(&cluster.get_options().with_max_pending(10));
@@ -261,13 +275,20 @@ fn dropping_the_last_async_handle_does_not_wait_for_the_pool() {
     let options = cluster.get_options().with_timeout(LONG_TIMEOUT);
     let client = block_on(farleaf::Client::connect(&options)).unwrap();
     (0..3).for_each(|index| cluster.stop_server(index));
-    start_operation(client.put("key", "value"));
+    // This write keeps the worker from closing. Dropping its future would cancel it.
+    let mut write = Box::pin(client.put("key", "value"));
+    assert_eq!((&mut write).now_or_never(), None);
+    std::thread::sleep(Duration::from_millis(100));
+    assert_eq!((&mut write).now_or_never(), None);
+    std::mem::forget(write);
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
+        let started_at = Instant::now();
         drop(client);
-        sender.send(())
+        sender.send(started_at.elapsed())
     });
-    assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(()));
+    let duration = receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+    assert!(duration < Duration::from_millis(500), "the drop took {duration:?}");
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use farleaf::{Cause, Error, KeyRange, Request, Response, Worker};
 use futures::executor::block_on;
+use futures::future::try_join_all;
 
 use crate::*;
 
@@ -137,4 +138,42 @@ fn a_closing_worker_finishes_a_range_delete_that_takes_longer_than_two_timeouts(
     let duration = started_at.elapsed();
     assert!(duration > 2 * timeout, "the set-up needs more entries: the delete took {duration:?}");
     assert_pool_is_clean(&cluster, 0);
+}
+
+#[test]
+fn a_worker_that_is_polled_more_than_once_per_second_keeps_its_lease() {
+    let cluster = TestCluster::start();
+    let mut worker = Worker::connect(&cluster.get_options()).unwrap();
+    for _ in 0..10 {
+        let started_at = Instant::now();
+        thread::sleep(Duration::from_millis(600));
+        worker.poll(Some(Duration::ZERO)).unwrap();
+        // A thread that is descheduled for a second loses its lease by design.
+        if started_at.elapsed() > Duration::from_millis(900) {
+            worker = Worker::connect(&cluster.get_options()).unwrap();
+        }
+        assert_eq!(worker.get_metrics().statistics.sessions_lost, 0);
+    }
+}
+
+#[test]
+fn a_range_delete_does_not_time_out_behind_long_ones_of_other_ranges() {
+    let cluster = TestCluster::start_with(3, |server| {
+        (server.memory.capacity_bytes, server.latency) = (128 << 20, Duration::from_millis(10));
+    });
+    let options =
+        cluster.get_options().with_max_node_entries(4).with_timeout(Duration::from_secs(60));
+    let loader = connect_client(&options);
+    let starts = (0..40_u32).map(|index| index << 16);
+    let load_range = |start: u32| {
+        loader.as_async().bulk_load((start..start + 1000).map(|index| (index.to_be_bytes(), "")))
+    };
+    block_on(try_join_all(starts.clone().map(load_range))).unwrap();
+    loader.close();
+    let options = options.with_timeout(Duration::from_secs(1)).with_threads(1);
+    let client = connect_client(&options.with_connect_timeout(Duration::from_secs(60)));
+    let delete_range = |start: u32| {
+        client.as_async().delete_range(start.to_be_bytes()..(start + 1000).to_be_bytes())
+    };
+    assert_eq!(block_on(try_join_all(starts.map(delete_range))), Ok(vec![1000; 40]));
 }
