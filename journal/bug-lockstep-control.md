@@ -15,10 +15,17 @@ The limit lies within the spread of the control.
 
 ## Fix
 
-The control now compares the sums over three seeds, and requires 3% more bytes without lockstep. It fails if lockstep has no effect. The limits of the other tests are unchanged.
+The control again requires that those limits are missed, in a workload with 300 depots instead of 36. It also requires 5% more bytes than the same run with lockstep.
+The other tests are unchanged.
+
+| Bytes with 300 depots, as a multiple of the peak | Seed 0 | Seed 1 | Seed 2 |
+| --- | --- | --- | --- |
+| With lockstep | 1.10 | 1.03 | 1.09 |
+| Without | 1.31 | 1.39 | 1.39 |
 
 ## What failed
 
+- A comparison of the sums over three seeds, which required 3% more bytes without lockstep. It passed, but was looser than the control that it replaced.
 - A limit of 1.03 for both tests. Seed 2 reaches that with lockstep.
 - More unequal workers, from 150% to 502% of the processor time. The bytes then grow by 1.16 and 1.17 without lockstep, but **by 1.16 and 1.21 with it**, on two seeds.
-  So lockstep does not help workers that differ by a factor of three. That is open, and so is a scenario that collapses without it.
+  So lockstep does not help workers that differ by a factor of three. That is open.

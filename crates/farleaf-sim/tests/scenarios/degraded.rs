@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::drain_server;
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, WorkloadShape};
@@ -9,7 +10,7 @@ use farleaf_tree::{Entries, Request};
 use fastrand::Rng;
 
 use crate::support::{
-    SINGLE_LINKS, create_key, create_long_chain, create_options, create_range, create_value,
+    SCATTERED_LEAVES, create_key, create_long_chain, create_options, create_range, create_value,
     get_value, load_entries,
 };
 
@@ -189,12 +190,14 @@ fn create_interrupted_merges(commit_count: u64) -> Cluster {
 
 #[test]
 fn a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf() {
-    let mut event = RequiredEvent::new("merge_wait_timed_out");
+    let (mut event, mut total_count) = (RequiredEvent::new("merge_wait_timed_out"), 0);
     for commit_count in (5..=80).step_by(5) {
         let mut cluster = create_interrupted_merges(commit_count);
         // This worker recovers the lease of the merger, and keeps trying to finish its merges.
         cluster.connect_worker();
         cluster.run_for(Duration::from_secs(5));
+        // Its sweep would try to absorb the same leaves.
+        cluster.network.options.seeded_bug = Some(SeededBug("skip-sweep"));
         let loader = cluster.connect_worker();
         let indexes = (0..600).chain(KEY_COUNT - 600..KEY_COUNT).step_by(8);
         count_successes(&mut cluster, loader, indexes.map(create_load));
@@ -206,23 +209,23 @@ fn a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf() {
         let initial_count = count_attempts(&cluster);
         cluster.run_for(Duration::from_secs(5));
         let attempt_count = count_attempts(&cluster) - initial_count;
-        // A task that tries to absorb the leaf sleeps for 25 ms on average. Only the sweep may still do so.
-        assert!(attempt_count < 250, "{attempt_count} attempts at commit_count {commit_count}");
+        assert_eq!(attempt_count, 0, "commit_count is {commit_count}");
+        total_count += initial_count;
         event.observe_network(&cluster.network);
         cluster.check_history();
     }
+    assert!(total_count > 0, "no load has met a frozen leaf");
 }
 
 #[test]
 fn a_write_that_joins_the_commit_task_of_a_read_keeps_no_leaf_locked() {
     let mut event = RequiredEvent::new("commit_task_restarted");
     for server_index in 0..4 {
-        let (mut cluster, _) = create_long_chain(4);
+        let (mut cluster, _) = create_long_chain(4, Some(SCATTERED_LEAVES));
         // For some of these orders, the last leaf loses its backup.
         cluster.engine_options.memory_servers.rotate_left(server_index);
         remove_backups(&mut cluster);
         let worker = cluster.get_workers()[0];
-        cluster.network.get_fabric(worker).enable_bug(SINGLE_LINKS);
         let entries = cluster.scan_all(worker);
         // The parent routes this key to the last leaf, and the reader stops following its left links.
         let linked_key = entries.get_key(entries.len() - 300);

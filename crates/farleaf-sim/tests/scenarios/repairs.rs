@@ -9,13 +9,13 @@ use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent};
 use farleaf_tree::{Request, Response, WriteMode};
 
 use crate::support::{
-    SINGLE_LINKS, crash_after_mark, create_key, create_long_chain, create_options, execute_all,
+    SCATTERED_LEAVES, crash_after_mark, create_key, create_long_chain, create_options, execute_all,
     load_entries, replace_every_server, visit_lock_words,
 };
 
 #[test]
 fn an_ascending_scan_follows_a_chain_of_unposted_leaves_in_linear_time() {
-    let (mut cluster, unposted_count) = create_long_chain(3);
+    let (mut cluster, unposted_count) = create_long_chain(3, None);
     let worker = cluster.get_workers()[0];
     let tag =
         cluster.submit(worker, Request::Scan { range: ALL_KEYS, reverse: false, limit: 10_000 });
@@ -29,7 +29,7 @@ fn an_ascending_scan_follows_a_chain_of_unposted_leaves_in_linear_time() {
 
 #[test]
 fn a_post_that_a_full_pool_refuses_is_repeated_only_by_the_sweep() {
-    let (mut cluster, _) = create_long_chain(3);
+    let (mut cluster, _) = create_long_chain(3, None);
     cluster.run_for(Duration::from_secs(60));
     let abandoned_count = cluster.network.get_event_count("post_abandoned");
     // The sweep of one worker takes at most 20 steps per second.
@@ -121,7 +121,7 @@ fn a_scan_over_many_empty_leaves_does_not_time_out() {
 fn start_long_settlement() -> Cluster {
     let mut options = create_options(Some(16), 64);
     options.network.round_trip = Duration::from_millis(40);
-    options.network.seeded_bug = Some(SINGLE_LINKS);
+    options.network.seeded_bug = Some(SCATTERED_LEAVES);
     options.network.memory.scratch_slot_bytes = 2 << 20;
     let mut cluster = Cluster::new(1, options);
     let victim = cluster.connect_workers(12)[0];

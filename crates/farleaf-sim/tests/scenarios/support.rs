@@ -12,8 +12,9 @@ use farleaf_sim::{Cluster, ClusterOptions, Crash, HostId};
 use farleaf_tree::{Bytes, Completion, Entries, KeyRange, Request, Response};
 use fastrand::Rng;
 
-/// Each left link then takes a round trip, as in a chain of leaves whose nodes are not consecutive.
-pub const SINGLE_LINKS: SeededBug = SeededBug("follow-links-singly");
+/// Splits then give their leaves the nodes in descending order. No two leaves of a chain are consecutive, as in a
+/// fragmented pool, so each left link takes a round trip. It changes no code that follows the links.
+pub const SCATTERED_LEAVES: SeededBug = SeededBug("reverse-new-nodes");
 
 pub fn create_options(max_node_entries: Option<usize>, capacity_mib: u64) -> ClusterOptions {
     let mut options = ClusterOptions::default();
@@ -66,10 +67,10 @@ pub fn execute_all(
 }
 
 /// Returns a full pool with a chain of at least 100 unposted leaves, and the length of that chain.
-pub fn create_long_chain(server_count: usize) -> (Cluster, u64) {
+pub fn create_long_chain(server_count: usize, seeded_bug: Option<SeededBug>) -> (Cluster, u64) {
     let find_chain = |batch_size: u64| {
         let mut options = create_options(Some(4), 3);
-        options.server_count = server_count;
+        (options.server_count, options.network.seeded_bug) = (server_count, seeded_bug);
         options.network.memory.scratch_slot_bytes = 2 << 20;
         let mut cluster = Cluster::new(1, options);
         let (worker, mut key_count) = (cluster.connect_worker(), 0);

@@ -7,7 +7,7 @@ use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, HostId, RequiredEvent};
 use fastrand::Rng;
 
-use crate::support::{SINGLE_LINKS, create_options, create_value};
+use crate::support::{SCATTERED_LEAVES, create_options, create_value};
 
 const STEP: Duration = Duration::from_millis(1);
 
@@ -65,7 +65,7 @@ fn writes_resume_within_200_ms_of_the_end_of_a_paused_holder() {
 #[test]
 fn a_read_that_has_stopped_waiting_for_its_holder_is_not_retried() {
     let mut options = create_options(Some(4), 32);
-    options.network.seeded_bug = Some(SINGLE_LINKS);
+    options.network.seeded_bug = Some(SCATTERED_LEAVES);
     options.network.memory.scratch_slot_bytes = 2 << 20;
     let mut cluster = Cluster::new(1, options);
     let [reader, holder] = cluster.connect_workers(2)[..] else { unreachable!() };

@@ -9,11 +9,10 @@ use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, LOCK_RECOVERY_TIME};
 use farleaf_tree::{Bytes, Request};
 
-use crate::support::{
-    SINGLE_LINKS, create_key, create_options, execute_all, load_entries, visit_lock_words,
-};
+use crate::support::{create_key, create_options, execute_all, load_entries, visit_lock_words};
 
 const KEY_COUNT: u64 = 3000;
+const SINGLE_LINKS: SeededBug = SeededBug("follow-links-singly");
 
 /// Kills a holder with at least 128 unposted leaves, and returns the time until another worker has finished one
 /// request for each of 10 keys in them.

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::LeaseId;
+use farleaf_fabric::{LeaseId, SeededBug};
 use farleaf_pool::Repairer;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use futures::future::{LocalBoxFuture, join_all};
@@ -166,7 +166,7 @@ impl TreeRepairer {
             let jitter =
                 Duration::from_nanos(self.fabric.choose_index(mean.as_nanos() as usize) as u64);
             self.fabric.sleep(mean / 2 + jitter).await;
-            if self.is_closing.get() {
+            if self.is_closing.get() || self.fabric.has_bug(SeededBug("skip-sweep")) {
                 return;
             }
             // Workers that start together would otherwise all take their first step at once.

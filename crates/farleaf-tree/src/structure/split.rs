@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use farleaf_fabric::{Permit, Semaphore};
+use farleaf_fabric::{Permit, SeededBug, Semaphore};
 use farleaf_pool::{Allocator, NoWritableNode, Priority, SpareNode};
 
 use super::forecaster::{Forecaster, PlannedSplit};
@@ -168,6 +168,9 @@ impl Splitter {
             self.allocator.return_unused(planned.into_iter().flatten());
             return Err(NoWritableNode);
         };
+        if self.fabric.has_bug(SeededBug("reverse-new-nodes")) {
+            allocated.as_mut_slice().reverse();
+        }
         let spares = planned.into_iter().filter_map(|spare| spare.or_else(|| allocated.next()));
         for ((mut node, layout), spare) in parts.into_iter().zip(spares) {
             node.left = left.replace(layout.create_child(spare.pointer));
