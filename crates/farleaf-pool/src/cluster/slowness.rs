@@ -25,6 +25,9 @@ use super::report::{Report, Votes, read_reports};
 const MIN_LATE_TIME: Duration = Duration::from_millis(20);
 const LATE_FACTOR: u32 = 3;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// A link that is nearly full is late only in bursts. Between them it exceeds `LATE_FACTOR` times the median
+/// and this time.
+const MIN_QUEUEING_TIME: Duration = Duration::from_millis(5);
 /// A worker that has posted fewer verbs in an interval finds no member late.
 const MIN_BUSY_VERB_COUNT: u64 = 16;
 /// A late reply adds 2 to the score of a member. At this score, which takes at least 2 s, the worker
@@ -192,13 +195,19 @@ impl Scores {
                 (self.distant_counts[member] + step) * u32::from(is_distant);
         }
         let ignores_load = fabric.has_bug(SeededBug("report-busiest"));
-        for ((score, &load), is_late) in self.values.iter_mut().zip(&self.loads).zip(is_late) {
+        let queueing_limit = MIN_QUEUEING_TIME.max(median * LATE_FACTOR);
+        for (member, score) in self.values.iter_mut().enumerate() {
             // Near saturation, members with equal loads are late in turn. So one of them must be late
             // in two thirds of the samples, and one with clearly less load in a third.
-            let decay = if 4 * load <= 3 * max_load { 1 } else { 4 };
-            *score = match is_late && (load <= max_load || ignores_load) {
-                true => SLOW_SCORE.min(*score + 2),
-                false => score.saturating_sub(decay),
+            let load = self.loads[member];
+            let has_less_load = 4 * load <= 3 * max_load;
+            *score = if is_late[member] && (load <= max_load || ignores_load) {
+                SLOW_SCORE.min(*score + 2)
+            } else if has_less_load && *score > 0 && round_trips[member] > queueing_limit {
+                // Only a late sample completes the score.
+                (SLOW_SCORE - 1).min(*score + 1)
+            } else {
+                score.saturating_sub(if has_less_load { 1 } else { 4 })
             };
         }
     }

@@ -87,20 +87,19 @@ fn a_lost_server_costs_seconds_on_fixed_links() {
 
 #[test]
 fn a_delayed_server_is_named_and_relieved_within_10_s_on_fixed_links() {
-    check_relief(ServerFault::Delay, "the delayed server is not named");
+    check_relief(ServerFault::Delay);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the throttled server is not named")]
 fn a_throttled_server_is_named_and_relieved_within_10_s_on_fixed_links() {
-    check_relief(ServerFault::Throttle, "known issue: the throttled server is not named");
+    check_relief(ServerFault::Throttle);
 }
 
-fn check_relief(fault: ServerFault, unnamed_message: &str) {
+fn check_relief(fault: ServerFault) {
     let scenario = Scenario::create_with_fixed_links();
     let report = scenario.run_fault(Some(fault), 10, 2);
     let address = ServerId(scenario.options.server_count / 2).get_address();
-    assert_eq!(report.status.slow_servers, [address], "{unnamed_message}");
+    assert_eq!(report.status.slow_servers, [address]);
     assert!(get_latencies(&report)[0] < 2 * scenario.normal_p99);
 }
 
