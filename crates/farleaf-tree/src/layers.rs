@@ -69,6 +69,11 @@ impl Layers {
     ) -> Rc<Self> {
         let context = Context::new(worker, session.clone());
         let allocator = Allocator::start(session.clone());
+        let worker = context.worker.clone();
+        // The rest of the timeout is for the refusals.
+        allocator.set_deadline_callback(move || {
+            worker.pending.find_oldest_write_start() + worker.options.timeout / 4 * 3
+        });
         let (inbox, outbox) = (Inbox::start(session.clone()), Outbox::start(session));
         let routes = Routes::new(context.clone());
         let admission = Admission::new(context.clone());

@@ -313,6 +313,14 @@ impl PendingTable {
         self.state.borrow_mut().completions.pop_front()
     }
 
+    /// Returns when the timeout of the oldest running write began, or the current time if none runs.
+    pub(crate) fn find_oldest_write_start(&self) -> Timestamp {
+        let mut state = self.state.borrow_mut();
+        let requests = state.requests.values_mut();
+        let writes = requests.filter(|it| matches!(it.running, Some((Lane::Write, _))));
+        writes.map(|it| it.started_at).fold(self.fabric.get_time(), Timestamp::min)
+    }
+
     /// Fails the requests that have timed out, and returns whether there were any.
     pub(crate) fn fail_timed_out(&self) -> bool {
         let now = self.fabric.get_time();

@@ -2,6 +2,9 @@
 //!
 //! A worker that finds no free node, in a search or in a periodic check, returns what it has claimed ahead
 //! and claims nothing ahead for a while. An allocation waits for that, and for one check of the others.
+//!
+//! It waits under the lock of a leaf, so successive waits add up for the writes to that leaf. A wait for other
+//! workers therefore ends before any write of this one times out, and is not repeated soon after it has failed.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -9,7 +12,7 @@ use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
 
-use super::{Allocator, FULL_DURATION, RESERVED_NODES, TIDY_INTERVAL};
+use super::{Allocator, RESERVED_NODES, TIDY_INTERVAL};
 
 /// After it has found no free node, a worker claims none ahead for this long.
 const SCARCE_DURATION: Duration = Duration::from_secs(1);
@@ -21,6 +24,8 @@ pub(super) struct Scarcity {
     scarce_until: Cell<Timestamp>,
     /// When the first allocation since the last successful one found no node.
     pub(super) failed_at: Cell<Option<Timestamp>>,
+    /// [`SCARCE_DURATION`] after a wait for other leases has ended in a refusal. Until then there is no other.
+    no_wait_until: Cell<Timestamp>,
     /// The last search that failed saw claims of other leases.
     pub(super) has_foreign_claims: Cell<bool>,
     /// The settlements that free a node and are not in their table yet.
@@ -28,12 +33,18 @@ pub(super) struct Scarcity {
     /// The commits of this lease that have freed nodes.
     pub(super) commit_count: Cell<u64>,
     free_extents: RefCell<Option<Box<dyn Fn()>>>,
+    get_deadline: RefCell<Option<Box<dyn Fn() -> Timestamp>>>,
 }
 
 impl Allocator {
     /// Sets the callback that frees all unused extents when nodes are scarce.
     pub fn set_extent_callback(&self, free_extents: impl Fn() + 'static) {
         self.scarcity.free_extents.replace(Some(Box::new(free_extents)));
+    }
+
+    /// Sets the callback that returns the time beyond which no allocation may wait for other workers.
+    pub fn set_deadline_callback(&self, get_deadline: impl Fn() -> Timestamp + 'static) {
+        self.scarcity.get_deadline.replace(Some(Box::new(get_deadline)));
     }
 
     /// Returns whether a recent search has found no free node.
@@ -74,19 +85,34 @@ impl Allocator {
     /// another search may succeed.
     pub(super) async fn wait_for_returned_nodes(self: &Rc<Self>, failed_at: Timestamp) -> bool {
         let (fabric, scarcity) = (&self.session.fabric, &self.scarcity);
+        // An earlier shortage says nothing about the claims that others have made since.
+        scarcity.failed_at.update(|failed_at| failed_at.filter(|_| self.is_scarce()));
         self.start_scarcity();
         let (now, timeout) =
             (fabric.get_time(), TIDY_INTERVAL + fabric.get_round_trip() * RETURN_ROUND_TRIPS);
         let first_failed_at = scarcity.failed_at.get().unwrap_or(now);
         scarcity.failed_at.set(Some(first_failed_at));
         let expects_own_nodes = scarcity.unwritten_count.get() > 0 || !self.is_full();
-        let expects_nodes = (expects_own_nodes && now < failed_at + timeout)
-            || (scarcity.has_foreign_claims.get() && now < first_failed_at + timeout);
-        if expects_nodes {
-            fabric.count_event("returned_nodes_awaited");
-            let is_freed = self.changed.wait_until(|| !self.is_full());
-            fabric.run_with_timeout(FULL_DURATION.min(self.full_until.get() - now), is_freed).await;
+        let deadline = if expects_own_nodes && now < failed_at + timeout {
+            failed_at + timeout
+        } else if scarcity.has_foreign_claims.get()
+            && scarcity.no_wait_until.get() <= now
+            && failed_at < first_failed_at + timeout
+        {
+            let limit = scarcity.get_deadline.borrow().as_ref().map(|get_deadline| get_deadline());
+            limit.into_iter().fold(first_failed_at.min(failed_at) + timeout, Timestamp::min)
+        } else {
+            return false;
+        };
+        if now >= deadline {
+            scarcity.no_wait_until.set(now + SCARCE_DURATION);
+            return false;
         }
-        expects_nodes
+        fabric.count_event("returned_nodes_awaited");
+        // The last search is at `deadline`.
+        self.full_until.update(|until| until.min(deadline));
+        let is_freed = self.changed.wait_until(|| !self.is_full());
+        fabric.run_with_timeout(self.full_until.get() - now, is_freed).await;
+        true
     }
 }

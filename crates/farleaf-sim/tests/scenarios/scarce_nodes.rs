@@ -65,3 +65,23 @@ fn a_write_gets_the_spare_nodes_of_another_worker() {
     assert!(cluster.network.get_time() - started_at < Duration::from_millis(20));
     cluster.finish();
 }
+
+/// The pool has room for the smaller values only. The second worker keeps its claims, since it is paused.
+#[test]
+fn refusals_between_successful_inserts_wait_only_once_for_other_workers() {
+    let (mut cluster, worker) = create_nearly_full_pool(1);
+    let other = cluster.connect_worker();
+    cluster.execute(other, create_put(b"other", &[1; 8000])).unwrap();
+    cluster.run_for(Duration::from_millis(60));
+    cluster.network.set_host_paused(other, true);
+    let started_at = cluster.network.get_time();
+    for index in 0..3 {
+        let result = cluster.execute(worker, create_put(&[200, index], &[1; MAX_VALUE_BYTES]));
+        assert_eq!(result, Err(Error::PoolFull));
+        cluster.execute(worker, create_put(&[200, index], &[1; 2000])).unwrap();
+    }
+    let duration = cluster.network.get_time() - started_at;
+    assert!((250..300).contains(&duration.as_millis()), "{duration:?}");
+    cluster.network.set_host_paused(other, false);
+    cluster.finish();
+}

@@ -1,0 +1,36 @@
+# Bug: waits for free nodes added up to a timeout
+
+**Found by** the simulator: seed 9002477 on e019915, and 2181, 9113394, 9120853 and 9121769 on 1030ad8. In about 1 of 10,000 seeds, writes with a timeout of 400 ms timed out after the last fault.
+
+## Cause
+
+The pool ran full during those writes. An allocation that sees claims of other workers [waits 250 ms for their return](bug-false-pool-full.md), under the lock of its leaf. Each successful allocation allowed
+another wait, and each worker that got the lock had its own. So the writes to one leaf sat through several waits, and timed out instead of being applied or refused.
+
+## Fix
+
+- A wait for other workers ends when the oldest running write of its worker has used three quarters of its timeout.
+- After a wait that has ended in a refusal, there is none for a second.
+- The last search is at the end of the wait, and not up to 100 ms later.
+- A shortage that has ended no longer counts. A worker whose last allocation had been refused did not wait at all, however long ago that was.
+
+The cost is that a write can be refused while another worker has spare nodes, within that second or if the timeout is shorter than the wait.
+
+## Attempts
+
+We forced the case in every seed: a timeout of 400 ms, 40% large values, and room for 1 to 16 of the largest.
+
+| Rule | Failures per 1,000 seeds |
+| --- | --- |
+| Only the last search at the end of the wait | 28 |
+| Also no wait for a second after a refusal | 20 |
+| Also no new wait after a success | 12 |
+| One end for the waits of all workers, from checks every 100 ms | 3 |
+| The same, if a check needs 48 free nodes | 0.8 |
+| The fix | 5 |
+
+We dropped the common end: in a pool that stays nearly full, no allocation would wait again.
+
+## Tests
+
+`scarce_nodes.rs`: `refusals_between_successful_inserts_wait_only_once_for_other_workers`.
