@@ -29,7 +29,12 @@ fleet the free pages fell geometrically to none. The holder still consumed the r
 A move of a busy answer ring delays its sender once by half of the overdue time, at least 10 ms. While answers in a ring of an unsuitable size are that late, or others eight times as late, each poll has one more read of 8 bytes. If more than 900
 senders arrive before any ring has shrunk, the others wait for up to 300 ms. The doorbell and the chunk header have changed.
 
-In theory two workers can still wait for each other: each has no free page, and its oversized rings are unconsumed first requests to the other. That needs more than 900 new senders at both. We did not produce it.
+## Workers that waited for each other
+
+After that fix, two workers could still wait for each other for good: each had no free page, and its oversized ring held unconsumed first requests to the other. A ring shrinks only once it is
+consumed, and neither read it without an answer ring. At full size that needs more than 900 new senders at both, so the test uses slots of 20 pages.
+
+A holder now reads a ring of several pages even without an answer ring. That lets the ring shrink, after which every stream fits and the queued answers are sent.
 
 ## Tests
 

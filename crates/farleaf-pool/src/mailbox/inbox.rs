@@ -241,13 +241,16 @@ impl Inbox {
         for sender in
             self.senders.borrow_mut().iter_mut().flatten().filter(|it| it.reader.has_ring())
         {
-            // Requests that cannot be answered stay unconsumed, until oversized rings have shrunk.
-            if self.acquire_answer_ring(sender.requests.writer_slot) {
-                let extra_length = get_extra_length(&sender.read_ahead);
-                sender.reader.post_read(&self.session, sender.requests, extra_length);
-            } else {
+            // Requests that cannot be answered stay unconsumed, until oversized rings have shrunk. Their own
+            // ring may be oversized, and shrinks only once it is consumed, so that never waits for a page.
+            if !self.acquire_answer_ring(sender.requests.writer_slot) {
                 self.session.fabric.count_event("sender_awaits_answer_ring");
+                if sender.reader.get_page_count() == 1 {
+                    continue;
+                }
             }
+            let extra_length = get_extra_length(&sender.read_ahead);
+            sender.reader.post_read(&self.session, sender.requests, extra_length);
         }
         wait_for_reply(self.get_link().ping()).await;
     }

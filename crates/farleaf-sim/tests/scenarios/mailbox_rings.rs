@@ -9,6 +9,7 @@ use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, HostId, RequiredEvent};
 use farleaf_tree::{Cause, Condition, Error, MAX_VALUE_BYTES, Request, Write};
 use fastrand::Rng;
+use futures::future::join;
 
 use crate::mailbox_streams::start_holder;
 use crate::raw_peer::RawPeer;
@@ -230,5 +231,53 @@ fn large_answers_beyond_the_rate_of_a_ring_do_not_pile_up_in_their_holder() {
     let tag = cluster.submit(sender, create_put(b"small", b""));
     run_steps(&mut cluster, 20, 0);
     assert!(!cluster.is_pending(tag) && cluster.wait_for_completion(tag).result.is_ok());
+    event.observe_network(&cluster.network);
+}
+
+/// Each of the two has a ring of two pages to the other, and all its further pages in rings to idle leases.
+#[test]
+fn two_workers_without_a_free_page_answer_each_other() {
+    const IDLE_COUNT: usize = 18;
+    let mut event = RequiredEvent::new("sender_awaits_answer_ring");
+    let mut options = create_options(None, 8);
+    // That leaves 20 pages for rings.
+    (options.network.memory.scratch_slot_count, options.network.memory.scratch_slot_bytes) =
+        (128, 42 * 256);
+    let mut cluster = Cluster::new(1, options);
+    let leases = Rc::new(RefCell::new(Vec::new()));
+    let [joined_count, answered_count] = [(); 2].map(|()| Rc::new(Cell::new(0)));
+    let is_complete = |leases: &RefCell<Vec<LeaseId>>| leases.borrow().len() == 2 + IDLE_COUNT;
+    while !is_complete(&leases) {
+        let (addresses, index) =
+            (cluster.engine_options.memory_servers.clone(), joined_count.get());
+        let (leases, joined, answered) =
+            (leases.clone(), joined_count.clone(), answered_count.clone());
+        let program = async move |peer: &RawPeer| {
+            let (fabric, position) = (&peer.session.fabric, leases.borrow().len());
+            let is_at_first_member = peer.session.directory.get_own_home() == 0;
+            leases.borrow_mut().extend(is_at_first_member.then(|| peer.session.get_lease_id()));
+            joined.update(|count| count + 1);
+            if !is_at_first_member || position >= 2 {
+                return std::future::pending().await;
+            }
+            for other in (0..2 + IDLE_COUNT).filter(|&other| other != position) {
+                while leases.borrow().len() <= other {
+                    fabric.sleep(Duration::from_millis(1)).await;
+                }
+                let lease = leases.borrow()[other];
+                peer.outbox.send_request(lease, u64::from(other < 2), |stream| stream.push(7));
+            }
+            fabric.sleep(Duration::from_secs(1)).await;
+            let receive = async {
+                assert_eq!(peer.receive_answers(1).await, [7]);
+                answered.update(|count| count + 1);
+            };
+            join(peer.answer_requests(<[u8]>::to_vec), receive).await;
+        };
+        cluster.network.spawn_host(|fabric| RawPeer::run_program(fabric, addresses, program));
+        cluster.wait_until(|_| joined_count.get() > index);
+        cluster.run_for(Duration::from_millis(10));
+    }
+    assert!(cluster.run_until(Duration::from_secs(2), |_| answered_count.get() == 2));
     event.observe_network(&cluster.network);
 }

@@ -152,21 +152,37 @@ fn workers_that_keep_crashing_block_no_readmission() {
     cluster.finish();
 }
 
-/// The proportions are those of 1,600 workers and 4,096 slots. They are more than the reserve holds.
-#[test]
-fn a_whole_fleet_rejoins_a_pool_whose_slots_are_held_by_ended_sessions() {
+/// Kills batches of workers until ended sessions hold all slots but the reserve, and then starts a whole fleet.
+fn rejoin_fleet(
+    server_count: usize,
+    (slot_count, slot_bytes): (u32, u32),
+    batch_sizes: [usize; 3],
+) {
     let mut options = create_options(None, 4);
-    (options.network.memory.scratch_slot_count, options.network.jitter_percent) = (256, 100);
-    options.network.memory.scratch_slot_bytes = 256 << 10;
+    (options.server_count, options.network.jitter_percent) = (server_count, 100);
+    options.network.memory.scratch_slot_count = slot_count;
+    options.network.memory.scratch_slot_bytes = slot_bytes;
     let mut cluster = create_loaded_cluster(1, options);
-    for batch_size in [100, 100, 24] {
+    for batch_size in batch_sizes {
         let workers = cluster.connect_workers(batch_size);
         workers.into_iter().for_each(|worker| cluster.kill_host(worker, Crash::Immediate));
     }
     let started_at = cluster.network.get_time();
-    cluster.connect_workers(100);
+    cluster.connect_workers(batch_sizes[0]);
     let duration = cluster.network.get_time() - started_at;
     assert!(duration < Duration::from_secs(10), "{duration:?}");
     RequiredEvent::new("unsettled_lease_released").observe_network(&cluster.network);
     assert_eq!(cluster.finish().entries, KEY_COUNT);
+}
+
+/// The proportions are those of 1,600 workers and 4,096 slots. They are more than the reserve holds.
+#[test]
+fn a_whole_fleet_rejoins_a_pool_whose_slots_are_held_by_ended_sessions() {
+    rejoin_fleet(3, (256, 256 << 10), [100, 100, 24]);
+}
+
+#[test]
+#[ignore = "takes over two minutes"]
+fn a_fleet_of_1600_workers_rejoins_12_servers_whose_slots_are_held_by_ended_sessions() {
+    rejoin_fleet(12, (4096, 2 << 20), [1600, 1600, 384]);
 }
