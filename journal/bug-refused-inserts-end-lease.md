@@ -12,6 +12,10 @@ poll, and no heartbeat was sent.
 before the planning was not added: a tail may have planned nodes, and a search may find freed ones, so it would refuse writes that
 fit.
 
+**Second fix.** The task kept the lock through all refusals of its batch, which are 5 s for those 2,000 inserts. A delete, a read and another
+worker's request for the lock waited behind them. They now pass the remaining inserts, and a request for the lock ends the batch.
+
 **Cost.** A worker refuses one insert per poll.
 
 **Test.** `a_worker_returns_to_its_driver_between_refused_inserts`: 1,999 refusals in one poll before the fix.
+`a_delete_does_not_wait_for_the_refusals_of_earlier_inserts` covers the second fix.

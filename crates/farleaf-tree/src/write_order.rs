@@ -25,6 +25,14 @@ pub(crate) struct LeafHistory {
     deleted_at: u64,
 }
 
+impl LeafHistory {
+    /// Returns whether `echo` is later than the writes that have no stamp.
+    #[inline]
+    pub(crate) fn precedes_echo(self, echo: u64) -> bool {
+        self.floor < echo
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct WriteOrder {
     tick: Cell<u64>,
@@ -79,7 +87,7 @@ impl WriteOrder {
         echo: u64,
     ) -> bool {
         let was_never_written = !is_present && history.deleted_at < echo;
-        history.floor < echo && (was_never_written || self.get_stamps()[bucket].get() < echo)
+        history.precedes_echo(echo) && (was_never_written || self.get_stamps()[bucket].get() < echo)
     }
 
     /// Records a write with `stamp` whose condition has held.

@@ -80,3 +80,11 @@ fn a_scan_that_cannot_overtake_them_ends_at_the_timeout_of_a_server() {
     assert!(matches!(completion.result, Ok(_) | Err(Error::NotApplied(Cause::Timeout))));
     queue.cluster.finish();
 }
+
+#[test]
+fn a_scan_of_the_library_that_cannot_overtake_them_ends_at_its_timeout() {
+    let mut queue = Queue::start();
+    let completion = queue.scan_oldest(STEP, 100, TIMEOUT * 11 / 10);
+    assert_eq!(completion.result, Err(Error::NotApplied(Cause::Timeout)));
+    queue.cluster.finish();
+}

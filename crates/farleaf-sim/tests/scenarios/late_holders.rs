@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, HostId, LOCK_RECOVERY_TIME, ServerId, Slowdown};
+use farleaf_sim::{Cluster, Crash, HostId, LOCK_RECOVERY_TIME, ServerId, Slowdown};
 use fastrand::Rng;
 
 use crate::support::{create_options, create_value};
@@ -116,32 +116,42 @@ fn a_memory_server_that_is_slow_for_all_workers_makes_none_of_them_late() {
     }
 }
 
-/// The holder needs an echo that is later than every write to the key (journal/bug-slow-holders.md).
+/// Each pause is shorter than the lease time.
 #[test]
-#[should_panic(expected = "known issue: a slow worker starves on a hot key")]
-fn a_slow_worker_writes_a_key_that_others_write_continuously() {
-    let mut cluster = Cluster::new(1, create_options(None, 4));
-    let workers = cluster.connect_workers(3);
-    cluster.network.set_host_delay(workers[2], Duration::from_millis(100));
-    let write_key = |cluster: &mut Cluster, key: &[u8]| {
-        let mut tag = None;
-        for step in 0.. {
-            if step == 500 {
-                tag = Some(cluster.submit(workers[2], create_put(key, b"slow")));
+fn a_holder_frees_its_locks_within_2_s_whatever_the_lengths_of_its_pauses() {
+    let patterns: [&[u64]; 12] = [
+        &[990],
+        &[950],
+        &[550, 990],
+        &[700, 990],
+        &[900, 100],
+        &[990, 20],
+        &[240, 240, 240, 990],
+        &[240],
+        &[200],
+        &[100],
+        &[990, 240],
+        &[650, 990],
+    ];
+    let measure_longest = |pauses_ms: &[u64]| {
+        let (mut cluster, workers) = create_holders(1, Some(4));
+        let mut pauses = pauses_ms.iter().cycle().map(|&it| Duration::from_millis(it));
+        let mut resume_at = pauses.next().unwrap();
+        let latencies = measure_inserts(&mut cluster, &workers, 2 * SECOND, |cluster, elapsed| {
+            if elapsed >= resume_at {
+                resume_at += pauses.next().unwrap();
+                cluster.network.set_host_paused(workers[1], false);
+                cluster.run_for(Duration::from_micros(100));
             }
-            if let Some(tag) = tag.filter(|&tag| !cluster.is_pending(tag)) {
-                return cluster.wait_for_completion(tag).result;
-            }
-            workers[..2].iter().for_each(|&it| _ = cluster.submit(it, create_put(b"hot", b"fast")));
-            cluster.run_for(STEP);
-        }
-        unreachable!("every request completes")
+            cluster.network.set_host_paused(workers[1], true);
+        });
+        cluster.network.set_host_paused(workers[1], false);
+        cluster.finish();
+        *latencies.last().unwrap()
     };
-    write_key(&mut cluster, b"other").unwrap();
-    assert!(
-        write_key(&mut cluster, b"hot").is_ok(),
-        "known issue: a slow worker starves on a hot key"
-    );
+    let latencies = patterns.map(|pattern| (pattern, measure_longest(pattern)));
+    // The rest is the margin for a slower network.
+    assert!(latencies.iter().all(|it| it.1 < LOCK_RECOVERY_TIME * 7 / 8), "{latencies:?}");
 }
 
 /// The tails are unlocked between the rare writes of the first worker.
@@ -165,4 +175,30 @@ fn a_slow_worker_locks_no_free_tail_in_its_next_sessions() {
     }
     cluster.network.set_host_delay(workers[1], Duration::ZERO);
     cluster.finish();
+}
+
+/// No lock changes hands before every member has revoked its lease or is evicted
+/// (journal/bug-conditions-of-lock-bound.md).
+#[test]
+#[should_panic(
+    expected = "known issue: a second fault keeps the locks of a crashed worker for over 2 s"
+)]
+fn the_locks_of_a_crashed_worker_are_free_within_2_s_while_two_memory_servers_are_paused() {
+    let (mut cluster, workers) = create_holders(1, None);
+    let lease = cluster.get_lease(workers[1]).unwrap();
+    let words = cluster.network.list_lock_words();
+    let primary = words.iter().find(|it| it.holder == lease).unwrap().server;
+    let paused_servers = [1, 2].map(|offset| ServerId((primary.0 + offset) % 4));
+    cluster.kill_host(workers[1], Crash::Machine);
+    paused_servers.iter().for_each(|&server| cluster.network.set_server_paused(server, true));
+    cluster.run_for(LOCK_RECOVERY_TIME);
+    let words = cluster.network.list_lock_words();
+    let was_locked = words.iter().any(|it| it.holder == lease && it.server == primary);
+    paused_servers.iter().for_each(|&server| cluster.network.set_server_paused(server, false));
+    cluster.run_for(LOCK_RECOVERY_TIME);
+    assert!(!cluster.list_lock_holders().contains(&lease));
+    assert!(
+        !was_locked,
+        "known issue: a second fault keeps the locks of a crashed worker for over 2 s"
+    );
 }

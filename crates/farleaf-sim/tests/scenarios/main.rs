@@ -2,6 +2,7 @@
 
 mod allocation;
 mod avoidance;
+mod blocked_reads;
 mod checksums;
 mod concurrent_loads;
 mod congestion;
@@ -13,6 +14,7 @@ mod empty_leaves;
 mod failover;
 mod fencing;
 mod forecasts;
+mod hot_keys;
 mod large_fleet;
 mod large_value_tail;
 mod late_holders;
@@ -50,3 +52,4 @@ mod stalls;
 mod support;
 mod takeover;
 mod unposted_chains;
+mod write_modes;

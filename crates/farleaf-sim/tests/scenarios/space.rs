@@ -72,3 +72,35 @@ fn a_worker_returns_to_its_driver_between_refused_inserts() {
     assert!(results.filter(|result| *result == Err(Error::PoolFull)).count() > 1000);
     assert!(max_refusals_per_poll <= 4, "max_refusals_per_poll is {max_refusals_per_poll}");
 }
+
+#[test]
+fn a_delete_does_not_wait_for_the_refusals_of_earlier_inserts() {
+    for is_remote in [false, true] {
+        let mut cluster = Cluster::new(1, create_options(None, 4));
+        let worker = cluster.connect_worker();
+        let deleter = if is_remote { cluster.connect_worker() } else { worker };
+        cluster.fill_pool(worker);
+        let create_insert = |index| create_put(&create_key(index), &[7; 100]);
+        let first_index = (0..).find(|&it| cluster.execute(worker, create_insert(it)).is_err());
+        let first_index = first_index.unwrap();
+        (0..2000).for_each(|index| _ = cluster.submit(worker, create_insert(first_index + index)));
+        cluster.wait_until(|cluster| cluster.get_pending_count(Some(worker)) < 1900);
+        let delete = create_delete(&create_key(first_index - 1));
+        let tag = cluster.submit(deleter, delete);
+        // A refusal takes no virtual time, so a pause stands for its processor time.
+        while cluster.is_pending(tag) {
+            let pending_count = cluster.get_pending_count(None);
+            cluster.wait_until(|cluster| cluster.get_pending_count(None) < pending_count);
+            cluster.network.set_host_paused(worker, true);
+            cluster.run_for(Duration::from_micros(500));
+            cluster.network.set_host_paused(worker, false);
+        }
+        cluster.wait_for_completion(tag).result.unwrap();
+        let pending_count = cluster.get_pending_count(Some(worker));
+        assert!(
+            pending_count > 1500,
+            "is_remote is {is_remote}, and pending_count {pending_count}"
+        );
+        cluster.finish();
+    }
+}

@@ -5,6 +5,7 @@
 //! | --- | --- |
 //! | `delegator`, `peer`, `hints` | The operations that this worker sends, and where to |
 //! | `responder`, `parking` | The operations that it receives, and their wait for an echo |
+//! | `superseding` | The puts of slow senders, whose echoes are too late for a hot key |
 //! | `handoff` | Which worker should hold a hot range |
 //! | `slowness` | Whether this worker is too slow to hold any |
 
@@ -15,6 +16,7 @@ mod parking;
 mod peer;
 mod responder;
 mod slowness;
+mod superseding;
 
 pub(crate) use self::delegator::Delegator;
 pub(crate) use self::handoff::Balancer;
@@ -22,3 +24,4 @@ pub(crate) use self::hints::Destination;
 pub(crate) use self::parking::ParkedWrites;
 pub(crate) use self::responder::{RemoteRequest, Responder};
 pub(crate) use self::slowness::PeakDelay;
+pub(crate) use self::superseding::is_overwrite;

@@ -10,6 +10,7 @@ use farleaf_fabric::Timestamp;
 use rustc_hash::FxHashMap;
 
 use super::Responder;
+use super::superseding::SlowPuts;
 use crate::operation::{Operation, Redirect};
 use crate::write_order::WriteOrder;
 
@@ -25,11 +26,12 @@ pub(crate) struct ParkedWrites {
     order: Rc<WriteOrder>,
     /// By the bucket of the key.
     queues: RefCell<FxHashMap<usize, VecDeque<ParkedWrite>>>,
+    pub(crate) slow_puts: SlowPuts,
 }
 
 impl ParkedWrites {
     pub(crate) fn new(responder: Rc<Responder>, order: Rc<WriteOrder>) -> Self {
-        Self { responder, order, queues: RefCell::default() }
+        Self { responder, order, queues: RefCell::default(), slow_puts: SlowPuts::default() }
     }
 
     /// Returns whether a write to a key of `bucket` is waiting.
@@ -39,14 +41,24 @@ impl ParkedWrites {
         !queues.is_empty() && queues.contains_key(&bucket)
     }
 
-    /// Parks `operation`. `stamp` must cover every write that has been applied or parked.
-    pub(crate) fn park_write(&self, bucket: usize, operation: Operation, stamp: u64) {
+    /// Parks `operation`. `stamp` must cover every write that has been applied or parked. If
+    /// `may_be_superseded`, it is an overwrite of a key that others have written since its echo.
+    pub(crate) fn park_write(
+        &self,
+        bucket: usize,
+        operation: Operation,
+        stamp: u64,
+        may_be_superseded: bool,
+    ) {
         debug_assert!(operation.stamp <= stamp && stamp <= self.order.get_stamp());
         self.responder.fabric.count_event("write_parked");
         operation.get_remote().inspect(|it| self.responder.request_echo(&it.sender, stamp));
         // The other writes to the key must not wait for a slow sender. Its retry has the echo.
         if operation.get_slow_delay().is_some() {
-            return self.responder.decline_operation(operation, Redirect::Retry);
+            return match may_be_superseded {
+                true => self.slow_puts.add_put(bucket, operation, stamp),
+                false => self.responder.decline_operation(operation, Redirect::Retry),
+            };
         }
         let parked = ParkedWrite { operation, stamp, parked_at: self.responder.fabric.get_time() };
         self.queues.borrow_mut().entry(bucket).or_default().push_back(parked);
@@ -55,31 +67,39 @@ impl ParkedWrites {
     /// Removes the writes whose turn has come, and declines those whose echo is overdue.
     pub(crate) fn take_released(&self) -> Vec<Operation> {
         let (responder, mut released) = (&self.responder, Vec::new());
-        let has_echo = |parked: &ParkedWrite| {
-            parked.operation.get_remote().is_none_or(|it| it.sender.echo.get() > parked.stamp)
+        let has_echo = |operation: &Operation, stamp| {
+            operation.get_remote().is_none_or(|it| it.sender.echo.get() > stamp)
+        };
+        let can_leave = |operation: &Operation, stamp| {
+            has_echo(operation, stamp)
+                || !responder.may_hold_leaves()
+                || responder.is_stale(operation)
         };
         // The echo follows the requests that its sender has queued, so it is not overdue while those arrive.
         let is_overdue = |parked: &ParkedWrite| {
             let received_at = parked.operation.get_remote().map(|it| it.sender.received_at.get());
             responder.session.is_overdue(parked.parked_at.max(received_at.unwrap_or_default()))
         };
-        let can_leave = |parked: &mut ParkedWrite| {
-            has_echo(parked)
-                || is_overdue(parked)
-                || !responder.may_hold_leaves()
-                || responder.is_stale(&parked.operation)
+        let mut release = |operation, stamp| {
+            if has_echo(&operation, stamp) {
+                released.push(Operation { was_parked: true, ..operation });
+            } else {
+                responder.fabric.count_event("parked_write_declined");
+                responder.decline_operation(operation, Redirect::Retry);
+            }
         };
         self.queues.borrow_mut().retain(|_, queue| {
-            while let Some(parked) = queue.pop_front_if(can_leave) {
-                if has_echo(&parked) {
-                    released.push(Operation { was_parked: true, ..parked.operation });
-                } else {
-                    responder.fabric.count_event("parked_write_declined");
-                    responder.decline_operation(parked.operation, Redirect::Retry);
-                }
+            while let Some(parked) =
+                queue.pop_front_if(|it| can_leave(&it.operation, it.stamp) || is_overdue(it))
+            {
+                release(parked.operation, parked.stamp);
             }
             !queue.is_empty()
         });
+        self.slow_puts
+            .take_puts(can_leave)
+            .into_iter()
+            .for_each(|(put, stamp)| release(put, stamp));
         released
     }
 }

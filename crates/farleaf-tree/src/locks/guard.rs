@@ -47,6 +47,7 @@ impl LocalLatch {
     pub(super) fn attach_lock(mut self, locked: LockedNode) -> Guard {
         debug_assert!(self.locked.is_none() && !self.state.is_held_leaf());
         self.locked = Some(Box::new(locked));
+        self.state.locked_at.set(self.table.fabric.get_time());
         let guard = Guard(self);
         guard.update_index();
         guard

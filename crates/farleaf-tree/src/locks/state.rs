@@ -37,7 +37,9 @@ pub(crate) struct NodeLockState {
     pub(super) cached_until: Cell<Timestamp>,
     /// When the keys of the leaf were split off the last leaf of an ascending run.
     pub(super) split_off_at: Cell<Option<Timestamp>>,
-    pub(super) is_release_requested: Cell<bool>,
+    /// When the lock was last taken.
+    pub(crate) locked_at: Cell<Timestamp>,
+    pub(crate) is_release_requested: Cell<bool>,
     /// After giving up the lock on request, this worker leaves it to the others until then.
     pub(super) yield_until: Cell<Timestamp>,
     pub(crate) is_frozen: Cell<bool>,
@@ -59,6 +61,7 @@ impl NodeLockState {
             is_reserved: Cell::default(),
             cached_until: Cell::default(),
             split_off_at: Cell::default(),
+            locked_at: Cell::default(),
             is_release_requested: Cell::default(),
             yield_until: Cell::default(),
             is_frozen: Cell::default(),

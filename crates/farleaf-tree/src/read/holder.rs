@@ -1,9 +1,11 @@
 //! The fallback of a reader with too many misses: it asks the holder of the lock for its block.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_pool::wait_for_reply;
+use futures::future::{Either, select};
 
 use super::locator::Locator;
 use super::operation::{Job, LeafRead, ReadOperation, Step};
@@ -12,8 +14,8 @@ use crate::format::block::Block;
 use crate::format::node::Child;
 use crate::key::{KeyBuffer, Probe};
 use crate::request::Bytes;
-use crate::routes::Routes;
 use crate::routes::window::Window;
+use crate::routes::{LeftLink, Routes};
 use crate::write::Writer;
 
 const MIN_HOLDER_TIMEOUT: Duration = Duration::from_millis(10);
@@ -63,15 +65,26 @@ impl HolderReader {
             operation.progress.round_trips += round_trips;
             return self.follow_chain(operation, *left);
         }
-        let bytes = self.locator.fabric.run_with_timeout(timeout, request).await;
+        let mut link = link.map(|link| *link);
+        let bytes = {
+            let walk = pin!(self.follow_links(&mut link, operation.job.get_probe()));
+            let answer = pin!(self.locator.fabric.run_with_timeout(timeout, request));
+            match select(answer, walk).await {
+                Either::Left((bytes, _)) => bytes,
+                Either::Right(((), answer)) => answer.await,
+            }
+        };
         let elapsed = self.locator.fabric.get_time() - started_at;
         operation.progress.round_trips +=
             elapsed.div_duration_f32(self.locator.fabric.get_round_trip()) as u32;
         let Some(bytes) = bytes else {
             self.locator.fabric.count_event("holder_read_timed_out");
             operation.progress.record_holder_timeout();
-            let is_pending = operation.is_pending(&self.locator);
-            return if is_pending { Step::ReadParent } else { Step::Finish };
+            return match link {
+                _ if !operation.is_pending(&self.locator) => Step::Finish,
+                Some((_, left)) => self.follow_chain(operation, left),
+                None => Step::ReadParent,
+            };
         };
         let block = Block::parse(&bytes).expect("the holder sends a valid block");
         match &mut operation.job {
@@ -83,8 +96,19 @@ impl HolderReader {
                 let mut fence = KeyBuffer::new(scan.page.get_probe().key);
                 scan.page.emit_block(&block, &mut fence, false);
                 scan.page.move_cursor(&fence);
-                let step = scan.finish_page(&self.locator, &mut operation.progress);
+                let step = scan.finish_page(&self.locator, &mut operation.progress, None);
                 step.unwrap_or_else(|| post_by_cache(&self.locator, operation))
+            }
+        }
+    }
+
+    /// Moves `link` toward `probe` until it names the last leaf that the headers lead to. So the wait for a holder
+    /// that does not answer is not lost.
+    async fn follow_links(&self, link: &mut Option<LeftLink>, probe: Probe<'_>) {
+        while let Some(current) = link.clone() {
+            let pointer = current.1.pointer;
+            if link.insert(self.routes.skip_left_links(current, probe).await).1.pointer == pointer {
+                return;
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Lookups and scans. Readers take no lock, and accept only blocks that cover what they look for.
+//! Lookups and scans. Readers accept only blocks that cover what they look for, and depend on no lock.
 //!
 //! | Module, from the top | Job |
 //! | --- | --- |
@@ -7,6 +7,7 @@
 //! | `holder`, `overflow` | The fallback after many misses, and large values |
 //! | `advance` | The use of one read |
 //! | `lookup`, `scan`, `page` | The result of an operation, from the blocks that cover its probe |
+//! | `empty_run` | The timeout of a page that passes empty leaves |
 //! | `correction` | The next read after a miss |
 //! | `plan` | Which slots of which leaves to read |
 //! | `locator` | Which leaf probably holds a key. It owns the estimates below. |
@@ -18,6 +19,7 @@
 mod advance;
 mod block_lookups;
 mod correction;
+mod empty_run;
 mod holder;
 mod locator;
 mod lookup;

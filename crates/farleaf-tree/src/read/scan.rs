@@ -1,8 +1,10 @@
 //! The progress of one page of a scan, from block to block and from leaf to leaf.
 
 use farleaf_fabric::Timestamp;
+use farleaf_pool::layout::Pointer;
 
 use super::correction::{Progress, get_link_role, push_reads};
+use super::empty_run::{EmptyRun, SAMPLES_PER_TIMEOUT};
 use super::locator::{Location, Locator};
 use super::operation::{Job, LeafRead, ReadOperation, Role, Step, is_current};
 use super::page::Page;
@@ -35,6 +37,7 @@ pub(super) struct Scan {
     pub(super) page: Page,
     /// The page has needed more slots than its estimate.
     is_short: bool,
+    empty_run: Option<Box<EmptyRun>>,
 }
 
 /// Where a scan continues after a block.
@@ -53,7 +56,7 @@ pub(super) enum Continuation {
 impl Scan {
     #[inline]
     pub(super) fn new(id: RequestId, page: Page, started_at: Timestamp) -> Self {
-        Self { id, started_at, page, is_short: false }
+        Self { id, started_at, page, is_short: false, empty_run: None }
     }
 
     /// Drops the entries of the page, of which there is at least one, to read them again.
@@ -112,28 +115,29 @@ impl Scan {
         }
     }
 
-    /// Ends a page that has made progress, if it is full or late.
+    /// Ends a page that has made progress, if it is full or late. `leaf` is where, unless a holder has sent the block.
     #[inline]
     pub(super) fn finish_page(
         &mut self,
         locator: &Locator,
         progress: &mut Progress,
+        leaf: Option<Pointer>,
     ) -> Option<Step> {
         progress.record_hit();
         let page = &mut self.page;
         if !page.is_finished() {
             let EngineOptions { timeout, outcome_timeout, .. } = locator.worker.options;
             let elapsed = locator.fabric.get_time() - self.started_at;
-            if elapsed < timeout / PAGES_PER_TIMEOUT {
-                return None;
-            } else if page.entries.is_empty() {
-                // An empty page cannot tell its caller how far it has come, so a repetition would
-                // time out on the same empty leaves.
-                // A server must reply in time, and deletes can empty the leaves ahead for ever.
-                if outcome_timeout.is_none_or(|limit| elapsed <= limit) {
-                    locator.worker.pending.record_progress(self.id);
+            if page.entries.is_empty() && elapsed >= timeout / SAMPLES_PER_TIMEOUT {
+                // A server must reply in time.
+                if let Some(leaf) = leaf.filter(|_| outcome_timeout.is_none_or(|it| elapsed <= it))
+                {
+                    let request = (self.id, self.started_at);
+                    self.empty_run.get_or_insert_default().record_leaf(locator, request, leaf);
                 }
                 return (!locator.worker.pending.is_pending(self.id)).then_some(Step::Finish);
+            } else if elapsed < timeout / PAGES_PER_TIMEOUT {
+                return None;
             }
         }
         locator.scan_estimate.record_page(self.is_short);

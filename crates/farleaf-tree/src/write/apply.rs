@@ -6,7 +6,7 @@ use crate::entries::StoredValue;
 use crate::format::node::Node;
 use crate::format::split::SplitHint;
 use crate::key::copy_bytes;
-use crate::operation::OperationResult;
+use crate::operation::{Operation, OperationResult};
 use crate::request::{Condition, Write};
 use crate::structure::OverflowChanges;
 
@@ -20,6 +20,8 @@ pub(super) struct LeafChanges {
     pub(super) overflow: OverflowChanges,
     /// By the slot of a sender, the length of the previous values in its answers.
     pub(super) answer_lengths: FxHashMap<u32, usize>,
+    /// The puts that join the commit without a change of their own, with their results.
+    pub(super) superseded: Vec<(Operation, OperationResult)>,
 }
 
 /// Returns whether the result of `write` depends on the current value, and not only on its presence.

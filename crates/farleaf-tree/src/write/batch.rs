@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::apply::{LeafChanges, evaluate_write, needs_value};
 use crate::context::{Context, deref_to_context};
-use crate::delegation::{ParkedWrites, Responder};
+use crate::delegation::{ParkedWrites, Responder, is_overwrite};
 use crate::entries::StoredValue;
 use crate::format::block::encode_excerpt;
 use crate::format::node::Node;
@@ -27,8 +27,8 @@ use crate::write_order::get_bucket;
 /// What became of one operation of a batch.
 enum Outcome {
     Result(OperationResult),
-    /// It waits among the writes of this bucket.
-    Parked(usize),
+    /// It waits among the writes of this bucket, and perhaps for one that supersedes it.
+    Parked(usize, bool),
 }
 
 /// The operations of a commit that has been posted, with their results.
@@ -233,10 +233,16 @@ impl BatchCommitter {
                 changes,
             ) {
                 Outcome::Result(result) => results[index] = result,
-                Outcome::Parked(bucket) => parked.push((index, bucket)),
+                Outcome::Parked(bucket, may_be_superseded) => {
+                    parked.push((index, bucket, may_be_superseded))
+                }
             }
         }
         drop(large_values);
+        for (put, result) in std::mem::take(&mut changes.superseded) {
+            operations.push(put);
+            results.push(result);
+        }
         if !parked.is_empty() {
             self.park_operations(operations, &mut results, parked, stamp);
         }
@@ -259,9 +265,11 @@ impl BatchCommitter {
             order.is_current(history.get(), bucket, position.is_ok(), remote.sender.echo.get())
                 || self.fabric.has_bug(SeededBug("apply-without-echo"))
         });
-        let must_wait = !is_current || (!operation.was_parked && self.parked.is_blocked(bucket));
         let current =
             large_value.or(position.ok().map(|index| guard.node.entries.get_value(index)));
+        // A write whose condition fails is a read. The echo of a slow sender may never be current.
+        let must_wait = (!is_current || (!operation.was_parked && self.parked.is_blocked(bucket)))
+            && (operation.get_slow_delay().is_none() || evaluate_write(write, current).0);
         let (is_applied, result) = match operation.get_remote().zip(current) {
             Some((remote, value))
                 if write.return_previous
@@ -280,16 +288,54 @@ impl BatchCommitter {
                 .into_iter()
                 .flatten()
                 .for_each(|it| self.structure.overflow.discard_value(&it));
-            return if must_wait { Outcome::Parked(bucket) } else { Outcome::Result(result) };
+            if !must_wait {
+                return Outcome::Result(result);
+            }
+            // Otherwise the next echo may well be current.
+            let is_contended = operation
+                .get_remote()
+                .is_some_and(|it| history.get().precedes_echo(it.sender.echo.get()));
+            return Outcome::Parked(
+                bucket,
+                is_contended && current.is_some() && is_overwrite(operation),
+            );
         }
         let value = match &reference {
             None => write.value.as_deref().map(StoredValue::from_inline),
             Some(Ok(bytes)) => Some(StoredValue { bytes, is_reference: true }),
             Some(Err(NoWritableNode)) => return Outcome::Result(OperationResult::NoWritableNode),
         };
+        if !self.parked.slow_puts.is_empty()
+            && let Ok(index) = position
+            && !needs_value(write)
+        {
+            self.supersede_puts((operation, bucket), guard.node.entries.get_stored(index), changes);
+        }
         order.record_write(history, bucket, value.is_none(), operation.stamp);
         changes.store_value(&mut guard.node, position, &write.key, value);
         Outcome::Result(result)
+    }
+
+    /// Orders the waiting puts of slow senders just before `successor`, which replaces the value `stored`
+    /// without looking at it.
+    #[cold]
+    fn supersede_puts(
+        &self,
+        (successor, bucket): (&Operation, usize),
+        stored: StoredValue<'_>,
+        changes: &mut LeafChanges,
+    ) {
+        // Only the first put follows `stored`, and a large value has not been read.
+        let mut previous = Some(stored.bytes).filter(|_| !stored.is_reference);
+        while let Some(put) = self.parked.slow_puts.take_superseded(bucket, successor, |put| {
+            !self.responder.is_stale(put)
+                && (previous.is_some() || !put.get_write().is_some_and(needs_value))
+        }) {
+            self.fabric.count_event("slow_write_superseded");
+            let write = put.get_write().expect("a put is a write");
+            let (_, result) = evaluate_write(write, Some(previous.take().unwrap_or_default()));
+            changes.superseded.push((put, result));
+        }
     }
 
     /// Returns whether the answers for `sender` have room for `value`, and adds it to those of this batch if so.
@@ -309,7 +355,7 @@ impl BatchCommitter {
         &self,
         operations: &mut Vec<Operation>,
         results: &mut Vec<OperationResult>,
-        mut parked: Vec<(usize, usize)>,
+        mut parked: Vec<(usize, usize, bool)>,
         stamp: u64,
     ) {
         parked.sort_unstable();
@@ -321,8 +367,8 @@ impl BatchCommitter {
                     operations.push(operation);
                     results.push(result);
                 }
-                Some((_, bucket)) if operation.set_may_apply(self, false) => {
-                    self.parked.park_write(bucket, operation, stamp);
+                Some((_, bucket, may_be_superseded)) if operation.set_may_apply(self, false) => {
+                    self.parked.park_write(bucket, operation, stamp, may_be_superseded);
                 }
                 Some(_) => {}
             }
