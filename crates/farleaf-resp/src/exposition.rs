@@ -19,7 +19,7 @@ const OPERATION_LABELS: [(OperationKind, &str); 4] = [
     (OperationKind::Scan, "scan"),
     (OperationKind::DeleteRange, "delete_range"),
 ];
-const ERROR_CODES: [&str; 4] = ["TRYAGAIN", "UNKNOWN", "OOM", "ERR"];
+const ERROR_CODES: [&str; 5] = ["TRYAGAIN", "UNKNOWN", "OOM", "LOST", "ERR"];
 const MEMBER_STATE_LABELS: [(MemberState, &str); 6] = [
     (MemberState::Up, "up"),
     (MemberState::Slow, "slow"),

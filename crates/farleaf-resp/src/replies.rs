@@ -198,6 +198,7 @@ pub(crate) fn get_error_code(error: &Error) -> &'static str {
         _ if error.may_have_applied() => "UNKNOWN",
         Error::NotApplied(_) => "TRYAGAIN",
         Error::PoolFull => "OOM",
+        Error::DataLost | Error::PoolLost => "LOST",
         _ => "ERR",
     }
 }
@@ -318,6 +319,15 @@ mod tests {
         ] {
             let reply = encode_keys_reply(KeysCommand::Delete, results);
             assert!(reply.starts_with(expected), "{reply}");
+        }
+    }
+
+    /// phpredis returns the result of an absent key for every reply that begins with `ERR`.
+    #[test]
+    fn a_lookup_of_a_lost_key_has_an_error_code_of_its_own() {
+        for error in [Error::DataLost, Error::PoolLost] {
+            let reply = encode_keys_reply(KeysCommand::MultiGet, vec![Err(error)]);
+            assert!(reply.starts_with("-LOST "), "{reply}");
         }
     }
 

@@ -71,7 +71,11 @@ enum State {
     /// A lookup whose result was discarded for lack of memory, and that must run again.
     Deferred,
     /// Part of a combined write, which runs under the sequence of its first operation.
-    Combined(Box<Request>),
+    Combined {
+        request: Box<Request>,
+        /// Why it must not run again.
+        cancellation: Option<Cause>,
+    },
     Finished(OperationResult),
 }
 
@@ -202,7 +206,9 @@ impl Scheduler {
     #[cold]
     pub(crate) fn cancel_waiting(&mut self) {
         for operation in &mut self.operations {
-            if let State::Waiting { cancellation, .. } = &mut operation.state {
+            if let State::Waiting { cancellation, .. } | State::Combined { cancellation, .. } =
+                &mut operation.state
+            {
                 *cancellation = Some(Cause::Cancelled);
             }
         }
@@ -367,7 +373,7 @@ impl Scheduler {
         result: OperationResult,
         submitter: &mut Submitter<impl FnMut(Submission, Request)>,
     ) {
-        if matches!(self.get_operation_mut(sequence).state, State::Combined(_)) {
+        if matches!(self.get_operation_mut(sequence).state, State::Combined { .. }) {
             self.finish_run(sequence, result, submitter);
         } else {
             self.store_result(sequence, result, submitter);
@@ -378,7 +384,9 @@ impl Scheduler {
             else {
                 unreachable!("operation {cancelled} is not cancelled")
             };
-            self.store_result(cancelled, Err(Error::NotApplied(cause)), submitter);
+            let error =
+                if cause == Cause::PoolFull { Error::PoolFull } else { Error::NotApplied(cause) };
+            self.store_result(cancelled, Err(error), submitter);
         }
     }
 
@@ -419,13 +427,17 @@ impl Scheduler {
     ) {
         // Storing the last result can start the next run of the chain, so the end is found first.
         let is_combined =
-            |(_, operation): &(_, &Operation)| matches!(operation.state, State::Combined(_));
+            |(_, operation): &(_, &Operation)| matches!(operation.state, State::Combined { .. });
         let run: Vec<_> =
             self.iterate_chain(first).take_while(is_combined).map(|(member, _)| member).collect();
+        if result == Err(Error::PoolFull) && self.dissolve_run(&run) {
+            let submitted_at = self.get_operation_mut(first).submitted_at;
+            return self.remove_blocker(first, false, submitted_at, submitter);
+        }
         let mut replay = Replay::start(result);
         for member in run {
             let state = &mut self.get_operation_mut(member).state;
-            let State::Combined(request) = std::mem::replace(state, State::Running) else {
+            let State::Combined { request, .. } = std::mem::replace(state, State::Running) else {
                 unreachable!("the run has only combined operations")
             };
             self.store_result(member, replay.apply_request(*request), submitter);
@@ -547,7 +559,8 @@ impl Scheduler {
             if self.get_operation_mut(member).kind == OperationKind::Get {
                 self.set_reservation(member, MAX_LOOKUP_BYTES);
             }
-            self.get_operation_mut(member).state = State::Combined(self.take_request(member, now));
+            let request = self.take_request(member, now);
+            self.get_operation_mut(member).state = State::Combined { request, cancellation: None };
         }
         combined
     }

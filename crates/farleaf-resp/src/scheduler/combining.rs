@@ -5,8 +5,9 @@
 //! result follows from the value that the write replaced.
 
 use farleaf::{Bytes, Cause, Condition, Error, Request, Response, Write};
+use rustc_hash::FxHashMap;
 
-use super::OperationResult;
+use super::{OperationResult, Scheduler, Sequence, State};
 
 fn is_satisfied(condition: &Condition, value: Option<&[u8]>) -> bool {
     match condition {
@@ -94,5 +95,41 @@ impl Replay {
             (Err(Error::PoolFull), Request::Get(_)) => Err(Error::NotApplied(Cause::PoolFull)),
             (Err(error), _) => Err(error.clone()),
         }
+    }
+}
+
+impl Scheduler {
+    /// Makes the operations of `run`, which a full pool has refused, wait again. Those that store a value
+    /// will fail, and the first has one blocker for the caller to remove. Returns `false` without a
+    /// change if none stores a value.
+    #[cold]
+    pub(super) fn dissolve_run(&mut self, run: &[Sequence]) -> bool {
+        let mut is_refused = false;
+        for &member in run {
+            if let State::Combined { request, cancellation } =
+                &mut self.get_operation_mut(member).state
+                && matches!(**request, Request::Write(Write { value: Some(_), .. }))
+            {
+                (*cancellation, is_refused) = (Some(Cause::PoolFull), true);
+            }
+        }
+        if !is_refused {
+            return false;
+        }
+        let mut blocker_counts = FxHashMap::from_iter([(run[0], 1)]);
+        for member in run {
+            let operation = self.get_operation_mut(*member);
+            let State::Combined { request, cancellation } =
+                std::mem::replace(&mut operation.state, State::Running)
+            else {
+                unreachable!("the run has only combined operations")
+            };
+            let (blocker_count, started_at) = (blocker_counts[member], operation.submitted_at);
+            operation.state = State::Waiting { request, blocker_count, started_at, cancellation };
+            for &dependent in &operation.dependents {
+                *blocker_counts.entry(dependent).or_default() += 1;
+            }
+        }
+        true
     }
 }

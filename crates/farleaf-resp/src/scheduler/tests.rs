@@ -165,6 +165,47 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
     assert!(combined_count > 10_000, "combined_count is {combined_count}");
 }
 
+/// The pool refuses every write of the value 0.
+#[test]
+fn in_a_full_pool_only_writes_of_values_fail_and_the_rest_is_sequential() {
+    for seed in 0..1000 {
+        let (mut random, mut scheduler) = (Rng::with_seed(seed), Scheduler::default());
+        let requests: Vec<_> = (0..60).map(|_| generate_request(&mut random, 2)).collect();
+        let (mut running, mut map) = (Vec::<(Sequence, Request)>::new(), BTreeMap::new());
+        let mut unsent = requests.iter().cloned();
+        while unsent.len() > 0 || !running.is_empty() {
+            let finished = (unsent.len() == 0 || !running.is_empty() && random.u8(..6) == 0)
+                .then(|| running.swap_remove(random.usize(..running.len())));
+            let mut submit = create_submitter(|it, request| running.push((it.sequence, request)));
+            let Some((sequence, request)) = finished else {
+                scheduler.push_request(unsent.next().unwrap(), 100, Instant::now(), &mut submit);
+                continue;
+            };
+            let result = match &request {
+                Request::Write(write) if write.value.as_deref() == Some(&[0]) => {
+                    Err(Error::PoolFull)
+                }
+                _ => Ok(execute_request(&mut map, &request)),
+            };
+            scheduler.finish_operation(sequence, result, &mut submit);
+        }
+        let mut expected_map = BTreeMap::new();
+        for request in &requests {
+            match (request, scheduler.pop_result().unwrap()) {
+                (Request::Write(Write { value: Some(_), .. }), Err(Error::PoolFull)) => {}
+                (_, result) => {
+                    assert_eq!(
+                        result,
+                        Ok(execute_request(&mut expected_map, request)),
+                        "seed {seed}"
+                    );
+                }
+            }
+        }
+        assert_eq!((map, scheduler.get_reserved_bytes()), (expected_map, 0), "seed {seed}");
+    }
+}
+
 /// Only a write whose condition holds stops a delayed write to its key (docs/guarantees.md).
 #[test]
 fn a_combined_write_counts_as_a_write_exactly_if_one_of_its_commands_does() {

@@ -100,3 +100,20 @@ fn connections_on_several_threads_share_one_index() {
     });
     assert_eq!(fixture.connect().run_command("GET counter"), r#""120""#);
 }
+
+#[test]
+fn a_full_pool_fails_no_delete_or_lookup_that_is_combined_with_a_refused_write() {
+    let fixture = Fixture::start();
+    let (mut client, large) = (fixture.connect(), "v".repeat(farleaf::MAX_VALUE_BYTES));
+    client.check_script(&[("SET k old", "+OK")]);
+    // The pipeline with the shorter value arrives in one piece.
+    for value in [&large, &large[..12_000]] {
+        let mut replies =
+            (0..).map(|index| client.run_command(&format!("SET {}:{index} {value}", value.len())));
+        assert!(replies.any(|reply| reply.starts_with("-OOM ")));
+    }
+    let refused = format!("SET k {}\r\n", &large[..12_000]);
+    client.send(format!("SET k new\r\nDEL k\r\nGET k\r\n{refused}GET k\r\n"));
+    let replies = [0; 5].map(|_| format!("{:.4}", client.receive_reply()));
+    assert_eq!(replies, ["+OK", ":1", "$-1", "-OOM", "$-1"]);
+}

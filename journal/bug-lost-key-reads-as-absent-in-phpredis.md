@@ -1,0 +1,11 @@
+# phpredis reported a lost key as absent
+
+**Found by** a model-run test of stock clients. After the loss of two memory servers, phpredis 5.3.7 returned `false` without an exception for 1,100 to 1,700 of 6,000 keys.
+
+**Cause.** `DataLost` and `PoolLost` had the code `ERR`, for which phpredis returns what it returns for an absent key.
+
+**Fix.** Their code is `LOST`. A valid lookup of one key can no longer get `ERR`. An `MGET` above 64 MiB still does, and its `false` is not a list of absent keys.
+
+**Cost.** Programs and alerts that match `ERR` for a loss must match `LOST`.
+
+**Test.** `a_lookup_of_a_lost_key_has_an_error_code_of_its_own`.
