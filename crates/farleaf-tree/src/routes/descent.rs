@@ -30,43 +30,50 @@ type InnerRead = LocalBoxFuture<'static, ReplyData>;
 pub(super) struct InnerReads(RefCell<FxHashMap<Window, WeakShared<InnerRead>>>);
 
 /// The left links that a descent has followed at one level.
-#[derive(Default)]
 struct Chain {
-    /// The level, the node that its parent named, and the next node.
-    position: Option<(u8, Pointer, Pointer)>,
+    /// The node that the parent named.
+    first: Pointer,
+    next: Pointer,
     link_count: u32,
 }
 
-impl Chain {
+/// The chains of a descent, by level. Another look at a parent passes those of the higher levels again.
+#[derive(Default)]
+struct Chains(FxHashMap<u8, Chain>);
+
+impl Chains {
     /// A descent looks at the parent again whenever its links above this number have doubled.
     const MIN_LINK_COUNT: u32 = 2;
 
     /// Returns whether the parent now names the node in `view`, and named another one at its level.
     fn has_moved(&self, view: &View<'_>) -> bool {
-        let level = view.header.map(|header| header.level);
-        self.position.is_some_and(|(other, first, _)| level == Some(other) && first != view.pointer)
+        let chain = view.header.and_then(|header| self.0.get(&header.level));
+        chain.is_some_and(|chain| chain.first != view.pointer)
     }
 
-    /// Returns the node to read after the one in `view`, or `None` for another look at the parent.
+    /// Returns the node to read after the one at `pointer`, or `None` for another look at the parent.
     fn follow_link(
         &mut self,
-        view: &View<'_>,
+        (level, pointer): (u8, Pointer),
         is_via_link: bool,
         left: Pointer,
     ) -> Option<Pointer> {
-        let level = view.header?.level;
-        match &mut self.position {
-            Some((_, _, next)) if is_via_link => *next = left,
-            // The parent is unchanged, so the chain is abandoned and has an end.
-            Some((other, first, next)) if (*other, *first) == (level, view.pointer) => {
-                self.link_count += 1;
-                return Some(*next);
+        match self.0.get_mut(&level) {
+            Some(Chain { next, link_count, .. }) if is_via_link => {
+                (*next, *link_count) = (left, *link_count + 1);
+                (*link_count <= Self::MIN_LINK_COUNT || !link_count.is_power_of_two())
+                    .then_some(left)
             }
-            _ => *self = Self { position: Some((level, view.pointer, left)), link_count: 0 },
+            // The parent is unchanged, so the chain is abandoned and has an end.
+            Some(chain) if chain.first == pointer => {
+                chain.link_count += 1;
+                Some(chain.next)
+            }
+            _ => {
+                self.0.insert(level, Chain { first: pointer, next: left, link_count: 1 });
+                Some(left)
+            }
         }
-        self.link_count += 1;
-        (self.link_count <= Self::MIN_LINK_COUNT || !self.link_count.is_power_of_two())
-            .then_some(left)
     }
 }
 
@@ -161,7 +168,7 @@ impl Routes {
         };
         let (mut pointer, mut is_from_cache) = (take_cached_start(), true);
         let (mut attempt, mut was_root_low, mut follows_link) = (0, false, false);
-        let mut chain = Chain::default();
+        let mut chains = Chains::default();
         loop {
             *round_trips += 1;
             let data = self.read_inner(Window::for_node(Child::new(pointer, None))).await;
@@ -178,7 +185,7 @@ impl Routes {
             let route = match view.find_left(probe) {
                 // The node moves left faster than links can be followed. Its first child leads to
                 // `probe` too, and the holder of the leaves can answer in the end.
-                Some((low, _)) if is_linked && !is_via_link && chain.has_moved(&view) => {
+                Some((low, _)) if is_linked && !is_via_link && chains.has_moved(&view) => {
                     self.fabric.count_event("descent_left_moving_chain");
                     find_route_in_view(&view, Probe::at(&low), false)
                 }
@@ -209,13 +216,15 @@ impl Routes {
                     // leave the parent stale for the next descent.
                     Some(_) if is_from_cache => take_cached_start(),
                     Some((_, left)) if is_linked => {
-                        let next = chain.follow_link(&view, is_via_link, left.pointer);
+                        let next = view.header.and_then(|header| {
+                            chains.follow_link((header.level, pointer), is_via_link, left.pointer)
+                        });
                         follows_link = next.is_some();
                         next.unwrap_or(ROOT)
                     }
                     _ => {
                         self.fabric.count_event("descent_restarted");
-                        (attempt, chain) = (attempt + 1, Chain::default());
+                        (attempt, chains) = (attempt + 1, Chains::default());
                         if attempt % REPAIR_ATTEMPT == 0 {
                             self.request_repair(pointer);
                         }
@@ -247,4 +256,41 @@ fn find_route_in_view(view: &View<'_>, probe: Probe<'_>, is_via_link: bool) -> O
         route = find_route(Probe::at(&route.high)).filter(|found| found.0 == level)?.1;
     }
     Some((level, route))
+}
+
+#[cfg(test)]
+mod tests {
+    use farleaf_pool::layout::NodeId;
+
+    use super::*;
+
+    /// Returns the reads of a descent that must follow `link_counts` links at each level, unless they reach 1,000.
+    fn count_reads(link_counts: [u32; 3]) -> Option<u32> {
+        let create_pointer = |index| Pointer { node: NodeId(index), generation: 1 };
+        let (mut chains, mut level, mut index) = (Chains::default(), 2, 0);
+        for read_count in 1..1000 {
+            if index < link_counts[usize::from(level)] {
+                let [pointer, left] = [index, index + 1].map(create_pointer);
+                let next = chains.follow_link((level, pointer), index > 0, left);
+                (level, index) = next.map_or((2, 0), |next| (level, next.node.0));
+            } else if level > 0 {
+                (level, index) = (level - 1, 0);
+            } else {
+                return Some(read_count);
+            }
+        }
+        None
+    }
+
+    #[test]
+    fn a_descent_passes_abandoned_chains_at_several_levels_in_linear_time() {
+        for link_counts in [[100, 0, 0], [4, 1, 0], [100, 0, 1], [100, 100, 100]] {
+            let max_count = 2 * link_counts.iter().sum::<u32>() + 4;
+            let read_count = count_reads(link_counts);
+            assert!(
+                read_count.is_some_and(|it| it <= max_count),
+                "{read_count:?} reads for {link_counts:?}"
+            );
+        }
+    }
 }
