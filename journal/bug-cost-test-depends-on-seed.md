@@ -15,4 +15,4 @@
 **Cost.** 2% more round trips per lookup while the cache is cold. The result still varies with the seed, but the limit is now further away than twice its observed range.
 
 `cold_caches_fail_no_operation_and_have_a_normal_p99_after_2_s` was reported to fail on two of six seeds. That did not repeat: seeds 0 to 5 gave a p99 of 188 to 223 ms before this
-change and 190 to 231 ms after it, against a limit of 400 ms. Its cause is unknown.
+change and 190 to 231 ms after it, against a limit of 400 ms. On 1030ad8, seeds 1 to 12 gave 193 to 348 ms and no failed operation. Its cause is unknown.

@@ -16,12 +16,12 @@ Found by a model-run review of the history. Each earlier form was run again. Non
 | --- | --- | --- |
 | c7261c3 | 16 sessions sweep the tree. | Restored |
 | c4531d9 | No merge is unfinished while the successor still runs. | Restored |
-| 4227a7d | Links of 12 MB/s, and a normal p99 after 4 s | Restored, beside the calibrated links. The throttled server is an [expected failure](bug-throttled-server-not-named.md). |
+| 4227a7d | Links of 12 MB/s, and a normal p99 after 4 s | Restored, beside the calibrated links. The throttled server showed [a bug](bug-throttled-server-not-named.md). |
 | f3e4a5d | Slow servers with the default capacity | Restored |
 | 604ed2b | Slower and less unequal workers are level after 3 s. | Restored, beside the later form. Its seeded bug shows only in that one. |
 | 4a2e083 | A holder with 600 ms of delay costs the others no more than twice their p99 after 2 s. | **It fails,** with 778 and 1,049 ms on two builds, against about 200 ms without a fault. Its backlog ends in the third second. It is an expected failure now. |
 | 3735f69 | A readmission under load takes under 12 s, and no operation takes 3 s. | **It passed on one build, and an operation took 3.96 s on the next.** No operation failed. It takes two minutes and depends on the timing, so it is not an expected failure. |
-| c4531d9 | Nothing helps a merge after a load has timed out. | The test was wrong: the same 144 attempts occur without any load. It now counts the attempts of the loader alone, and allows those of one task, its sweep. Loads without a timeout make 747 to 1,481. One stuck load alone would pass. |
+| c4531d9 | Nothing helps a merge after a load has timed out. | The test was wrong: the same 144 attempts occur without any load. It now turns off the sweep of the loader, and allows it no attempt. Loads without a timeout make 1,467. |
 | 5249a08 | Seed 0 catches a seeded bug. | It no longer does, and the system passes it. This test and that of the rollback now search for the seed, which must then pass without the bug. |
 | c4531d9, 4227a7d | Lookups of two workers get a slow server evicted within 6 s, and saturate the busiest one. | The first sees no eviction, and the second does not catch its seeded bug. The cause was not traced. `slowness.rs` tests both rules without a tree. |
 

@@ -1,13 +1,15 @@
-# Open: a throttled memory server is not always named within 10 s
+# A throttled memory server was not always named within 10 s
 
 **Found by.** The test on fixed links that 4227a7d had removed. It passed when it was restored, and failed a few commits later.
 
 **How it showed.** With 12 workers and a link at a quarter of its speed, `status` named no slow server after 12 s. The p99 was 133
 ms instead of 50. No operation failed.
 
-**Cause.** Not traced.
+**Cause.** The link was nearly full, and queued in bursts. Of 600 samples, 214 were at 20 ms or more and 285 between 10 and 20 ms. A late sample added 2 to the score and any
+other took 1 away, so the score stayed level.
 
-**Fix.** None yet.
+**Fix.** If a member has clearly less load than a prompt one, a sample above 5 ms and three times the median adds 1 to a score that is above 0. Only a late sample starts or completes a score.
 
-**Test.** `a_throttled_server_is_named_and_relieved_within_10_s_on_fixed_links`, which is expected to fail. Its seed and limits
-are unchanged, and the half with a delay is an ordinary test.
+**Limit.** Of about 28 seeds, 6 failed the test before and 2 do now. In those two the round trip is mostly 5 to 19 ms, so the member is rarely late, and is neither named nor avoided.
+
+**Test.** `a_throttled_server_is_named_and_relieved_within_10_s_on_fixed_links`, with its seed and limits unchanged. On 1030ad8 it fails without the fix.

@@ -1,6 +1,6 @@
 # Stalls that were not reproduced
 
-None of these has a fix, or a test that shows it.
+None of these has a fix. [One form of the first](bug-late-worker-never-catches-up.md) has a test that shows it.
 
 ## An overload that sustains itself
 

@@ -41,6 +41,10 @@ None of these had a gain beyond the noise.
 - Every wait for an inner node ignored the pace.
 - A declined write read the parent before it tried the tail again, and did not yield the tail.
 - In a new epoch, the holder of a tail locked the leaves below it for its senders.
+- The copies for waiting writers ignored the pace, alone or with the lock attempts and commits of the first 2 s. The slowest operations of seeds 1 and 2 took 3.1 to 3.5 s, against 3.1 and 3.4 s.
+- No link had a pace in the first 2 s: 3.3 s on both.
+
+The links are full for two seconds after the rejoin, so shorter waits gain nothing. Their bytes are spread over the backlog of the reads, reads that miss, lease listings, lock lists and copies.
 
 ## Open
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use farleaf_fabric::{Purpose, SeededBug};
-use farleaf_sim::{BenchmarkOptions, NetworkProfile, RequiredEvent, StepCost};
+use farleaf_sim::{
+    BenchmarkOptions, Cluster, NetworkProfile, RequiredEvent, StepCost, WorkloadRunner,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -16,14 +18,12 @@ struct Workload {
 const FEW_DEPOTS: Workload = Workload { depot_count: 36, peak_rate: 1.2e6 };
 const MANY_DEPOTS: Workload = Workload { depot_count: 300, peak_rate: 1e6 };
 
-/// Returns the cost of a second at the peak, and that of a second at twice the peak after `warmup`.
-/// The workers take from `min_percent` of the processor time upward, `step_percent` apart.
-fn run_overload(
-    Workload { depot_count, peak_rate }: Workload,
+/// Starts 12 workers that take from `min_percent` of the processor time upward, `step_percent` apart.
+fn start_fleet(
+    depot_count: usize,
     seeded_bug: Option<SeededBug>,
     [min_percent, step_percent]: [u64; 2],
-    warmup: Duration,
-) -> [StepCost; 2] {
+) -> (Cluster, WorkloadRunner) {
     let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Fast);
     options.fleet.overrides =
         vec![format!("depot_count = {depot_count}"), "event_rate = 540_000".to_owned()];
@@ -35,6 +35,17 @@ fn run_overload(
     for (index, &host) in (0..).zip(runner.get_hosts()) {
         cluster.network.set_processor_time(host, Some(min_percent + step_percent * index));
     }
+    (cluster, runner)
+}
+
+/// Returns the cost of a second at the peak, and that of a second at twice the peak after `warmup`.
+fn run_overload(
+    Workload { depot_count, peak_rate }: Workload,
+    seeded_bug: Option<SeededBug>,
+    processor_percents: [u64; 2],
+    warmup: Duration,
+) -> [StepCost; 2] {
+    let (mut cluster, runner) = start_fleet(depot_count, seeded_bug, processor_percents);
     let mut run_step = |rate, timing| runner.run_step(&mut cluster, rate, timing, |_| {}).unwrap();
     run_step(peak_rate / 2.0, [Duration::ZERO, SECOND]);
     let costs =
@@ -76,4 +87,29 @@ fn slower_and_less_unequal_workers_meet_those_limits_a_second_earlier() {
     let costs = run_overload(FEW_DEPOTS, None, [360, 12], 3 * SECOND);
     assert!(is_level(&costs, FEW_DEPOTS.peak_rate), "{}\n{}", costs[0], costs[1]);
     assert_eq!(costs[1].summary.failed_count, 0);
+}
+
+/// Pauses the slowest worker for `pause_time` at 83% of the peak, and returns the p99 of the fifth second after it.
+fn measure_p99_after_pause(pause_time: Duration) -> Duration {
+    const RATE: f64 = 1e6;
+    let (mut cluster, runner) = start_fleet(FEW_DEPOTS.depot_count, None, [300, 18]);
+    runner.run_step(&mut cluster, 0.6 * RATE, [Duration::ZERO, SECOND], |_| {}).unwrap();
+    runner.start_step(&mut cluster, RATE, [5 * SECOND + pause_time, SECOND]);
+    let host = *runner.get_hosts().last().unwrap();
+    cluster.run_for(SECOND);
+    cluster.network.set_host_paused(host, true);
+    cluster.run_for(pause_time);
+    cluster.network.set_host_paused(host, false);
+    let summary = runner.wait_for_summary(&mut cluster).unwrap();
+    runner.verify_and_close(&mut cluster).unwrap();
+    summary.operations.values().map(|it| it.latencies[1]).max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a paused worker does not catch up")]
+fn a_worker_catches_up_after_a_pause_of_2_s() {
+    let normal_p99 = measure_p99_after_pause(Duration::ZERO);
+    assert!(normal_p99 < SECOND, "the p99 is {normal_p99:?} without a pause");
+    let p99 = measure_p99_after_pause(2 * SECOND);
+    assert!(p99 < SECOND, "known issue: a paused worker does not catch up: the p99 is {p99:?}");
 }

@@ -1,0 +1,26 @@
+# Open: a worker that was paused under load does not catch up
+
+**Found by** a simulation of the [overload that sustains itself](bug-unexplained-stalls.md), with workers that take processor time.
+
+**How it shows.** 12 workers run the parcel mix, whose peak is 1.2M operations per second. At 1.0M the p99 is 18 ms. After the slowest worker has been paused once, the slowest operation
+takes 0.35 s longer with each second. Only the pause itself failed operations in these runs of 8 s.
+
+**Cause.** Keys carry the time at which they were due. A worker that is more than 500 ms late inserts into leaves that nobody holds. It then pays a lock, a commit and often a split
+for its few inserts into each leaf, instead of one message each. That is less than its offered rate, so it stays late. [Lockstep](lockstep.md) ignores a single late worker on purpose,
+since one faulty machine would otherwise slow all others.
+
+## Attempt
+
+Holders locked every leaf that a sender asked for, as they do for a slow sender. That spreads the cost over the workers that have time to spare.
+
+| Pause | Rate | p99 of the eighth second | With the attempt |
+| --- | --- | --- | --- |
+| None | 1.0M | 18 ms | Not run |
+| 1 s, which the lease survived | 1.0M | 4 s | 18 ms, and normal 4 s after the pause |
+| 2 s, two seeds | 1.0M | 5 s and 4 s | 2 s and 1 s |
+| 2 s | 0.72M | 2 s, not falling | Not run |
+
+It was not kept. It does not restore the latency soon after the longer pause, and a holder that takes every lock for its senders can collect all ranges. A fix needs a late
+sender to find the holder of each run, and a rule that limits this help to such senders.
+
+**Test.** `a_worker_catches_up_after_a_pause_of_2_s`, which is expected to fail. Its run without a pause must pass.
