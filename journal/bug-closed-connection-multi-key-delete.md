@@ -14,7 +14,8 @@ deletes read ahead to the end of the stream.
 been connected, and a range delete stops one timeout after that time. The absence of a FIN is proof only while no input can be held back: the kernel's queue is
 empty, and no receive of 16 KiB or more lies within the last two round trips and 20 ms. Otherwise the proof is a new ACK, or a full receive buffer of the client, whose close
 would be a reset. A write with stale proof waits for a reply that is on its way. A long `DEL` receives ahead as a range delete does, so that a connected client keeps its proof.
-Reads need none. The rule also closes the case of a range delete with more input behind it than the server buffers.
+Both do so only after a third of the timeout without proof, and within their share of the memory: the first version read ahead at once, and 12 clients
+with pipelined `DEL`s exhausted the budget. Reads need no proof. The rule also closes the case of a range delete with more input behind it than the server buffers.
 
 | Option | Why not |
 | --- | --- |

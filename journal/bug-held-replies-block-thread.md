@@ -12,6 +12,9 @@ had large results behind a `DELRANGE`. Of 16 such `MGET`s, 12 had no reply after
 | Every incomplete reply to `MGET` grew beyond its share, and the largest then beyond the budget, which stayed exhausted until it was read. | One connection at a time may exceed its share, and its reply is outside of the budget. The bound has room for one such reply. |
 | A lookup whose result was discarded for lack of memory had no timeout, and each byte that became free restarted that of an `MGET`. Both kept their memory. | They fail at their timeout, and a failed `MGET` frees its values at once. |
 
+The first version failed up to 65% of 600 concurrent `MGET`s of 4 MiB, and never closed a client that left its exempt reply unread. The wait now
+restarts whenever the exemption is passed on, and counts as a wait for memory, which closes stalled clients.
+
 **Cost.** While memory is scarce, large replies to `MGET` are built one at a time, and each waiting one takes a turn per poll. A turn has a few more comparisons.
 
 **Tests.** `tests/server/memory.rs` of the RESP server.

@@ -75,6 +75,9 @@ pub(crate) struct Admission {
     /// The connection with the exemption, and its part of `used_bytes` that is outside of the budget.
     exempt_index: Option<usize>,
     exempt_bytes: usize,
+    exempted_at: Instant,
+    /// Whether the exemption was refused since the last maintenance.
+    pub(crate) is_exemption_awaited: bool,
     pub(crate) running: RunningOperations,
     /// By [`Lane`], for each waiting connection, the start of its backlog and its index. Some may have stopped
     /// waiting. The order is that of their pushes, or that of the starts while the newest is first.
@@ -90,6 +93,8 @@ impl Admission {
             used_bytes: 0,
             exempt_index: None,
             exempt_bytes: 0,
+            exempted_at: now,
+            is_exemption_awaited: false,
             running: RunningOperations::default(),
             queues: Default::default(),
             newest_first_until: now,
@@ -123,9 +128,14 @@ impl Admission {
         self.used_bytes = self.used_bytes - std::mem::replace(charged_bytes, new_bytes) + new_bytes;
     }
 
-    /// Gives the exemption to the connection at `index`, and returns `true`, unless another one has it.
-    pub(crate) fn request_exemption(&mut self, index: usize) -> bool {
-        *self.exempt_index.get_or_insert(index) == index
+    /// Gives the exemption to the connection at `index`. If another one has it, the error says since when.
+    pub(crate) fn request_exemption(&mut self, index: usize, now: Instant) -> Result<(), Instant> {
+        if self.exempt_index.is_some_and(|other| other != index) {
+            self.is_exemption_awaited = true;
+            return Err(self.exempted_at);
+        }
+        (self.exempt_index, self.exempted_at) = (Some(index), now);
+        Ok(())
     }
 
     /// If the connection at `index` has the exemption, applies it to `reply_bytes`, or ends it at 0.

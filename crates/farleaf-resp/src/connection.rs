@@ -40,7 +40,7 @@ pub(crate) enum Progress {
     Runnable,
     /// It waits for an event or a completion.
     Waiting,
-    /// Its next write waits for proof that the client is connected, which raises no event.
+    /// A write needs newer proof that the client is connected, which raises no event.
     Polling,
     /// Its incomplete reply can grow only with the exemption from the memory budget.
     NotExempt,
@@ -57,7 +57,7 @@ pub(crate) struct Connection {
     accepted_at: Instant,
     /// When the client last accepted unsent bytes, or sent bytes while none were unsent.
     progressed_at: Instant,
-    /// When the incomplete reply first needed the exemption. Without that, growth restarts no timeout.
+    /// When the timeout of the wait for the exemption began. Growth of the reply does not restart it.
     oversized_at: Option<Instant>,
     /// Whether the connection can do nothing until the client reads.
     is_stalled: bool,
@@ -106,6 +106,20 @@ impl Connection {
     pub(crate) fn get_oversized_reply_bytes(&self, grant: Grant) -> usize {
         let length = self.pipeline.get_incomplete_reply_length() + self.socket.get_unsent_length();
         if length > grant.allowed_bytes.max(MIN_GRANTED_BYTES) { length } else { 0 }
+    }
+
+    /// Records that the exemption, which this connection waits for, was last passed on at `exempted_at`.
+    /// Fails the input if that wait has lasted for `timeout` since.
+    pub(crate) fn check_exemption_wait(
+        &mut self,
+        exempted_at: Instant,
+        timeout: Duration,
+        now: Instant,
+    ) {
+        self.timer.advance_start(exempted_at);
+        if self.oversized_at.take_if(|it| now - exempted_at.max(*it) >= timeout).is_some() {
+            self.expire_input(Cause::Timeout);
+        }
     }
 
     pub(crate) fn is_stalled(&self) -> bool {
@@ -189,11 +203,8 @@ impl Connection {
         {
             self.timer.advance_start(turn.observed_at);
         }
-        let timeout = turn.shared.options.client.get_timeout();
-        let is_expired = |started_at| turn.submitter.now - started_at >= timeout;
-        if self.oversized_at.take_if(|it| !turn.grant.is_exempt && is_expired(*it)).is_some()
-            || is_expired(self.timer.get_start(turn.observed_at))
-        {
+        let started_at = self.timer.get_start(turn.observed_at);
+        if turn.submitter.now - started_at >= turn.shared.options.client.get_timeout() {
             self.expire_input(if turn.grant.accepts_writes {
                 Cause::Timeout
             } else {
@@ -253,11 +264,13 @@ impl Connection {
         };
         self.is_backlogged = matches!(stop_reason, StopReason::WindowFull | StopReason::GrantUsed);
         self.is_drained = stop_reason == StopReason::IncompleteInput && !self.socket.is_readable();
+        let is_input_held_back =
+            self.is_backlogged && self.pipeline.has_long_write() && self.socket.is_readable();
         // A long write continues only while its client is connected, and the end of the stream arrives
         // only after all other input.
-        let has_read_ahead = self.is_backlogged
-            && self.pipeline.has_long_write()
-            && self.socket.is_readable()
+        let has_read_ahead = is_input_held_back
+            && self.liveness.is_proof_expiring(turn.submitter.now)
+            && self.get_used_bytes() < turn.grant.allowed_bytes
             && self.socket.get_input().len() < limits.input_bytes
             && self.receive_input(&mut room, turn)?;
         let is_runnable = has_read_ahead
@@ -285,7 +298,7 @@ impl Connection {
                 return Ok(Progress::NotExempt);
             }
         }
-        Ok(Progress::Waiting)
+        Ok(if is_input_held_back { Progress::Polling } else { Progress::Waiting })
     }
 
     /// Returns why the connection must be closed, if one of its timeouts has passed.

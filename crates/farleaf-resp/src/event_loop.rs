@@ -333,12 +333,16 @@ impl EventLoop {
         let waiting_lane = entry.waiting_lane.take().filter(|_| dequeued_lane.is_none());
         match progress {
             Ok(Progress::Runnable) => entry.enqueue(index, &mut self.run_queue),
-            Ok(Progress::NotExempt) if self.admission.request_exemption(index) => {
-                entry.enqueue(index, &mut self.run_queue);
+            Ok(Progress::NotExempt) => {
+                let (exempted_at, queue) = match self.admission.request_exemption(index, now) {
+                    Ok(()) => (now, &mut self.run_queue),
+                    Err(exempted_at) => (exempted_at, &mut self.poll_queue),
+                };
+                let timeout = self.shared.options.client.get_timeout();
+                connection.check_exemption_wait(exempted_at, timeout, now);
+                entry.enqueue(index, queue);
             }
-            Ok(Progress::Polling | Progress::NotExempt) => {
-                entry.enqueue(index, &mut self.poll_queue)
-            }
+            Ok(Progress::Polling) => entry.enqueue(index, &mut self.poll_queue),
             Ok(Progress::Waiting) => {}
             Ok(Progress::NotAdmitted(lane)) => {
                 entry.waiting_lane = waiting_lane.or_else(|| {
@@ -474,7 +478,8 @@ impl EventLoop {
         self.admission.retain_waiters(|lane, index| {
             self.entries.get(index).is_some_and(|entry| entry.waiting_lane == Some(lane))
         });
-        if self.admission.has_waiters() {
+        if std::mem::take(&mut self.admission.is_exemption_awaited) || self.admission.has_waiters()
+        {
             self.evict_stalled_connections(now);
         }
         self.buffer.clear();

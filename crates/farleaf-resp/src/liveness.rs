@@ -50,6 +50,11 @@ impl Liveness {
         self.connected_at
     }
 
+    /// Returns whether a third of the timeout has passed without proof.
+    pub(crate) fn is_proof_expiring(&self, now: Instant) -> bool {
+        now - self.connected_at >= self.timeout / 3
+    }
+
     /// Records that one receive has returned `length` bytes.
     #[inline]
     pub(crate) fn record_receive(&mut self, length: usize) {

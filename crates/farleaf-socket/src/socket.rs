@@ -18,6 +18,8 @@ use crate::byte_queue::ByteQueue;
 
 /// The least room that the input buffer offers to one `recv`.
 const MIN_READ_BYTES: usize = 16 << 10;
+/// A larger input buffer grows by an eighth, because its capacity counts toward a memory budget.
+const MAX_DOUBLED_BYTES: usize = 3 << 20;
 /// [`Socket::shrink_buffers`] keeps this much of the input buffer.
 const RETAINED_BYTES: usize = 128 << 10;
 /// The kernel probes a connection that was idle this long, and closes it if the peer is gone.
@@ -108,6 +110,10 @@ impl Socket {
         if self.consumed_length * 2 >= self.input.len() {
             self.input.drain(..self.consumed_length);
             self.consumed_length = 0;
+        }
+        let length = self.input.len();
+        if length >= MAX_DOUBLED_BYTES && self.input.capacity() - length < MIN_READ_BYTES {
+            self.input.reserve_exact(length / 8);
         }
         self.input.reserve(MIN_READ_BYTES);
         let room = self.input.capacity() - self.input.len();

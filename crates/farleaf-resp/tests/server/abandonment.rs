@@ -39,14 +39,14 @@ fn a_range_delete_stops_when_its_client_gives_up() {
     check_abandoned_range_delete(TEST_TIMEOUT, "SET last a\r\nDELRANGE [l +\r\n", TIMEOUT);
 }
 
-/// The second attempt ends sooner here, because its range is shorter.
+/// The second attempt runs on another worker. It ends sooner here, because its range is shorter.
 #[test]
 fn an_abandoned_range_delete_has_stopped_when_its_repetition_returns() {
     let (fixture, client) = Fixture::start_with_slow_range(TEST_TIMEOUT);
     let deleter = fixture.start_slow_range_delete(&client, "");
     sleep(TIMEOUT);
     drop(deleter);
-    fixture.connect().check_script(&[("DELRANGE [old:z (old;", ":0")]);
+    assert_eq!(client.delete_range("old:z".."old;"), Ok(0));
     check_later_writes(&fixture, &client, Duration::ZERO);
 }
 
@@ -195,4 +195,16 @@ fn a_command_that_reaches_the_server_after_its_client_has_left_does_not_run() {
         !is_overwritten,
         "known issue: a command that a proxy has delayed overwrites a later one"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the range delete of a connected client")]
+fn a_range_delete_of_a_connected_client_ends_with_any_input_behind_it() {
+    let (fixture, client) = Fixture::start_with_slow_range(TIMEOUT);
+    let mut deleter = fixture.start_slow_range_delete(&client, "");
+    let mut stream = deleter.0.get_ref().try_clone().unwrap();
+    std::thread::spawn(move || stream.write_all("GET absent\r\n".repeat(5_000_000).as_bytes()));
+    let is_stopped = deleter.receive_reply().starts_with("-UNKNOWN ");
+    deleter.0.get_ref().shutdown(Shutdown::Both).unwrap();
+    assert!(!is_stopped, "known issue: the range delete of a connected client has stopped");
 }

@@ -81,3 +81,28 @@ fn replies_behind_a_range_delete_block_no_other_connection() {
     });
     assert!(client.scan_prefix("old:").next().is_some(), "a lookup has waited for the delete");
 }
+
+#[test]
+fn multi_gets_that_wait_for_each_other_do_not_time_out_while_their_queue_advances() {
+    let (fixture, client) = Fixture::start_with_latency(Duration::from_millis(1), TIMEOUT);
+    client.put("large", [b'v'; farleaf::MAX_VALUE_BYTES]).unwrap();
+    let run_client = || {
+        let (mut client, mut start) = (fixture.connect(), [0; 4]);
+        client.send(create_multi_get(100) + "QUIT\r\n");
+        client.0.read_exact(&mut start).unwrap();
+        assert_eq!(str::from_utf8(&start), Ok("*100"));
+        std::io::copy(&mut client.0, &mut std::io::sink()).unwrap();
+    };
+    thread::scope(|scope| (0..80).for_each(|_| drop(scope.spawn(run_client))));
+}
+
+#[test]
+fn a_client_that_leaves_a_large_reply_unread_is_closed_when_another_needs_its_memory() {
+    let fixture = start_with_large_value();
+    let [mut stalled, mut client] = [0; 2].map(|_| fixture.connect());
+    stalled.send(create_multi_get(1000));
+    stalled.0.read_exact(&mut [0]).unwrap();
+    thread::sleep(Duration::from_secs(2));
+    client.send(create_multi_get(400));
+    assert!(client.receive_reply().len() > 400 * farleaf::MAX_VALUE_BYTES);
+}
