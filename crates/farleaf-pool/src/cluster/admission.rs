@@ -1,18 +1,42 @@
 //! Turns the server at an address into an empty server that the pool has claimed, unless the pool needs
 //! the replicas that it has from an earlier membership.
 
+use std::time::Duration;
+
 use farleaf_fabric::control::Call;
-use farleaf_fabric::{Epoch, SeededBug};
+use farleaf_fabric::{Epoch, Fabric, SeededBug};
 use futures::future::{try_join, try_join_all};
 
 use super::change::Change;
 use super::configuration::{FormerMember, Purpose, Replica, Transfer};
 use super::contact::{Contact, limit_request, send_call};
+use super::copy::CHUNK_NODES;
 use super::error::{AdminError, ChangeError, JoinError};
 use super::format::claim_server;
 use super::lease::Lease;
 use super::metadata::{CLAIM_WORD, locate_marker, locate_start_record, read_word, wait_for_verb};
 use super::starts::{check_newer_records, read_start_records};
+use crate::layout::NODE_BYTES;
+
+/// A step of a probe gets this time and this many average round trips, which is less than the time after which
+/// a joining worker reports a member.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
+const PROBE_ROUND_TRIPS: u32 = 8;
+
+/// Returns whether the server at `address` opens a lease, and transfers one chunk of a copy, each within the
+/// timeout. Otherwise the workers would take it for silent when they join or copy to it.
+pub(super) async fn check_usable_link(fabric: &Fabric, address: &str) -> Result<bool, JoinError> {
+    let (started_at, timeout) =
+        (fabric.get_time(), PROBE_TIMEOUT + PROBE_ROUND_TRIPS * fabric.get_round_trip());
+    let contact = Contact::connect(fabric, address).await?;
+    let measure = async {
+        let opened_at = fabric.get_time();
+        wait_for_verb(&contact.link, contact.link.read(CLAIM_WORD, CHUNK_NODES * NODE_BYTES))
+            .await?;
+        Ok((opened_at - started_at).max(fabric.get_time() - opened_at) < timeout)
+    };
+    contact.run_with_lease(fabric, measure).await
+}
 
 /// Returns the change that admits the server at an evicted `address`, or that stops the pool if that
 /// server proves the pool's data to be old.

@@ -6,9 +6,10 @@
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::pin::pin;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use farleaf_fabric::{Fabric, SeededBug};
+use farleaf_fabric::{Fabric, Link, SeededBug};
 use futures::StreamExt;
 use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -49,6 +50,8 @@ pub(super) enum Mode {
 struct Failures {
     count: u32,
     latest: Option<JoinError>,
+    /// The first connection, while its server is being raised to the epoch.
+    raising_link: Weak<Link>,
 }
 
 pub(super) struct Attempt<'a> {
@@ -248,6 +251,11 @@ impl<'a> Attempt<'a> {
                 }
                 Ok(contact) if contact.info.epoch == epoch => return Ok(contact),
                 Ok(contact) => {
+                    if let failures @ Failures { count: 0, .. } =
+                        &mut self.failures.borrow_mut()[member]
+                    {
+                        failures.raising_link = Rc::downgrade(&contact.link);
+                    }
                     match limit_request(self.fabric, &address, self.await_epoch(contact)).await {
                         Ok(contact) => {
                             raised = Some(contact);
@@ -263,7 +271,8 @@ impl<'a> Attempt<'a> {
                 Err(error) => error,
             };
             let count = self.failures.borrow()[member].count + 1;
-            self.failures.borrow_mut()[member] = Failures { count, latest: Some(error) };
+            self.failures.borrow_mut()[member] =
+                Failures { count, latest: Some(error), raising_link: Weak::new() };
             self.search.record_reply(&address, reply);
             self.fabric.run_with_timeout(retry_delay, wait_for_contact()).await;
             retry_delay = (retry_delay * 3 / 2).min(MAX_RECONNECT_DELAY);
@@ -389,7 +398,7 @@ impl<'a> Attempt<'a> {
     async fn wait_until_suspected(&self, member: usize) {
         let address = self.get_member(member).address;
         let initial_count = self.failures.borrow()[member].count;
-        let mut elapsed = Duration::ZERO;
+        let (mut elapsed, mut reply_count) = (Duration::ZERO, 0);
         loop {
             // Sleeps are counted instead of time, so a pause of this worker does not count.
             let started_at = self.fabric.get_time();
@@ -399,6 +408,12 @@ impl<'a> Attempt<'a> {
             }
             elapsed += POLL_INTERVAL;
             let failures = self.failures.borrow()[member].clone();
+            // The raise takes about ten round trips, and each reply ends the silence.
+            if let Some(link) = failures.raising_link.upgrade()
+                && link.get_reply_count() > reply_count
+            {
+                (elapsed, reply_count) = (Duration::ZERO, link.get_reply_count());
+            }
             let has_failed = match failures.latest.map(|_| self.get_error(member)) {
                 Some(JoinError::Restarted { .. }) => return,
                 Some(JoinError::Unreachable { .. }) => {

@@ -22,7 +22,7 @@ use super::metadata::{read_word, wait_for_verb};
 use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 use crate::table::{NodeState, Table, TableEntry};
 
-const CHUNK_NODES: usize = 64;
+pub(super) const CHUNK_NODES: usize = 64;
 pub(super) const LOCK_WORDS_BYTES: usize = GROUP_NODES as usize * WORD_BYTES;
 /// Tells a group marker from a lease id.
 const MARKER_BIT: u64 = 1 << 63;

@@ -11,7 +11,7 @@ use farleaf_fabric::{Notify, SeededBug};
 use futures::future::{Either, join_all, select, try_join, try_join4};
 
 use super::acceptor::AcceptorState;
-use super::admission::prepare_readmission;
+use super::admission::{check_usable_link, prepare_readmission};
 use super::avoidance::Avoidance;
 use super::change::Change;
 use super::configuration::{Configuration, Shard, Transfer};
@@ -259,16 +259,19 @@ impl Upkeep {
             self.propose_unless_proposing(change);
         }
         // The next step of a plan stops the writes anyway, and would end each of the waits below.
-        let is_urgent = !configuration.shards.iter().all(Shard::has_backup)
-            || configuration.has_unfinished_plan();
+        let lacks_backup = !configuration.shards.iter().all(Shard::has_backup);
+        let is_urgent = lacks_backup || configuration.has_unfinished_plan();
         if !is_urgent {
             fabric.sleep(READMISSION_DELAY).await;
         }
-        // A slow member is better than a pool that would not survive another loss.
+        // A slow member is better than a pool that would not survive another loss, unless it is
+        // evicted again at once.
         let accepts_slow =
             !tolerates_loss(configuration) || fabric.has_bug(SeededBug("readmit-slow-server"));
         let probe = async |address: &String| {
-            if accepts_slow || !check_slow_candidate(&self.lease, address).await? {
+            if (accepts_slow || !check_slow_candidate(&self.lease, address).await?)
+                && (lacks_backup || check_usable_link(fabric, address).await?)
+            {
                 self.propose_unless_proposing(prepare_readmission(&self.lease, address).await?);
             } else {
                 fabric.count_event("slow_server_refused");

@@ -57,6 +57,31 @@ fn a_restarted_server_with_a_long_delay_is_not_readmitted() {
     assert!(restart_distant_server(Some(SeededBug("readmit-slow-server"))) > 0);
 }
 
+/// Restarts a server with `slowdown`. Returns how often it is evicted in a minute, and whether it is a member then.
+fn restart_slow_server(server_count: usize, slowdown: Slowdown) -> (u64, bool) {
+    let mut pool = create_pool(server_count, None);
+    pool.network.set_slowdown(SLOW, slowdown);
+    pool.network.restart_server(SLOW);
+    pool.network.run_for(60 * SECOND);
+    let eviction_count = pool.get_event_count("eviction_chosen");
+    let is_member = pool.get_event_count("admission_chosen") == eviction_count;
+    pool.network.set_slowdown(SLOW, Slowdown::default());
+    pool.wait_for_members(server_count);
+    (eviction_count, is_member)
+}
+
+#[test]
+fn a_slow_server_is_not_evicted_and_readmitted_repeatedly() {
+    let create_delay = |ms| Slowdown { delay: Duration::from_millis(ms), ..Slowdown::default() };
+    assert_eq!(restart_slow_server(3, create_delay(200)), (1, true));
+    assert_eq!(restart_slow_server(3, create_delay(400)).0, 1);
+    assert_eq!(restart_slow_server(3, create_delay(600)), (1, false));
+    for server_count in [3, 5] {
+        let throttle = Slowdown { time_factor: 64, ..Slowdown::default() };
+        assert_eq!(restart_slow_server(server_count, throttle), (1, false));
+    }
+}
+
 #[test]
 fn a_slow_member_of_three_is_named() {
     let mut pool = create_pool(3, None);
