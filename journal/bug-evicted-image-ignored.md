@@ -23,7 +23,7 @@ looks like one whose commit reached only the backup. Now each session logs its u
 one word to every member that certifies the old locks.
 
 A holder that dies together with the primary leaves no certificate. Covering that needs a record of each commit on a third server, or reads that wait for the copy of
-their group. Neither was built.
+their group. Neither was built, but [the entries of those leaves stay](bug-second-loss-just-after-eviction.md).
 
 **Cost.** After an eviction, the rollback of a lock waits for the copy of 1 MiB if the lost server was its backup. Writes to that node waited for it anyway.
 Each commit adds one entry to a local queue, and no verb.

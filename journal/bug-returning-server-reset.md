@@ -22,7 +22,7 @@ A rollback in a shard without a backup first records its node on every member, s
 
 **Cost.** A new change and 28 KiB of metadata, within pool format 3. Such a rollback takes two more round trips.
 
-**Limit.** A node that was locked at the eviction has no provable second copy until its group is copied.
+**Limit.** A node that was locked at the eviction is [uncertain](bug-second-loss-just-after-eviction.md) until its group is copied.
 
 **Tests.** `scenarios/salvage/former_members.rs`: `a_returning_server_is_not_reset_while_its_shards_have_no_backup` and
 `rollbacks_in_a_shard_without_a_backup_change_no_answer`, each with a seeded bug.

@@ -26,6 +26,12 @@ pub enum NodeState {
     Claimed(LeaseId),
 }
 
+impl NodeState {
+    /// The state in which a recovery restores a node that has every acknowledged write, and may differ from
+    /// what readers have seen by one unacknowledged commit. No session sees it.
+    pub const UNCERTAIN: Self = Self::Claimed(LeaseId(3));
+}
+
 /// The allocation state of one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TableEntry {
@@ -87,6 +93,14 @@ impl Table {
     /// Returns the number of nodes that are not free.
     pub fn get_used_count(&self) -> u32 {
         u32::from_le_bytes(self.0.as_chunks().0[0])
+    }
+
+    /// Returns whether this could be the table of a group that a recovery has found no copy of.
+    pub fn may_be_reset(&self) -> bool {
+        let first = self.get_entry(NodeId(1));
+        first.state == NodeState::Free
+            && first.generation != 0
+            && Self::list_nodes(NodeId(0)).all(|node| self.get_entry(node) == first)
     }
 
     /// Returns the entry of `node`, which must be in this group.

@@ -101,7 +101,7 @@ fn describe_report(report: &PrintedReport, needs_loss: bool) -> String {
              data, stop them, remove their images, and repeat with --force."
         ),
         (None, false) => "LOST: the pool serves all other keys. Requests for the lost ranges fail \
-                          until `farleaf recover --accept-loss` makes them empty."
+                          until `farleaf recover --accept-loss` makes them usable."
             .to_owned(),
         (None, true) => "ok: the pool serves every key".to_owned(),
     });

@@ -4,9 +4,9 @@
 //! former member has it, apart from the commits that were in flight when that member was removed:
 //!
 //! - A former backup can be ahead. No rollback discards such a commit before its group is copied, so it
-//!   may still take effect. If the shard has no new backup, the rollback is recorded, and its node is lost.
+//!   may still take effect. If the shard has no new backup, the rollback is recorded, and its node is uncertain.
 //! - A former primary can be behind in the nodes that are locked on it, and readers may have seen the
-//!   later version. Such a node is lost, unless its holder has left a certificate.
+//!   later version. Such a node is [uncertain](NodeState::UNCERTAIN), unless its holder has left a certificate.
 
 mod rollback_log;
 
@@ -30,7 +30,7 @@ use super::joiner::search::{Replies, probe_addresses};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::{read_word, wait_for_verb};
 use crate::layout::{NODE_BYTES, NodeId};
-use crate::table::Table;
+use crate::table::{NodeState, Table, TableEntry};
 
 /// The number of groups, of 1 MiB each, that are copied at a time.
 const GROUP_CONCURRENCY: usize = 8;
@@ -242,7 +242,8 @@ async fn restore_group(
     // Either version of a locked table is true, since it records only steps that have happened.
     let table_image = read(geometry.locate_image(source.extent, table), NODE_BYTES).await?;
     let link = &lease.links[transfer.target.get_member_index()];
-    let nodes = list_used_nodes(table, &Table::decode(&table_image));
+    let mut entries = Table::decode(&table_image);
+    let nodes = list_used_nodes(table, &entries);
     let copy_chunk = async |chunk: &[NodeId]| {
         let images = read(geometry.locate_image(source.extent, chunk[0]), chunk.len() * NODE_BYTES);
         link.write(geometry.locate_image(extent, chunk[0]), &images.await?);
@@ -257,9 +258,14 @@ async fn restore_group(
             || backup_epoch.is_some_and(|epoch| rollback_log.may_have_rollback(**node, epoch))
     };
     for &node in nodes.iter().filter(may_differ) {
-        link.write(geometry.locate_image(extent, node), &[0; NODE_BYTES]);
+        let entry = entries.get_entry(node);
+        if entry.state == NodeState::Free {
+            link.write(geometry.locate_image(extent, node), &[0; NODE_BYTES]);
+        } else {
+            entries.set_entry(node, TableEntry { state: NodeState::UNCERTAIN, ..entry });
+        }
     }
-    link.write(geometry.locate_image(extent, table), &table_image);
+    link.write(geometry.locate_image(extent, table), entries.as_bytes());
     link.write(geometry.locate_lock(extent, table), &[0; LOCK_WORDS_BYTES]);
     let marker = get_group_marker(transfer);
     wait_for_verb(link, link.write_word(geometry.locate_copy_word(extent, table), marker)).await?;

@@ -4,6 +4,7 @@
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{RecoveryError, Survivors};
 use farleaf_pool::layout::Pointer;
+use farleaf_pool::table::NodeState;
 use futures::future::try_join_all;
 
 use super::inner_levels::{InnerLevel, create_parent};
@@ -68,7 +69,10 @@ impl<'a> Builder<'a> {
             let reads = indexes.clone().map(|index| read_if_changing(survivors, leaves, index));
             for (index, content) in indexes.zip(try_join_all(reads).await?) {
                 self.append_gap(find_gap(leaves, index))?;
-                let Leaf { child, span, .. } = &leaves[index];
+                let Leaf { child, span, state, .. } = &leaves[index];
+                if *state == NodeState::UNCERTAIN {
+                    self.tables.mark_linked(child.pointer);
+                }
                 match content {
                     Some((node, layout)) => self.append_node(node, layout, Some(child.pointer))?,
                     None => self.level.push((span.low.clone(), *child)),

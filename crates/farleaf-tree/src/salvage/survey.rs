@@ -8,6 +8,9 @@
 //! - it is not frozen, the lease that claimed it has lost no lock, and no other current leaf overlaps it.
 //!   If its split was not committed, the node that it was split off has stayed locked. The leaf then has
 //!   the entries of that node, with writes whose outcome is unknown.
+//!
+//! An [uncertain](NodeState::UNCERTAIN) leaf is never current, so its range is lost. It still keeps its
+//! entries if no other leaf can have taken a write to that range.
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
@@ -41,7 +44,7 @@ pub(super) struct Leaf {
     /// The key and the nodes of each overflow value. In a [`Survey`], only those that are lost.
     pub(super) references: Vec<(Bytes, Vec<Pointer>)>,
     entry_count: u32,
-    state: NodeState,
+    pub(super) state: NodeState,
 }
 
 /// The allocated nodes of one group that have a valid image.
@@ -70,7 +73,7 @@ pub(super) struct PoolContents {
 }
 
 pub(super) struct Survey {
-    /// The nodes that stay are marked as linked.
+    /// The nodes that stay are marked as linked, apart from uncertain leaves.
     pub(super) tables: Tables,
     /// The current leaves, in key order.
     pub(super) leaves: Vec<Leaf>,
@@ -144,7 +147,9 @@ impl GroupNodes {
             return;
         };
         let indexes = 0..node.entries.len();
-        if node.level > 0 {
+        if node.level > 0 && entry.state == NodeState::UNCERTAIN {
+            return;
+        } else if node.level > 0 {
             let children = indexes.filter(|_| node.level == 1).map(|index| node.get_child(index));
             return self.posted_leaves.extend(children.map(|child| child.pointer));
         }
@@ -181,6 +186,33 @@ impl ValidNodes {
             nodes.overflow_nodes.extend(group.overflow_nodes);
         }
         nodes
+    }
+
+    /// Removes all uncertain leaves. With `has_all_groups`, it returns those that are not frozen and overlap
+    /// no other leaf, current or not.
+    fn take_uncertain_leaves(&mut self, has_all_groups: bool) -> Vec<Leaf> {
+        let uncertain = self.leaves.extract_if(|_, leaf| leaf.state == NodeState::UNCERTAIN);
+        let mut leaves: Vec<_> = uncertain.map(|(_, leaf)| leaf).collect();
+        leaves.sort_unstable_by(|a, b| a.span.low.cmp(&b.span.low));
+        let (mut disjoint, mut rejected) = (Vec::<Leaf>::new(), Vec::new());
+        for leaf in leaves {
+            match leaf.is_frozen || disjoint.last().is_some_and(|it| it.span.overlaps(&leaf.span)) {
+                true => rejected.push(leaf),
+                false => disjoint.push(leaf),
+            }
+        }
+        let mut is_kept = vec![has_all_groups; disjoint.len()];
+        for Leaf { span, .. } in self.leaves.values().chain(&rejected) {
+            let start =
+                disjoint.partition_point(|it| !it.span.high.is_empty() && it.span.high <= span.low);
+            let count = disjoint[start..].iter().take_while(|it| it.span.overlaps(span)).count();
+            is_kept[start..start + count].fill(false);
+        }
+        disjoint
+            .into_iter()
+            .zip(is_kept)
+            .filter_map(|(leaf, is_kept)| is_kept.then_some(leaf))
+            .collect()
     }
 
     /// Removes the leaves that are proven to be linked, and returns them in key order.
@@ -238,17 +270,22 @@ impl ValidNodes {
 impl PoolContents {
     /// Decides which nodes stay, and which ranges are lost.
     pub(super) fn select_leaves(self, fabric: &Fabric) -> Result<Survey, RecoveryError> {
+        let has_all_groups = !self.tables.values().any(Table::may_be_reset);
         let (mut tables, mut nodes) =
             (Tables::new(self.tables), ValidNodes::from_groups(self.groups));
         let (old_ranges, old_record) = (self.old_record.decode_ranges(), self.old_record.pointers);
+        let uncertain = nodes.take_uncertain_leaves(has_all_groups);
         let mut leaves = nodes.take_linked_leaves(fabric);
         leaves.extend(nodes.take_claimed_leaves(&leaves, &self.unrevoked_leases));
+        let mut lost_spans = old_ranges.get_spans().to_vec();
+        lost_spans.extend(uncertain.iter().map(|leaf| leaf.span.clone()));
+        let uncertain_pointers: Vec<_> = uncertain.iter().map(|leaf| leaf.child.pointer).collect();
+        leaves.extend(uncertain);
         leaves.sort_unstable_by(|a, b| a.span.low.cmp(&b.span.low));
         if let Some([a, b]) = leaves.array_windows().find(|[a, b]| a.span.overlaps(&b.span)) {
             let [first, second] = [a, b].map(|leaf| leaf.child.pointer.node.0);
             return Err(RecoveryError::OverlappingNodes { first, second });
         }
-        let mut lost_spans = old_ranges.get_spans().to_vec();
         lost_spans.extend((0..=leaves.len()).filter_map(|index| find_gap(&leaves, index)));
         let mut kept: FxHashSet<_> = old_record.iter().copied().chain([ROOT]).collect();
         let mut entry_count = 0;
@@ -265,6 +302,8 @@ impl PoolContents {
             entry_count += u64::from(leaf.entry_count) - leaf.references.len() as u64;
         }
         let unlinked = tables.list_allocated().filter(|it| !kept.contains(it)).collect();
+        // Until the loss is recorded, only their state tells another run that their ranges are lost.
+        uncertain_pointers.iter().for_each(|pointer| _ = kept.remove(pointer));
         kept.into_iter().for_each(|pointer| tables.mark_linked(pointer));
         let lost_ranges = LostRanges::from_spans(lost_spans);
         Ok(Survey { tables, leaves, unlinked, old_record, lost_ranges, entry_count })
@@ -282,4 +321,44 @@ pub(super) fn find_gap(leaves: &[Leaf], index: usize) -> Option<Span> {
     };
     let copy_fence = |fence: Option<&Bytes>| fence.cloned().unwrap_or_default();
     (!is_empty).then(|| Span { low: copy_fence(low), high: copy_fence(high) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::image::Layout;
+    use crate::format::node::Node;
+
+    /// Returns the low fences of the uncertain leaves that stay. Each of `leaves` has its fences and its state.
+    fn list_kept_fences(leaves: &[(&str, &str, NodeState)], has_all_groups: bool) -> Vec<String> {
+        let (checksum_key, mut group) = (ChecksumKey::from([1; 32]), GroupNodes::default());
+        for (node_id, &(low, high, state)) in (1..).map(NodeId).zip(leaves) {
+            let [low, high] = [low, high].map(|fence| Bytes::from_slice(fence.as_bytes()));
+            let (node, pointer) =
+                (Node { low, high, ..Node::default() }, Pointer { node: node_id, generation: 1 });
+            let layout = Layout::plan_any_size(&node).unwrap();
+            let mut bytes = Image::encode(&checksum_key, pointer, &node, layout).bytes;
+            bytes.resize(NODE_BYTES, 0);
+            group.add_node(&checksum_key, node_id, TableEntry { generation: 1, state }, &bytes);
+        }
+        let kept = ValidNodes::from_groups([(NodeId(0), group)].into())
+            .take_uncertain_leaves(has_all_groups);
+        kept.iter().map(|leaf| String::from_utf8_lossy(&leaf.span.low).into()).collect()
+    }
+
+    #[test]
+    fn an_uncertain_leaf_stays_only_if_no_other_leaf_can_have_its_range() {
+        let leaves = [
+            ("", "b", NodeState::UNCERTAIN),
+            ("b", "d", NodeState::UNCERTAIN),
+            ("b", "c", NodeState::Claimed(LeaseId(9))),
+            ("d", "e", NodeState::InUse),
+            ("e", "f", NodeState::UNCERTAIN),
+            ("f", "g", NodeState::UNCERTAIN),
+            ("f", "", NodeState::UNCERTAIN),
+            ("g", "h", NodeState::UNCERTAIN),
+        ];
+        assert_eq!(list_kept_fences(&leaves, true), ["", "e"]);
+        assert_eq!(list_kept_fences(&leaves, false), [""; 0]);
+    }
 }

@@ -57,13 +57,15 @@ impl Tables {
         Ok(())
     }
 
-    /// Returns the nodes that are not free.
+    /// Returns the nodes that are not free, the uncertain ones first.
     pub(super) fn list_allocated(&self) -> impl Iterator<Item = Pointer> {
-        self.tables.iter().flat_map(|(&node, table)| {
-            let entries = Table::list_nodes(node).map(|node| (node, table.get_entry(node)));
-            let allocated = entries.filter(|(_, entry)| entry.state != NodeState::Free);
-            allocated.map(|(node, entry)| Pointer { node, generation: entry.generation })
-        })
+        let entries = self.tables.iter().flat_map(|(&node, table)| {
+            Table::list_nodes(node).map(|node| (node, table.get_entry(node)))
+        });
+        let uncertain = entries.clone().filter(|(_, entry)| entry.state == NodeState::UNCERTAIN);
+        let others = entries
+            .filter(|(_, entry)| !matches!(entry.state, NodeState::Free | NodeState::UNCERTAIN));
+        uncertain.chain(others).map(|(node, entry)| Pointer { node, generation: entry.generation })
     }
 
     fn set_state(&mut self, Pointer { node, generation }: Pointer, state: NodeState) {
@@ -94,13 +96,20 @@ impl Tables {
         Ok(pointer)
     }
 
-    /// Frees nodes, and erases them first, since workers may still have pointers to them.
+    /// Frees nodes, and erases them first, since workers may still have pointers to them. The uncertain
+    /// ones must lead `pointers`.
     pub(super) async fn free_nodes(
         &mut self,
         survivors: &Survivors,
         pointers: &[Pointer],
     ) -> Result<(), RecoveryError> {
-        for batch in pointers.chunks(CONCURRENCY) {
+        // Another run would keep an uncertain leaf if the leaf that overlaps it were erased first.
+        let is_uncertain = |it: &&Pointer| {
+            self.tables[&it.node.get_table()].get_entry(it.node).state == NodeState::UNCERTAIN
+        };
+        let (uncertain, others) =
+            pointers.split_at(pointers.iter().take_while(is_uncertain).count());
+        for batch in uncertain.chunks(CONCURRENCY).chain(others.chunks(CONCURRENCY)) {
             try_join_all(batch.iter().map(|it| survivors.write_node(it.node, &[]))).await?;
             batch.iter().for_each(|&pointer| self.set_state(pointer, NodeState::Free));
         }

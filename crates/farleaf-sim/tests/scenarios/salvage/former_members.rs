@@ -1,5 +1,7 @@
 //! The copies on an evicted member, when another member is lost before they are replaced.
 
+mod uncertain_leaves;
+
 use std::panic::catch_unwind;
 use std::time::Duration;
 
@@ -54,6 +56,14 @@ fn read_all_values(cluster: &mut Cluster, worker: HostId) -> Vec<Option<Vec<u8>>
 /// As [`read_all_values`]. Returns how many keys are in a lost range.
 fn read_all_keys(cluster: &mut Cluster, worker: HostId) -> usize {
     read_all_values(cluster, worker).iter().filter(|value| value.is_none()).count()
+}
+
+/// Checks the history so far, accepts the loss, and requires every key to have a value. An unacknowledged
+/// write that a reader has seen may then be undone, so the history ends here.
+fn verify_keys_after_accepted_loss(cluster: &mut Cluster, worker: HostId) {
+    cluster.check_history();
+    accept_loss(cluster);
+    assert_eq!(read_all_keys(cluster, worker), 0);
 }
 
 /// Returns a pool without a worker, in which the eviction of a running member is chosen and not installed.
@@ -272,8 +282,8 @@ fn interrupt_commits(seed: u64, is_killed: bool, bug: Option<SeededBug>) -> usiz
     run_recovery(&mut cluster, RecoveryOptions::default());
     let lost_count = read_all_keys(&mut cluster, worker);
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    verify_keys_after_accepted_loss(&mut cluster, worker);
     assert!(cluster.check_pool().ok);
-    cluster.check_history();
     lost_count
 }
 
@@ -353,8 +363,10 @@ fn interrupt_readmission(
         .zip(&expected_values)
         .all(|(value, expected)| value.is_none() || value == expected);
     assert!(is_unchanged, "a commit has taken effect after its rollback");
+    if bug.is_none() {
+        verify_keys_after_accepted_loss(&mut cluster, worker);
+    }
     assert!(cluster.check_pool().ok);
-    cluster.check_history();
     values.iter().filter(|value| value.is_none()).count()
 }
 

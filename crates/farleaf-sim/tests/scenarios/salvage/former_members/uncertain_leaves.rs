@@ -1,0 +1,111 @@
+//! Leaves that were locked on an evicted primary, when the promoted backup is lost too.
+
+use std::time::Duration;
+
+use farleaf_sim::requests::create_put;
+use farleaf_sim::{Cluster, Crash, HostId};
+use farleaf_tree::{KeyRange, RecoveryOptions};
+use fastrand::Rng;
+
+use super::{EVICTED, LOST, create_pool, wait_for_eviction};
+use crate::salvage::{accept_loss, run_recovery, scan_around, start_recovery};
+use crate::support::*;
+
+/// The writes go to this many of the loaded keys.
+const KEY_COUNT: u64 = 600;
+
+#[derive(Clone, Copy, Default)]
+struct Scenario {
+    seed: u64,
+    /// Whether the worker dies with the first member.
+    is_killed: bool,
+    /// Whether inserts split the leaves meanwhile.
+    has_splits: bool,
+    /// A first recovery is killed after this many verbs.
+    recovery_verb_count: u64,
+}
+
+/// Submits a write of `value` to each key with `suffix`, so that commits are in all stages. Returns the tags.
+fn submit_writes(cluster: &mut Cluster, worker: HostId, suffix: &[u8], value: &[u8]) -> Vec<u64> {
+    let submit_write = |index| {
+        cluster.run_for(Duration::from_micros(1));
+        cluster.submit(worker, create_put(&[&create_key(index)[..], suffix].concat(), value))
+    };
+    (0..KEY_COUNT).map(submit_write).collect()
+}
+
+/// Stops a member under writes, and loses another soon after the eviction. No acknowledged overwrite may be
+/// undone. Returns the listed ranges, and how many keys are absent once their loss is accepted.
+fn run_scenario(scenario: Scenario) -> (Vec<KeyRange>, usize) {
+    let Scenario { seed, is_killed, has_splits, recovery_verb_count } = scenario;
+    let (mut cluster, mut worker) = create_pool(seed, 4, None);
+    if has_splits {
+        submit_writes(&mut cluster, worker, b"a", b"first");
+    }
+    submit_writes(&mut cluster, worker, if has_splits { b"b" } else { b"" }, b"first");
+    // The worker goes on with the commits for which it has the lock.
+    cluster.network.set_server_paused(EVICTED, true);
+    cluster.run_for(Duration::from_millis(5));
+    let image = cluster.network.stop_server(EVICTED);
+    let mut tags = Vec::new();
+    if is_killed {
+        cluster.kill_host(worker, Crash::Immediate);
+        worker = cluster.connect_worker();
+        tags = submit_writes(&mut cluster, worker, b"", b"second");
+        cluster.run_for(Duration::from_micros(Rng::with_seed(seed).u64(..1000)));
+    } else {
+        wait_for_eviction(&mut cluster, worker);
+    }
+    cluster.network.restart_server(LOST);
+    let is_acknowledged: Vec<_> =
+        tags.into_iter().map(|tag| cluster.wait_for_completion(tag).result.is_ok()).collect();
+    cluster.wait_until(|cluster| cluster.get_pending_count(Some(worker)) == 0);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    let host = start_recovery(&mut cluster, RecoveryOptions::default(), recovery_verb_count);
+    cluster.network.kill_host(host, Crash::Immediate);
+    let lost_ranges = run_recovery(&mut cluster, RecoveryOptions::default()).lost_ranges;
+    scan_around(&mut cluster, worker, &lost_ranges);
+    cluster.check_history();
+
+    accept_loss(&mut cluster);
+    let report = cluster.check_pool();
+    assert!(report.ok && report.leaked_nodes == 0, "{report:?}");
+    let is_absent = |&index: &u64| {
+        let value = get_value(&mut cluster, worker, &create_key(index));
+        let is_old = value.as_deref().is_some_and(|value| value != b"second");
+        assert!(
+            !is_old || is_acknowledged.get(index as usize) != Some(&true),
+            "key {index} has an old value"
+        );
+        value.is_none()
+    };
+    (lost_ranges, (0..KEY_COUNT).filter(is_absent).count())
+}
+
+#[test]
+fn a_leaf_whose_split_was_in_flight_serves_no_old_value() {
+    for seed in 0..24 {
+        run_scenario(Scenario { seed, is_killed: true, has_splits: true, recovery_verb_count: 0 });
+    }
+}
+
+#[test]
+fn an_accepted_loss_keeps_the_acknowledged_writes_of_locked_leaves() {
+    for is_killed in [false, true] {
+        let results =
+            (0..24).map(|seed| run_scenario(Scenario { seed, is_killed, ..Scenario::default() }));
+        let (ranges, absent_counts): (Vec<_>, Vec<_>) = results.unzip();
+        assert!(!ranges.concat().is_empty());
+        assert_eq!(absent_counts, [0; 24]);
+    }
+}
+
+#[test]
+fn an_interrupted_recovery_lists_the_same_locked_leaves() {
+    let scenario = Scenario { is_killed: true, has_splits: true, ..Scenario::default() };
+    let expected = run_scenario(scenario);
+    assert!(!expected.0.is_empty());
+    for recovery_verb_count in (1..=24).map(|index| index * 250) {
+        assert_eq!(run_scenario(Scenario { recovery_verb_count, ..scenario }), expected);
+    }
+}
