@@ -36,6 +36,6 @@ Found by a model-run review of the history. Each earlier form was run again. Non
 ## Missing tests
 
 Three of the [five changes for 200 workers](failover.md#with-200-workers) now have a test in `failover.rs` that fails without them: the kept lock of a tail, the wait for a worker at its primary, and
-the repair without locks. The redirect after a handoff, the link that is followed only towards the key, and the wait for three quarters of the workers still have no test of their own.
+the repair without locks. `resumption.rs` tests the wait for three quarters of the workers. The redirect after a handoff, and the link that is followed only towards the key, still have no test of their own.
 
 The go-redis tests still skip in CI. They need version 9, and Debian 12 has only versions 2 and 5.

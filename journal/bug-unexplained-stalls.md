@@ -26,9 +26,14 @@ It had [failed up to 44,000 operations](overload-control.md#a-cold-start) on a b
 
 The last row completed only 373,000 to 714,000 per second, and nearly all of its writes were late. Its latencies resemble those of the failed runs, so those may have been plain overloads. That is not proven.
 
+With 24 compute servers on 12 cores of a busy host, at 900,000 per second, no operation failed either. The p99 was 0.4 to 1.3 s in three runs on an empty pool, and 0.08 and 0.12 s with 2 million entries.
+
 ## A restart that took 53 s
 
-One `chaos` run of 45 s on 8 idle cores resumed 3.9 s after its restart of the pool, and 0.3 s after one with an old image. It was not repeated on a busy host.
+One `chaos` run of 45 s on 8 idle cores resumed 3.9 s after its restart of the pool, and 0.3 s after one with an old image.
+
+A run of 138 s on 2 cores, beside six busy loops, had nine restarts and no violation. It reported that writes resumed after up to 27 s, although the longest write of those rolling restarts took 4.7 s,
+and 80% of the rate was back within 0.2 s. That figure lasts for as long as some operations take over 50 ms, so on a busy host it need not be an outage. That may explain the 53 s. It is not proven.
 
 ## The lock of a claimed node
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, HostId, KeyOrder, Load, ServerId};
+use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, Load, ServerId};
 use farleaf_tree::{EngineState, WriteMode};
 
 use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
@@ -85,5 +85,26 @@ fn a_worker_that_serves_no_delegation_locks_no_tail() {
         cluster.run_for(Duration::from_millis(100));
         cluster.finish();
         assert_eq!(cluster.network.get_event_count("tail_reclaimed"), 0);
+    }
+}
+
+#[test]
+fn writes_wait_for_300_ms_unless_three_quarters_of_the_workers_have_rejoined() {
+    for (killed_count, should_wait) in [(3, false), (4, true)] {
+        let mut cluster = create_cluster();
+        let workers = cluster.connect_workers(12);
+        cluster.run_for(Duration::from_secs(1));
+        workers[..killed_count].iter().for_each(|&it| cluster.kill_host(it, Crash::Immediate));
+        end_session(&mut cluster, workers[11], ServerId(0));
+        cluster.wait_until(|cluster| cluster.get_lease(workers[11]).is_some());
+        let joined_at = cluster.network.get_time();
+        cluster.execute(workers[11], create_put(b"key", b"")).unwrap();
+        let elapsed_ms = (cluster.network.get_time() - joined_at).as_millis();
+        let expected_ms = if should_wait { 300..400 } else { 0..250 };
+        assert!(
+            expected_ms.contains(&elapsed_ms),
+            "{elapsed_ms} ms, killed_count is {killed_count}"
+        );
+        cluster.finish();
     }
 }
