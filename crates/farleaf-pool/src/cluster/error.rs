@@ -163,7 +163,7 @@ pub enum ChangeError {
     NoMajority { address: String },
     #[error(
         "all other members have resumed from images, and memory server {address} may have newer data: \
-         start it, or run `farleaf recover`"
+         start it, or run `farleaf recover --force`"
     )]
     UnverifiedImages { address: String },
     #[error(
