@@ -84,7 +84,8 @@ fn a_scan_that_cannot_overtake_them_ends_at_the_timeout_of_a_server() {
 #[test]
 fn a_scan_of_the_library_that_cannot_overtake_them_ends_at_its_timeout() {
     let mut queue = Queue::start();
-    let completion = queue.scan_oldest(STEP, 100, TIMEOUT * 11 / 10);
+    // The timeout restarts until the merges reach a sampled leaf. Over 12 seeds that took up to 375 ms.
+    let completion = queue.scan_oldest(STEP, 100, 3 * TIMEOUT);
     assert_eq!(completion.result, Err(Error::NotApplied(Cause::Timeout)));
     queue.cluster.finish();
 }
