@@ -1,4 +1,4 @@
-# Bug: waits for free nodes added up to a timeout
+# Open: waits for free nodes can add up to a short timeout
 
 **Found by** the simulator: seed 9002477 on e019915, and 2181, 9113394, 9120853 and 9121769 on 1030ad8. In about 1 of 10,000 seeds, writes with a timeout of 400 ms timed out after the last fault.
 
@@ -9,12 +9,13 @@ another wait, and each worker that got the lock had its own. So the writes to on
 
 ## Fix
 
-- A wait for other workers ends when the oldest running write of its worker has used three quarters of its timeout.
+- A wait for other workers ends when the oldest running write of its worker has used three quarters of its timeout. While it has delegated operations, whose age it does not know,
+  successive waits take a quarter together.
 - After a wait that has ended in a refusal, there is none for a second.
 - The last search is at the end of the wait, and not up to 100 ms later.
 - A shortage that has ended no longer counts. A worker whose last allocation had been refused did not wait at all, however long ago that was.
 
-The cost is that a write can be refused while another worker has spare nodes, within that second or if the timeout is shorter than the wait.
+The cost is that a write can be refused while another worker has spare nodes, within that second or if the timeout is below a second.
 
 ## Attempts
 
@@ -27,10 +28,16 @@ We forced the case in every seed: a timeout of 400 ms, 40% large values, and roo
 | Also no new wait after a success | 12 |
 | One end for the waits of all workers, from checks every 100 ms | 3 |
 | The same, if a check needs 48 free nodes | 0.8 |
-| The fix | 5 |
+| The fix without the rule for delegated operations | 5 |
+| The fix | 1 |
 
 We dropped the common end: in a pool that stays nearly full, no allocation would wait again.
 
+## Still open
+
+A worker does not know the age of a write that waits for its lock. Successive holders can therefore each wait 250 ms ahead of it. It then fails as not applied. A wait outside the lock would end that, but
+needs a new state for each caller of the allocator, and we did not build it.
+
 ## Tests
 
-`scarce_nodes.rs`: `refusals_between_successful_inserts_wait_only_once_for_other_workers`.
+`scarce_nodes.rs`: `refusals_between_successful_inserts_wait_only_once_for_other_workers`, and the expected failure `a_write_that_needs_the_lock_outlasts_the_waits_of_other_workers`.

@@ -69,11 +69,6 @@ impl Layers {
     ) -> Rc<Self> {
         let context = Context::new(worker, session.clone());
         let allocator = Allocator::start(session.clone());
-        let worker = context.worker.clone();
-        // The rest of the timeout is for the refusals.
-        allocator.set_deadline_callback(move || {
-            worker.pending.find_oldest_write_start() + worker.options.timeout / 4 * 3
-        });
         let (inbox, outbox) = (Inbox::start(session.clone()), Outbox::start(session));
         let routes = Routes::new(context.clone());
         let admission = Admission::new(context.clone());
@@ -94,6 +89,10 @@ impl Layers {
             admission.lockstep.clone(),
         );
         let responder = Responder::start(context.clone(), inbox.clone(), locks.order.clone());
+        allocator.set_deadline_callback({
+            let responder = responder.clone();
+            move |started_at| responder.compute_wait_deadline(started_at)
+        });
         let balancer = Balancer {
             context: context.clone(),
             admission: admission.clone(),

@@ -12,12 +12,14 @@ use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
 
-use super::{Allocator, RESERVED_NODES, TIDY_INTERVAL};
+use super::{Allocator, FULL_DURATION, RESERVED_NODES, TIDY_INTERVAL};
 
 /// After it has found no free node, a worker claims none ahead for this long.
 const SCARCE_DURATION: Duration = Duration::from_secs(1);
 /// A check of another worker and the return of its nodes take fewer round trips than this.
 const RETURN_ROUND_TRIPS: u32 = 24;
+
+type DeadlineCallback = dyn Fn(Timestamp) -> Timestamp;
 
 #[derive(Default)]
 pub(super) struct Scarcity {
@@ -26,6 +28,8 @@ pub(super) struct Scarcity {
     pub(super) failed_at: Cell<Option<Timestamp>>,
     /// [`SCARCE_DURATION`] after a wait for other leases has ended in a refusal. Until then there is no other.
     no_wait_until: Cell<Timestamp>,
+    /// The start of the first of the latest successive waits for other leases, and the end of the last.
+    waited_at: Cell<Option<[Timestamp; 2]>>,
     /// The last search that failed saw claims of other leases.
     pub(super) has_foreign_claims: Cell<bool>,
     /// The settlements that free a node and are not in their table yet.
@@ -33,7 +37,7 @@ pub(super) struct Scarcity {
     /// The commits of this lease that have freed nodes.
     pub(super) commit_count: Cell<u64>,
     free_extents: RefCell<Option<Box<dyn Fn()>>>,
-    get_deadline: RefCell<Option<Box<dyn Fn() -> Timestamp>>>,
+    get_deadline: RefCell<Option<Box<DeadlineCallback>>>,
 }
 
 impl Allocator {
@@ -42,8 +46,9 @@ impl Allocator {
         self.scarcity.free_extents.replace(Some(Box::new(free_extents)));
     }
 
-    /// Sets the callback that returns the time beyond which no allocation may wait for other workers.
-    pub fn set_deadline_callback(&self, get_deadline: impl Fn() -> Timestamp + 'static) {
+    /// Sets the callback that returns the time beyond which no allocation may wait for other workers. Its
+    /// argument is the start of the first of the successive waits.
+    pub fn set_deadline_callback(&self, get_deadline: impl Fn(Timestamp) -> Timestamp + 'static) {
         self.scarcity.get_deadline.replace(Some(Box::new(get_deadline)));
     }
 
@@ -99,7 +104,12 @@ impl Allocator {
             && scarcity.no_wait_until.get() <= now
             && failed_at < first_failed_at + timeout
         {
-            let limit = scarcity.get_deadline.borrow().as_ref().map(|get_deadline| get_deadline());
+            let started_at = match scarcity.waited_at.get() {
+                Some([start, end]) if now < end + FULL_DURATION => start,
+                _ => now,
+            };
+            scarcity.waited_at.set(Some([started_at, self.full_until.get().max(now)]));
+            let limit = scarcity.get_deadline.borrow().as_ref().map(|it| it(started_at));
             limit.into_iter().fold(first_failed_at.min(failed_at) + timeout, Timestamp::min)
         } else {
             return false;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_sim::requests::{create_delete, create_put};
 use farleaf_sim::{Cluster, HostId, RequiredEvent};
-use farleaf_tree::{Error, MAX_VALUE_BYTES};
+use farleaf_tree::{Error, MAX_VALUE_BYTES, WriteMode};
 
 use crate::support::{create_options, execute_all};
 
@@ -84,4 +84,36 @@ fn refusals_between_successful_inserts_wait_only_once_for_other_workers() {
     assert!((250..300).contains(&duration.as_millis()), "{duration:?}");
     cluster.network.set_host_paused(other, false);
     cluster.finish();
+}
+
+/// Two workers insert values that do not fit, one after the other, while a paused one has claims. Returns the error
+/// of a small insert to the same leaf, which a third worker submits just after the first.
+fn insert_behind_refusals(write_mode: WriteMode) -> Option<Error> {
+    let (mut cluster, other) = create_nearly_full_pool(1);
+    cluster.engine_options.timeout = Duration::from_millis(400);
+    cluster.engine_options.write_mode = write_mode;
+    let workers = cluster.connect_workers(3);
+    cluster.network.set_host_delay(workers[2], Duration::from_millis(2));
+    cluster.execute(other, create_put(b"other", &[1; 8000])).unwrap();
+    cluster.run_for(Duration::from_millis(60));
+    cluster.network.set_host_paused(other, true);
+    cluster.submit(workers[0], create_put(&[200, 0], &[1; MAX_VALUE_BYTES]));
+    cluster.run_for(Duration::from_millis(10));
+    let tag = cluster.submit(workers[2], create_put(&[200, 2], b""));
+    cluster.run_for(Duration::from_millis(230));
+    cluster.submit(workers[1], create_put(&[200, 1], &[1; MAX_VALUE_BYTES]));
+    cluster.wait_for_completion(tag).result.err()
+}
+
+#[test]
+fn a_delegated_write_outlasts_the_waits_of_other_workers() {
+    assert_eq!(insert_behind_refusals(WriteMode::Delegate), None);
+}
+
+/// A holder does not know the age of a write that waits for its lock (journal/bug-waits-for-nodes-add-up.md).
+#[test]
+#[should_panic(expected = "known issue: the waits of successive holders add up")]
+fn a_write_that_needs_the_lock_outlasts_the_waits_of_other_workers() {
+    let error = insert_behind_refusals(WriteMode::Spin);
+    assert_eq!(error, None, "known issue: the waits of successive holders add up");
 }
