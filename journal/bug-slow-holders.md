@@ -27,16 +27,8 @@ We dropped a rule by which a waiter revokes a silent holder: it cannot tell that
 One more number in the status of a sender. If a whole machine is paused twice in a row for more than 250 ms, its holders may end their sessions. The writes of a late worker take
 the processor time of its proxy, and two more round trips for an echo. Its loads, range deletes and repairs still take locks.
 
-## Pauses just below the lease time
-
-With that rule alone, pauses of 0.9 s made inserts wait up to 1.9 s, and one of 36 rounds on a busy machine took 2.01 s. The session ended after the second pause, so two pauses
-of 0.99 s left no time for the takeover. A short pause between two long ones also restarted the count.
-
-A holder now counts time and not pauses. If it has senders, it ends its session once successive pauses have kept one leaf locked for 0.7 s. The next pause then ends with the lease at the latest.
-The cost is that a single pause of 0.7 to 1 s ends the session of a holder too, also if the whole machine was paused, so its writes in flight have an unknown outcome.
-
-[Other conditions of the bound](bug-conditions-of-lock-bound.md) and [a slow worker on a hot key](bug-slow-worker-on-hot-key.md) have their own files.
+[Pauses just below the lease time](bug-pauses-below-lease-time.md), [other conditions of the bound](bug-conditions-of-lock-bound.md) and [a slow worker on a hot key](bug-slow-worker-on-hot-key.md) have their own files.
 
 ## Tests
 
-`late_holders.rs` has one test per fault, one with a memory server that is slow for all, and one with twelve patterns of pauses.
+`late_holders.rs` has one test per fault, one with a memory server that is slow for all, and an expected failure with twelve patterns of pauses.

@@ -10,11 +10,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Link, Timestamp};
+use farleaf_fabric::{LeaseId, Link};
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
-use super::slowness::{MAX_HOLDER_DELAY, MAX_PAUSE, MAX_PAUSED_LOCK_TIME, SLOW_FACTOR};
+use super::slowness::{MAX_HOLDER_DELAY, SLOW_FACTOR};
 use super::{Delegator, Responder};
 use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};
@@ -111,8 +111,6 @@ impl Balancer {
     pub(crate) async fn balance_periodically(&self) {
         let mut previous_sample = Duration::ZERO;
         let mut previous_lateness = Duration::ZERO;
-        // The start of the first of the latest successive samples with a pause.
-        let mut paused_since = None;
         let peak = &self.worker.peak_delay;
         peak.start_session(self.fabric.get_time());
         if peak.is_late() {
@@ -142,29 +140,23 @@ impl Balancer {
             let sample = find_median(round_trips).max(lateness);
             // A single pause does not count.
             let delay = sample.min(std::mem::replace(&mut previous_sample, sample));
-            let (pause, lateness) =
-                (lateness, lateness.min(std::mem::replace(&mut previous_lateness, lateness)));
+            let lateness = lateness.min(std::mem::replace(&mut previous_lateness, lateness));
             self.delegator.hints.borrow_mut().remove_unused(now, cache_time * HINT_LIFETIME_FACTOR);
             let delay = if peak.is_late() { peak.get_delay() } else { delay };
             let slow_delay = compute_slow_delay(delay, senders.iter().map(|it| it.1.delay));
             self.responder.max_delay.set(slow_delay);
-            let min_pause = MIN_SLOW_DELAY.max(slow_delay / THROTTLING_DIVISOR);
-            let is_throttled = lateness > min_pause;
-            paused_since = (pause > min_pause && pause < MAX_PAUSE).then(|| {
-                paused_since.unwrap_or(Timestamp(now.0.saturating_sub(pause.as_nanos() as u64)))
-            });
+            let is_throttled = lateness > MIN_SLOW_DELAY.max(slow_delay / THROTTLING_DIVISOR);
             let was_slow =
                 self.is_slow.replace(peak.is_late() || delay > slow_delay || is_throttled);
             if self.is_slow.get() && !was_slow {
                 self.fabric.count_event("worker_slow");
                 self.locks.release_unused_nodes();
             }
-            let is_late_holder = self.is_slow.get()
+            if self.is_slow.get()
                 && (was_slow || peak.is_paused_repeatedly())
                 && delay > MAX_HOLDER_DELAY
-                && self.locks.get_held_leaf_count() > 0;
-            if !senders.is_empty()
-                && (is_late_holder || paused_since.is_some_and(|it| self.has_overdue_lock(it)))
+                && !senders.is_empty()
+                && self.locks.get_held_leaf_count() > 0
             {
                 self.fabric.count_event("slow_holder_ended_session");
                 tracing::warn!(
@@ -189,13 +181,6 @@ impl Balancer {
                 peak_delay: peak.get_delay(),
             });
         }
-    }
-
-    /// Returns whether a leaf has stayed locked for too long of the time from `paused_since` on.
-    fn has_overdue_lock(&self, paused_since: Timestamp) -> bool {
-        let is_overdue = |since| self.fabric.get_time() > since + MAX_PAUSED_LOCK_TIME;
-        is_overdue(paused_since)
-            && self.locks.list_held_leaves().iter().any(|state| is_overdue(state.locked_at.get()))
     }
 
     fn sample_round_trips(&self) -> Vec<Duration> {

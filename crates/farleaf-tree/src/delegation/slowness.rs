@@ -12,11 +12,6 @@ use farleaf_fabric::{LeaseId, Timestamp};
 /// A holder needs up to 8 round trips to finish its commits. Above this delay it ends its session instead,
 /// which takes one.
 pub(super) const MAX_HOLDER_DELAY: Duration = Duration::from_millis(250);
-/// A holder ends its session once pauses have made it keep a lock for this long. The next pause can last until
-/// its lease ends after 1 s, and the takeover must then fit into the 2 s in which its locks must be free.
-pub(super) const MAX_PAUSED_LOCK_TIME: Duration = Duration::from_millis(700);
-/// After a longer pause the lease has ended, unless the memory servers were paused too.
-pub(super) const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// A worker is slow if its delay exceeds this many times that of others.
 pub(super) const SLOW_FACTOR: u32 = 8;
 /// Every worker takes a sample within this time.
