@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::{JoinError, MemberState, Recovery, drain_server, get_status, observe};
-use farleaf_sim::{Crash, Cut, Network, NetworkOptions, ServerId, Slowdown};
+use farleaf_sim::{Crash, Cut, Network, NetworkOptions, RequiredEvent, ServerId, Slowdown};
 
 use crate::harness::{Pool, milliseconds};
 
@@ -33,6 +33,7 @@ fn rotate_images(pool: &mut Pool, servers: &[ServerId]) {
 fn check_only_relocation(pool: &mut Pool) {
     pool.network.run_for(Duration::from_secs(3));
     assert_eq!((pool.get_status().epoch, pool.get_event_count("relocation_chosen")), (2, 1));
+    RequiredEvent::new("relocation_chosen").observe_network(&pool.network);
 }
 
 /// Stops both members of a pool of two, and lets a new worker reach each in turn. At the address of the
