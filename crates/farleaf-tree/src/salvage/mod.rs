@@ -41,7 +41,7 @@ const CONCURRENCY: usize = 256;
 pub struct RecoveryOptions {
     /// Recover in spite of a [`RecoveryRisk`], unless the pool may then serve old data.
     pub force: bool,
-    /// Make the lost ranges empty and usable, and serve data that may be old. It implies `force`,
+    /// Make the lost ranges usable, and serve data that may be old. It implies `force`,
     /// unless an earlier recovery has listed lost ranges.
     pub accept_loss: bool,
 }
