@@ -18,7 +18,7 @@ pub const MAX_VERB_BYTES: usize = 1 << 20;
 /// Size of [`Region::Metadata`] on every server.
 pub const METADATA_REGION_BYTES: u64 = 2 << 20;
 /// An image keeps only this many bytes from the start of a scratch slot. The rest is zero after a restart.
-pub const SAVED_SCRATCH_BYTES: u64 = 68 << 10;
+pub const SAVED_SCRATCH_BYTES: u64 = (64 << 10) + 64;
 
 /// A registered memory region of a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

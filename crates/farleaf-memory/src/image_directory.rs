@@ -13,6 +13,8 @@ use crate::memory::Memory;
 pub const IMAGE_FILE_NAME: &str = "image";
 /// The name of the image until it is complete and synced, and while it is removed. It is never loaded.
 const PARTIAL_FILE_NAME: &str = "image.partial";
+/// The name of an image that could not be loaded, until the next save.
+const DAMAGED_FILE_NAME: &str = "image.damaged";
 const LOCK_FILE_NAME: &str = "lock";
 /// These threads mostly wait for the disk, so their number does not depend on the cores.
 const LOAD_THREAD_COUNT: usize = 8;
@@ -67,7 +69,7 @@ impl ImageDirectory {
         let mut file = create_file(&partial_path)?;
         fs::remove_file(partial_path)?;
         // An image frees its space when it is loaded, and must stay loadable on a full disk.
-        if self.get_image_path().try_exists()? {
+        if self.get_image_path().try_exists()? || self.path.join(DAMAGED_FILE_NAME).try_exists()? {
             return Ok(());
         }
         file.write_all(&[0])?;
@@ -98,7 +100,12 @@ impl ImageDirectory {
             }
             Err(ImageError::Io(error)) if error.kind() == ErrorKind::NotFound => {}
             Err(error @ ImageError::Damaged) => {
-                tracing::warn!(path = %path.display(), %error, "starting empty");
+                // It may be the last copy, and be intact after an unfinished copy or a failed read.
+                let damaged_path = self.path.join(DAMAGED_FILE_NAME);
+                fs::rename(&path, &damaged_path)
+                    .and_then(|()| sync_directory(&self.path))
+                    .map_err(|error| add_context(error, "cannot rename", &path))?;
+                tracing::warn!(path = %damaged_path.display(), %error, "starting empty");
             }
             Err(error) => {
                 let error = io::Error::other(format!("{error}; remove the file to start empty"));
@@ -138,6 +145,8 @@ impl ImageDirectory {
         let mut write_file = || {
             if !(self.is_written && self.has_image()) {
                 create_directory(&self.path)?;
+                // The volume may have room for only one image, and this server has joined a pool since.
+                let _ = fs::remove_file(self.path.join(DAMAGED_FILE_NAME));
                 let file = create_file(&partial_path)?;
                 memory.save_image(&file, SAVE_THREAD_COUNT)?;
                 file.sync_all()?;

@@ -118,9 +118,13 @@ impl Memory {
         let saved_words = slot_words.min(SAVED_SCRATCH_BYTES as usize / WORD_BYTES);
         let slots: Vec<_> = control.leases.iter_mut().map(|row| row.lease.slot).collect();
         drop(control);
-        let slots = slots
-            .into_iter()
-            .map(|slot| (Region::Scratch, slot * slot_words..slot * slot_words + saved_words));
+        // A lock list is mostly much shorter than a page.
+        let slots = slots.into_iter().map(|slot| {
+            let start = slot * slot_words;
+            let words = &self.regions[Region::Scratch as usize][start..start + saved_words];
+            let last_index = words.iter().rposition(|word| word.load(Relaxed) != 0);
+            (Region::Scratch, start..start + last_index.map_or(0, |index| index + 1))
+        });
         let whole_regions = [Region::Data, Region::Metadata]
             .map(|region| (region, 0..self.regions[region as usize].len()));
         write_image(file, &self.regions, slots.chain(whole_regions), saved, thread_count)

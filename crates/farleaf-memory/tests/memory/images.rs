@@ -192,3 +192,62 @@ fn a_server_that_cannot_create_its_image_is_not_ready() {
     server.stop_and_save().unwrap_err();
     assert!(!server.get_memory().is_ready());
 }
+
+/// Returns whether the image of a full server of 16 MiB fits that capacity, with `lease_count` leases
+/// that have each used `lock_count` words of their lock list and a doorbell.
+fn check_full_image_fits(lease_count: u64, lock_count: usize) -> bool {
+    let options = MemoryOptions { capacity_bytes: 16 << 20, ..MemoryOptions::default() };
+    let (memory, mut random) = (Memory::new(options, INCARNATION).unwrap(), Rng::with_seed(1));
+    connect(&memory).run_call(Call::RaiseEpoch { incarnation: INCARNATION, epoch: Epoch(3) });
+    let mut fill_words = |region, offset, byte_count| {
+        let words = memory.get_words(Address { region, offset }, byte_count).unwrap();
+        words.iter().for_each(|word| word.store(random.u64(1..), Relaxed));
+    };
+    // The server has 15 extents of 1 MiB of nodes.
+    fill_words(Region::Data, 0, 15 << 20);
+    for slot in 0..lease_count {
+        connect(&memory).with_lease(slot + 1);
+        let offset = slot * u64::from(options.scratch_slot_bytes);
+        fill_words(Region::Scratch, offset, 64 + 8 * lock_count);
+        fill_words(Region::Scratch, offset + (66 << 10), 8);
+    }
+    memory.save_image(&tempfile::tempfile().unwrap(), 1).unwrap() <= options.capacity_bytes
+}
+
+#[test]
+fn the_image_of_a_small_full_server_with_hundreds_of_leases_fits_its_capacity() {
+    assert!(check_full_image_fits(800, 100));
+}
+
+/// journal/bug-image-exceeds-capacity.md
+#[test]
+#[should_panic(expected = "known issue: lock lists can make an image exceed the capacity")]
+fn the_image_of_a_small_full_server_with_long_lock_lists_fits_its_capacity() {
+    assert!(
+        check_full_image_fits(200, 1000),
+        "known issue: lock lists can make an image exceed the capacity"
+    );
+}
+
+#[test]
+fn an_image_that_is_still_being_copied_survives_a_start() {
+    let directory = TempDir::new().unwrap();
+    let (options, socket) = create_options(&directory);
+    let path = directory.path().join(socket.get_address().port().to_string());
+    let (image_path, damaged_path) = (path.join(IMAGE_FILE_NAME), path.join("image.damaged"));
+    let save_formatted_server = || {
+        let mut server = Server::start(options.clone()).unwrap();
+        let incarnation = server.get_memory().get_info().incarnation;
+        TcpClient::connect(&server).run_call(Call::RaiseEpoch { incarnation, epoch: Epoch(3) });
+        server.stop_and_save().unwrap();
+    };
+    save_formatted_server();
+    let bytes = fs::read(&image_path).unwrap();
+    let mut copy = File::create(&image_path).unwrap();
+    copy.write_all(&bytes[..8]).unwrap();
+    Server::start(options.clone()).unwrap().stop_and_save().unwrap();
+    copy.write_all(&bytes[8..]).unwrap();
+    assert_eq!(fs::read(&damaged_path).unwrap(), bytes);
+    save_formatted_server();
+    assert!(image_path.exists() && !damaged_path.exists());
+}

@@ -1,0 +1,13 @@
+# A start deleted an image that it had not loaded
+
+**Found by.** A model-run review of every path that removes a file.
+
+**How it showed.** A server that started while its image was still being copied into the data directory found it truncated, started
+empty, and removed the file. One flipped bit or one bad read had the same effect, also on the last copy of a shard.
+
+**Cause.** The removal that keeps a loaded image from coming back did not depend on the load.
+
+**Fix.** The file is renamed to `image.damaged`, which is never loaded. It stays until the server has joined a pool and saves, since the
+volume may have room for only one image. Refusing to start was rejected: the pool usually has another copy, and needs the server back.
+
+**Test.** `an_image_that_is_still_being_copied_survives_a_start`
