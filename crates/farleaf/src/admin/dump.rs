@@ -4,19 +4,18 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, OpenOptionsExt as _};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 
-use atomic_write_file::AtomicWriteFile;
-use atomic_write_file::unix::OpenOptionsExt as _;
 use farleaf_tree::Entries;
 use futures_lite::future::block_on;
 use serde::Serialize;
 
 use super::dump_format::{DumpFileError, DumpReader, DumpVersion, DumpWriter, Position};
+use super::dump_target::DumpTarget;
 use super::restore_plan::{MAX_SAMPLE_COUNT, RestorePlan};
 use super::{AdminError, estimate_status};
 use crate::client::ChunkLoader;
@@ -51,8 +50,8 @@ pub enum RestoreProgress {
 ///
 /// The pool may be in use. The dump holds every key that was acknowledged before the call and not
 /// deleted since. The file appears, readable by its owner only, once it is complete and synced. After
-/// a failure, an existing file at `path` is unchanged. Until then the file has no name, so even a
-/// killed process leaves none behind, on file systems that support `O_TMPFILE`.
+/// a failure, an existing file at `path` is unchanged, unless only the sync of its directory has failed.
+/// With `O_TMPFILE` and `/proc`, an incomplete file has no name, so even a killed process leaves none behind.
 ///
 /// ```
 /// use farleaf::admin;
@@ -101,12 +100,7 @@ pub fn dump_with_version(
     };
     let target_path = resolve_target(path).map_err(describe_failure)?;
     let client = blocking::Client::connect(options)?;
-    let file = AtomicWriteFile::options()
-        .preserve_mode(false)
-        .preserve_owner(false)
-        .mode(0o600)
-        .open(target_path);
-    let file = file.map_err(describe_failure)?;
+    let file = DumpTarget::create(target_path).map_err(describe_failure)?;
 
     let mut writer = DumpWriter::new(file.as_file(), version).map_err(describe_failure)?;
     let mut scan = client.scan(..);
@@ -118,7 +112,7 @@ pub fn dump_with_version(
     }
     let size = writer.finish().map_err(describe_failure)?.into();
     // The sync can take most of the time, and the commit cannot be undone.
-    file.sync_all().map_err(describe_failure)?;
+    file.as_file().sync_all().map_err(describe_failure)?;
     check_cancellation()?;
     file.commit().map_err(describe_failure)?;
     report_progress(size);

@@ -13,6 +13,7 @@
 
 mod dump;
 mod dump_format;
+mod dump_target;
 mod restore_plan;
 
 use std::num::NonZeroU32;

@@ -1,0 +1,14 @@
+# `dump` failed without `/proc`
+
+**Found by.** A model-run test of backups.
+
+**How it showed.** Without a mounted `/proc`, `dump` wrote the whole file and then failed with "No such file or directory".
+
+**Cause.** A file of `O_TMPFILE` gets its name by a link from `/proc/self/fd`.
+
+**Fix.** Without that directory, `dump` writes a named temporary file. Always doing so would leave a partial file after each `SIGKILL`.
+
+**Limit.** Linux has no link that replaces a name. A `SIGKILL` between the link and the rename therefore leaves the earlier backup, and
+the complete new one under a hidden name.
+
+**Test.** `a_named_file_replaces_its_target_only_in_the_commit`. Hiding `/proc` needs a mount namespace, so the choice between the two files is not tested in CI.
