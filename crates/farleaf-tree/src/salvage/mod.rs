@@ -193,7 +193,9 @@ async fn run_step(
 /// The clock of `fabric` advances only between polls. A timeout that started in the poll of a long
 /// computation would count that computation, and expire at once.
 async fn refresh_clock(fabric: &Fabric) {
-    fabric.sleep(Duration::from_nanos(1)).await;
+    if !fabric.has_bug(SeededBug("recover-with-stale-clock")) {
+        fabric.sleep(Duration::from_nanos(1)).await;
+    }
 }
 
 /// Allocates the nodes of a record, and returns their images, with the head last.

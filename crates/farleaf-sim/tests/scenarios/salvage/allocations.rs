@@ -7,15 +7,21 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
+use farleaf_pool::cluster::RecoveryError;
 use farleaf_sim::{Cluster, ClusterOptions, ServerId, take_largest_allocation_bytes};
-use farleaf_tree::{Entries, RecoveryOptions, Request, recover_pool};
+use farleaf_tree::{Entries, RecoveryOptions, RecoveryReport, Request, recover_pool};
 
 const ENTRY_COUNT: u32 = 80_000;
 /// A frame buffer can have this size. One array of all leaves of the test is larger.
 const MAX_ALLOCATION_BYTES: usize = 1 << 20;
 
-#[test]
-fn a_recovery_makes_its_large_allocations_between_leases() {
+/// Recovers a pool, and lets `computation_time` pass after each poll with a large allocation. Returns the
+/// result, and the largest allocations without and with a live lease.
+fn measure_recovery(
+    computation_time: Duration,
+    seeded_bug: Option<SeededBug>,
+) -> (Result<RecoveryReport, RecoveryError>, [usize; 2]) {
     let mut options = ClusterOptions { server_count: 4, ..ClusterOptions::default() };
     (options.engine.max_node_entries, options.network.memory.capacity_bytes) = (Some(4), 128 << 20);
     let mut cluster = Cluster::new(1, options);
@@ -28,6 +34,7 @@ fn a_recovery_makes_its_large_allocations_between_leases() {
     cluster.close_worker(worker);
     cluster.run_for(Duration::from_secs(5));
     (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    cluster.network.options.seeded_bug = seeded_bug;
 
     let (addresses, poll_bytes) =
         (cluster.engine_options.memory_servers.clone(), Rc::new(Cell::new(0)));
@@ -44,14 +51,33 @@ fn a_recovery_makes_its_large_allocations_between_leases() {
     });
     // Indexed by whether a lease was live.
     let mut largest_bytes = [0; 2];
-    cluster.wait_until(|Cluster { network, .. }| {
-        let table = network.get_memory(ServerId(2)).unwrap().get_lease_table(network.get_time());
-        let has_lease = table.leases.iter().any(|lease| lease.ended_for_ms.is_none());
-        let largest = &mut largest_bytes[usize::from(has_lease)];
-        *largest = poll_bytes.take().max(*largest);
-        !network.is_host_running(host)
-    });
-    assert!(report.take().unwrap().unwrap().entries > Some(0));
+    while cluster.network.is_host_running(host) {
+        cluster.wait_until(|Cluster { network, .. }| {
+            let table =
+                network.get_memory(ServerId(2)).unwrap().get_lease_table(network.get_time());
+            let has_lease = table.leases.iter().any(|lease| lease.ended_for_ms.is_none());
+            let largest = &mut largest_bytes[usize::from(has_lease)];
+            *largest = poll_bytes.get().max(*largest);
+            poll_bytes.take() > MAX_ALLOCATION_BYTES || !network.is_host_running(host)
+        });
+        cluster.network.set_host_paused(host, true);
+        cluster.run_for(computation_time);
+        cluster.network.set_host_paused(host, false);
+    }
+    (report.take().unwrap(), largest_bytes)
+}
+
+#[test]
+fn a_recovery_makes_its_large_allocations_between_leases() {
+    let (report, largest_bytes) = measure_recovery(Duration::ZERO, None);
+    assert!(report.unwrap().entries > Some(0));
     assert!(largest_bytes[0] > MAX_ALLOCATION_BYTES, "the pool is too small: {largest_bytes:?}");
     assert!(largest_bytes[1] <= MAX_ALLOCATION_BYTES, "{largest_bytes:?}");
+}
+
+#[test]
+fn no_timeout_of_a_recovery_counts_a_long_computation() {
+    let recover = |seeded_bug| measure_recovery(Duration::from_secs(60), seeded_bug).0;
+    assert!(recover(None).unwrap().entries > Some(0));
+    assert!(recover(Some(SeededBug("recover-with-stale-clock"))).is_err());
 }
