@@ -7,6 +7,7 @@ use farleaf_fabric::wire::METADATA_REGION_BYTES;
 use farleaf_fabric::{Address, Region};
 use farleaf_sim::requests::{create_delete, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Crash, RequiredEvent};
+use farleaf_tree::Error;
 
 use crate::support::{create_key, create_options, execute_all, load_entries};
 
@@ -64,5 +65,27 @@ fn a_planned_change_waits_until_every_worker_can_get_a_second_slot() {
     cluster.network.restart_server(restarted);
     cluster.wait_for_recovery();
     RequiredEvent::new("change_awaits_slots").observe_network(&cluster.network);
+    cluster.finish();
+}
+
+/// Values of different lengths need more bytes in a block than longer ones of one length.
+#[test]
+fn shorter_overwrites_leave_the_reserve_of_a_full_pool() {
+    const ENTRY_COUNT: u64 = 20_000;
+    let mut options = create_options(None, 3);
+    options.engine.loads_densely = true;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
+    cluster.fill_pool(worker);
+    cluster.run_for(Duration::from_secs(2));
+    let used_bytes = cluster.get_status().unwrap().used_bytes;
+    for index in (0..ENTRY_COUNT).step_by(3) {
+        let result = cluster.execute(worker, create_put(&create_key(index), &[0; 15]));
+        assert!(matches!(result, Ok(_) | Err(Error::PoolFull)), "{result:?}");
+    }
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(cluster.get_status().unwrap().used_bytes, used_bytes);
+    execute_all(&mut cluster, worker, (0..ENTRY_COUNT).map(|it| create_delete(&create_key(it))));
     cluster.finish();
 }

@@ -34,6 +34,8 @@ const PREFETCHED_ENTRY_COUNT: usize = 160;
 pub(crate) struct Change<'a> {
     pub(crate) hint: &'a SplitHint,
     pub(crate) priority: Priority,
+    /// Whether a value was replaced. Even a shorter one can need a split, which must not use the reserve.
+    pub(crate) has_overwrite: bool,
     pub(crate) overflow: OverflowChanges,
     /// The lowest and the highest key that has changed, if nothing else has.
     pub(crate) keys: Option<[&'a [u8]; 2]>,
@@ -74,7 +76,15 @@ impl Structure {
             guard.get_state().history.set(self.locks.order.start_history());
         }
         let (keys, prerequisite, should_cancel) = (None, None, &|| false);
-        let change = Change { hint, priority, overflow, keys, prerequisite, should_cancel };
+        let change = Change {
+            hint,
+            priority,
+            has_overwrite: false,
+            overflow,
+            keys,
+            prerequisite,
+            should_cancel,
+        };
         let commit = Box::pin(self.post_commit(guard, change)).await?;
         self.finish_commit(commit.expect("nothing cancels it")).await;
         Ok(())
@@ -225,7 +235,8 @@ impl Structure {
                 self.fabric.count_event("split_refused");
                 return Err(NoWritableNode);
             }
-            split = Some(self.splitter.prepare_split(guard, change.hint, change.priority).await?);
+            let priority = if change.has_overwrite { Priority::Growth } else { change.priority };
+            split = Some(self.splitter.prepare_split(guard, change.hint, priority).await?);
         }
         if (change.should_cancel)() {
             self.fabric.count_event("commit_cancelled");

@@ -16,6 +16,7 @@ pub(super) struct LeafChanges {
     pub(super) hint: SplitHint,
     pub(super) insert_count: usize,
     pub(super) has_grown: bool,
+    pub(super) has_overwrite: bool,
     pub(super) has_shrunk: bool,
     pub(super) overflow: OverflowChanges,
     /// By the slot of a sender, the length of the previous values in its answers.
@@ -66,6 +67,7 @@ impl LeafChanges {
             }
             (Ok(index), Some(value)) => {
                 self.has_grown |= value.bytes.len() > node.entries.get_value(index).len();
+                self.has_overwrite = true;
                 node.entries.replace_value(index, value);
             }
             (Ok(index), None) => {

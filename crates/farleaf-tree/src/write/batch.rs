@@ -102,7 +102,15 @@ impl BatchCommitter {
         let commit = if keys.is_some() || guard.image.has_retired_block {
             let priority = if changes.has_grown { Priority::Growth } else { Priority::Structure };
             let (hint, overflow) = (&changes.hint, changes.overflow);
-            let change = Change { hint, priority, overflow, keys, prerequisite, should_cancel };
+            let change = Change {
+                hint,
+                priority,
+                has_overwrite: changes.has_overwrite,
+                overflow,
+                keys,
+                prerequisite,
+                should_cancel,
+            };
             self.structure.post_commit(guard, change).await
         } else if operations.is_empty() {
             Ok(Some(PostedCommit::default()))
