@@ -10,7 +10,7 @@ use farleaf::keys;
 use farleaf_launcher::Process;
 use rustix::process::{Signal, kill_process};
 
-use crate::sandbox::refuse_unnamed_files;
+use crate::sandbox::{refuse_unnamed_files, reset_interrupt_signal};
 use crate::support::*;
 
 fn load_entries(pool: &Pool, entry_count: u32) {
@@ -127,6 +127,7 @@ fn a_signal_during_a_dump_leaves_no_file_without_o_tmpfile() {
         let list_files = || fs::read_dir(&directory).unwrap().map(|it| it.unwrap().file_name());
         let mut command = pool.create_command(&["dump", "index.dump"]);
         refuse_unnamed_files(command.current_dir(&directory));
+        reset_interrupt_signal(&mut command);
         let mut process = Process::spawn(command).unwrap();
         while list_files().next().is_none() {
             assert!(process.get_exit_status().is_none_or(|status| status.success()));

@@ -1,4 +1,5 @@
-//! Makes system calls of a child process fail, as another file system or a stricter sandbox would.
+//! Sets what a child process inherits: its signal dispositions, and system calls that fail as on
+//! another file system or in a stricter sandbox.
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -7,6 +8,18 @@ use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule,
 };
+
+/// Gives `SIGINT` its default disposition, which it lacks if a script runs the tests with `&`.
+pub fn reset_interrupt_signal(command: &mut Command) {
+    #[expect(unsafe_code, reason = "only `pre_exec` changes the child and not this process")]
+    // SAFETY: The closure makes one system call and does not allocate.
+    unsafe {
+        command.pre_exec(|| {
+            libc::signal(libc::SIGINT, libc::SIG_DFL);
+            Ok(())
+        })
+    };
+}
 
 /// Makes every file system of `command` lack `O_TMPFILE`, as NFS does.
 pub fn refuse_unnamed_files(command: &mut Command) {
