@@ -7,8 +7,9 @@ deleted every key.
 
 **Cause.** The guard tested the encoded range. An empty `str` has two bytes, and a second bound hid an empty prefix.
 
-**Fix.** `delete` refuses each `--prefix`, `--from` or `--after` that gives no bytes, or the same bytes as the empty text.
+**Fix.** `delete` refuses each `--prefix`, `--from` or `--after` that gives no bytes or has an empty field. The first fix compared
+only with the key of the empty text, and a later test emptied the index with `--from "$A,$B"` and `tuple:str,str`.
 
-**Cost.** `delete --from "" --before KEY` is now bad usage. `delete --before KEY` does the same.
+**Cost.** `delete --from "" --before KEY` is now bad usage. `delete --before KEY` does the same. A bound with an empty field needs the form `hex:DIGITS`.
 
 **Test.** `an_empty_argument_never_widens_a_delete`

@@ -87,6 +87,18 @@ impl KeyFormat {
         result.map_err(|reason| UsageError(format!("invalid key {text:?}: {reason}")))
     }
 
+    /// Returns whether `text` has only the leading fields of a tuple.
+    pub(crate) fn is_partial_tuple(&self, text: &OsStr) -> bool {
+        matches!(self, Self::Tuple(types)
+            if split_fields(text.as_bytes()).is_some_and(|fields| fields.count() < types.len()))
+    }
+
+    /// Returns whether `text` is a tuple of which a field is empty.
+    pub(crate) fn has_empty_field(&self, text: &OsStr) -> bool {
+        matches!(self, Self::Tuple(_))
+            && split_fields(text.as_bytes()).is_some_and(|mut fields| fields.any(<[u8]>::is_empty))
+    }
+
     pub(crate) fn print_key(&self, key: &[u8], output: &mut Vec<u8>) {
         match (self, key) {
             (Self::Plain(Encoding::Text), [b'-', rest @ ..]) => {
@@ -150,17 +162,23 @@ define_field_types!(
     U8 u8, U16 u16, U32 u32, U64 u64, U128 u128, I8 i8, I16 i16, I32 i32, I64 i64, I128 i128
 );
 
-fn parse_tuple(types: &[FieldType], text: &[u8]) -> Result<Bytes, String> {
-    if let Some(digits) = text.strip_prefix(RAW_KEY_PREFIX) {
-        return parse_hex(digits);
-    }
+/// Returns the trimmed fields of a tuple, or `None` for a key with [`RAW_KEY_PREFIX`].
+fn split_fields(text: &[u8]) -> Option<impl Iterator<Item = &[u8]>> {
+    let text = Some(text.trim_ascii()).filter(|text| !text.starts_with(RAW_KEY_PREFIX))?;
     let text = text.strip_prefix(b"(").and_then(|rest| rest.strip_suffix(b")")).unwrap_or(text);
+    Some(text.split(|&byte| byte == b',').map(<[u8]>::trim_ascii))
+}
+
+fn parse_tuple(types: &[FieldType], text: &[u8]) -> Result<Bytes, String> {
+    let Some(fields) = split_fields(text) else {
+        return parse_hex(&text[RAW_KEY_PREFIX.len()..]);
+    };
     let mut key = Bytes::new();
-    for (index, field) in text.split(|&byte| byte == b',').enumerate() {
+    for (index, field) in fields.enumerate() {
         let field_type = types.get(index);
         let field_type =
             field_type.ok_or_else(|| format!("--key-format has only {} fields", types.len()))?;
-        field_type.parse_field(field.trim_ascii(), &mut key)?;
+        field_type.parse_field(field, &mut key)?;
     }
     Ok(key)
 }

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::num::NonZeroUsize;
 use std::ops::Bound;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -38,7 +39,7 @@ struct RangeArguments {
     /// Only keys at or above KEY
     #[arg(long, value_name = "KEY", conflicts_with = "after")]
     from: Option<OsString>,
-    /// Only keys above KEY
+    /// Only keys above KEY, or above all keys with these leading fields of a tuple
     #[arg(long, value_name = "KEY")]
     after: Option<OsString>,
     /// Only keys below KEY
@@ -49,14 +50,12 @@ struct RangeArguments {
 impl RangeArguments {
     /// An unset shell variable must not widen a delete. An empty `--before` selects no key.
     fn refuse_empty_start(&self, format: &KeyFormat) -> Result<(), UsageError> {
-        // In a tuple, the empty text can be a field that has bytes.
-        let empty_key = format.parse_key("".as_ref()).unwrap_or_default();
         for (name, text) in [("prefix", &self.prefix), ("from", &self.from), ("after", &self.after)]
         {
-            let key = text.as_ref().map(|text| format.parse_key(text)).transpose()?;
-            if key.is_some_and(|key| key.is_empty() || key == empty_key) {
+            let Some(text) = text else { continue };
+            if format.parse_key(text)?.is_empty() || format.has_empty_field(text) {
                 return Err(UsageError(format!(
-                    "--{name} is empty; leave it out to start at the lowest key, or use --all for every key"
+                    "--{name} is empty or has an empty field; leave it out to start at the lowest key, or use --all for every key"
                 )));
             }
         }
@@ -71,8 +70,18 @@ impl RangeArguments {
         if let Some(key) = parse(&self.from)?.filter(|key| *key >= prefix) {
             range.start = Bound::Included(key);
         }
-        if let Some(key) = parse(&self.after)?.filter(|key| *key >= prefix) {
-            range.start = Bound::Excluded(key);
+        if let Some(text) = &self.after {
+            let key = format.parse_key(text)?;
+            if !format.is_partial_tuple(text) {
+                if key >= prefix {
+                    range.start = Bound::Excluded(key);
+                }
+            } else if let Bound::Excluded(successor) = keys::get_prefix_range(&key).end {
+                range.start = Bound::Included(successor.max(prefix));
+            } else {
+                // No key is above the highest leading fields.
+                range.end = Bound::Excluded(prefix);
+            }
         }
         if let Some(key) = parse(&self.before)?
             && !matches!(&range.end, Bound::Excluded(end) if *end < key)
@@ -165,8 +174,11 @@ fn add_outcome(error: anyhow::Error) -> anyhow::Error {
 }
 
 fn read_value(path: &Path) -> Result<Bytes> {
-    let input: Box<dyn Read> =
-        if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+    // `Stdin` takes `EBADF` for the end of the input.
+    let input = match path == "-" {
+        true => File::from(io::stdin().as_fd().try_clone_to_owned()?),
+        false => File::open(path)?,
+    };
     let mut value = Vec::new();
     input.take(MAX_VALUE_BYTES as u64 + 1).read_to_end(&mut value)?;
     ensure!(value.len() <= MAX_VALUE_BYTES, "it exceeds the limit of {MAX_VALUE_BYTES} bytes");

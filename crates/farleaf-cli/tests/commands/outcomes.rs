@@ -19,10 +19,43 @@ fn an_empty_argument_never_widens_a_delete() {
         &["--prefix=h", "--after="],
         &["--from=0x", "--key-format=hex"],
         &["--prefix=()", "--before=z", tuple_format],
+        &["--from=,", "--key-format=tuple:str,str"],
+        &["--from=(hull, )", "--key-format=tuple:str,str"],
+        &["--prefix=hull,", "--key-format=tuple:str,hex"],
     ] {
         pool.create_command(&["delete"]).args(arguments).expect_failure(2, "");
         assert_eq!(pool.run(&["scan", "--count"]), "1\n", "{arguments:?}");
     }
+}
+
+#[test]
+fn after_excludes_every_key_with_the_leading_fields() {
+    let (pool, format) = (Pool::start(3), "--key-format=tuple:u8,u64");
+    for key in ["6,5", "7,5", "7,6", "8,5", "255,5"] {
+        pool.run(&["put", key, "arrived", format]);
+    }
+    for (bounds, expected) in [
+        (&["--after=7,5"][..], "3\n"),
+        (&["--after=hex:07"], "4\n"),
+        (&["--after=255"], "0\n"),
+        (&["--after=7", "--prefix=7"], "0\n"),
+        (&["--after=7", "--prefix=7,6"], "0\n"),
+        (&["--after=6", "--prefix=8"], "1\n"),
+    ] {
+        let count = pool.create_command(&["scan", "--count", format]).args(bounds).expect_success();
+        assert_eq!(count, expected, "{bounds:?}");
+    }
+    assert_eq!(pool.run(&["delete", "--after=7", format]), "2\n");
+    assert_eq!(pool.run(&["scan", "--keys-only", format]), "(6,5)\n(7,5)\n(7,6)\n");
+}
+
+#[test]
+fn unreadable_standard_input_replaces_no_value() {
+    let pool = Pool::start(3);
+    pool.run(&["put", "key", "value"]);
+    let mut command = pool.create_command(&["put", "key", "--value-file=-"]);
+    command.stdin(File::create("/dev/null").unwrap()).expect_failure(1, "cannot read a value");
+    assert_eq!(pool.run(&["get", "key"]), "value\n");
 }
 
 #[test]
