@@ -375,8 +375,9 @@ impl Session {
     }
 
     /// Waits until the session has no lock, claim or intent, and marks its lease as recovered.
-    /// The slots remain if other workers may still read its mailbox.
-    pub async fn end_lease(&self) {
+    /// Returns whether the caller may release it, which is not so if other workers may still read its mailbox.
+    #[must_use]
+    pub async fn end_lease(&self) -> bool {
         self.lock_lists.close().await;
         // Every unlock must have been executed before any member carries a flag.
         join_all(self.lease.links.iter().map(|link| wait_for_reply(link.ping()))).await;
@@ -384,15 +385,7 @@ impl Session {
         let slots: Vec<_> = self.lease.slots.iter().copied().enumerate().collect();
         self.write_flags(id, &slots, RecoveryStage::RolledBack);
         self.complete_stage(id, &slots, RecoveryStage::Settled).await;
-        if !self.mailbox_space.has_peers.get() && !self.check_unseen_peers().await {
-            let calls = [Call::Revoke { lease: id }, Call::Release { lease: id }];
-            let answers = self
-                .lease
-                .links
-                .iter()
-                .flat_map(|link| calls.each_ref().map(|call| link.call(call)));
-            join_all(answers).await;
-        }
+        !self.mailbox_space.has_peers.get() && !self.check_unseen_peers().await
     }
 
     /// Returns whether a worker may have found a lock of this lease and sent bytes that were never

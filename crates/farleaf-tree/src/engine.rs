@@ -319,7 +319,8 @@ impl Engine {
         }
         // A task of its own is polled only when it is woken.
         let (sender, receiver) = oneshot::channel();
-        let supervision = supervise_session(layers.clone(), supervisor.clone(), control.clone());
+        let supervision =
+            supervise_session(lease.clone(), layers.clone(), supervisor.clone(), control.clone());
         tasks.get_spawner().spawn(supervision.map(|()| _ = sender.send(())));
         RunningSession {
             lease,
@@ -403,6 +404,7 @@ async fn drain_writes(layers: Rc<Layers>, supervisor: Rc<Supervisor>) {
 
 /// Returns when the lease has ended, or the session has closed gracefully or must be aborted.
 async fn supervise_session(
+    lease: Rc<Lease>,
     layers: Rc<Layers>,
     supervisor: Rc<Supervisor>,
     control: Rc<SessionControl>,
@@ -410,16 +412,21 @@ async fn supervise_session(
     let close = async {
         control.changed.wait_until(|| control.is_finished.get()).await;
         layers.session.wait_for_free_slots().await;
-        if layers.fabric.run_with_timeout(CLOSE_TIMEOUT, layers.close()).await.is_none() {
-            layers.fabric.count_event("close_timed_out");
-        }
+        layers.fabric.run_with_timeout(CLOSE_TIMEOUT, layers.close()).await
     };
     let (close, abort) = (pin!(close), pin!(layers.wait_for_abort()));
-    if let Either::Right((end, _)) = select(select(close, abort), pin!(supervisor.run())).await
-        && !layers.is_closing.get()
-        && end != SessionEnd::Reconfiguration
-    {
-        layers.fabric.count_event("session_failed");
-        tracing::warn!(lease = layers.session.get_lease_id().0, "the session has ended: {end}");
+    let supervision = pin!(supervisor.run());
+    match select(select(close, abort), supervision).await {
+        // The first member that revokes the lease rejects further frames. `supervision` would take that
+        // for a failure, and end the session before the other members have released the lease.
+        Either::Left((Either::Left((Some(true), _)), _)) => lease.release().await,
+        Either::Left((Either::Left((None, _)), _)) => layers.fabric.count_event("close_timed_out"),
+        Either::Right((end, _))
+            if !layers.is_closing.get() && end != SessionEnd::Reconfiguration =>
+        {
+            layers.fabric.count_event("session_failed");
+            tracing::warn!(lease = lease.id.0, "the session has ended: {end}");
+        }
+        _ => {}
     }
 }

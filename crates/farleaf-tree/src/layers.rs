@@ -204,7 +204,8 @@ impl Layers {
     }
 
     /// Gives up every lock and claim, and answers every request that was read. No request may be running.
-    pub(crate) async fn close(&self) {
+    /// Returns whether the lease may be released at once.
+    pub(crate) async fn close(&self) -> bool {
         self.fabric
             .run_with_timeout(COMPACTION_TIMEOUT, self.locks.compactions.wait_until_idle())
             .await;
@@ -226,6 +227,6 @@ impl Layers {
         while !self.inbox.is_flushed() {
             self.session.back_off(0).await;
         }
-        self.session.end_lease().await;
+        self.session.end_lease().await
     }
 }
