@@ -1,9 +1,12 @@
-# Open: `close` aborts a started scan
+# `close` aborted a started scan
 
-**Found by.** A model-run test of the library.
+**Found by** a model-run test of the library. Scans that raced `close` failed with `NotApplied(Closed)`.
 
-**How it showed.** Scans that raced `close` failed with `NotApplied(Closed)`.
+**Cause.** Each page is a request of its own, and a `Scan` did not count as a [started call](bug-close-aborts-calls.md).
 
-**Cause.** By the code, a `Scan` holds no `Call`, so `close` does not wait for one that has returned pages.
+**Fix.** It does, from its first read to its last. While the client closes, its pages go as batches, which the workers still accept. As with the other calls, `close` gives up on it once the client
+has had no request for its timeout.
 
-**Fix.** None has been tried, and there is no test yet.
+**Cost.** Each scan takes a mutex of the client twice. An unfinished scan that is neither polled nor dropped delays `close` by the timeout.
+
+**Tests.** `close_finishes_a_started_scan_and_refuses_a_later_one` and `close_returns_although_a_started_scan_is_idle_and_the_rest_of_the_scan_fails`.

@@ -4,6 +4,7 @@ use farleaf_tree::{Bytes, Cause, Condition, Error, Request, Write};
 
 use super::calls::Call;
 use super::lane::Outcome;
+use super::thread::ThreadGroup;
 use super::{Client, copy_bytes, unwrap_value, validate_entry};
 
 /// A larger batch runs as consecutive messages, so that it neither overloads a worker nor times out
@@ -52,7 +53,7 @@ impl Client {
     /// Runs as many of `requests` as one message holds.
     async fn execute_message(
         &self,
-        call: &Call<'_>,
+        call: &Call<&ThreadGroup>,
         requests: &mut impl Iterator<Item = Request>,
     ) -> Result<Vec<Outcome>, Error> {
         let requests = requests

@@ -1,5 +1,6 @@
 //! Keeps a closing client open for its started calls that send several messages in turn.
 
+use std::ops::Deref;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -50,15 +51,16 @@ impl StartedCalls {
 }
 
 /// One call, from its start to its end.
-pub(super) struct Call<'a>(&'a ThreadGroup);
+pub(super) struct Call<G: Deref<Target = ThreadGroup>>(G);
 
-impl<'a> Call<'a> {
-    pub(super) fn start(group: &'a ThreadGroup) -> Result<Self, Error> {
+impl<G: Deref<Target = ThreadGroup>> Call<G> {
+    pub(super) fn start(group: G) -> Result<Self, Error> {
         let mut state = group.calls.lock_state();
         if group.calls.is_closing() {
             return Err(Error::NotApplied(Cause::Closed));
         }
         state.call_count += 1;
+        drop(state);
         Ok(Self(group))
     }
 
@@ -72,7 +74,7 @@ impl<'a> Call<'a> {
     }
 }
 
-impl Drop for Call<'_> {
+impl<G: Deref<Target = ThreadGroup>> Drop for Call<G> {
     fn drop(&mut self) {
         let mut state = self.0.calls.lock_state();
         state.call_count -= 1;

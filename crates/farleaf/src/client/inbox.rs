@@ -182,6 +182,13 @@ impl Inbox {
 /// The future outcome of a request that borrows nothing from its client.
 pub(super) struct SingleReply(Result<Ticket<Arc<Lane>>, Error>);
 
+impl SingleReply {
+    /// Returns whether the request was refused because its lane is closed.
+    pub(super) fn is_closed(&self) -> bool {
+        matches!(self.0, Err(Error::NotApplied(Cause::Closed)))
+    }
+}
+
 impl Future for SingleReply {
     type Output = Outcome;
 

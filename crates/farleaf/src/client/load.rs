@@ -7,6 +7,7 @@ use farleaf_tree::{Entries, Error, Request};
 use super::calls::{Call, wait_for_outcome};
 use super::inbox::Reply;
 use super::lane::Outcome;
+use super::thread::ThreadGroup;
 use super::{Client, validate_entry};
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -73,7 +74,7 @@ impl Client {
 ///
 /// Only one chunk is in flight, because each continues in the last leaf of the one before it.
 pub(crate) struct ChunkLoader<'a> {
-    call: Result<Call<'a>, Error>,
+    call: Result<Call<&'a ThreadGroup>, Error>,
     thread_index: usize,
     in_flight: Option<(Reply<Vec<Outcome>>, usize)>,
     loaded_count: u64,

@@ -236,7 +236,7 @@ impl Client {
     /// Finishes the operations that have started, releases all locks and leaves the pool. Later
     /// operations of every handle fail as not applied.
     ///
-    /// A batch, a bulk load or a bulk delete needs its future to be polled meanwhile. Once the client
+    /// A scan, a batch, a bulk load or a bulk delete needs to be polled or dropped meanwhile. Once the client
     /// has had no request for its timeout, the rest of such a call fails.
     pub async fn close(&self) {
         self.0.threads.close();
@@ -279,8 +279,8 @@ impl Client {
         self.choose_lane(REQUESTS_PER_WORKER).0
     }
 
-    fn start_call(&self) -> Result<Call<'_>, Error> {
-        Call::start(&self.0.threads)
+    fn start_call(&self) -> Result<Call<&ThreadGroup>, Error> {
+        Call::start(&*self.0.threads)
     }
 
     /// Starts `request` on the worker at `thread_index`.

@@ -4,14 +4,19 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::ops::{Bound, Range};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use farleaf_tree::{Bytes, Entries, Error, KeyRange, Request, Response};
+use futures::future::Either;
 use futures::{FutureExt, Stream};
 
 use super::Client;
-use super::inbox::SingleReply;
+use super::calls::Call;
+use super::inbox::{Reply, SingleReply};
+use super::lane::Outcome;
 use super::partition::{FenceQueue, cut_range};
+use super::thread::ThreadGroup;
 
 /// Pages start small, so that a caller who stops early has not paid for much, and grow
 /// geometrically, so that a long scan takes few round trips.
@@ -32,6 +37,9 @@ const MIN_INLINE_PART_ENTRIES: usize = 768;
 /// It includes every key that was acknowledged before it was first polled and not deleted since. It
 /// is not a snapshot. It ends after an error, and a new scan can continue after the last key.
 ///
+/// [`Client::close`] waits for a started scan until it has ended, is dropped, or has been idle for the
+/// timeout.
+///
 /// ```
 /// # let cluster = farleaf::testing::TestCluster::start();
 /// # futures::executor::block_on(async {
@@ -51,6 +59,8 @@ pub struct Scan {
     client: Client,
     thread_index: usize,
     is_started: bool,
+    /// Keeps a closing client open, from the first read to the last.
+    call: Option<Call<Arc<ThreadGroup>>>,
     /// The next parts of the range, in scan order.
     reads: VecDeque<PageRead>,
     /// The part that follows `reads`.
@@ -69,7 +79,17 @@ pub struct Scan {
 /// A range, and its first page.
 struct PageRead {
     range: KeyRange,
-    reply: SingleReply,
+    /// A closing client accepts only batches.
+    reply: Either<SingleReply, Reply<Vec<Outcome>>>,
+}
+
+impl PageRead {
+    fn poll_outcome(&mut self, context: &mut Context<'_>) -> Poll<Outcome> {
+        match &mut self.reply {
+            Either::Left(reply) => reply.poll_unpin(context),
+            Either::Right(reply) => reply.poll_unpin(context).map(|outcomes| outcomes?.remove(0)),
+        }
+    }
 }
 
 impl Scan {
@@ -78,6 +98,7 @@ impl Scan {
             thread_index: client.assign_thread(),
             client,
             is_started: false,
+            call: None,
             reads: VecDeque::new(),
             rest: Some(range),
             part_entry_count: 0,
@@ -148,14 +169,21 @@ impl Scan {
     }
 
     fn poll_page(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Entries>, Error>> {
+        let page = self.poll_reads(context);
+        self.call.take_if(|_| self.reads.is_empty());
+        page
+    }
+
+    fn poll_reads(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Entries>, Error>> {
         if !std::mem::replace(&mut self.is_started, true)
             && let Some(range) = self.rest.take().filter(|_| self.remaining_count > 0)
         {
+            self.call = Some(Call::start(self.client.0.threads.clone())?);
             let read = self.request_page(range, FIRST_PAGE_ENTRIES);
             self.reads.push_back(read);
         }
         while let Some(read) = self.reads.front_mut() {
-            let outcome = ready!(read.reply.poll_unpin(context));
+            let outcome = ready!(read.poll_outcome(context));
             let range = self.reads.pop_front().expect("the read was polled").range;
             let Response::Page { mut entries, is_last } =
                 outcome.inspect_err(|_| self.reads.clear())?
@@ -233,8 +261,16 @@ impl Scan {
         let (threads, limit) = (self.client.get_inboxes(), page_limit.min(self.remaining_count));
         self.thread_index =
             (self.thread_index + usize::from(self.part_entry_count > 0)) % threads.len();
-        let request = Request::Scan { range: range.clone(), reverse: self.is_reverse, limit };
-        PageRead { range, reply: self.client.submit_request(self.thread_index, request) }
+        let create_request =
+            || Request::Scan { range: range.clone(), reverse: self.is_reverse, limit };
+        let reply = self.client.submit_request(self.thread_index, create_request());
+        let reply = match &self.call {
+            Some(call) if reply.is_closed() => {
+                Either::Right(call.submit_batch(self.thread_index, vec![create_request()]))
+            }
+            _ => Either::Left(reply),
+        };
+        PageRead { range, reply }
     }
 }
 

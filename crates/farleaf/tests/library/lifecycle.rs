@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use farleaf::{Cause, Error, KeyRange, Request, Response, Worker};
+use futures::TryStreamExt;
 use futures::executor::block_on;
 use futures::future::try_join_all;
 
@@ -119,6 +120,33 @@ fn close_returns_although_a_started_batch_is_not_polled() {
         client.as_async().close().await;
         assert_eq!(call.await, Err(Error::Incomplete(Cause::Closed)));
     });
+}
+
+#[test]
+fn close_finishes_a_started_scan_and_refuses_a_later_one() {
+    let cluster = start_cluster(64);
+    let options = cluster.get_options().with_threads(2).with_timeout(Duration::from_secs(60));
+    connect_client(&options).bulk_load(create_entries(200_000)).unwrap();
+    let client = connect_client(&options);
+    let (mut scan, mut later_scan) = (client.as_async().scan(..), client.scan(..));
+    let keys = (&mut scan).map_ok(|(key, _)| key.to_vec()).try_collect::<Vec<_>>();
+    let started_at = Instant::now();
+    let keys = finish_during_close(&client, keys).unwrap();
+    assert!(keys.into_iter().eq(create_entries(200_000).map(|(key, _)| key)));
+    assert!(started_at.elapsed() < options.get_timeout(), "close has waited for an ended scan");
+    assert_eq!(later_scan.next(), Some(Err(Error::NotApplied(Cause::Closed))));
+    assert_eq!(later_scan.next(), None);
+}
+
+#[test]
+fn close_returns_although_a_started_scan_is_idle_and_the_rest_of_the_scan_fails() {
+    let cluster = start_cluster(64);
+    let client = connect_client(&cluster.get_options());
+    client.bulk_load(create_entries(10_000)).unwrap();
+    let mut scan = client.scan(..);
+    scan.next().unwrap().unwrap();
+    client.close();
+    assert_eq!(scan.last(), Some(Err(Error::NotApplied(Cause::Closed))));
 }
 
 #[test]
