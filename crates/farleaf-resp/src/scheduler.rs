@@ -81,8 +81,9 @@ enum State {
 
 struct Operation {
     kind: OperationKind,
-    /// It conflicts with an earlier range operation, and so cannot join a combined write.
-    follows_range: bool,
+    /// It cannot join an earlier write, because it conflicts with an earlier range operation, or a full
+    /// pool has refused that combination.
+    starts_run: bool,
     /// Its share of `Scheduler::reserved_bytes`.
     reserved_bytes: u32,
     /// The key of a lookup, for the case that it is deferred.
@@ -185,7 +186,7 @@ impl Scheduler {
         // As a finished lookup it delays nothing, in whichever chain it is.
         self.operations.push_back(Operation {
             kind: OperationKind::Get,
-            follows_range: false,
+            starts_run: false,
             reserved_bytes: OPERATION_BYTES as u32,
             lookup_key: Bytes::new(),
             state: State::Finished(Err(error)),
@@ -310,7 +311,7 @@ impl Scheduler {
         self.reserved_bytes += reserved_bytes;
         self.operations.push_back(Operation {
             kind,
-            follows_range: self.scratch.iter().any(|&blocker| self.is_unfinished(blocker)),
+            starts_run: self.scratch.iter().any(|&blocker| self.is_unfinished(blocker)),
             reserved_bytes: reserved_bytes as u32,
             lookup_key,
             state: State::Running,
@@ -535,7 +536,7 @@ impl Scheduler {
             let State::Waiting { request, cancellation: None, .. } = &operation.state else {
                 return None;
             };
-            (member == first || !operation.follows_range).then_some((member, &**request))
+            (member == first || !operation.starts_run).then_some((member, &**request))
         });
         let Some((_, Request::Write(write))) = waiting.next() else {
             drop(waiting);

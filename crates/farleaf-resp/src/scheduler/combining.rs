@@ -33,11 +33,14 @@ impl<'a> Run<'a> {
 
     /// Returns the run with `request` at its end, unless no single write has that effect.
     pub(super) fn append_request(self, request: &'a Request) -> Option<Self> {
-        let write = match request {
-            Request::Get(key) if key == self.key => return Some(self),
-            Request::Write(write) if write.key == *self.key => write,
-            _ => return None,
-        };
+        match request {
+            Request::Get(key) if key == self.key => Some(self),
+            Request::Write(write) if write.key == *self.key => self.append_write(write),
+            _ => None,
+        }
+    }
+
+    fn append_write(self, write: &'a Write) -> Option<Self> {
         let is_applied = is_satisfied(&write.condition, self.value);
         let value = if is_applied { write.value.as_deref() } else { self.value };
         // The new condition must also account for the states that the run so far leaves unchanged.
@@ -98,23 +101,47 @@ impl Replay {
     }
 }
 
+/// Returns those of `writes`, the writes of a refused run, that a full pool would refuse alone: their
+/// conditions hold, and their values are no shorter than that of the run. Returns `None` if none has a value.
+fn list_refused_writes(writes: &[(Sequence, &Write)]) -> Option<Vec<Sequence>> {
+    writes.iter().find(|(_, write)| write.value.is_some())?;
+    let mut later_writes = writes[1..].iter().map(|(_, write)| *write);
+    let run = later_writes.try_fold(Run::start(writes[0].1), Run::append_write);
+    let run = run.expect("these writes were combined before");
+    // A write needs room only if its condition holds, so that of the run holds until the key changes.
+    let (mut is_unchanged, refused_length) = (true, run.value.map_or(0, <[u8]>::len));
+    let refused = writes.iter().filter(|(_, write)| {
+        let is_refused = write.value.as_ref().is_some_and(|value| value.len() >= refused_length)
+            && (write.condition == Condition::Always
+                || (is_unchanged && write.condition == *run.condition));
+        is_unchanged &= is_refused;
+        is_refused
+    });
+    Some(refused.map(|(member, _)| *member).collect())
+}
+
 impl Scheduler {
-    /// Makes the operations of `run`, which a full pool has refused, wait again. Those that store a value
-    /// will fail, and the first has one blocker for the caller to remove. Returns `false` without a
+    /// Makes the operations of `run`, which a full pool has refused, wait again. Those that it would refuse
+    /// alone will fail, and the first has one blocker for the caller to remove. Returns `false` without a
     /// change if none stores a value.
     #[cold]
     pub(super) fn dissolve_run(&mut self, run: &[Sequence]) -> bool {
-        let mut is_refused = false;
-        for &member in run {
-            if let State::Combined { request, cancellation } =
-                &mut self.get_operation_mut(member).state
-                && matches!(**request, Request::Write(Write { value: Some(_), .. }))
+        let find_write = |&member: &Sequence| {
+            let State::Combined { request, .. } = &self.find_operation(member)?.state else {
+                unreachable!("the run has only combined operations")
+            };
+            let Request::Write(write) = &**request else { return None };
+            Some((member, write))
+        };
+        let writes: Vec<_> = run.iter().filter_map(find_write).collect();
+        let Some(refused_members) = list_refused_writes(&writes) else { return false };
+        // Otherwise the same run would form again.
+        self.get_operation_mut(run[1]).starts_run |= refused_members.is_empty();
+        for member in refused_members {
+            if let State::Combined { cancellation, .. } = &mut self.get_operation_mut(member).state
             {
-                (*cancellation, is_refused) = (Some(Cause::PoolFull), true);
+                *cancellation = Some(Cause::PoolFull);
             }
-        }
-        if !is_refused {
-            return false;
         }
         let mut blocker_counts = FxHashMap::from_iter([(run[0], 1)]);
         for member in run {

@@ -165,12 +165,24 @@ fn an_operation_runs_exactly_when_no_earlier_conflict_is_unfinished() {
     assert!(combined_count > 10_000, "combined_count is {combined_count}");
 }
 
-/// The pool refuses every write of the value 0.
+/// The pool has no room for a value of two bytes.
 #[test]
-fn in_a_full_pool_only_writes_of_values_fail_and_the_rest_is_sequential() {
+fn in_a_full_pool_only_writes_that_would_fail_alone_fail_and_the_rest_is_sequential() {
+    let is_refused = |map: &BTreeMap<_, _>, request: &Request| {
+        matches!(request, Request::Write(Write { value: Some(value), .. }) if value.len() > 1)
+            && matches!(
+                execute_request(&mut map.clone(), request),
+                Response::Written { applied: true, .. }
+            )
+    };
     for seed in 0..1000 {
         let (mut random, mut scheduler) = (Rng::with_seed(seed), Scheduler::default());
-        let requests: Vec<_> = (0..60).map(|_| generate_request(&mut random, 2)).collect();
+        let mut requests: Vec<_> = (0..60).map(|_| generate_request(&mut random, 2)).collect();
+        for request in &mut requests {
+            if let Request::Write(Write { value: Some(value), .. }) = request {
+                value.extend(random.bool().then_some(0));
+            }
+        }
         let (mut running, mut map) = (Vec::<(Sequence, Request)>::new(), BTreeMap::new());
         let mut unsent = requests.iter().cloned();
         while unsent.len() > 0 || !running.is_empty() {
@@ -181,19 +193,17 @@ fn in_a_full_pool_only_writes_of_values_fail_and_the_rest_is_sequential() {
                 scheduler.push_request(unsent.next().unwrap(), 100, Instant::now(), &mut submit);
                 continue;
             };
-            let result = match &request {
-                Request::Write(write) if write.value.as_deref() == Some(&[0]) => {
-                    Err(Error::PoolFull)
-                }
-                _ => Ok(execute_request(&mut map, &request)),
+            let result = match is_refused(&map, &request) {
+                true => Err(Error::PoolFull),
+                false => Ok(execute_request(&mut map, &request)),
             };
             scheduler.finish_operation(sequence, result, &mut submit);
         }
         let mut expected_map = BTreeMap::new();
         for request in &requests {
-            match (request, scheduler.pop_result().unwrap()) {
-                (Request::Write(Write { value: Some(_), .. }), Err(Error::PoolFull)) => {}
-                (_, result) => {
+            match scheduler.pop_result().unwrap() {
+                Err(Error::PoolFull) if is_refused(&expected_map, request) => {}
+                result => {
                     assert_eq!(
                         result,
                         Ok(execute_request(&mut expected_map, request)),
@@ -203,6 +213,22 @@ fn in_a_full_pool_only_writes_of_values_fail_and_the_rest_is_sequential() {
             }
         }
         assert_eq!((map, scheduler.get_reserved_bytes()), (expected_map, 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_full_pool_refuses_a_pipeline_of_equal_writes_on_one_key_twice_and_not_once_per_write() {
+    for condition in [Condition::Always, Condition::Absent, Condition::Present] {
+        let (mut scheduler, mut submitted) = (Scheduler::default(), Vec::new());
+        let mut submit = create_submitter(|it, _| submitted.push(it.sequence));
+        let value = Some(Bytes::from_slice(b"value"));
+        let write = Write { key: Bytes::new(), value, condition, return_previous: false };
+        for _ in 0..500 {
+            scheduler.push_request(Request::Write(write.clone()), 100, Instant::now(), &mut submit);
+        }
+        (0..2).for_each(|it| scheduler.finish_operation(it, Err(Error::PoolFull), &mut submit));
+        assert!((0..500).all(|_| scheduler.pop_result() == Some(Err(Error::PoolFull))));
+        assert_eq!(submitted, [0, 1]);
     }
 }
 
