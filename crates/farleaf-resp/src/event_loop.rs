@@ -164,14 +164,12 @@ impl EventLoop {
                     has_timeout[lane as usize] || has_timeout[Lane::Read as usize]
                 });
             }
-            // An inbox gets no socket after it has closed.
-            let is_closed = self.inbox.is_closed();
             while let Some(socket) = self.inbox.pop_socket() {
                 if let Err(error) = self.add_connection(socket, now) {
                     tracing::warn!(%error, "dropped a new connection");
                 }
             }
-            if is_closed && self.cancellation_deadline.is_none() {
+            if self.inbox.is_closed() && self.cancellation_deadline.is_none() {
                 self.start_shutdown(now);
             }
             for _ in 0..self.run_queue.len() {

@@ -19,6 +19,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 #[derive(Default)]
 struct InboxState {
     connection_count: AtomicUsize,
+    /// The sockets that were sent and not popped.
+    queued_count: AtomicUsize,
     is_closed: AtomicBool,
 }
 
@@ -40,12 +42,15 @@ pub struct Inbox {
 impl Inbox {
     /// Returns the next new connection.
     pub fn pop_socket(&self) -> Option<Socket> {
-        self.receiver.try_recv().ok()
+        let socket = self.receiver.try_recv().ok()?;
+        self.state.queued_count.fetch_sub(1, Relaxed);
+        Some(socket)
     }
 
-    /// Returns whether the [`InboxSender`] was dropped, which tells the event loop to stop.
+    /// Returns whether the [`InboxSender`] was dropped and all its sockets were popped, which tells the
+    /// event loop to stop.
     pub fn is_closed(&self) -> bool {
-        self.state.is_closed.load(Acquire)
+        self.state.is_closed.load(Acquire) && self.state.queued_count.load(Relaxed) == 0
     }
 }
 
@@ -64,6 +69,7 @@ impl InboxSender {
     fn send_stream(&self, stream: TcpStream) -> io::Result<()> {
         self.state.connection_count.fetch_add(1, Relaxed);
         let socket = Socket::new(stream, Permit(self.state.clone()))?;
+        self.state.queued_count.fetch_add(1, Relaxed);
         self.sender.send(socket).map_err(|_| io::Error::other("the event loop has stopped"))?;
         (self.wake)();
         Ok(())
@@ -146,5 +152,23 @@ fn accept_connections(
         if let Err(error) = result {
             tracing::debug!(%error, "dropped a new connection");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An event loop that started its shutdown here would serve that socket as if it had not.
+    #[test]
+    fn an_inbox_is_not_closed_while_it_has_a_socket_that_arrived_after_the_last_pop() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (sender, inbox) = create_inbox(|| {});
+        assert!(inbox.pop_socket().is_none());
+        sender.send_stream(TcpStream::connect(listener.local_addr().unwrap()).unwrap()).unwrap();
+        drop(sender);
+        assert!(!inbox.is_closed());
+        assert!(inbox.pop_socket().is_some());
+        assert!(inbox.is_closed());
     }
 }

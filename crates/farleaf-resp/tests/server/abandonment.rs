@@ -39,15 +39,30 @@ fn a_range_delete_stops_when_its_client_gives_up() {
     check_abandoned_range_delete(TEST_TIMEOUT, "SET last a\r\nDELRANGE [l +\r\n", TIMEOUT);
 }
 
-/// The second attempt runs on another worker. It ends sooner here, because its range is shorter.
-#[test]
-fn an_abandoned_range_delete_has_stopped_when_its_repetition_returns() {
+/// Checks that an abandoned range delete destroys no write that begins after `repeat_delete` has returned.
+/// That ends sooner than the first attempt would, because its range is shorter.
+fn check_repeated_range_delete(repeat_delete: impl FnOnce(&Fixture, &Client)) {
     let (fixture, client) = Fixture::start_with_slow_range(TEST_TIMEOUT);
     let deleter = fixture.start_slow_range_delete(&client, "");
     sleep(TIMEOUT);
     drop(deleter);
-    assert_eq!(client.delete_range("old:z".."old;"), Ok(0));
+    repeat_delete(&fixture, &client);
+    assert!(client.scan_prefix("old:").next().is_some(), "the first attempt has run to its end");
     check_later_writes(&fixture, &client, Duration::ZERO);
+}
+
+#[test]
+fn an_abandoned_range_delete_has_stopped_when_its_repetition_on_the_same_server_returns() {
+    check_repeated_range_delete(|fixture, _| {
+        fixture.connect().check_script(&[("DELRANGE [old:z (old;", ":0")]);
+    });
+}
+
+#[test]
+fn an_abandoned_range_delete_has_stopped_when_its_repetition_on_another_worker_returns() {
+    check_repeated_range_delete(|_, client| {
+        assert_eq!(client.delete_range("old:z".."old;"), Ok(0));
+    });
 }
 
 /// The commands exceed the buffers of the server's socket, and the end of the stream is behind them.
