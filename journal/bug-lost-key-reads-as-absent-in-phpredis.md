@@ -5,7 +5,8 @@
 **Cause.** `DataLost` and `PoolLost` had the code `ERR`, for which phpredis returns what it returns for an absent key.
 
 **Fix.** Their code is `LOST`. A valid lookup of one key can no longer get `ERR`. An `MGET` above 64 MiB still does, and its `false` is not a list of absent keys.
+A later test found the same mistake at the limit on connections, where 40 of 40 lookups returned `false`. That refusal now has the code `TRYAGAIN`.
 
 **Cost.** Programs and alerts that match `ERR` for a loss must match `LOST`.
 
-**Test.** `a_lookup_of_a_lost_key_has_an_error_code_of_its_own`.
+**Tests.** `a_lookup_of_a_lost_key_has_an_error_code_of_its_own` and `connections_beyond_the_limit_are_refused_until_one_closes`.

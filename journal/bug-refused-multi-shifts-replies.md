@@ -1,4 +1,4 @@
-# go-redis returned the value of another key after a refused `MULTI`
+# go-redis and Predis returned the value of another key after a refused `MULTI`
 
 **Found by** a model-run test of the RESP server with go-redis 9.23.0.
 
@@ -8,11 +8,15 @@ connection then returned the value of another key, without an error.
 **Cause.** `MULTI` got an error. go-redis up to 9.23 then reads no further reply, and pools the connection if none has
 arrived yet. Valkey accepts every `MULTI`, so that path of the client is otherwise unused.
 
-**Fix.** `MULTI` gets `OK`, each command after it an error, and `EXEC` gets `EXECABORT`. That is how Valkey refuses a
-transaction. One other refusal shifted replies: after `CLIENT REPLY OFF` or `SKIP` a client expects fewer replies than it got.
-That refusal now closes the connection.
+**First fix.** `MULTI` got `OK`, each command after it an error, and `EXEC` got `EXECABORT`. A model-run test of stock clients then showed that Predis 1.1.10 stops reading at the
+first error of an atomic pipeline: 92 to 100 of its next 100 `GET`s returned the value of another key.
 
-**Cost.** A client learns of the refusal at the first command of its transaction instead of at `MULTI`.
+**Fix.** Each command gets `QUEUED`, and only `EXEC` fails. phpredis 5.3.7 then waits for one reply per queued command, so the connection is closed unless its client has sent `HELLO` or the name of its library,
+which phpredis does not. An array of errors as the reply to `EXEC` would need no close, but a caller that does not inspect it would take the transaction for applied.
 
-**Tests.** `a_client_that_stops_reading_at_an_error_for_multi_stays_in_step` and
+One other refusal shifted replies: after `CLIENT REPLY OFF` or `SKIP` a client expects fewer replies than it got. That refusal closes the connection too.
+
+**Cost.** A client learns of the refusal at `EXEC`. An unnamed one must reconnect.
+
+**Tests.** `a_client_that_stops_reading_at_the_first_error_of_a_transaction_stays_in_step`, `a_client_that_may_be_phpredis_gets_no_reply_after_a_refused_transaction` and
 `a_client_that_expects_no_reply_gets_none_for_a_later_command`.

@@ -40,6 +40,8 @@ pub(crate) enum LocalCommand {
     Multi,
     Exec,
     Discard,
+    /// Any command between `MULTI` and `EXEC`. It never runs.
+    Queued,
 }
 
 pub(crate) struct Specification {
@@ -100,7 +102,10 @@ pub(crate) enum Refusal {
          use a pipeline without a transaction"
     )]
     Transaction,
-    #[error("EXECABORT Transaction discarded because Farleaf does not support MULTI")]
+    #[error(
+        "EXECABORT Transaction discarded because Farleaf does not support MULTI; \
+         use a pipeline without a transaction"
+    )]
     AbortedTransaction,
     #[error("ERR Farleaf does not support CLIENT REPLY, and closes the connection")]
     ReplySuppression,

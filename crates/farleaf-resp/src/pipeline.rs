@@ -254,8 +254,7 @@ impl Pipeline {
                 Ok(true) => {}
                 Ok(false) => return StopReason::GrantUsed,
                 Err(refusal) => {
-                    // Such a client would take each later reply for that of another command.
-                    self.is_closed |= refusal == Refusal::ReplySuppression;
+                    self.is_closed |= self.session.must_close_after(&refusal);
                     self.push_error(refusal, turn.buffer);
                     room.take_bytes(turn.buffer.len());
                 }

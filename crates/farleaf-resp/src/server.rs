@@ -22,11 +22,13 @@ pub const PASSWORD_VARIABLE: &str = "FARLEAF_PASSWORD";
 /// Stock clients give up after 2 s (Jedis), 3 s (go-redis) or 5 s (redis-py, node-redis), and some then
 /// resend the command. The reply must come first.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A write that is in flight at its timeout gets this fraction of it again.
-const OUTCOME_TIMEOUT_DIVISOR: u32 = 5;
+/// A write that is in flight at its timeout gets this fraction of it again. So does an `MGET` that gets
+/// the exemption from the memory budget, or in overload each would fail just after its wait.
+pub(crate) const OUTCOME_TIMEOUT_DIVISOR: u32 = 5;
 const MIN_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
-const CONNECTION_REFUSAL: &[u8] = b"-ERR max number of clients reached\r\n";
+/// For the code `ERR`, phpredis returns what it returns for an absent key.
+const CONNECTION_REFUSAL: &[u8] = b"-TRYAGAIN max number of clients reached\r\n";
 
 /// The settings of a [`Server`].
 #[derive(Clone, Debug)]

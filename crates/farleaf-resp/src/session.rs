@@ -17,8 +17,8 @@ pub(crate) struct Session {
     name: Vec<u8>,
     pub(crate) protocol: Protocol,
     pub(crate) is_authenticated: bool,
-    /// `MULTI` is accepted, and its commands and `EXEC` are refused. After an error for `MULTI`, go-redis
-    /// up to 9.23 reads no further reply, and takes those of the transaction for its next commands.
+    /// Only `EXEC` is refused. After an earlier error in a transaction, go-redis up to 9.23 and Predis read
+    /// no further reply, and take those of the transaction for their next commands.
     is_in_transaction: bool,
     has_sent_hello: bool,
     /// Whether the library of the client is go-redis, if it has named one.
@@ -45,16 +45,27 @@ impl Session {
         self.is_go_redis.unwrap_or(self.has_sent_hello)
     }
 
+    /// Returns whether the client would take a later reply for that of another command after `refusal`.
+    /// phpredis reads one reply per queued command whatever `EXEC` replies. It sends neither `HELLO` nor
+    /// the name of its library.
+    pub(crate) fn must_close_after(&self, refusal: &Refusal) -> bool {
+        match refusal {
+            Refusal::ReplySuppression => true,
+            Refusal::AbortedTransaction => !self.has_sent_hello && self.is_go_redis.is_none(),
+            _ => false,
+        }
+    }
+
     /// Identifies the command in `arguments`, if this session may run it.
     #[inline]
     pub(crate) fn admit_command(&self, arguments: Arguments<'_>) -> Result<Command, Refusal> {
-        use LocalCommand::{Auth, Discard, Exec, Hello, Quit};
+        use LocalCommand::{Auth, Discard, Exec, Hello, Queued, Quit};
         match identify_command(arguments) {
             Ok(Command::Local(Quit)) => Ok(Command::Local(Quit)),
             result @ Ok(Command::Local(Auth | Hello)) if !self.is_in_transaction => result,
             _ if !self.is_authenticated => Err(Refusal::NotAuthenticated),
             result @ Ok(Command::Local(Exec | Discard)) => result,
-            _ if self.is_in_transaction => Err(Refusal::Transaction),
+            _ if self.is_in_transaction => Ok(Command::Local(Queued)),
             result => result,
         }
     }
@@ -99,6 +110,7 @@ impl Session {
                 return Err(Refusal::Invalid("DB index is out of range: SELECT accepts only 0"));
             }
             (LocalCommand::Select | LocalCommand::Quit, _) => encoder.write_status("OK"),
+            (LocalCommand::Queued, _) => encoder.write_status("QUEUED"),
             (LocalCommand::Exec | LocalCommand::Discard, _) if !self.is_in_transaction => {
                 return Err(Refusal::Transaction);
             }

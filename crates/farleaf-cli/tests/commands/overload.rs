@@ -186,7 +186,10 @@ fn excess_clients_are_refused_and_leave_descriptors_for_the_pool() {
 
     let mut connections: Vec<_> =
         (0..DESCRIPTOR_LIMIT + 50).map(|_| Connection::open(&server)).collect();
-    assert_eq!(connections.last_mut().unwrap().read_line(), "-ERR max number of clients reached");
+    assert_eq!(
+        connections.last_mut().unwrap().read_line(),
+        "-TRYAGAIN max number of clients reached"
+    );
     pool.nodes[0].restart().unwrap();
     pool.wait_for_redundancy();
     wait_until("a write succeeds", || connections[0].run_command("SET key value") == "+OK");

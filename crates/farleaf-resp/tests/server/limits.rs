@@ -69,7 +69,7 @@ fn an_unauthenticated_connection_has_a_small_request_limit_and_a_timeout() {
 fn connections_beyond_the_limit_are_refused_until_one_closes() {
     let fixture = Fixture::start_with(|options| options.max_connections = 2);
     let [first, _second, third] = [0; 3].map(|_| fixture.connect());
-    assert_eq!(third.read_until_close(), "-ERR max number of clients reached\r\n");
+    assert_eq!(third.read_until_close(), "-TRYAGAIN max number of clients reached\r\n");
     drop(first);
     wait_until(|| fixture.connect_redis("", "resp3").is_ok());
 }
