@@ -13,7 +13,7 @@ had large results behind a `DELRANGE`. Of 16 such `MGET`s, 12 had no reply after
 | A lookup whose result was discarded for lack of memory had no timeout, and each byte that became free restarted that of an `MGET`. Both kept their memory. | They fail at their timeout, and a failed `MGET` frees its values at once. |
 
 The first version failed up to 65% of 600 concurrent `MGET`s of 4 MiB, and never closed a client that left its exempt reply unread. The wait now
-restarts whenever the exemption is passed on, and counts as a wait for memory, which closes stalled clients.
+counts as a wait for memory, which closes stalled clients. Restarting it with each new holder made [replies late](bug-large-mget-exceeds-timeout.md).
 
 **Cost.** While memory is scarce, large replies to `MGET` are built one at a time, and each waiting one takes a turn per poll. A turn has a few more comparisons.
 

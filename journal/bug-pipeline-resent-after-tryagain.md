@@ -18,4 +18,5 @@ times as from a client that sends one command, reads `TRYAGAIN`, and sends anoth
 **Cost.** go-redis no longer retries by itself a command or a pipeline of 512 bytes or more that was not applied. Other unnamed clients that send `HELLO` get `UNKNOWN` for it too.
 
 **Tests.** `go_redis_gets_tryagain_only_for_a_pipeline_that_is_too_short_to_be_divided`,
-`go_redis_with_disabled_identity_gets_no_tryagain_within_a_divided_pipeline` and `a_client_that_cannot_be_go_redis_gets_tryagain_for_a_large_command`.
+`go_redis_with_disabled_identity_gets_no_tryagain_within_a_divided_pipeline` and `a_client_that_cannot_be_go_redis_gets_tryagain_for_a_large_command`. The expected failure for
+the rest is `a_pipeline_that_stalls_within_its_first_512_bytes_runs_its_write_once`.

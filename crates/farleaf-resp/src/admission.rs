@@ -5,9 +5,10 @@
 //! in the sockets. Writes have a limit and a queue of their own, so that stalled ones block no read.
 //!
 //! A reply to `MGET` can exceed any share, and stays for as long as its client takes to read it. One
-//! connection at a time has the exemption, which keeps such a reply outside of the budget.
+//! connection at a time has the exemption, which keeps such a reply outside of the budget. The oldest
+//! command that waits for it gets it next, and gets the shared memory that becomes free meanwhile.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use crate::replies::MAX_MULTI_GET_BYTES;
@@ -75,7 +76,8 @@ pub(crate) struct Admission {
     /// The connection with the exemption, and its part of `used_bytes` that is outside of the budget.
     exempt_index: Option<usize>,
     exempt_bytes: usize,
-    exempted_at: Instant,
+    /// For each connection that waits for the exemption, the start of its timeout and its index.
+    exemption_waiters: BTreeSet<(Instant, usize)>,
     /// Whether the exemption was refused since the last maintenance.
     pub(crate) is_exemption_awaited: bool,
     pub(crate) running: RunningOperations,
@@ -93,7 +95,7 @@ impl Admission {
             used_bytes: 0,
             exempt_index: None,
             exempt_bytes: 0,
-            exempted_at: now,
+            exemption_waiters: BTreeSet::new(),
             is_exemption_awaited: false,
             running: RunningOperations::default(),
             queues: Default::default(),
@@ -128,14 +130,32 @@ impl Admission {
         self.used_bytes = self.used_bytes - std::mem::replace(charged_bytes, new_bytes) + new_bytes;
     }
 
-    /// Gives the exemption to the connection at `index`. If another one has it, the error says since when.
-    pub(crate) fn request_exemption(&mut self, index: usize, now: Instant) -> Result<(), Instant> {
-        if self.exempt_index.is_some_and(|other| other != index) {
-            self.is_exemption_awaited = true;
-            return Err(self.exempted_at);
+    /// Gives the exemption to the connection at `index`, whose timeout began at `started_at`, and returns
+    /// `true`. If another one has it or an older one waits, it queues the connection instead.
+    pub(crate) fn request_exemption(&mut self, index: usize, started_at: Instant) -> bool {
+        if self.exempt_index.is_none() && !self.has_older_exemption_waiter(index, started_at) {
+            self.exempt_index = Some(index);
+            return true;
         }
-        (self.exempt_index, self.exempted_at) = (Some(index), now);
-        Ok(())
+        self.exemption_waiters.insert((started_at, index));
+        self.is_exemption_awaited = true;
+        false
+    }
+
+    #[inline]
+    fn has_older_exemption_waiter(&self, index: usize, started_at: Instant) -> bool {
+        self.exemption_waiters.first().is_some_and(|&oldest| oldest < (started_at, index))
+    }
+
+    /// Removes the connection that [`Admission::request_exemption`] has queued with these arguments.
+    pub(crate) fn remove_exemption_waiter(&mut self, index: usize, started_at: Instant) {
+        self.exemption_waiters.remove(&(started_at, index));
+    }
+
+    /// Returns whether a connection would get the exemption in its next turn.
+    #[inline]
+    pub(crate) fn can_pass_exemption(&self) -> bool {
+        self.exempt_index.is_none() && !self.exemption_waiters.is_empty()
     }
 
     /// If the connection at `index` has the exemption, applies it to `reply_bytes`, or ends it at 0.
@@ -147,11 +167,12 @@ impl Admission {
         }
     }
 
-    /// Returns the grant of the connection at `index`, which has `charged_bytes`. If its wait has just
-    /// ended, that was in `dequeued_lane`.
+    /// Returns the grant of the connection at `index`, whose timeout began at `started_at` and which has
+    /// `charged_bytes`. If its wait has just ended, that was in `dequeued_lane`.
     pub(crate) fn create_grant(
         &self,
         index: usize,
+        started_at: Instant,
         charged_bytes: usize,
         connection_count: usize,
         dequeued_lane: Option<Lane>,
@@ -174,7 +195,9 @@ impl Admission {
             (self.budget_bytes + exempt_bytes + charged_bytes).saturating_sub(self.used_bytes);
         // Shares of the whole reserve would add up to more than it, if connections arrive one by one.
         let reserve_bytes = available_bytes.min(self.budget_bytes / 4);
-        let allowed_bytes = (available_bytes - reserve_bytes).max(reserve_bytes / connection_count);
+        let must_yield = !has_exemption && self.has_older_exemption_waiter(index, started_at);
+        let shared_bytes = if must_yield { 0 } else { available_bytes - reserve_bytes };
+        let allowed_bytes = shared_bytes.max(reserve_bytes / connection_count);
         let share_count = dequeued_lane.map_or(0, get_waiter_count) + 1;
         if share_count == 1 || now < self.newest_first_until {
             return Grant { window: MAX_WINDOW, accepts_writes, allowed_bytes, is_exempt };
@@ -257,6 +280,23 @@ impl Admission {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_exemption_goes_to_the_oldest_command_whichever_asks_first() {
+        let start = Instant::now();
+        let get_time = |index| start + Duration::from_millis(index as u64);
+        let mut admission = Admission::new(1 << 20, start);
+        let request_exemption = |admission: &mut Admission, index| {
+            admission.remove_exemption_waiter(index, get_time(index));
+            admission.request_exemption(index, get_time(index))
+        };
+        let mut waiters = vec![3, 2, 0, 1];
+        for expected in [3, 0, 1, 2] {
+            let holders = waiters.extract_if(.., |it| request_exemption(&mut admission, *it));
+            assert_eq!(holders.collect::<Vec<_>>(), [expected]);
+            admission.update_exemption(expected, 0);
+        }
+    }
 
     #[test]
     fn waiters_take_turns_until_a_client_gives_up_and_then_the_newest_backlog_runs_to_its_end() {

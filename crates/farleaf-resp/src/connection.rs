@@ -7,7 +7,7 @@ use farleaf::{Cause, Request};
 use farleaf_socket::Socket;
 use mio::event::Event;
 
-use crate::admission::{Grant, Lane};
+use crate::admission::{Grant, Lane, MAX_WINDOW};
 use crate::deadline::CommandTimer;
 use crate::liveness::Liveness;
 use crate::pipeline::{Pipeline, Room, StopReason, Turn};
@@ -32,6 +32,8 @@ const STREAMING_INPUT_BYTES: usize = 256 << 10;
 const MIN_GRANTED_BYTES: usize = MAX_LOOKUP_BYTES + 1024;
 /// The same if it is not admitted, for commands that start no operation.
 const MIN_LOCAL_BYTES: usize = 8 << 10;
+/// With the exemption, the room is this fraction of the memory bound, because others wait for the reply.
+const EXEMPT_GRANTS_PER_BOUND: usize = 32;
 
 /// What a connection needs after a turn.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,8 +59,6 @@ pub(crate) struct Connection {
     accepted_at: Instant,
     /// When the client last accepted unsent bytes, or sent bytes while none were unsent.
     progressed_at: Instant,
-    /// When the timeout of the wait for the exemption began. Growth of the reply does not restart it.
-    oversized_at: Option<Instant>,
     /// Whether the connection can do nothing until the client reads.
     is_stalled: bool,
     /// Whether the last turn left input that it could not start or receive.
@@ -86,7 +86,6 @@ impl Connection {
             pipeline: Pipeline::new(shared),
             accepted_at: now,
             progressed_at: now,
-            oversized_at: None,
             is_stalled: false,
             is_backlogged: false,
             is_streaming: false,
@@ -108,17 +107,13 @@ impl Connection {
         if length > grant.allowed_bytes.max(MIN_GRANTED_BYTES) { length } else { 0 }
     }
 
-    /// Records that the exemption, which this connection waits for, was last passed on at `exempted_at`.
-    /// Fails the input if that wait has lasted for `timeout` since.
-    pub(crate) fn check_exemption_wait(
-        &mut self,
-        exempted_at: Instant,
-        timeout: Duration,
-        now: Instant,
-    ) {
-        self.timer.advance_start(exempted_at);
-        if self.oversized_at.take_if(|it| now - exempted_at.max(*it) >= timeout).is_some() {
-            self.expire_input(Cause::Timeout);
+    /// Returns when the timeout of the oldest operation that has not been submitted began.
+    #[inline]
+    pub(crate) fn get_timeout_start(&self, observed_at: Instant) -> Instant {
+        let started_at = self.timer.get_start(observed_at);
+        match self.pipeline.has_waiting_read() {
+            true => self.pipeline.read_timer.limit_start(started_at),
+            false => started_at,
         }
     }
 
@@ -197,13 +192,13 @@ impl Connection {
     #[inline]
     fn check_timer(&mut self, turn: &Turn<'_, impl FnMut(Submission, Request)>) {
         // The wait for the client to read, or for its own range delete, does not count.
-        if std::mem::take(&mut self.is_drained)
-            || self.socket.get_unsent_length() > 0
-            || self.pipeline.scheduler.has_range_delete()
-        {
+        if self.socket.get_unsent_length() > 0 || self.pipeline.scheduler.has_range_delete() {
+            self.restart_timers(turn.observed_at);
+        }
+        if std::mem::take(&mut self.is_drained) {
             self.timer.advance_start(turn.observed_at);
         }
-        let started_at = self.timer.get_start(turn.observed_at);
+        let started_at = self.get_timeout_start(turn.observed_at);
         if turn.submitter.now - started_at >= turn.shared.options.client.get_timeout() {
             self.expire_input(if turn.grant.accepts_writes {
                 Cause::Timeout
@@ -211,8 +206,13 @@ impl Connection {
                 Cause::Overloaded
             });
             // That applies to no input that arrives later.
-            self.timer.advance_start(turn.observed_at);
+            self.restart_timers(turn.observed_at);
         }
+    }
+
+    fn restart_timers(&mut self, observed_at: Instant) {
+        self.timer.advance_start(observed_at);
+        self.pipeline.read_timer.stop();
     }
 
     /// Sends the complete replies with one system call, and starts commands after at most one more.
@@ -262,6 +262,12 @@ impl Connection {
         } else {
             StopReason::GrantUsed
         };
+        if self.pipeline.scheduler.get_operation_count() >= MAX_WINDOW {
+            // The timeout of the keys beyond the window begins when it has room, as that of commands does.
+            self.pipeline.read_timer.stop();
+        } else if self.pipeline.is_oldest_multi_key_read() {
+            self.pipeline.read_timer.start_once(room.started_at);
+        }
         self.is_backlogged = matches!(stop_reason, StopReason::WindowFull | StopReason::GrantUsed);
         self.is_drained = stop_reason == StopReason::IncompleteInput && !self.socket.is_readable();
         let is_input_held_back =
@@ -294,7 +300,6 @@ impl Connection {
             }
             self.is_stalled = self.socket.get_unsent_length() > 0;
             if !self.is_stalled && self.needs_exemption(turn.grant) {
-                self.oversized_at.get_or_insert(room.started_at);
                 return Ok(Progress::NotExempt);
             }
         }
@@ -357,12 +362,18 @@ impl Connection {
             (true, _) if self.needs_exemption(turn.grant) => 0,
             (true, _) => MIN_GRANTED_BYTES,
         };
-        let free_bytes = turn.grant.allowed_bytes.saturating_sub(self.get_used_bytes());
+        let mut free_bytes = turn.grant.allowed_bytes.saturating_sub(self.get_used_bytes());
+        let is_exempt = is_idle && turn.grant.is_exempt && self.pipeline.has_waiting_read();
+        if is_exempt {
+            let max_bytes = turn.shared.options.max_buffered_bytes_per_thread;
+            free_bytes = free_bytes.max(max_bytes / EXEMPT_GRANTS_PER_BOUND);
+        }
         Room {
             started_at: self.timer.get_start(turn.observed_at),
             is_write_refused: false,
             free_bytes: free_bytes.max(min_bytes),
             shortens_page: is_idle,
+            is_exempt,
         }
     }
 
@@ -440,7 +451,6 @@ impl Connection {
             buffer.clear();
             self.pipeline.encode_replies(buffer, SEND_CHUNK_BYTES, has_unread_commands);
             self.socket.send(buffer)?;
-            self.oversized_at.take_if(|_| !buffer.is_empty());
             if buffer.len() < SEND_CHUNK_BYTES {
                 return Ok(());
             }

@@ -5,7 +5,7 @@
 //! long pipeline does not time out. For a write, [`crate::liveness`] limits that.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// A poll that reports events for this many connections may have left others to the next one.
 const MIN_FULL_POLL_EVENTS: usize = 512;
@@ -60,10 +60,40 @@ impl CommandTimer {
     }
 }
 
+/// The start of the timeout of the oldest command of a connection, if it looks up several keys. The
+/// results of its own keys do not advance it, because scarce memory admits only a few keys at a time.
+#[derive(Default)]
+pub(crate) struct ReadTimer {
+    started_at: Option<Instant>,
+    extension: Duration,
+}
+
+impl ReadTimer {
+    /// Starts at `started_at`, unless it runs.
+    #[inline]
+    pub(crate) fn start_once(&mut self, started_at: Instant) {
+        self.started_at.get_or_insert(started_at);
+    }
+
+    /// Delays the deadline by `extension`, unless that was done before.
+    pub(crate) fn extend_once(&mut self, extension: Duration) {
+        self.extension = extension;
+    }
+
+    /// Returns the earlier of its start and `other_start`.
+    #[inline]
+    pub(crate) fn limit_start(&self, other_start: Instant) -> Instant {
+        self.started_at.map_or(other_start, |it| other_start.min(it + self.extension))
+    }
+
+    #[inline]
+    pub(crate) fn stop(&mut self) {
+        *self = Self::default();
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

@@ -16,7 +16,7 @@ use crate::deadline::PollHistory;
 use crate::metrics::{Counters, Snapshot};
 use crate::pipeline::Turn;
 use crate::scheduler::{OperationKind, Sequence, Submission, Submitter, is_timeout};
-use crate::server::Shared;
+use crate::server::{OUTCOME_TIMEOUT_DIVISOR, Shared};
 
 const COMPLETIONS_PER_GROUP: usize = 32;
 /// The interval at which timeouts are checked and metrics are published is this fraction of the
@@ -47,6 +47,8 @@ struct Entry {
     backlog_started_at: Instant,
     /// The admission queue that it is in.
     waiting_lane: Option<Lane>,
+    /// Its position in the queue for the exemption, until its next turn.
+    exemption_key: Option<Instant>,
 }
 
 pub(crate) struct EventLoop {
@@ -145,7 +147,8 @@ impl EventLoop {
         while (self.cancellation_deadline)
             .is_none_or(|deadline| now < deadline + client_timeout && !self.entries.is_empty())
         {
-            let wake_at = if self.run_queue.is_empty() { self.next_maintenance_at } else { now };
+            let is_idle = self.run_queue.is_empty() && !self.admission.can_pass_exemption();
+            let wake_at = if is_idle { self.next_maintenance_at } else { now };
             let mut max_sleep_duration = self.maintenance_interval / POLLS_PER_MAINTENANCE;
             if !self.admission.running.is_empty() || !self.poll_queue.is_empty() {
                 max_sleep_duration = max_sleep_duration.min(MAX_BUSY_SLEEP_DURATION);
@@ -201,6 +204,7 @@ impl EventLoop {
             is_queued: false,
             backlog_started_at: now,
             waiting_lane: None,
+            exemption_key: None,
         });
         self.counters.accepted_count += 1;
         Ok(())
@@ -296,12 +300,16 @@ impl EventLoop {
         let Some(entry) = self.entries.get_mut(index) else { return };
         let Some(connection) = &mut entry.connection else { return };
         entry.is_queued &= dequeued_lane.is_some();
+        if let Some(started_at) = entry.exemption_key.take() {
+            self.admission.remove_exemption_waiter(index, started_at);
+        }
         let was_backlogged = connection.is_backlogged();
         if !was_backlogged {
             entry.backlog_started_at = now;
         }
         let grant = self.admission.create_grant(
             index,
+            connection.get_timeout_start(now),
             entry.used_bytes,
             connection_count,
             dequeued_lane,
@@ -332,13 +340,15 @@ impl EventLoop {
         match progress {
             Ok(Progress::Runnable) => entry.enqueue(index, &mut self.run_queue),
             Ok(Progress::NotExempt) => {
-                let (exempted_at, queue) = match self.admission.request_exemption(index, now) {
-                    Ok(()) => (now, &mut self.run_queue),
-                    Err(exempted_at) => (exempted_at, &mut self.poll_queue),
-                };
-                let timeout = self.shared.options.client.get_timeout();
-                connection.check_exemption_wait(exempted_at, timeout, now);
-                entry.enqueue(index, queue);
+                let started_at = connection.get_timeout_start(now);
+                if self.admission.request_exemption(index, started_at) {
+                    let timeout = self.shared.options.client.get_timeout();
+                    connection.pipeline.read_timer.extend_once(timeout / OUTCOME_TIMEOUT_DIVISOR);
+                    entry.enqueue(index, &mut self.run_queue);
+                } else {
+                    entry.exemption_key = Some(started_at);
+                    entry.enqueue(index, &mut self.poll_queue);
+                }
             }
             Ok(Progress::Polling) => entry.enqueue(index, &mut self.poll_queue),
             Ok(Progress::Waiting) => {}
@@ -415,6 +425,9 @@ impl EventLoop {
         self.has_cancellation |= entry.cancel_commands(usize::MAX);
         (entry.connection, entry.waiting_lane) = (None, None);
         self.admission.update_exemption(index, 0);
+        if let Some(started_at) = entry.exemption_key.take() {
+            self.admission.remove_exemption_waiter(index, started_at);
+        }
         self.admission
             .update_usage(&mut entry.used_bytes, entry.running.reserved_bytes.iter().sum());
         if entry.running.is_empty() {
@@ -463,7 +476,7 @@ impl EventLoop {
         // Other connections may have freed the memory that a stalled one lacks.
         if cancelled_length.is_some()
             || connection.is_stalled()
-            || (entry.waiting_lane.is_some() && now - connection.timer.get_start(now) >= timeout)
+            || (entry.waiting_lane.is_some() && now - connection.get_timeout_start(now) >= timeout)
         {
             entry.enqueue(index, &mut self.run_queue);
         }

@@ -6,6 +6,7 @@ use farleaf::{Cause, Error, Request, Response};
 
 use crate::admission::{Grant, MAX_WINDOW};
 use crate::commands::{Command, KeysCommand, LocalCommand, Refusal};
+use crate::deadline::ReadTimer;
 use crate::encoder::Encoder;
 use crate::parser::Parser;
 use crate::replies::{Replies, Source};
@@ -76,6 +77,8 @@ pub(crate) struct Room {
     pub(crate) free_bytes: usize,
     /// Whether a page that does not fit is shortened, because waiting would free no memory.
     pub(crate) shortens_page: bool,
+    /// Whether the memory is for the oldest command only, which has the exemption.
+    pub(crate) is_exempt: bool,
 }
 
 impl Room {
@@ -94,6 +97,7 @@ pub(crate) struct Pipeline {
     /// The command at the start of the input and the index of its next key, while it has more keys
     /// than the window has room for.
     remaining_keys: Option<(KeysCommand, usize)>,
+    pub(crate) read_timer: ReadTimer,
     /// The size of the commands since the connection was last idle.
     burst_length: usize,
     /// The commands that begin within this many bytes of input fail with `expiry_cause`.
@@ -116,6 +120,7 @@ impl Pipeline {
             replies: Replies::default(),
             estimate: SizeEstimate::default(),
             remaining_keys: None,
+            read_timer: ReadTimer::default(),
             burst_length: 0,
             expired_length: 0,
             expiry_cause: Cause::Timeout,
@@ -151,6 +156,19 @@ impl Pipeline {
         self.scheduler.has_range_delete()
             || (matches!(self.remaining_keys, Some((KeysCommand::Delete, _)))
                 && !self.awaits_reply())
+    }
+
+    #[inline]
+    pub(crate) fn is_oldest_multi_key_read(&self) -> bool {
+        self.replies.is_oldest_multi_key_read()
+    }
+
+    /// Returns whether the oldest command looks up several keys, and a lookup has yet to be submitted.
+    #[inline]
+    pub(crate) fn has_waiting_read(&self) -> bool {
+        self.is_oldest_multi_key_read()
+            && ((self.remaining_keys.is_some() && !self.awaits_reply())
+                || self.scheduler.has_deferred_lookup())
     }
 
     pub(crate) fn get_used_bytes(&self) -> usize {
@@ -218,7 +236,7 @@ impl Pipeline {
             } else if turn.grant.window > 0 {
                 room.take_bytes(self.scheduler.resume_lookups(
                     room.free_bytes,
-                    room.started_at,
+                    self.read_timer.limit_start(room.started_at),
                     &mut turn.submitter,
                 ));
             }
@@ -244,7 +262,7 @@ impl Pipeline {
                     return StopReason::Closed;
                 }
             };
-            if room.free_bytes == 0 {
+            if room.free_bytes == 0 || (room.is_exempt && !self.has_waiting_read()) {
                 return StopReason::GrantUsed;
             }
             if self.is_idle() {
@@ -307,7 +325,11 @@ impl Pipeline {
     ) {
         let may_continue = has_unread_commands
             || (self.session.may_resend_pipelines() && self.burst_length >= MIN_DIVIDED_BYTES);
+        let reply_count = self.replies.get_reply_count();
         self.replies.encode_complete(&mut self.scheduler, may_continue, output, max_length);
+        if self.replies.get_reply_count() < reply_count {
+            self.read_timer.stop();
+        }
     }
 
     pub(crate) fn shrink_buffers(&mut self) {
@@ -414,12 +436,11 @@ impl Pipeline {
             self.scheduler.push_failure(Error::NotApplied(self.expiry_cause), turn.submitter.now);
             self.expired_count += 1;
         } else {
-            self.scheduler.push_request(
-                request,
-                reserved_bytes,
-                room.started_at,
-                &mut turn.submitter,
-            );
+            let started_at = match self.replies.get_reply_count() {
+                1 => self.read_timer.limit_start(room.started_at),
+                _ => room.started_at,
+            };
+            self.scheduler.push_request(request, reserved_bytes, started_at, &mut turn.submitter);
         }
         room.take_bytes(self.scheduler.get_reserved_bytes() - earlier_bytes);
         room.shortens_page = false;

@@ -55,6 +55,13 @@ impl Replies {
         self.queue.len()
     }
 
+    /// Returns whether the oldest reply is that of an `MGET` or an `EXISTS`.
+    #[inline]
+    pub(crate) fn is_oldest_multi_key_read(&self) -> bool {
+        use KeysCommand::{Exists, MultiGet};
+        matches!(self.queue.front(), Some((Source::Keys(MultiGet | Exists, _), _)))
+    }
+
     /// Returns the size of the encoded replies that wait for an earlier one.
     pub(crate) fn get_literal_length(&self) -> usize {
         self.literals.len()

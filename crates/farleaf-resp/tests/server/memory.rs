@@ -4,14 +4,22 @@ use std::io::Read;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use farleaf::blocking::Client;
+use farleaf::testing::TestCluster;
+use farleaf_resp::{Server, ServerOptions};
+
 use crate::support::*;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Starts a server whose budget is 10 MiB, on a pool with a value of 64 KiB at the key `large`.
 fn start_with_large_value() -> Fixture {
+    start_with_memory_bound(16 << 20)
+}
+
+fn start_with_memory_bound(max_bytes: usize) -> Fixture {
     let fixture = Fixture::start_with(|options| {
-        options.max_buffered_bytes_per_thread = 16 << 20;
+        options.max_buffered_bytes_per_thread = max_bytes;
         options.client = options.client.clone().with_timeout(TIMEOUT);
     });
     let command = format!("SET large {}", "v".repeat(farleaf::MAX_VALUE_BYTES));
@@ -82,18 +90,51 @@ fn replies_behind_a_range_delete_block_no_other_connection() {
     assert!(client.scan_prefix("old:").next().is_some(), "a lookup has waited for the delete");
 }
 
-#[test]
-fn multi_gets_that_wait_for_each_other_do_not_time_out_while_their_queue_advances() {
-    let (fixture, client) = Fixture::start_with_latency(Duration::from_millis(1), TIMEOUT);
+/// Sends an `MGET` of 6 MiB from each of `client_count` clients to a server whose budget is 10 MiB, where
+/// they run one at a time. Returns the start of each reply, and when that arrived.
+fn run_concurrent_multi_gets(client_count: usize, timeout: Duration) -> Vec<(String, Duration)> {
+    let cluster = TestCluster::start_with(3, |server| server.latency = Duration::from_millis(5));
+    let client = Client::connect(&cluster.get_options().with_timeout(TEST_TIMEOUT)).unwrap();
     client.put("large", [b'v'; farleaf::MAX_VALUE_BYTES]).unwrap();
+    let mut options = ServerOptions::new("127.0.0.1:0", cluster.get_options());
+    options.client = options.client.with_timeout(timeout);
+    options.max_buffered_bytes_per_thread = 16 << 20;
+    let server = Server::start(options).unwrap();
     let run_client = || {
-        let (mut client, mut start) = (fixture.connect(), [0; 4]);
+        let (mut client, mut start) = (RawClient::connect(server.get_address()), [0; 4]);
         client.send(create_multi_get(100) + "QUIT\r\n");
+        let sent_at = Instant::now();
         client.0.read_exact(&mut start).unwrap();
-        assert_eq!(str::from_utf8(&start), Ok("*100"));
+        let duration = sent_at.elapsed();
         std::io::copy(&mut client.0, &mut std::io::sink()).unwrap();
+        (String::from_utf8_lossy(&start).into_owned(), duration)
     };
-    thread::scope(|scope| (0..80).for_each(|_| drop(scope.spawn(run_client))));
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..client_count).map(|_| scope.spawn(run_client)).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn multi_gets_that_wait_for_each_other_all_succeed_if_their_timeout_suffices() {
+    let replies = run_concurrent_multi_gets(20, TEST_TIMEOUT);
+    assert!(replies.iter().all(|(start, _)| start == "*100"), "{replies:?}");
+}
+
+/// The latency alone makes the whole queue take more than five timeouts.
+#[test]
+fn multi_gets_that_wait_for_each_other_are_answered_at_their_timeout() {
+    for (start, duration) in run_concurrent_multi_gets(80, TIMEOUT) {
+        assert!(start == "*100" || start == "-TRY", "{start}");
+        assert!(duration < 2 * TIMEOUT, "the reply {start} took {duration:?}");
+    }
+}
+
+#[test]
+fn a_multi_get_of_many_windows_of_keys_can_take_longer_than_the_timeout() {
+    let (fixture, _) = Fixture::start_with_latency(Duration::from_millis(50), TIMEOUT);
+    let reply = fixture.connect().run_command(&format!("MGET{}", " k".repeat(250_000)));
+    assert!(reply.starts_with("*[$-1 "), "{reply:.80}");
 }
 
 #[test]
@@ -105,4 +146,30 @@ fn a_client_that_leaves_a_large_reply_unread_is_closed_when_another_needs_its_me
     thread::sleep(Duration::from_secs(2));
     client.send(create_multi_get(400));
     assert!(client.receive_reply().len() > 400 * farleaf::MAX_VALUE_BYTES);
+}
+
+/// The client acts as go-redis 9 does, behind a proxy that delays the second command of its pipeline.
+#[test]
+#[should_panic(expected = "known issue: a short pipeline that a proxy has divided")]
+fn a_pipeline_that_stalls_within_its_first_512_bytes_runs_its_write_once() {
+    let fixture = start_with_memory_bound(2 << 20);
+    let (mut client, mut insert_reply) = (fixture.connect(), String::new());
+    client.run_command("HELLO 3");
+    let multi_get = redis::cmd("MGET").arg(&["large"; 40]).get_packed_command();
+    let mut run_pipeline = || {
+        client.send(&multi_get);
+        let first_reply = client.receive_reply();
+        insert_reply = client.run_command("SETNX k v");
+        first_reply
+    };
+    let mut first_reply = String::new();
+    run_during_slow_read(&fixture, || first_reply = run_pipeline());
+    assert!(first_reply.starts_with('-'), "the MGET did not wait for memory");
+    if first_reply.starts_with("-TRYAGAIN ") {
+        run_pipeline();
+    }
+    assert!(
+        insert_reply != ":0",
+        "known issue: a short pipeline that a proxy has divided ran twice"
+    );
 }
