@@ -31,4 +31,4 @@ the processor time of its proxy, and two more round trips for an echo. Its loads
 
 ## Tests
 
-`late_holders.rs` has one test per fault, one with a memory server that is slow for all, and an expected failure with twelve patterns of pauses.
+`late_holders.rs` has one test per fault, one with a memory server that is slow for all, and one with patterns of pauses.

@@ -54,6 +54,9 @@ pub enum Call {
     /// Makes the connection's lease keep its slot after it has ended, until `Release`. Answers
     /// [`Answer::Done`]. It is refused if the lease has ended, and changes no table version.
     Retain,
+    /// Shortens the lease timeout of this connection to `limit_ms`, or restores it for `None`. It
+    /// never exceeds the server's own. Answers [`Answer::Done`].
+    LimitTimeout { limit_ms: Option<u32> },
 }
 
 /// The reply to a [`Call`].

@@ -73,12 +73,20 @@ pub struct Connection {
     /// The time since the last frame during which the server was running, as of `checked_at`.
     idle_time: Duration,
     checked_at: Timestamp,
+    /// The argument of the last `LimitTimeout`.
+    limit_ms: Option<u32>,
 }
 
 impl Connection {
     /// Creates a connection without a lease.
     pub fn new(memory: Arc<Memory>) -> Self {
-        Self { memory, lease: None, idle_time: Duration::ZERO, checked_at: Timestamp(0) }
+        Self {
+            memory,
+            lease: None,
+            idle_time: Duration::ZERO,
+            checked_at: Timestamp(0),
+            limit_ms: None,
+        }
     }
 
     /// Returns the lease that was opened on this connection, even if it has ended.
@@ -110,6 +118,9 @@ impl Connection {
         output.extend_from_slice(&[0; ReplyHeader::BYTES]);
         let mut is_rejected = false;
         if let Some(call) = &request.call {
+            if let Call::LimitTimeout { limit_ms } = *call {
+                self.limit_ms = limit_ms;
+            }
             let answer = self.memory.execute_call(call, &mut self.lease, now);
             postcard::to_io(&answer.unwrap_or_else(Answer::Refused), &mut *output)
                 .expect("a Vec accepts every write");
@@ -129,7 +140,7 @@ impl Connection {
     /// Returns whether [`Connection::check_lease`] would end the lease. A driver then first
     /// executes the frames that have arrived.
     pub fn is_lease_overdue(&self, now: Timestamp) -> bool {
-        self.lease.is_some() && self.get_idle_time(now) >= self.memory.get_options().lease_timeout
+        self.lease.is_some() && self.get_idle_time(now) >= self.get_lease_timeout()
     }
 
     /// Ends the lease if no frame came for the lease timeout, and returns whether it did.
@@ -163,6 +174,12 @@ impl Connection {
     }
 
     fn get_idle_time(&self, now: Timestamp) -> Duration {
-        self.idle_time + (now - self.checked_at).min(self.memory.get_options().lease_timeout / 4)
+        self.idle_time + (now - self.checked_at).min(self.get_lease_timeout() / 4)
+    }
+
+    fn get_lease_timeout(&self) -> Duration {
+        let timeout = self.memory.get_options().lease_timeout;
+        self.limit_ms
+            .map_or(timeout, |limit_ms| timeout.min(Duration::from_millis(limit_ms.into())))
     }
 }

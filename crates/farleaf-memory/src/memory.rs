@@ -278,6 +278,8 @@ impl Memory {
                     _ => row.is_retained = true,
                 }
             }
+            // The connection keeps the limit.
+            Call::LimitTimeout { .. } => {}
             Call::Open { .. } if own_lease.is_some() => return Err(Refusal::LeaseUnavailable),
             Call::Open { incarnation, epoch, lease } => {
                 let lease = own_lease.insert(self.open_lease(incarnation, epoch, lease)?);

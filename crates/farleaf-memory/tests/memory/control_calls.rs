@@ -156,6 +156,20 @@ fn a_lease_expires_one_timeout_after_its_last_frame() {
 }
 
 #[test]
+fn a_limit_shortens_the_lease_timeout_and_never_lengthens_it() {
+    for (limits_ms, expected_step) in
+        [([None, Some(400)], 4), ([Some(400), None], 10), ([None, Some(5000)], 10)]
+    {
+        let mut client = connect(&create_memory()).with_lease(1);
+        for limit_ms in limits_ms {
+            assert_eq!(client.run_call(Call::LimitTimeout { limit_ms }), Answer::Done);
+        }
+        let expiry_step = (1..30).find(|step| client.check_lease(convert_millis(100 * step)));
+        assert_eq!(expiry_step, Some(expected_step), "limits_ms is {limits_ms:?}");
+    }
+}
+
+#[test]
 fn a_pause_of_the_server_expires_no_lease() {
     let mut client = connect(&create_memory()).with_lease(1);
     assert!(![100, 60_000, 60_100].into_iter().any(|now| client.check_lease(convert_millis(now))));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, Crash, HostId, LOCK_RECOVERY_TIME, ServerId, Slowdown};
+use farleaf_sim::{Cluster, Crash, HostId, LOCK_RECOVERY_TIME, RequiredEvent, ServerId, Slowdown};
 use fastrand::Rng;
 
 use crate::support::{create_options, create_value};
@@ -118,9 +118,8 @@ fn a_memory_server_that_is_slow_for_all_workers_makes_none_of_them_late() {
 
 /// Each pause is shorter than the lease time.
 #[test]
-#[should_panic(expected = "known issue: pauses just below the lease time")]
 fn a_holder_frees_its_locks_within_2_s_whatever_the_lengths_of_its_pauses() {
-    let patterns: [&[u64]; 12] = [
+    let patterns: [&[u64]; 18] = [
         &[990],
         &[950],
         &[550, 990],
@@ -133,6 +132,12 @@ fn a_holder_frees_its_locks_within_2_s_whatever_the_lengths_of_its_pauses() {
         &[100],
         &[990, 240],
         &[650, 990],
+        &[590, 990],
+        &[990, 380],
+        &[990, 100, 990],
+        &[240, 990],
+        &[990, 60, 60, 380],
+        &[100, 100, 100, 990],
     ];
     let measure_longest = |pauses_ms: &[u64]| {
         let (mut cluster, workers) = create_holders(1, Some(4));
@@ -152,10 +157,42 @@ fn a_holder_frees_its_locks_within_2_s_whatever_the_lengths_of_its_pauses() {
     };
     let latencies = patterns.map(|pattern| (pattern, measure_longest(pattern)));
     // The rest is the margin for a slower network.
-    assert!(
-        latencies.iter().all(|it| it.1 < LOCK_RECOVERY_TIME * 7 / 8),
-        "known issue: pauses just below the lease time delay the takeover: {latencies:?}"
-    );
+    assert!(latencies.iter().all(|it| it.1 < LOCK_RECOVERY_TIME * 7 / 8), "{latencies:?}");
+}
+
+#[test]
+fn one_pause_of_a_holder_or_of_the_whole_machine_ends_no_session() {
+    let mut event = RequiredEvent::new("lease_timeout_changed");
+    let machine_pauses = [650, 750, 950, 3000].map(|pause_ms| (pause_ms, true));
+    for (pause_ms, is_machine) in machine_pauses.into_iter().chain([(650, false), (750, false)]) {
+        let (mut cluster, workers) = create_holders(1, Some(4));
+        let lease = cluster.get_lease(workers[1]);
+        // The second pause finds the lease timeout restored.
+        for _ in 0..2 {
+            let mut has_paused = false;
+            measure_inserts(&mut cluster, &workers, 5 * SECOND, |cluster, elapsed| {
+                if elapsed > SECOND && !std::mem::replace(&mut has_paused, true) {
+                    set_paused(cluster, &workers, is_machine, true);
+                    cluster.run_for(Duration::from_millis(pause_ms));
+                    set_paused(cluster, &workers, is_machine, false);
+                }
+            });
+        }
+        event.observe_network(&cluster.network);
+        assert_eq!(cluster.get_lease(workers[1]), lease, "{pause_ms} ms, is_machine: {is_machine}");
+        assert_eq!(cluster.get_counts().unknown, 0);
+        cluster.finish();
+    }
+}
+
+/// Pauses or resumes the holder, or all workers and servers if `is_machine`.
+fn set_paused(cluster: &mut Cluster, workers: &[HostId], is_machine: bool, is_paused: bool) {
+    for &worker in workers.iter().filter(|&&worker| is_machine || worker == workers[1]) {
+        cluster.network.set_host_paused(worker, is_paused);
+    }
+    for server in cluster.get_servers().into_iter().filter(|_| is_machine) {
+        cluster.network.set_server_paused(server, is_paused);
+    }
 }
 
 /// The tails are unlocked between the rare writes of the first worker.

@@ -14,6 +14,7 @@ use farleaf_fabric::{LeaseId, Link};
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
+use super::pauses::PauseSeries;
 use super::slowness::{MAX_HOLDER_DELAY, SLOW_FACTOR};
 use super::{Delegator, Responder};
 use crate::admission::Admission;
@@ -111,6 +112,7 @@ impl Balancer {
     pub(crate) async fn balance_periodically(&self) {
         let mut previous_sample = Duration::ZERO;
         let mut previous_lateness = Duration::ZERO;
+        let mut pauses = PauseSeries::default();
         let peak = &self.worker.peak_delay;
         peak.start_session(self.fabric.get_time());
         if peak.is_late() {
@@ -140,24 +142,31 @@ impl Balancer {
             let sample = find_median(round_trips).max(lateness);
             // A single pause does not count.
             let delay = sample.min(std::mem::replace(&mut previous_sample, sample));
+            let pause = lateness;
             let lateness = lateness.min(std::mem::replace(&mut previous_lateness, lateness));
             self.delegator.hints.borrow_mut().remove_unused(now, cache_time * HINT_LIFETIME_FACTOR);
             let delay = if peak.is_late() { peak.get_delay() } else { delay };
             let slow_delay = compute_slow_delay(delay, senders.iter().map(|it| it.1.delay));
             self.responder.max_delay.set(slow_delay);
-            let is_throttled = lateness > MIN_SLOW_DELAY.max(slow_delay / THROTTLING_DIVISOR);
+            let min_pause = MIN_SLOW_DELAY.max(slow_delay / THROTTLING_DIVISOR);
+            let is_throttled = lateness > min_pause;
             let was_slow =
                 self.is_slow.replace(peak.is_late() || delay > slow_delay || is_throttled);
             if self.is_slow.get() && !was_slow {
                 self.fabric.count_event("worker_slow");
                 self.locks.release_unused_nodes();
             }
-            if self.is_slow.get()
+            pauses.record_sample(&self.session, Some(pause).filter(|&it| it > min_pause), || {
+                let leaves = self.locks.list_held_leaves();
+                leaves.iter().map(|it| it.locked_at.get()).min().filter(|_| !senders.is_empty())
+            });
+            let is_late_holder = self.is_slow.get()
                 && (was_slow || peak.is_paused_repeatedly())
                 && delay > MAX_HOLDER_DELAY
                 && !senders.is_empty()
-                && self.locks.get_held_leaf_count() > 0
-            {
+                && self.locks.get_held_leaf_count() > 0;
+            // A worker that `was_slow` has had a whole interval to unlock its leaves.
+            if is_late_holder || (was_slow && pauses.is_lock_overdue()) {
                 self.fabric.count_event("slow_holder_ended_session");
                 tracing::warn!(
                     ?delay,

@@ -8,11 +8,13 @@
 //! | `superseding` | The puts of slow senders, whose echoes are too late for a hot key |
 //! | `handoff` | Which worker should hold a hot range |
 //! | `slowness` | Whether this worker is too slow to hold any |
+//! | `pauses` | The lease of a holder that is paused repeatedly |
 
 mod delegator;
 mod handoff;
 mod hints;
 mod parking;
+mod pauses;
 mod peer;
 mod responder;
 mod slowness;
