@@ -76,6 +76,9 @@ pub(crate) struct Admission {
     pub(crate) tuning: Tuning,
     /// A task takes one before it locks a leaf.
     pub(crate) lock_permits: Rc<Semaphore>,
+    /// A merge takes one before it queues a freeze for `lock_permits`. All nodes of all merges would
+    /// otherwise be ahead of the requests in that queue.
+    pub(crate) freeze_permits: Rc<Semaphore>,
     /// A commit takes one for each leaf or overflow node that it adds.
     pub(crate) node_permits: Rc<Semaphore>,
     pub(crate) lockstep: Rc<Lockstep>,
@@ -100,6 +103,7 @@ impl Admission {
             lockstep: Lockstep::start(context.clone()),
             context,
             lock_permits: Semaphore::new(tuning.task_lock_count),
+            freeze_permits: Semaphore::new(tuning.task_lock_count),
             node_permits: Semaphore::new(tuning.new_node_count),
             tuning,
             window: RefCell::default(),
@@ -114,7 +118,9 @@ impl Admission {
         let window = self.window.borrow_mut().update_size(delay, fabric.get_time());
         if self.read_limit.replace(window) != window {
             let lock_count = (window / READS_PER_LOCK_ATTEMPT).max(MIN_LOCK_PERMITS);
-            self.lock_permits.set_limit(lock_count.min(self.tuning.task_lock_count));
+            for permits in [&self.lock_permits, &self.freeze_permits] {
+                permits.set_limit(lock_count.min(self.tuning.task_lock_count));
+            }
         }
         let operation_count = worker.pending.get_request_count() + remote_count;
         fabric.set_load(operation_count, session.directory.get_live_count());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_sim::requests::{ALL_KEYS, create_put};
 use farleaf_sim::{Cluster, HostId, KeyOrder, Load};
-use farleaf_tree::{Request, Response};
+use farleaf_tree::{Entries, Request, Response};
 
 use crate::support::{
     create_key, create_options, create_range, create_value, execute_all, load_entries,
@@ -117,4 +117,28 @@ fn a_range_delete_empties_a_child_that_has_split_many_times_in_parallel() {
     let round_trips = elapsed.div_duration_f32(cluster.network.options.round_trip);
     assert!(round_trips < 600.0, "{round_trips}");
     cluster.finish();
+}
+
+/// The merges of 32 passes queue for the same lock permits and allocation tables, for several timeouts.
+#[test]
+fn concurrent_range_deletes_do_not_time_out_while_they_merge() {
+    const RANGE_COUNT: u64 = 40;
+    const RANGE_LENGTH: u64 = 2400;
+    let mut options = create_options(None, 160);
+    options.network.round_trip = Duration::from_millis(10);
+    let mut cluster = Cluster::new(1, options);
+    let loader = cluster.connect_worker();
+    let ranges = (0..RANGE_COUNT).map(|index| index * RANGE_LENGTH..(index + 1) * RANGE_LENGTH);
+    for range in ranges.clone() {
+        let mut entries = Entries::default();
+        range.for_each(|index| entries.push(&create_key(index), &[7; 900]));
+        assert_eq!(cluster.execute(loader, Request::Load(entries)), Ok(Response::Loaded));
+    }
+    cluster.engine_options.timeout = Duration::from_secs(1);
+    let worker = cluster.connect_worker();
+    let tags: Vec<_> =
+        ranges.map(|it| cluster.submit(worker, Request::DeleteRange(create_range(it)))).collect();
+    let results: Vec<_> = tags.iter().map(|&tag| cluster.wait_for_completion(tag).result).collect();
+    assert_eq!(results, [const { Ok(Response::Deleted(RANGE_LENGTH)) }; RANGE_COUNT as usize]);
+    assert_eq!(cluster.finish().entries, 0);
 }

@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -200,6 +201,20 @@ impl RangeDeleter {
     /// Returns whether some request of `pass` has not timed out.
     pub(super) fn is_pass_needed(&self, pass: &Pass) -> bool {
         pass.requests.iter().rev().any(|request| self.worker.pending.is_pending(request.id))
+    }
+
+    /// Runs the `merges` of `pass`. They queue behind the other merges of this worker, so a commit of any
+    /// merge counts as progress.
+    pub(super) async fn wait_for_merges(&self, pass: &Pass, merges: impl Future) {
+        let interval = self.worker.options.timeout / PROGRESS_REPORTS_PER_TIMEOUT;
+        let (mut merges, mut is_finished) = (pin!(merges), false);
+        while !is_finished {
+            let initial_count = self.structure.merge_commit_count.get();
+            is_finished = self.fabric.run_with_timeout(interval, &mut merges).await.is_some();
+            if self.structure.merge_commit_count.get() != initial_count {
+                self.record_pass_progress(pass);
+            }
+        }
     }
 
     /// Restarts the timeouts of the requests of `pass`, and of those that wait for it.

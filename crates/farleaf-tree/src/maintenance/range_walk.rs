@@ -206,9 +206,9 @@ impl RangeDeleter {
         if deletions.iter().flatten().any(|deletion| deletion.was_locked) {
             let neighborhood =
                 indexes.start.saturating_sub(1)..parent.entries.len().min(indexes.end + 1);
-            self.compactor
-                .compact_children(parent, neighborhood, |index| get_emptied(index).is_some())
-                .await;
+            let is_emptied = |index| get_emptied(index).is_some();
+            let merges = self.compactor.compact_children(parent, neighborhood, is_emptied);
+            self.wait_for_merges(walk.pass, merges).await;
         }
         indexes
             .clone()

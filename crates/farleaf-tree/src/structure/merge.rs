@@ -73,7 +73,7 @@ impl Structure {
             return false;
         }
         let _intent = self.session.record_intent(parent.get_state().pointer).await;
-        if self.commit_shrunk(&mut parent).await.is_err() {
+        if self.commit_merge_step(&mut parent).await.is_err() {
             return false;
         }
         drop(parent);
@@ -105,9 +105,15 @@ impl Structure {
                 }
                 remaining = rest;
             }
-            self.commit_shrunk(&mut parent).await?;
+            self.commit_merge_step(&mut parent).await?;
             self.note_shrinkage(&parent, initial_count);
         }
+        Ok(())
+    }
+
+    async fn commit_merge_step(self: &Rc<Self>, guard: &mut Guard) -> Result<(), NoWritableNode> {
+        self.commit_shrunk(guard).await?;
+        self.merge_commit_count.update(|count| count + 1);
         Ok(())
     }
 
@@ -116,13 +122,14 @@ impl Structure {
         self: &Rc<Self>,
         pointer: Pointer,
     ) -> Result<Option<(Pointer, Node)>, NoWritableNode> {
+        let _permit = self.admission.freeze_permits.acquire(1).await;
         let Some(mut guard) = self.lock_node(pointer).await else { return Ok(None) };
         if self.fabric.has_bug(SeededBug("absorb-without-freeze")) {
             return Ok(Some((pointer, guard.node.clone())));
         }
         guard.node.is_frozen = true;
         guard.update_index();
-        self.commit_shrunk(&mut guard).await?;
+        self.commit_merge_step(&mut guard).await?;
         assert!(guard.node.is_frozen, "a freeze adds no bytes, so it does not split its node");
         Ok(Some((pointer, guard.node.clone())))
     }
@@ -203,7 +210,7 @@ impl Structure {
             }
             right.node.entries = entries;
             let adoption = self.adopt_merges(&right).await;
-            self.commit_shrunk(&mut right).await?;
+            self.commit_merge_step(&mut right).await?;
             adoption.into_iter().for_each(|adoption| self.start_adopted_merges(adoption));
             right.update_index();
             self.update_statistics(|statistics| statistics.merges += absorbed.len() as u64);

@@ -21,6 +21,7 @@ mod overflow;
 mod split;
 mod tail_plan;
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use farleaf_pool::Allocator;
@@ -46,6 +47,8 @@ pub(crate) struct Structure {
     allocator: Rc<Allocator>,
     splitter: Splitter,
     downlinks: DownlinkQueue,
+    /// The commits of the merges of this session.
+    pub(crate) merge_commit_count: Cell<u64>,
 }
 
 deref_to_context!(Structure);
@@ -64,6 +67,7 @@ impl Structure {
             overflow: OverflowStore::new(context.clone(), allocator.clone(), node_permits.clone()),
             splitter: Splitter::new(context.clone(), allocator.clone(), &admission),
             downlinks: DownlinkQueue::default(),
+            merge_commit_count: Cell::default(),
             context,
             routes,
             admission,
