@@ -10,6 +10,8 @@ use crate::support::{create_key, create_options, execute_all};
 
 const STEP: Duration = Duration::from_millis(5);
 const TIMEOUT: Duration = Duration::from_millis(500);
+/// The timeout of an empty page restarts until the merges reach a leaf that it has sampled.
+const MAX_MERGE_DELAY: Duration = Duration::from_millis(400);
 const QUEUE_LENGTH: u64 = 2000;
 const VALUE: [u8; 1000] = [7; 1000];
 
@@ -21,8 +23,8 @@ struct Queue {
 }
 
 impl Queue {
-    fn start() -> Self {
-        let mut cluster = Cluster::new(1, create_options(None, 64));
+    fn start(seed: u64) -> Self {
+        let mut cluster = Cluster::new(seed, create_options(None, 64));
         let writer = cluster.connect_worker();
         execute_all(
             &mut cluster,
@@ -66,7 +68,7 @@ impl Queue {
 
 #[test]
 fn a_scan_overtakes_rolling_deletes() {
-    let mut queue = Queue::start();
+    let mut queue = Queue::start(1);
     let completion = queue.scan_oldest(Duration::from_millis(2), 100, 4 * TIMEOUT);
     assert!(matches!(completion.result, Ok(Response::Page { entries, .. }) if entries.len() == 1));
     queue.cluster.finish();
@@ -74,7 +76,7 @@ fn a_scan_overtakes_rolling_deletes() {
 
 #[test]
 fn a_scan_that_cannot_overtake_them_ends_at_the_timeout_of_a_server() {
-    let mut queue = Queue::start();
+    let mut queue = Queue::start(1);
     queue.cluster.engine_options.outcome_timeout = Some(TIMEOUT / 5);
     let completion = queue.scan_oldest(STEP, 100, TIMEOUT * 7 / 5);
     assert!(matches!(completion.result, Ok(_) | Err(Error::NotApplied(Cause::Timeout))));
@@ -83,9 +85,10 @@ fn a_scan_that_cannot_overtake_them_ends_at_the_timeout_of_a_server() {
 
 #[test]
 fn a_scan_of_the_library_that_cannot_overtake_them_ends_at_its_timeout() {
-    let mut queue = Queue::start();
-    // The timeout restarts until the merges reach a sampled leaf. Over 12 seeds that took up to 375 ms.
-    let completion = queue.scan_oldest(STEP, 100, 3 * TIMEOUT);
-    assert_eq!(completion.result, Err(Error::NotApplied(Cause::Timeout)));
-    queue.cluster.finish();
+    for seed in 0..12 {
+        let mut queue = Queue::start(seed);
+        let completion = queue.scan_oldest(STEP, 100, MAX_MERGE_DELAY + TIMEOUT);
+        assert_eq!(completion.result, Err(Error::NotApplied(Cause::Timeout)), "seed {seed}");
+        queue.cluster.finish();
+    }
 }
