@@ -14,6 +14,7 @@ mod empty_leaves;
 mod failover;
 mod fencing;
 mod forecasts;
+mod handoffs;
 mod hot_keys;
 mod large_fleet;
 mod large_value_tail;
