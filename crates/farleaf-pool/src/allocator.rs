@@ -105,7 +105,7 @@ impl Allocator {
         allocator
     }
 
-    /// Returns `count` spare nodes.
+    /// Returns `count` spare nodes. After a failure, see [`Allocator::expects_returned_nodes`].
     pub async fn allocate(
         self: &Rc<Self>,
         count: usize,
@@ -131,7 +131,7 @@ impl Allocator {
                 return Ok(nodes);
             }
             let failed_at = *failed_at.get_or_insert(self.session.fabric.get_time());
-            if !self.wait_for_returned_nodes(failed_at).await {
+            if !self.wait_for_own_nodes(failed_at).await {
                 self.session.fabric.count_event("pool_full");
                 self.return_unused(nodes);
                 return Err(NoWritableNode);
@@ -325,21 +325,23 @@ impl Allocator {
     /// Returns a table with room, which is on an avoided member only if no other has any.
     async fn find_table(&self, count: usize, reserve: u32) -> Option<NodeId> {
         if self.session.avoidance.is_active() && !self.needs_avoided_members() {
-            if let Some(table) = self.search_tables(count, reserve, false).await {
+            if let Some(table) = self.search_tables(count, reserve, false, 1).await {
                 return Some(table);
             }
             self.others_full_until.set(self.session.fabric.get_time() + OTHERS_FULL_DURATION);
         }
-        self.search_tables(count, reserve, true).await
+        self.search_tables(count, reserve, true, 1).await
     }
 
-    /// Reads the used counts of ever more tables, from a random start, until one has room. A
-    /// table whose shard is being copied or moved is the last choice, since a claim waits for it.
+    /// Reads the used counts of ever more tables, from a random start, until they have `min_total` free
+    /// nodes together, and returns one with room. A table whose shard is being copied or moved is the last
+    /// choice, since a claim waits for it.
     async fn search_tables(
         &self,
         count: usize,
         reserve: u32,
         includes_avoided: bool,
+        min_total: usize,
     ) -> Option<NodeId> {
         let table_count = self.session.count_tables();
         let first = self.session.fabric.choose_index(table_count);
@@ -349,6 +351,7 @@ impl Allocator {
             NodeId(index as u32 * GROUP_NODES)
         };
         let (mut probed_count, mut best, mut has_foreign_claims) = (0, None, false);
+        let mut total = 0;
         while probed_count < table_count {
             let end = (probed_count * 4 + PROBE_COUNT).min(table_count);
             let probe = |table| (table, self.session.read(table, 0, 8));
@@ -365,18 +368,19 @@ impl Allocator {
                     || claimed_count
                         > self.claims.borrow().get(&table).map_or(0, |it| it.open_count);
                 let available = GROUP_CAPACITY.saturating_sub(used_count + reserve) as usize;
+                total += available;
                 let score = (self.session.is_writable(table), available.min(count));
                 if available > 0 && best.is_none_or(|(best_score, _)| score > best_score) {
                     best = Some((score, table));
                 }
             }
-            if let Some(((true, _), table)) = best {
+            if let Some(((true, _), table)) = best.filter(|_| total >= min_total) {
                 return Some(table);
             }
             probed_count = end;
         }
         self.scarcity.has_foreign_claims.set(has_foreign_claims);
-        best.map(|(_, table)| table)
+        best.filter(|_| total >= min_total).map(|(_, table)| table)
     }
 
     async fn open_claims(&self, table: NodeId, count: usize) {

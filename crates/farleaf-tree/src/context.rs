@@ -11,7 +11,7 @@ use crate::cache::Cache;
 use crate::delegation::PeakDelay;
 use crate::lost_ranges::RecordCache;
 use crate::options::EngineOptions;
-use crate::pending::PendingTable;
+use crate::pending::{PendingTable, RequestId};
 use crate::request::Cause;
 use crate::statistics::Statistics;
 
@@ -42,6 +42,9 @@ pub(crate) struct Context {
     pub(crate) is_slow: Cell<bool>,
     /// Until then, the backlog of many workers from before a new epoch is on its way.
     pub(crate) resuming_until: Cell<Timestamp>,
+    /// The writes that the `Writer` retries once claimed nodes have been returned.
+    refused_writes: RefCell<Vec<RequestId>>,
+    write_refused: Notify,
     is_aborted: Cell<bool>,
     aborted: Notify,
 }
@@ -57,9 +60,23 @@ impl Context {
             session,
             is_closing: false.into(),
             resuming_until: Cell::default(),
+            refused_writes: RefCell::default(),
+            write_refused: Notify::default(),
             is_aborted: false.into(),
             aborted: Notify::default(),
         })
+    }
+
+    #[cold]
+    pub(crate) fn add_refused_write(&self, id: RequestId) {
+        self.refused_writes.borrow_mut().push(id);
+        self.write_refused.notify_all();
+    }
+
+    /// Waits for [`Context::add_refused_write`], and removes those writes.
+    pub(crate) async fn wait_for_refused_writes(&self) -> Vec<RequestId> {
+        self.write_refused.wait_until(|| !self.refused_writes.borrow().is_empty()).await;
+        self.refused_writes.take()
     }
 
     /// Has the session ended like a failed one. Its tasks may run until then.

@@ -89,10 +89,6 @@ impl Layers {
             admission.lockstep.clone(),
         );
         let responder = Responder::start(context.clone(), inbox.clone(), locks.order.clone());
-        allocator.set_deadline_callback({
-            let responder = responder.clone();
-            move |started_at| responder.compute_wait_deadline(started_at)
-        });
         let balancer = Balancer {
             context: context.clone(),
             admission: admission.clone(),

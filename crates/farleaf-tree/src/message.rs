@@ -34,6 +34,7 @@ const NO_WRITABLE_NODE: u8 = 5;
 const DECLINED: u8 = 6;
 const TICK: u8 = 7;
 const NAMES_HOLDER: u8 = 8;
+const NODES_CLAIMED: u8 = 8;
 /// The top bits of the tag of an answer hold its step, or this if a varint does.
 const LONG_STEP: u8 = 7;
 
@@ -241,6 +242,7 @@ impl AnswerMessage {
             }
             OperationResult::Block(block) => (BLOCK, Some(&block[..])),
             OperationResult::NoWritableNode => (NO_WRITABLE_NODE, None),
+            OperationResult::NodesClaimed => (NO_WRITABLE_NODE | NODES_CLAIMED, None),
             OperationResult::Declined(Redirect::Lock) => (DECLINED, None),
             OperationResult::Declined(Redirect::LockBelow(key)) => (DECLINED, Some(&key[..])),
             OperationResult::Declined(Redirect::Retry) => (DECLINED | NAMES_HOLDER, None),
@@ -278,6 +280,7 @@ impl AnswerMessage {
         let payload = if has_bit(4) { Some(take_string(stream)?) } else { None };
         let result = match tag & KIND_MASK {
             BLOCK => OperationResult::Block(payload.unwrap_or_default().to_vec()),
+            NO_WRITABLE_NODE if tag & NODES_CLAIMED != 0 => OperationResult::NodesClaimed,
             NO_WRITABLE_NODE => OperationResult::NoWritableNode,
             DECLINED => OperationResult::Declined(match payload {
                 Some(mut bytes) if tag & NAMES_HOLDER != 0 => {
@@ -316,6 +319,8 @@ mod tests {
             OperationResult::Declined(Redirect::Retry),
             OperationResult::Declined(Redirect::LockBelow(copy_bytes(b"eight by"))),
             OperationResult::Block(vec![1, 2]),
+            OperationResult::NoWritableNode,
+            OperationResult::NodesClaimed,
         ];
         for (result, step) in
             results.iter().flat_map(|it| [-70_000, 0, 1, 7, 8].map(|step| (it, step)))

@@ -93,6 +93,8 @@ pub(crate) enum OperationResult {
     },
     Block(Vec<u8>),
     NoWritableNode,
+    /// As `NoWritableNode`, but workers have claims on nodes that they are about to return.
+    NodesClaimed,
     /// Not applied.
     Declined(Redirect),
 }
@@ -195,7 +197,7 @@ impl Operation {
 }
 
 impl Origin {
-    /// Passes a final `result` to the caller of an operation of this worker.
+    /// Passes `result` to the caller of an operation of this worker, unless it calls for a retry.
     #[inline]
     pub(crate) fn complete_locally(self, context: &Context, result: OperationResult) {
         let pending = &context.worker.pending;
@@ -209,6 +211,11 @@ impl Origin {
                     Err(Error::from_unapplied(context.get_unwritable_cause())),
                     None,
                 );
+            }
+            (Self::Request(id), OperationResult::NodesClaimed) => {
+                if pending.set_may_have_applied(id, false) {
+                    context.add_refused_write(id);
+                }
             }
             (Self::Reader(reader), OperationResult::Block(block)) => _ = reader.send(block),
             (_, result) => debug_assert!(false, "{result:?} does not complete this operation"),

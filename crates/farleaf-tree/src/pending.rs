@@ -56,6 +56,7 @@ struct PendingRequest {
     /// Its lane and its weight, while it runs in the current session.
     running: Option<(Lane, u16)>,
     may_have_applied: bool,
+    refusal_count: u8,
 }
 
 impl PendingRequest {
@@ -159,6 +160,7 @@ impl PendingTable {
             started_at: started_at.min(submitted_at),
             running: None,
             may_have_applied: false,
+            refusal_count: 0,
         };
         let index = state.requests.insert(pending);
         if let Some(&later) = state.requests.iterate_free_indexes().nth(PREFETCH_DISTANCE) {
@@ -313,12 +315,18 @@ impl PendingTable {
         self.state.borrow_mut().completions.pop_front()
     }
 
-    /// Returns when the timeout of the oldest running write began, or the current time if none runs.
-    pub(crate) fn find_oldest_write_start(&self) -> Timestamp {
+    /// Returns the time until half of the timeout of a pending request has passed.
+    pub(crate) fn get_time_to_half_timeout(&self, id: RequestId) -> Option<Duration> {
+        let started_at = self.state.borrow().find(id)?.started_at;
+        Some(started_at + self.timeout / 2 - self.fabric.get_time())
+    }
+
+    /// Counts a refusal of a pending write for lack of a node, and returns how many it has had.
+    pub(crate) fn count_refusal(&self, id: RequestId) -> Option<u8> {
         let mut state = self.state.borrow_mut();
-        let requests = state.requests.values_mut();
-        let writes = requests.filter(|it| matches!(it.running, Some((Lane::Write, _))));
-        writes.map(|it| it.started_at).fold(self.fabric.get_time(), Timestamp::min)
+        let count = &mut state.find_mut(id)?.refusal_count;
+        *count = count.saturating_add(1);
+        Some(*count)
     }
 
     /// Fails the requests that have timed out, and returns whether there were any.

@@ -1,10 +1,9 @@
 //! A pool without a free node is not full while workers have claims that they can return.
 //!
-//! A worker that finds no free node, in a search or in a periodic check, returns what it has claimed ahead
-//! and claims nothing ahead for a while. An allocation waits for that, and for one check of the others.
-//!
-//! It waits under the lock of a leaf, so successive waits add up for the writes to that leaf. A wait for other
-//! workers therefore ends before any write of this one times out, and is not repeated soon after it has failed.
+//! A worker that finds no free node in a search, or few in a periodic check, returns what it has claimed ahead
+//! and claims nothing ahead for a while. An allocation runs under the lock of a node, so it waits only a few
+//! round trips, for the nodes of its own worker. A request waits for those of the others after the allocation
+//! has failed, without a lock.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -12,24 +11,24 @@ use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
 
-use super::{Allocator, FULL_DURATION, RESERVED_NODES, TIDY_INTERVAL};
+use super::{Allocator, RESERVED_NODES, TIDY_INTERVAL};
 
 /// After it has found no free node, a worker claims none ahead for this long.
 const SCARCE_DURATION: Duration = Duration::from_secs(1);
 /// A check of another worker and the return of its nodes take fewer round trips than this.
 const RETURN_ROUND_TRIPS: u32 = 24;
-
-type DeadlineCallback = dyn Fn(Timestamp) -> Timestamp;
+/// A check needs this many free nodes. With fewer, a commit of a load or of a large value can be refused.
+const MIN_FREE_NODES: usize = 96;
 
 #[derive(Default)]
 pub(super) struct Scarcity {
     scarce_until: Cell<Timestamp>,
     /// When the first allocation since the last successful one found no node.
     pub(super) failed_at: Cell<Option<Timestamp>>,
-    /// [`SCARCE_DURATION`] after a wait for other leases has ended in a refusal. Until then there is no other.
+    /// [`SCARCE_DURATION`] after the other leases should have returned their nodes. Until then none is expected.
     no_wait_until: Cell<Timestamp>,
-    /// The start of the first of the latest successive waits for other leases, and the end of the last.
-    waited_at: Cell<Option<[Timestamp; 2]>>,
+    /// The last allocation that failed may succeed once claims have been returned.
+    expects_nodes: Cell<bool>,
     /// The last search that failed saw claims of other leases.
     pub(super) has_foreign_claims: Cell<bool>,
     /// The settlements that free a node and are not in their table yet.
@@ -37,7 +36,6 @@ pub(super) struct Scarcity {
     /// The commits of this lease that have freed nodes.
     pub(super) commit_count: Cell<u64>,
     free_extents: RefCell<Option<Box<dyn Fn()>>>,
-    get_deadline: RefCell<Option<Box<DeadlineCallback>>>,
 }
 
 impl Allocator {
@@ -46,10 +44,14 @@ impl Allocator {
         self.scarcity.free_extents.replace(Some(Box::new(free_extents)));
     }
 
-    /// Sets the callback that returns the time beyond which no allocation may wait for other workers. Its
-    /// argument is the start of the first of the successive waits.
-    pub fn set_deadline_callback(&self, get_deadline: impl Fn(Timestamp) -> Timestamp + 'static) {
-        self.scarcity.get_deadline.replace(Some(Box::new(get_deadline)));
+    /// Returns whether the allocation that has just failed may succeed within [`Allocator::get_return_time`].
+    pub fn expects_returned_nodes(&self) -> bool {
+        self.scarcity.expects_nodes.get() && self.is_scarce()
+    }
+
+    /// Returns the time in which all live workers return their spare nodes to a pool without a free one.
+    pub fn get_return_time(&self) -> Duration {
+        TIDY_INTERVAL + self.session.fabric.get_round_trip() * RETURN_ROUND_TRIPS
     }
 
     /// Returns whether a recent search has found no free node.
@@ -75,54 +77,50 @@ impl Allocator {
         }
     }
 
-    /// Looks for a free node on behalf of the other workers, if this one has claims.
+    /// Looks for free nodes on behalf of the other workers, if this one has claims.
     pub(super) async fn check_scarcity(self: &Rc<Self>) {
         if !self.claims.borrow().is_empty()
             && !self.is_scarce()
             && self.session.directory.get_live_count() > 1
-            && self.search_tables(1, RESERVED_NODES, true).await.is_none()
+            && self.search_tables(1, RESERVED_NODES, true, MIN_FREE_NODES).await.is_none()
         {
             self.start_scarcity();
         }
     }
 
-    /// Waits after a failed search of an allocation, which first failed at `failed_at`. Returns whether
-    /// another search may succeed.
-    pub(super) async fn wait_for_returned_nodes(self: &Rc<Self>, failed_at: Timestamp) -> bool {
+    /// Waits for the nodes that this lease is freeing, after a failed search of an allocation that first
+    /// failed at `failed_at`. Returns whether another search may succeed.
+    pub(super) async fn wait_for_own_nodes(self: &Rc<Self>, failed_at: Timestamp) -> bool {
         let (fabric, scarcity) = (&self.session.fabric, &self.scarcity);
         // An earlier shortage says nothing about the claims that others have made since.
         scarcity.failed_at.update(|failed_at| failed_at.filter(|_| self.is_scarce()));
         self.start_scarcity();
-        let (now, timeout) =
-            (fabric.get_time(), TIDY_INTERVAL + fabric.get_round_trip() * RETURN_ROUND_TRIPS);
-        let first_failed_at = scarcity.failed_at.get().unwrap_or(now);
-        scarcity.failed_at.set(Some(first_failed_at));
+        let now = fabric.get_time();
+        scarcity.failed_at.update(|failed_at| failed_at.or(Some(now)));
         let expects_own_nodes = scarcity.unwritten_count.get() > 0 || !self.is_full();
-        let deadline = if expects_own_nodes && now < failed_at + timeout {
-            failed_at + timeout
-        } else if scarcity.has_foreign_claims.get()
-            && scarcity.no_wait_until.get() <= now
-            && failed_at < first_failed_at + timeout
-        {
-            let started_at = match scarcity.waited_at.get() {
-                Some([start, end]) if now < end + FULL_DURATION => start,
-                _ => now,
-            };
-            scarcity.waited_at.set(Some([started_at, self.full_until.get().max(now)]));
-            let limit = scarcity.get_deadline.borrow().as_ref().map(|it| it(started_at));
-            limit.into_iter().fold(first_failed_at.min(failed_at) + timeout, Timestamp::min)
-        } else {
-            return false;
-        };
-        if now >= deadline {
-            scarcity.no_wait_until.set(now + SCARCE_DURATION);
+        let deadline = failed_at + fabric.get_round_trip() * RETURN_ROUND_TRIPS;
+        if !expects_own_nodes || now >= deadline {
+            scarcity.expects_nodes.set(self.check_foreign_claims() || expects_own_nodes);
             return false;
         }
-        fabric.count_event("returned_nodes_awaited");
-        // The last search is at `deadline`.
-        self.full_until.update(|until| until.min(deadline));
         let is_freed = self.changed.wait_until(|| !self.is_full());
-        fabric.run_with_timeout(self.full_until.get() - now, is_freed).await;
+        fabric.run_with_timeout(self.full_until.get().min(deadline) - now, is_freed).await;
+        true
+    }
+
+    /// Returns whether other leases have claims, and have not yet had the time to return them.
+    fn check_foreign_claims(&self) -> bool {
+        let (now, scarcity) = (self.session.fabric.get_time(), &self.scarcity);
+        if !scarcity.has_foreign_claims.get() || now < scarcity.no_wait_until.get() {
+            return false;
+        }
+        let deadline = scarcity.failed_at.get().unwrap_or(now) + self.get_return_time();
+        if now >= deadline {
+            scarcity.no_wait_until.set(deadline + SCARCE_DURATION);
+            return false;
+        }
+        // An allocation after `deadline` must not fail by an earlier search.
+        self.full_until.update(|until| until.min(deadline));
         true
     }
 }

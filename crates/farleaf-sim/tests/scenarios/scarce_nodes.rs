@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_sim::requests::{create_delete, create_put};
 use farleaf_sim::{Cluster, HostId, RequiredEvent};
-use farleaf_tree::{Error, MAX_VALUE_BYTES, WriteMode};
+use farleaf_tree::{Entries, Error, MAX_VALUE_BYTES, Request, WriteMode};
 
 use crate::support::{create_options, execute_all};
 
@@ -42,14 +42,15 @@ fn overwrites_reuse_the_nodes_that_they_have_freed() {
     cluster.finish();
 }
 
-#[test]
-fn a_write_gets_the_spare_nodes_of_another_worker() {
+/// `create_request` returns a request that stores one entry.
+fn insert_into_spare_nodes(create_request: fn(&[u8], &[u8]) -> Request) {
     const VALUE_COUNT: u8 = 60;
     let mut event = RequiredEvent::new("returned_nodes_awaited");
     let (mut cluster, other) = create_nearly_full_pool(VALUE_COUNT.into());
     let worker = cluster.connect_worker();
-    let create_insert = |index: u8| create_put(&[index], &[index; MAX_VALUE_BYTES]);
-    execute_all(&mut cluster, other, (0..45).map(create_insert));
+    let create_insert = |index: u8| create_request(&[index], &[index; MAX_VALUE_BYTES]);
+    let create_other_insert = |index: u8| create_put(&[index], &[index; MAX_VALUE_BYTES]);
+    execute_all(&mut cluster, other, (0..45).map(create_other_insert));
     cluster.run_for(Duration::from_millis(60));
     assert!(cluster.check_pool().spare_nodes > 3 * 17);
     for index in 45..VALUE_COUNT - 1 {
@@ -64,6 +65,20 @@ fn a_write_gets_the_spare_nodes_of_another_worker() {
     assert_eq!(cluster.execute(worker, create_insert(u8::MAX)), Err(Error::PoolFull));
     assert!(cluster.network.get_time() - started_at < Duration::from_millis(20));
     cluster.finish();
+}
+
+#[test]
+fn a_write_gets_the_spare_nodes_of_another_worker() {
+    insert_into_spare_nodes(create_put);
+}
+
+#[test]
+fn a_load_gets_the_spare_nodes_of_another_worker() {
+    insert_into_spare_nodes(|key, value| {
+        let mut entries = Entries::default();
+        entries.push(key, value);
+        Request::Load(entries)
+    });
 }
 
 /// The pool has room for the smaller values only. The second worker keeps its claims, since it is paused.
@@ -89,16 +104,19 @@ fn refusals_between_successful_inserts_wait_only_once_for_other_workers() {
 /// Two workers insert values that do not fit, one after the other, while a paused one has claims. Returns the error
 /// of a small insert to the same leaf, which a third worker submits just after the first.
 fn insert_behind_refusals(write_mode: WriteMode) -> Option<Error> {
-    let (mut cluster, other) = create_nearly_full_pool(1);
+    let (mut cluster, _) = create_nearly_full_pool(1);
     cluster.engine_options.timeout = Duration::from_millis(400);
     cluster.engine_options.write_mode = write_mode;
     let workers = cluster.connect_workers(3);
     cluster.network.set_host_delay(workers[2], Duration::from_millis(2));
+    // A new worker has not noticed the shortage, so it claims nodes ahead.
+    let other = cluster.connect_worker();
     cluster.execute(other, create_put(b"other", &[1; 8000])).unwrap();
     cluster.run_for(Duration::from_millis(60));
     cluster.network.set_host_paused(other, true);
-    cluster.submit(workers[0], create_put(&[200, 0], &[1; MAX_VALUE_BYTES]));
+    let large_tag = cluster.submit(workers[0], create_put(&[200, 0], &[1; MAX_VALUE_BYTES]));
     cluster.run_for(Duration::from_millis(10));
+    assert!(cluster.is_pending(large_tag), "the first insert does not wait for nodes");
     let tag = cluster.submit(workers[2], create_put(&[200, 2], b""));
     cluster.run_for(Duration::from_millis(230));
     cluster.submit(workers[1], create_put(&[200, 1], &[1; MAX_VALUE_BYTES]));
@@ -110,10 +128,22 @@ fn a_delegated_write_outlasts_the_waits_of_other_workers() {
     assert_eq!(insert_behind_refusals(WriteMode::Delegate), None);
 }
 
-/// A holder does not know the age of a write that waits for its lock (journal/bug-waits-for-nodes-add-up.md).
 #[test]
-#[should_panic(expected = "known issue: the waits of successive holders add up")]
 fn a_write_that_needs_the_lock_outlasts_the_waits_of_other_workers() {
-    let error = insert_behind_refusals(WriteMode::Spin);
-    assert_eq!(error, None, "known issue: the waits of successive holders add up");
+    assert_eq!(insert_behind_refusals(WriteMode::Spin), None);
+}
+
+#[test]
+fn a_write_that_waits_for_nodes_delays_no_other_write_to_its_leaf() {
+    let (mut cluster, worker) = create_nearly_full_pool(1);
+    let other = cluster.connect_worker();
+    cluster.execute(other, create_put(b"other", &[1; 8000])).unwrap();
+    cluster.run_for(Duration::from_millis(60));
+    cluster.network.set_host_paused(other, true);
+    let tag = cluster.submit(worker, create_put(&[200, 0], &[1; MAX_VALUE_BYTES]));
+    cluster.run_for(Duration::from_millis(20));
+    let completions = execute_all(&mut cluster, worker, [create_put(&[200, 1], b"")]);
+    assert!(completions[0].round_trips < 10 && cluster.is_pending(tag), "{completions:?}");
+    cluster.network.set_host_paused(other, false);
+    cluster.finish();
 }

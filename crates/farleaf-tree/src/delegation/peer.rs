@@ -29,7 +29,9 @@ impl Sent {
         };
         match result {
             OperationResult::Declined(_) => true,
-            OperationResult::Written { .. } | OperationResult::NoWritableNode => read.is_none(),
+            OperationResult::Written { .. }
+            | OperationResult::NoWritableNode
+            | OperationResult::NodesClaimed => read.is_none(),
             OperationResult::Block(bytes) => {
                 read.zip(Block::parse(bytes)).is_some_and(|(action, block)| {
                     block.is_excerpt_for(action.get_probe(), |node| session.has_node(node))

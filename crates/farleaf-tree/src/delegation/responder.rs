@@ -225,17 +225,6 @@ impl Responder {
         }
     }
 
-    /// Returns when an optional wait that began at `started_at` must end, so that the writes behind it are answered
-    /// within their timeouts. A delegated write may have used most of its timeout before it arrived.
-    pub(crate) fn compute_wait_deadline(&self, started_at: Timestamp) -> Timestamp {
-        let quarter = self.worker.options.timeout / 4;
-        let deadline = self.worker.pending.find_oldest_write_start().min(started_at) + 3 * quarter;
-        match self.unanswered_count.get() {
-            0 => deadline,
-            _ => deadline.min(started_at + quarter),
-        }
-    }
-
     #[inline]
     fn is_older_or_abandoned(&self, operation: &Operation, max_age: Duration) -> bool {
         operation.get_remote().is_some_and(

@@ -152,6 +152,24 @@ impl Load {
     /// Stores the first of `indexes` with one commit. Returns their end, and whether that is the
     /// end of the leaf.
     async fn store_in_leaf(&self, indexes: Range<usize>) -> Result<(usize, bool), Interruption> {
+        let mut refusal_count = 0;
+        loop {
+            let result = self.try_store_in_leaf(indexes.clone()).await;
+            refusal_count += 1;
+            if !matches!(result, Err(Interruption::NoWritableNode))
+                || !self.structure.expects_returned_nodes()
+                || !self.structure.wait_for_returned_nodes(self.id, refusal_count).await
+            {
+                return result;
+            }
+        }
+    }
+
+    /// As [`Load::store_in_leaf`], without a wait for the nodes of other workers.
+    async fn try_store_in_leaf(
+        &self,
+        indexes: Range<usize>,
+    ) -> Result<(usize, bool), Interruption> {
         let (structure, key) = (&self.structure, self.copy_key(indexes.start)?);
 
         let mut guard = structure

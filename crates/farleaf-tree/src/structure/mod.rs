@@ -8,6 +8,7 @@
 //! | `acquire` | Locking a node by level and key |
 //! | `commit` | Writing a node to its replicas |
 //! | `split`, `overflow` | The new nodes of a commit |
+//! | `refusal` | The wait of a request for the nodes that other workers have claimed |
 //! | `forecaster`, `tail_plan` | The cuts and the nodes of the next leaves of a tail |
 //! | `downlink` | Naming new nodes in their parent |
 //! | `merge` | Merging nodes into their right siblings |
@@ -18,6 +19,7 @@ mod downlink;
 mod forecaster;
 mod merge;
 mod overflow;
+mod refusal;
 mod split;
 mod tail_plan;
 

@@ -311,7 +311,7 @@ impl BatchCommitter {
         let value = match &reference {
             None => write.value.as_deref().map(StoredValue::from_inline),
             Some(Ok(bytes)) => Some(StoredValue { bytes, is_reference: true }),
-            Some(Err(NoWritableNode)) => return Outcome::Result(OperationResult::NoWritableNode),
+            Some(Err(NoWritableNode)) => return Outcome::Result(self.structure.create_refusal()),
         };
         if !self.parked.slow_puts.is_empty()
             && let Ok(index) = position

@@ -23,7 +23,7 @@ use crate::delegation::{Delegator, Destination};
 use crate::format::view::View;
 use crate::key::OPEN_RANGE_POSITION;
 use crate::locks::{Guard, HotRange, LockClass, LockOutcome, NodeLockState};
-use crate::operation::{Operation, OperationResult, Origin, Redirect};
+use crate::operation::{Operation, Origin, Redirect};
 use crate::options::WriteMode;
 use crate::request::{Bytes, Span};
 use crate::routes::LeftLink;
@@ -609,7 +609,7 @@ impl Combiner {
                 for Operation { origin, .. } in single {
                     self.committer
                         .responder
-                        .deliver_result(origin, OperationResult::NoWritableNode);
+                        .deliver_result(origin, self.structure.create_refusal());
                 }
                 return true;
             }

@@ -18,7 +18,7 @@ use crate::delegation::{Delegator, ParkedWrites, RemoteRequest, Responder};
 use crate::format::node::Route;
 use crate::key::{Probe, copy_bytes};
 use crate::locks::{LockTable, NodeLockState};
-use crate::operation::{Action, Operation, Origin, Redirect};
+use crate::operation::{Action, Operation, OperationResult, Origin, Redirect};
 use crate::pending::RequestId;
 use crate::routes::LeftLink;
 use crate::structure::Structure;
@@ -86,6 +86,7 @@ impl Writer {
         writer.spawner.spawn(writer.clone().reroute_misrouted());
         writer.spawner.spawn(writer.clone().revisit_waiting_operations());
         writer.spawner.spawn(writer.clone().retry_after_failed_holders());
+        writer.spawner.spawn(writer.clone().retry_refused_writes());
         writer
     }
 
@@ -324,6 +325,22 @@ impl Writer {
         loop {
             let operations = self.delegator.wait_for_failed_holder().await;
             operations.into_iter().for_each(|operation| self.retry_operation(operation));
+        }
+    }
+
+    async fn retry_refused_writes(self: Rc<Self>) {
+        loop {
+            for id in self.wait_for_refused_writes().await {
+                self.spawner.spawn(self.clone().retry_refused_write(id));
+            }
+        }
+    }
+
+    async fn retry_refused_write(self: Rc<Self>, id: RequestId) {
+        let Some(refusal_count) = self.worker.pending.count_refusal(id) else { return };
+        match self.structure.wait_for_returned_nodes(id, refusal_count).await {
+            true => self.route_request(id),
+            false => Origin::Request(id).complete_locally(&self, OperationResult::NoWritableNode),
         }
     }
 
