@@ -6,6 +6,7 @@ use std::ops::{Bound, Range};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
 use farleaf_tree::{Bytes, Entries, Error, KeyRange, Request, Response};
 use futures::future::Either;
@@ -28,6 +29,8 @@ const PARALLEL_PAGE_BYTES: usize = 768 << 10;
 /// A worker decodes one page while it waits for the leaves of the other.
 const READS_PER_THREAD: usize = 2;
 const MAX_READS: usize = 16;
+/// The timeouts of parallel reads run at once, so together they should take this part of one.
+const TIMEOUT_FRACTION: f64 = 0.25;
 /// A long page with fewer entries has values outside its leaves, so a parent holds many such pages.
 const MIN_INLINE_PART_ENTRIES: usize = 768;
 
@@ -81,6 +84,9 @@ struct PageRead {
     range: KeyRange,
     /// A closing client accepts only batches.
     reply: Either<SingleReply, Reply<Vec<Outcome>>>,
+    requested_at: Instant,
+    /// The reads in flight at that time, this one included.
+    read_count: usize,
 }
 
 impl PageRead {
@@ -184,7 +190,8 @@ impl Scan {
         }
         while let Some(read) = self.reads.front_mut() {
             let outcome = ready!(read.poll_outcome(context));
-            let range = self.reads.pop_front().expect("the read was polled").range;
+            let PageRead { range, requested_at, read_count, .. } =
+                self.reads.pop_front().expect("the read was polled");
             let Response::Page { mut entries, is_last } =
                 outcome.inspect_err(|_| self.reads.clear())?
             else {
@@ -197,7 +204,11 @@ impl Scan {
             if self.remaining_count == 0 {
                 self.reads.clear();
             } else {
-                self.read_after_page(Some(range).filter(|_| !is_last), &entries);
+                let timeout = self.client.0.threads.options.get_timeout();
+                let reads_per_timeout =
+                    read_count as f64 * timeout.div_duration_f64(requested_at.elapsed());
+                let read_limit = (reads_per_timeout * TIMEOUT_FRACTION) as usize;
+                self.read_after_page(Some(range).filter(|_| !is_last), &entries, read_limit);
             }
             if !entries.is_empty() {
                 return Poll::Ready(Ok(Some(entries)));
@@ -207,7 +218,8 @@ impl Scan {
     }
 
     /// Starts the reads that follow `page`. `range` is that of the page, if it has more keys.
-    fn read_after_page(&mut self, range: Option<KeyRange>, page: &Entries) {
+    /// The link carries `read_limit` parallel reads like that one well within their timeout.
+    fn read_after_page(&mut self, range: Option<KeyRange>, page: &Entries, read_limit: usize) {
         let is_long =
             page.len() == MAX_PAGE_ENTRIES || page.get_byte_count() >= PARALLEL_PAGE_BYTES;
         // All reads can be on one thread, together with a request for fences.
@@ -236,7 +248,7 @@ impl Scan {
         if !can_extrapolate && part_count >= MIN_INLINE_PART_ENTRIES {
             self.fences.get_or_insert_default();
         }
-        while self.reads.len() < max_read_count
+        while self.reads.len() < read_limit.clamp(1, max_read_count)
             && let Some(rest) = &mut self.rest
         {
             let thread = &self.client.get_inboxes()[self.thread_index];
@@ -270,7 +282,7 @@ impl Scan {
             }
             _ => Either::Left(reply),
         };
-        PageRead { range, reply }
+        PageRead { range, reply, requested_at: Instant::now(), read_count: self.reads.len() + 1 }
     }
 }
 

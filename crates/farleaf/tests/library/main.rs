@@ -8,6 +8,7 @@ mod dns;
 mod lifecycle;
 mod model;
 mod restore_space;
+mod slow_links;
 mod space;
 
 use farleaf::blocking::Client;

@@ -1,0 +1,104 @@
+//! Calls that move more bytes than the link of their client carries within the timeout.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use farleaf::blocking::Client;
+use farleaf::testing::TestCluster;
+use farleaf::{MAX_VALUE_BYTES, Options, admin};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+/// The values take at least 4 s in each direction, and one page of a scan 0.25 s.
+const VALUE_COUNT: u32 = 256;
+const LINK_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+
+/// One direction of a link, with the time at which it is idle again. `None` is an unlimited rate.
+type Throttle = Arc<Mutex<Option<Instant>>>;
+
+fn forward_bytes(mut input: &TcpStream, mut output: &TcpStream, link: &Throttle) -> io::Result<()> {
+    output.set_nodelay(true)?;
+    let mut buffer = [0; 16 << 10];
+    while let byte_count @ 1.. = input.read(&mut buffer)? {
+        let arrival_time = link.lock().unwrap().as_mut().map(|idle_at| {
+            *idle_at = Instant::now().max(*idle_at)
+                + Duration::from_secs_f64(byte_count as f64 / LINK_BYTES_PER_SECOND);
+            *idle_at
+        });
+        thread::sleep(arrival_time.map_or(Duration::ZERO, |time| time - Instant::now()));
+        output.write_all(&buffer[..byte_count])?;
+    }
+    Ok(())
+}
+
+/// Returns the address of a proxy for `server`.
+fn start_proxy(server: String, links: [Throttle; 2]) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(&server) else { return };
+            let streams = Arc::new([client, server]);
+            for (index, link) in links.clone().into_iter().enumerate() {
+                let streams = streams.clone();
+                thread::spawn(move || {
+                    let _ = forward_bytes(&streams[index], &streams[1 - index], &link);
+                    streams[1 - index].shutdown(Shutdown::Both)
+                });
+            }
+        }
+    });
+    address
+}
+
+fn create_entries() -> impl Iterator<Item = ([u8; 4], Vec<u8>)> {
+    (0..VALUE_COUNT).map(|index| (index.to_be_bytes(), vec![index as u8; MAX_VALUE_BYTES]))
+}
+
+/// Runs `prepare` at an unlimited rate, and then `action` on the slow link.
+fn run_on_slow_link(prepare: impl FnOnce(&Client), action: impl FnOnce(&Client)) {
+    let cluster =
+        TestCluster::start_unformatted(3, |server| server.memory.capacity_bytes = 64 << 20);
+    let links: [Throttle; 2] = Default::default();
+    let proxies = cluster.get_addresses().iter().map(|it| start_proxy(it.clone(), links.clone()));
+    let options = Options::new(proxies).with_threads(8).with_timeout(TIMEOUT);
+    admin::format_pool(&options).unwrap();
+    let client = Client::connect(&options).unwrap();
+    prepare(&client);
+    links.iter().for_each(|link| *link.lock().unwrap() = Some(Instant::now()));
+    action(&client);
+}
+
+fn load_entries(client: &Client) {
+    client.bulk_load(create_entries()).unwrap();
+}
+
+#[test]
+fn a_put_many_of_large_values_ends_on_a_slow_link() {
+    run_on_slow_link(
+        |_| {},
+        |client| {
+            client.put_many(create_entries()).unwrap();
+            assert_eq!(client.delete_range(..), Ok(VALUE_COUNT.into()));
+        },
+    );
+}
+
+#[test]
+fn a_get_many_of_large_values_ends_on_a_slow_link() {
+    run_on_slow_link(load_entries, |client| {
+        let values = client.get_many(create_entries().map(|(key, _)| key)).unwrap();
+        let values = values.into_iter().map(|value| value.unwrap().to_vec());
+        assert!(values.eq(create_entries().map(|(_, value)| value)));
+    });
+}
+
+#[test]
+fn a_parallel_scan_of_large_values_ends_on_a_slow_link() {
+    run_on_slow_link(load_entries, |client| {
+        let expected = create_entries().map(|(key, value)| (key.to_vec(), value));
+        assert!(crate::collect_entries(client.scan(..)).into_iter().eq(expected));
+    });
+}

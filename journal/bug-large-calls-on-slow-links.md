@@ -1,0 +1,24 @@
+# Batches and scans of large values timed out in their own queue
+
+**Found by.** A model-run test of the library.
+
+**How it showed.** On a healthy pool, and at every repetition: a `put_many` of 4,096 values of 64 KiB at 1 Gbit/s, a `get_many` of 1,500 at 100 Mbit/s,
+and `farleaf scan` of 400 at 20 Mbit/s.
+
+**Cause.** Each started more bytes at once than its link carries within the timeout, which runs for all of them together. A message of a batch
+was bounded only by its number of requests, and a scan read two pages per thread on any link.
+
+**Fix.**
+
+| Call | Rule |
+| --- | --- |
+| `put_many` | A message ends at 1 MiB. |
+| `get_many` | It cannot know the sizes. If lookups time out while others of their message have returned at least 1 MiB, it repeats them, in messages of half the number that returned. Each repetition follows progress, so the call ends. |
+| A scan | It reads as many pages at once as take a quarter of the timeout, by the time of its last page. |
+
+A `get_many` that starts with small messages was rejected: a few small values say nothing about the next.
+
+**Cost.** A `put_many` takes one more round of writes per MiB. A `get_many` of large values that includes an unavailable key fails after two timeouts.
+A link must still carry 1 MiB to both copies within the timeout.
+
+**Tests.** `library/slow_links.rs`. All three failed before. The cases above pass with a rate limit of the kernel, as does a `get_many` of 4,096 values at 100 Mbit/s.
