@@ -16,7 +16,7 @@ which phpredis does not. An array of errors as the reply to `EXEC` would need no
 
 One other refusal shifted replies: after `CLIENT REPLY OFF` or `SKIP` a client expects fewer replies than it got. That refusal closes the connection too.
 
-**Cost.** A client learns of the refusal at `EXEC`. An unnamed one must reconnect.
+**Cost.** A client learns of the refusal at `EXEC`. An unnamed one must reconnect. Within `pipeline()`, phpredis reports the refusal only as an empty list of results, and Predis 1.1 raises a `TypeError` for an atomic pipeline.
 
-**Tests.** `a_client_that_stops_reading_at_the_first_error_of_a_transaction_stays_in_step`, `a_client_that_may_be_phpredis_gets_no_reply_after_a_refused_transaction` and
+**Tests.** `test_php_clients_after_a_refused_transaction`, `a_client_that_stops_reading_at_the_first_error_of_a_transaction_stays_in_step`, `a_client_that_may_be_phpredis_gets_no_reply_after_a_refused_transaction` and
 `a_client_that_expects_no_reply_gets_none_for_a_later_command`.

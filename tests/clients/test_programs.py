@@ -1,4 +1,4 @@
-"""redis-cli, redis-benchmark, redis_exporter and the Node.js clients."""
+"""redis-cli, redis-benchmark, redis_exporter, and the Node.js and PHP clients."""
 
 import re
 import socket
@@ -69,3 +69,18 @@ def test_redis_benchmark(cluster: Cluster) -> None:
 def test_node_clients(cluster: Cluster) -> None:
     script = Path(__file__).with_name("node_clients.test.js")
     assert "# pass 8\n" in cluster.run_program("node", "--test", "--test-reporter=tap", script)
+
+
+@pytest.mark.parametrize("kind", ["transaction", "pipeline"])
+@pytest.mark.parametrize("library", ["predis", "phpredis"])
+def test_php_clients_after_a_refused_transaction(cluster: Cluster, library: str, kind: str) -> None:
+    client, script = cluster.connect_client(), Path(__file__).with_name("php_clients.php")
+    client.set("a", "first")
+    client.set("b", "second")
+    outcome, *results = cluster.run_program("php", script, library, kind).splitlines()
+    assert outcome == ("[[]]" if (library, kind) == ("phpredis", "pipeline") else "exception")
+    # The server closes the connection. Only Predis reconnects by itself.
+    for result, value in zip(results, ['"first"', '"second"'] * 2, strict=True):
+        assert result in (value, "exception"), results
+    assert library == "phpredis" or results[1:] == ['"second"', '"first"', '"second"']
+    assert client.mget("a", "b", "c") == [b"first", b"second", None]
