@@ -223,3 +223,15 @@ fn a_range_delete_of_a_connected_client_ends_with_any_input_behind_it() {
     deleter.0.get_ref().shutdown(Shutdown::Both).unwrap();
     assert!(!is_stopped, "known issue: the range delete of a connected client has stopped");
 }
+
+/// After its timeout the client keeps its connection open, as the asynchronous ones of the `redis` crate do.
+#[test]
+#[should_panic(expected = "known issue: a write that has timed out in its client")]
+fn a_write_that_has_timed_out_in_a_connected_client_does_not_run() {
+    let (fixture, client) = Fixture::start_with_slow_range(TEST_TIMEOUT);
+    let mut writer = fixture.start_slow_range_delete(&client, "SET old:0 abandoned\r\n");
+    client.put("old:0", "acknowledged").unwrap();
+    assert!(writer.receive_reply().starts_with(':') && writer.receive_reply() == "+OK");
+    let is_overwritten = client.get("old:0").unwrap().as_deref() == Some(b"abandoned");
+    assert!(!is_overwritten, "known issue: a write that has timed out in its client has run");
+}
