@@ -16,3 +16,19 @@ A byte limit in each scan request would also save the reads of the entries that 
 large values per round trip. On a busy host, up to 3% of those pages timed out with 8 clients, and 41% with 16.
 
 **Test.** `pages_and_multi_gets_of_large_values_stay_within_the_memory_bound`.
+
+## Pipelines of large requests
+
+A later model-run test sent pipelines of `DEL`s of 15,000 keys of 256 bytes. A thread added up to 335 MiB while it counted 121. With the C library's allocator the two figures differed by 13 MiB. Input buffers of up to
+32 MiB grew by copying, and mimalloc, which [returns no memory](read-path.md), found no use for most of the earlier copies.
+
+| Change | Added MiB, 12 clients | 60 clients |
+| --- | --- | --- |
+| None | 119 to 335 | 293 |
+| Only sizes that are powers of two | 223 to 272 | |
+| Input that is received ahead waits in chunks of 64 KiB, and the buffer holds about one request | 139 to 224 | 245 to 271 |
+| Also, a buffer of 1 MiB or more counts with the one that it replaced, and a write with its key | 119 to 183 | 195 to 210 |
+
+**Cost.** Input that is received ahead is copied twice more. A third fewer large requests fit into the budget: with 40 such clients, 65% of the `DEL`s failed instead of 33%.
+
+**Test.** `pipelines_of_large_deletes_stay_within_the_memory_bound`.

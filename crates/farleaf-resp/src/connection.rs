@@ -28,6 +28,8 @@ const SEND_CHUNK_BYTES: usize = 256 << 10;
 /// The input buffer of a connection that fills a smaller one. A turn can then start a whole window of
 /// commands, which the worker batches.
 const STREAMING_INPUT_BYTES: usize = 256 << 10;
+/// One turn receives at most this much input that it cannot start yet.
+const MAX_AHEAD_BYTES_PER_TURN: usize = 1 << 20;
 /// The least room of an admitted connection that has nothing in progress. It covers any one entry.
 const MIN_GRANTED_BYTES: usize = MAX_LOOKUP_BYTES + 1024;
 /// The same if it is not admitted, for commands that start no operation.
@@ -180,7 +182,7 @@ impl Connection {
     }
 
     pub(crate) fn count_input_bytes(&self) -> usize {
-        self.socket.get_input().len() + self.socket.count_queued_bytes()
+        self.socket.get_received_length() + self.socket.count_queued_bytes()
     }
 
     /// Fails the commands that have arrived and not started, for `cause`.
@@ -253,12 +255,13 @@ impl Connection {
         let (free_bytes, limits) = (room.free_bytes, self.pipeline.get_limits());
         let stop_reason = if self.socket.get_unsent_length() < limits.unsent_bytes {
             self.receive_and_start(&mut room, turn)?
-        } else if self.socket.get_input().len() >= limits.input_bytes {
+        } else if self.socket.get_received_length() >= limits.input_bytes {
             // A client that is blocked in its own write would otherwise wait forever.
             self.is_stalled = true;
             return Ok(Progress::Waiting);
-        } else if !self.socket.is_readable() || self.receive_input(&mut room, turn)? {
-            return Ok(self.get_receive_progress());
+        } else if !self.socket.can_receive_ahead() || self.receive_ahead(&mut room, turn.grant)? {
+            let is_runnable = self.socket.can_receive_ahead();
+            return Ok(if is_runnable { Progress::Runnable } else { Progress::Waiting });
         } else {
             StopReason::GrantUsed
         };
@@ -271,14 +274,14 @@ impl Connection {
         self.is_backlogged = matches!(stop_reason, StopReason::WindowFull | StopReason::GrantUsed);
         self.is_drained = stop_reason == StopReason::IncompleteInput && !self.socket.is_readable();
         let is_input_held_back =
-            self.is_backlogged && self.pipeline.has_long_write() && self.socket.is_readable();
+            self.is_backlogged && self.pipeline.has_long_write() && self.socket.can_receive_ahead();
         // A long write continues only while its client is connected, and the end of the stream arrives
         // only after all other input.
         let has_read_ahead = is_input_held_back
             && self.liveness.is_proof_expiring(turn.submitter.now)
             && self.get_used_bytes() < turn.grant.allowed_bytes
-            && self.socket.get_input().len() < limits.input_bytes
-            && self.receive_input(&mut room, turn)?;
+            && self.socket.get_received_length() < limits.input_bytes
+            && self.receive_ahead(&mut room, turn.grant)?;
         let is_runnable = has_read_ahead
             || self.pipeline.is_closed()
             || match stop_reason {
@@ -416,15 +419,28 @@ impl Connection {
         self.receive_once()?;
         self.is_streaming = self.socket.is_readable();
         if can_grow || !is_small {
-            room.take_bytes(self.socket.get_capacity_bytes() - capacity_bytes);
+            room.take_bytes(self.socket.get_capacity_bytes().saturating_sub(capacity_bytes));
         }
         Ok(true)
     }
 
+    /// As [`Connection::receive_input`], for commands that cannot start yet.
+    fn receive_ahead(&mut self, room: &mut Room, grant: Grant) -> io::Result<bool> {
+        let received_length = self.socket.get_received_length();
+        if room.free_bytes == 0 || (grant.window == 0 && received_length >= MIN_LOCAL_BYTES) {
+            return Ok(false);
+        }
+        let max_length = (self.pipeline.get_limits().input_bytes - received_length)
+            .min(room.free_bytes)
+            .min(MAX_AHEAD_BYTES_PER_TURN);
+        let length = self.socket.receive_ahead(max_length)?;
+        self.liveness.record_receive(length);
+        room.take_bytes(length);
+        Ok(true)
+    }
+
     fn receive_once(&mut self) -> io::Result<()> {
-        let length = self.socket.get_input().len();
-        self.socket.receive()?;
-        self.liveness.record_receive(self.socket.get_input().len() - length);
+        self.liveness.record_receive(self.socket.receive()?);
         Ok(())
     }
 
@@ -445,7 +461,7 @@ impl Connection {
     }
 
     fn send_replies(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
-        let has_unread_commands = !self.socket.get_input().is_empty()
+        let has_unread_commands = self.socket.get_received_length() > 0
             || (self.socket.is_readable() && !self.socket.has_hangup());
         loop {
             buffer.clear();
@@ -471,7 +487,7 @@ impl Connection {
                 self.socket.finish_sending()?;
             }
         }
-        Ok(self.get_receive_progress())
+        Ok(if self.socket.is_readable() { Progress::Runnable } else { Progress::Waiting })
     }
 
     /// Returns whether the client is still sending, or may not have read all replies.
@@ -480,9 +496,5 @@ impl Connection {
         Ok(self.has_discarded_input
             || activity.acknowledged_count < sent_count
             || (sent_count > 0 && activity.send_idle_duration < LINGER_TIMEOUT))
-    }
-
-    fn get_receive_progress(&self) -> Progress {
-        if self.socket.is_readable() { Progress::Runnable } else { Progress::Waiting }
     }
 }

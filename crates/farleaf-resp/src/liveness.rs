@@ -65,7 +65,7 @@ impl Liveness {
 
     #[inline]
     pub(crate) fn record_turn_end(&mut self, socket: &Socket) {
-        self.has_unreceived_input = socket.is_readable();
+        self.has_unreceived_input = socket.can_receive_ahead();
     }
 
     /// Looks for newer proof. The events of `socket` before `observed_at` have been handled.

@@ -47,7 +47,8 @@ impl SizeEstimate {
                     Condition::Equals(expected) => expected.len(),
                     _ => 0,
                 };
-                write.value.as_ref().map_or(0, Bytes::len)
+                write.key.len()
+                    + write.value.as_ref().map_or(0, Bytes::len)
                     + expected_length
                     + usize::from(write.return_previous) * MAX_VALUE_BYTES
             }

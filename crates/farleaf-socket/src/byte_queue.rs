@@ -54,6 +54,16 @@ impl ByteQueue {
         Some(&self.chunks.front()?[self.offset..])
     }
 
+    /// Moves the first `max_length` bytes, or all, to the end of `output`.
+    pub(crate) fn move_front(&mut self, output: &mut Vec<u8>, mut max_length: usize) {
+        while let Some(bytes) = self.get_front().filter(|_| max_length > 0) {
+            let length = bytes.len().min(max_length);
+            output.extend_from_slice(&bytes[..length]);
+            self.consume_front(length);
+            max_length -= length;
+        }
+    }
+
     /// Removes `length` of the bytes that [`ByteQueue::get_front`] returns.
     pub fn consume_front(&mut self, length: usize) {
         self.offset += length;

@@ -20,6 +20,9 @@ use crate::byte_queue::ByteQueue;
 const MIN_READ_BYTES: usize = 16 << 10;
 /// A larger input buffer grows by an eighth, because its capacity counts toward a memory budget.
 const MAX_DOUBLED_BYTES: usize = 3 << 20;
+const MIN_LARGE_BYTES: usize = 1 << 20;
+/// The room that [`Socket::receive_ahead`] offers to one `recv`.
+const AHEAD_READ_BYTES: usize = 64 << 10;
 /// [`Socket::shrink_buffers`] keeps this much of the input buffer.
 const RETAINED_BYTES: usize = 128 << 10;
 /// The kernel probes a connection that was idle this long, and closes it if the peer is gone.
@@ -31,6 +34,8 @@ pub struct Socket {
     peer_address: SocketAddr,
     input: Vec<u8>,
     consumed_length: usize,
+    /// Received bytes that follow `input`.
+    backlog: ByteQueue,
     unsent: ByteQueue,
     /// The bytes that the kernel has taken.
     sent_count: u64,
@@ -54,6 +59,7 @@ impl Socket {
             stream: TcpStream::from_std(stream),
             input: Vec::new(),
             consumed_length: 0,
+            backlog: ByteQueue::default(),
             unsent: ByteQueue::default(),
             sent_count: 0,
             is_readable: false,
@@ -92,19 +98,26 @@ impl Socket {
     /// Returns whether [`Socket::receive`] may make progress without another event.
     #[inline]
     pub fn is_readable(&self) -> bool {
+        self.can_receive_ahead() || self.backlog.get_length() > 0
+    }
+
+    /// Returns whether the kernel may have bytes, or the end of the stream, that were not received.
+    #[inline]
+    pub fn can_receive_ahead(&self) -> bool {
         self.is_readable && !self.is_at_end
     }
 
-    /// Returns whether the peer has finished sending, and all of its bytes were received.
+    /// Returns whether the peer has finished sending, and all of its bytes have reached the input.
     #[inline]
     pub fn is_at_end(&self) -> bool {
-        self.is_at_end
+        self.is_at_end && self.backlog.get_length() == 0
     }
 
-    /// Appends to the input with at most one system call.
-    pub fn receive(&mut self) -> io::Result<()> {
+    /// Appends to the input from the backlog, or else with at most one system call. Returns the number of
+    /// bytes that came from the kernel.
+    pub fn receive(&mut self) -> io::Result<usize> {
         if !self.is_readable() {
-            return Ok(());
+            return Ok(0);
         }
         // Moving the rest costs no more than consuming the start did.
         if self.consumed_length * 2 >= self.input.len() {
@@ -112,12 +125,44 @@ impl Socket {
             self.consumed_length = 0;
         }
         let length = self.input.len();
-        if length >= MAX_DOUBLED_BYTES && self.input.capacity() - length < MIN_READ_BYTES {
-            self.input.reserve_exact(length / 8);
+        if self.input.capacity() - length < MIN_READ_BYTES {
+            // The allocator can reuse freed buffers best if they have few sizes.
+            self.input.reserve_exact(match length < MAX_DOUBLED_BYTES {
+                true => (length + MIN_READ_BYTES).next_power_of_two() - length,
+                false => length / 8,
+            });
         }
-        self.input.reserve(MIN_READ_BYTES);
-        let room = self.input.capacity() - self.input.len();
-        match recv(&self.stream, spare_capacity(&mut self.input), RecvFlags::empty()) {
+        let room = self.input.capacity() - length;
+        if self.backlog.get_length() > 0 {
+            self.backlog.move_front(&mut self.input, room);
+            return Ok(0);
+        }
+        let result = recv(&self.stream, spare_capacity(&mut self.input), RecvFlags::empty());
+        self.record_receive(result, room)
+    }
+
+    /// Receives about `max_length` bytes that are not needed yet into the backlog, from which
+    /// [`Socket::receive`] takes them later. Returns their number. In the input they would be copied
+    /// as it grows, and each copy would leave free memory that no later one fits in.
+    pub fn receive_ahead(&mut self, max_length: usize) -> io::Result<usize> {
+        let (mut buffer, mut total_length) = ([0; AHEAD_READ_BYTES], 0);
+        while self.can_receive_ahead() && total_length < max_length {
+            let result = recv(&self.stream, &mut buffer, RecvFlags::empty());
+            let length = self.record_receive(result, buffer.len())?;
+            self.backlog.push_bytes(&buffer[..length]);
+            total_length += length;
+        }
+        Ok(total_length)
+    }
+
+    /// Returns the length in the `result` of a `recv` into `room` bytes.
+    #[inline]
+    fn record_receive(
+        &mut self,
+        result: Result<(usize, usize), Errno>,
+        room: usize,
+    ) -> io::Result<usize> {
+        match result {
             Ok((0, _)) => self.is_at_end = true,
             // A short read has emptied the socket, so new bytes raise a new event. This saves the
             // call that would return EAGAIN.
@@ -126,7 +171,7 @@ impl Socket {
             Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
-        Ok(())
+        Ok(result.map_or(0, |(length, _)| length))
     }
 
     /// Lets the input buffer hold `byte_count` bytes, so that one [`Socket::receive`] can take more.
@@ -134,7 +179,13 @@ impl Socket {
         self.input.reserve_exact(byte_count.saturating_sub(self.input.len()));
     }
 
-    /// Returns the bytes that were received and not consumed.
+    /// Returns the length of the input and the backlog.
+    #[inline]
+    pub fn get_received_length(&self) -> usize {
+        self.get_input().len() + self.backlog.get_length()
+    }
+
+    /// Returns the bytes that were received and not consumed, without the backlog.
     #[inline]
     pub fn get_input(&self) -> &[u8] {
         &self.input[self.consumed_length..]
@@ -212,10 +263,16 @@ impl Socket {
         rustix::io::ioctl_fionread(&self.stream).unwrap_or(0) as usize
     }
 
-    /// Returns the memory that the buffers take.
+    /// Returns the memory that the buffers take. A large input buffer counts with the one that it has
+    /// replaced, because the allocator keeps that memory and seldom finds another use for it.
     #[inline]
     pub fn get_capacity_bytes(&self) -> usize {
-        self.input.capacity() + self.unsent.get_capacity_bytes()
+        let capacity = self.input.capacity();
+        let replaced_bytes = if capacity >= MIN_LARGE_BYTES { capacity / 2 } else { 0 };
+        capacity
+            + replaced_bytes
+            + self.backlog.get_capacity_bytes()
+            + self.unsent.get_capacity_bytes()
     }
 
     /// Shrinks the input buffer to its content, if it is less than a quarter full.

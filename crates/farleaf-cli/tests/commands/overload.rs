@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpStream};
 use std::thread;
 use std::time::Duration;
 
-use farleaf_launcher::{Launcher, Node, list_addresses};
+use farleaf_launcher::{Launcher, MemorySettings, Node, list_addresses};
 
 use crate::support::*;
 
@@ -100,6 +100,35 @@ fn pages_and_multi_gets_of_large_values_stay_within_the_memory_bound() {
         let added_kib = process.status().unwrap().vmhwm.unwrap() - initial_kib;
         // The bound is 256 MiB, and the allocator keeps freed memory.
         assert!((32 << 10..288 << 10).contains(&added_kib), "{commands:.5} added {added_kib} KiB");
+    }
+}
+
+#[test]
+fn pipelines_of_large_deletes_stay_within_the_memory_bound() {
+    let mut settings = MemorySettings::new(64 << 20);
+    settings.latency = Duration::from_millis(2);
+    let pool = Pool { nodes: create_launcher().start_memory_servers(3, &settings, None).unwrap() };
+    pool.run(&["init"]);
+    // The input of 12 clients is received ahead. That of 60 fills the budget with their current commands.
+    for client_count in [12, 60] {
+        let server = start_server(&create_launcher(), &pool, &[]);
+        let process = procfs::process::Process::new(server.get_id().cast_signed()).unwrap();
+        let initial_kib = process.status().unwrap().vmhwm.unwrap();
+        let run_client = |client: usize| {
+            let keys: String =
+                (0..15_000).map(|it| format!("$256\r\n{client:02}{it:0254}\r\n")).collect();
+            let command = format!("*15001\r\n$3\r\nDEL\r\n{keys}");
+            let mut connection = Connection::open(&server);
+            // A client that is descheduled while others wait for its memory is closed.
+            _ = (std::iter::repeat_n(&*command, 180 / client_count).chain(["QUIT\r\n"]))
+                .try_for_each(|it| connection.0.get_mut().write_all(it.as_bytes()));
+            _ = std::io::copy(&mut connection.0, &mut std::io::sink());
+        };
+        thread::scope(|scope| {
+            (0..client_count).for_each(|it| drop(scope.spawn(move || run_client(it))));
+        });
+        let added_kib = process.status().unwrap().vmhwm.unwrap() - initial_kib;
+        assert!((32 << 10..256 << 10).contains(&added_kib), "{client_count}: {added_kib} KiB");
     }
 }
 
