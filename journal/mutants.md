@@ -77,3 +77,20 @@ Each test below fails with its mutant and passes without it. None found a bug in
 | A sender that ended before its first request counts as live. | It costs only time. A new sender has the echo 0, which is later than no stamp, so its writes are parked. An ended sender echoes no tick. |
 | A reader caches one leaf too many of an abandoned forecast. | `a_reader_does_not_cache_the_unlinked_leaf_of_an_abandoned_forecast`. With the mutant, a lookup returns a value that was rolled back. The same mistake where one forecast replaces another still survives this test. |
 | A write that returns from the block writer gets the stamp 0. | Its code is gone: `Operation::for_request` takes the stamp for all three callers, and four tests fail if that is 0. No script reaches the block writer's case, which takes a merge in progress. |
+
+## Moved, returning and former members
+
+57 mutants removed one rule each of the search by incarnation, the readmission without a reset, the verification of images and the uncertain leaves. 32 survived the tests of those changes.
+Other tests, most of them new, fail with 18 of them: `membership/moved_members.rs`, `scenarios/salvage/`, and the unit tests of `change`, `rollback_log` and `survey`. The rest have no test:
+
+| Mutant | Reason |
+| --- | --- |
+| A survey or a search omits the addresses at which the last lease found members (2). | They are in the list of the process or in the configuration too, so it costs only time. |
+| A search keeps the connection to an old image. | The attempt rejects it again. |
+| An abandoned member is readmitted without a reset. | A salvage forgets its replicas of the shards without a backup. |
+| An uncertain leaf keeps its state after the recovery. | It is a claim of no lease, which the sweep settles. |
+| One empty server replaces two members. | It needs two names for one server, and no test has that in a recovery. |
+| Two processes with different DNS caches relocate a member in turn. | The simulator has one mapping of names. |
+| A former member in a later epoch is used. A readmitted member stays a witness for others. A former primary does not inherit the rollbacks of its time as a backup (3). | Each needs three or more membership faults in one order. No script was written. |
+| A copy clears the lock words first. Uncertain leaves are erased last. A locked free node keeps its image (3). | Each needs a crash or a stale pointer within a few verbs. No script was written. |
+| Uncertain leaves stay although a group is lost. | Unit tests cover the rule and its input, but not the call between them. |

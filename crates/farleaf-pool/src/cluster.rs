@@ -45,6 +45,7 @@ mod suspicion;
 mod transfers;
 mod unrevoked;
 mod upkeep;
+mod veto;
 
 pub(crate) use self::contact::sleep_randomly;
 pub use admin::{add_server, drain_server, replace_server};

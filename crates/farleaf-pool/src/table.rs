@@ -1,10 +1,10 @@
 //! The format of an allocation table.
 //!
 //! Word 0 counts the nodes that are not free, and in its high half those that are claimed, so that a search for
-//! free nodes reads one word per table. Node `i` of the group has its generation and its state at byte `16 * i`. A table of
-//! zeros is valid and describes nodes that were never used.
+//! free nodes reads one word per table. Word 1 has the epoch of the last reset. Node `i` of the group has its generation and its
+//! state at byte `16 * i`. A table of zeros is valid and describes nodes that were never used.
 
-use farleaf_fabric::LeaseId;
+use farleaf_fabric::{Epoch, LeaseId};
 
 use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 
@@ -95,12 +95,13 @@ impl Table {
         u32::from_le_bytes(self.0.as_chunks().0[0])
     }
 
-    /// Returns whether this could be the table of a group that a recovery has found no copy of.
-    pub fn may_be_reset(&self) -> bool {
-        let first = self.get_entry(NodeId(1));
-        first.state == NodeState::Free
-            && first.generation != 0
-            && Self::list_nodes(NodeId(0)).all(|node| self.get_entry(node) == first)
+    /// Returns the epoch in which a recovery last found no copy of the group, or 0.
+    pub(crate) fn get_reset_epoch(&self) -> Epoch {
+        Epoch(u64::from_le_bytes(self.0.as_chunks().0[1]))
+    }
+
+    pub(crate) fn set_reset_epoch(&mut self, epoch: Epoch) {
+        self.0.as_chunks_mut().0[1] = epoch.0.to_le_bytes();
     }
 
     /// Returns the entry of `node`, which must be in this group.

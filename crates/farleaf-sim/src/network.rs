@@ -291,8 +291,14 @@ impl Network {
             let link_delay = host.link_delay.filter(|it| it.0 == server).map(|it| it.1);
             delay += host.request_delay + link_delay.unwrap_or_default();
         }
-        let sent_at =
-            self.occupy_link(self.pipes[pipe].server, message.as_ref().map_or(0, Vec::len));
+        let (server, byte_count) = (self.pipes[pipe].server, message.as_ref().map_or(0, Vec::len));
+        if self.servers[server.0]
+            .frame_limit
+            .is_some_and(|it| it.0 == direction && byte_count > it.1)
+        {
+            delay += Duration::from_hours(24);
+        }
+        let sent_at = self.occupy_link(server, byte_count);
         let arrival = sent_at + self.options.round_trip / 2 + delay;
 
         self.pipes[pipe].get_channel(direction).messages.push_back((arrival, message));

@@ -4,47 +4,54 @@
 use std::time::Duration;
 
 use farleaf_fabric::control::Call;
-use farleaf_fabric::{Epoch, Fabric, SeededBug};
+use farleaf_fabric::{Epoch, SeededBug};
 use futures::future::{try_join, try_join_all};
 
 use super::change::Change;
-use super::configuration::{FormerMember, Purpose, Replica, Transfer};
+use super::configuration::{FormerMember, Purpose, Replica, Shard, Transfer};
 use super::contact::{Contact, limit_request, send_call};
 use super::copy::CHUNK_NODES;
 use super::error::{AdminError, ChangeError, JoinError};
 use super::format::claim_server;
 use super::lease::Lease;
-use super::metadata::{CLAIM_WORD, locate_marker, locate_start_record, read_word, wait_for_verb};
+use super::metadata::{
+    CLAIM_WORD, locate_marker, locate_start_record, read_word, transfer_probe, wait_for_verb,
+};
 use super::starts::{check_newer_records, read_start_records};
 use crate::layout::NODE_BYTES;
 
 /// A step of a probe gets this time and this many average round trips, which is less than the time after which
 /// a joining worker reports a member.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
+/// Replaces [`PROBE_TIMEOUT`] while a shard has no backup.
+const URGENT_PROBE_TIMEOUT: Duration = Duration::from_millis(900);
 const PROBE_ROUND_TRIPS: u32 = 8;
 
-/// Returns whether the server at `address` opens a lease, and transfers one chunk of a copy, each within the
-/// timeout. Otherwise the workers would take it for silent when they join or copy to it.
-pub(super) async fn check_usable_link(fabric: &Fabric, address: &str) -> Result<bool, JoinError> {
-    let (started_at, timeout) =
-        (fabric.get_time(), PROBE_TIMEOUT + PROBE_ROUND_TRIPS * fabric.get_round_trip());
+/// Returns whether the server at `address` opens a lease, and receives and sends one chunk of a copy, each
+/// within the timeout. Otherwise the workers would take it for silent when they join or copy to it.
+pub(super) async fn check_usable_link(lease: &Lease, address: &str) -> Result<bool, JoinError> {
+    let (fabric, started_at) = (&lease.fabric, lease.fabric.get_time());
+    let timeout = match lease.configuration.shards.iter().all(Shard::has_backup) {
+        true => PROBE_TIMEOUT,
+        false => URGENT_PROBE_TIMEOUT,
+    } + PROBE_ROUND_TRIPS * fabric.get_round_trip();
     let contact = Contact::connect(fabric, address).await?;
     let measure = async {
         let opened_at = fabric.get_time();
-        wait_for_verb(&contact.link, contact.link.read(CLAIM_WORD, CHUNK_NODES * NODE_BYTES))
-            .await?;
+        transfer_probe(&contact.link, CHUNK_NODES * NODE_BYTES).await?;
         Ok((opened_at - started_at).max(fabric.get_time() - opened_at) < timeout)
     };
     contact.run_with_lease(fabric, measure).await
 }
 
-/// Returns the change that admits the server at an evicted `address`, or that stops the pool if that
-/// server proves the pool's data to be old.
+/// Returns the change that admits the server at `location` under an evicted `address`, or that stops the pool if
+/// that server proves the pool's data to be old.
 pub(super) async fn prepare_readmission(
     lease: &Lease,
     address: &str,
+    location: &str,
 ) -> Result<Change, AdminError> {
-    match prepare_admission(lease, address, false).await {
+    match prepare_admission_at(lease, address, location, false).await {
         Err(AdminError::Invalid(ChangeError::NewerServer { address })) => {
             tracing::error!(address, "an evicted server has newer data: stopping the pool");
             Ok(Change::Stop { address })
@@ -60,8 +67,18 @@ pub(super) async fn prepare_admission(
     address: &str,
     adds_shards: bool,
 ) -> Result<Change, AdminError> {
+    prepare_admission_at(lease, address, address, adds_shards).await
+}
+
+/// As [`prepare_admission`], for a server that runs at `location`. The configuration gets `address`.
+async fn prepare_admission_at(
+    lease: &Lease,
+    address: &str,
+    location: &str,
+    adds_shards: bool,
+) -> Result<Change, AdminError> {
     let (fabric, configuration) = (&lease.fabric, &lease.configuration);
-    let mut contact = Contact::connect(fabric, address).await?;
+    let mut contact = Contact::connect(fabric, location).await?;
     if contact.info.epoch > Epoch(0)
         && configuration.find_member(contact.info.incarnation).is_none()
     {
@@ -80,8 +97,8 @@ pub(super) async fn prepare_admission(
         tracing::info!(address, "resetting a former member");
         let reset =
             send_call(&contact.link, &Call::Reset { incarnation: contact.info.incarnation });
-        limit_request(fabric, address, reset).await?;
-        contact = Contact::connect(fabric, address).await?;
+        limit_request(fabric, location, reset).await?;
+        contact = Contact::connect(fabric, location).await?;
     }
     let change = Change::Admit { address: address.to_owned(), info: contact.info, adds_shards };
     configuration.apply(&change)?;
@@ -170,9 +187,9 @@ async fn verify_former_member(lease: &Lease, contact: &Contact) -> Result<(), Ad
     if configuration.loss_record.is_some() && info.epoch < configuration.salvage_epoch {
         return Err(ChangeError::UnacceptedLoss { address }.into());
     }
-    // A server in a later epoch may have been admitted after this lease opened. One in an earlier epoch
-    // returns only through `find_needed_member`, since this session rules out a reinstatement.
-    if info.epoch > configuration.epoch {
+    // A server in a later epoch may have been admitted after this lease opened, or else is discarded. One in an
+    // earlier epoch returns only through `find_needed_member`, since this session rules out a reinstatement.
+    if info.epoch > configuration.epoch && lease.to_partial().has_accepted_change().await? {
         return Err(JoinError::Reconfiguring.into());
     }
     Ok(())

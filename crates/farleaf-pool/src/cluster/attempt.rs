@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use farleaf_fabric::{Fabric, Link, SeededBug};
+use farleaf_fabric::{Epoch, Fabric, Link, SeededBug};
 use futures::StreamExt;
 use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -18,10 +18,11 @@ use super::configuration::Member;
 use super::contact::{Contact, describe_server, limit_request, raise_epoch, sleep_randomly};
 use super::error::JoinError;
 use super::heartbeat::{get_silence_timeout, monitor_link};
+use super::identity::reject_later_member;
 use super::joiner::search::Search;
 use super::joiner::{Discovery, Joiner};
 use super::lease::{Lease, OpenLink, PartialLease};
-use super::metadata::Record;
+use super::metadata::{Record, transfer_probe, wait_for_verb};
 use super::report::Report;
 use super::starts::Starts;
 
@@ -37,6 +38,8 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(3);
 /// The installer of a configuration raises a member that is in an older epoch, such as a new one.
 /// The other workers do so after a random time below this.
 const REPAIR_DELAY: Duration = Duration::from_millis(200);
+/// More than the largest Ethernet frame.
+const PROBE_BYTES: usize = 16 << 10;
 
 /// Whether an attempt may change the pool.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -175,7 +178,9 @@ impl<'a> Attempt<'a> {
             (0..member_count).map(|member| self.run_member(member)).collect();
         let search = pin!(self.search.run(|| self.failures.borrow().iter().any(|it| it.count > 0)));
         match select(select(tasks.select_next_some(), search), pin!(work)).await {
-            Either::Left((Either::Left((Err(error), _)), _)) => Err(error),
+            Either::Left((Either::Left((Err(error), _)) | Either::Right((Err(error), _)), _)) => {
+                Err(error)
+            }
             Either::Right((result, _)) => result,
         }
     }
@@ -202,6 +207,14 @@ impl<'a> Attempt<'a> {
         if self.mode == Mode::Observer {
             Report::Abstention.post(id, &open);
         }
+        let address = open.link.get_address();
+        if self.joiner.silent_address.borrow().as_deref() == Some(address) {
+            // If its path drops large packets, the member stays missing, and this worker votes against it.
+            let probe = transfer_probe(&open.link, PROBE_BYTES);
+            limit_request(self.fabric, address, probe).await.inspect_err(|_| open.link.close())?;
+            self.joiner.silent_address.take();
+        }
+        self.joiner.veto.withdraw_report(&self.get_member(member).address);
         if self.joiner.is_suspect(&self.get_member(member).address) {
             self.joiner.clear_suspect();
         }
@@ -241,7 +254,8 @@ impl<'a> Attempt<'a> {
             let mut reply = None;
             let error = match contact {
                 Ok(contact) if !self.joiner.known_starts.is_member(&contact, incarnation) => {
-                    reply = Some(contact);
+                    let configuration = self.lease.borrow().configuration.clone();
+                    reply = reject_later_member(self.joiner, &configuration, contact).await?;
                     JoinError::Restarted { address: address.clone() }
                 }
                 Ok(contact) if contact.info.epoch > epoch => {
@@ -256,7 +270,9 @@ impl<'a> Attempt<'a> {
                     {
                         failures.raising_link = Rc::downgrade(&contact.link);
                     }
-                    match limit_request(self.fabric, &address, self.await_epoch(contact)).await {
+                    match limit_request(self.fabric, &address, self.await_epoch(member, contact))
+                        .await
+                    {
                         Ok(contact) => {
                             raised = Some(contact);
                             continue;
@@ -280,7 +296,7 @@ impl<'a> Attempt<'a> {
     }
 
     /// Waits for a member in an older epoch to be raised, and raises it if nobody else does.
-    async fn await_epoch(&self, mut contact: Contact) -> Result<Contact, JoinError> {
+    async fn await_epoch(&self, member: usize, mut contact: Contact) -> Result<Contact, JoinError> {
         let configuration = self.lease.borrow().configuration.clone();
         let poll_epoch = async {
             while contact.info.epoch < configuration.epoch {
@@ -306,9 +322,42 @@ impl<'a> Attempt<'a> {
         }
         self.fabric.count_event("lagging_member_raised");
         let record = Record::from_configuration(&configuration);
-        contact.run_with_lease(self.fabric, record.write_if_absent(&contact.link)).await?;
+        let store = async {
+            if !record.check_present(&contact.link).await? {
+                self.verify_lagging_member(member, &contact).await?;
+                wait_for_verb(&contact.link, record.write(&contact.link)).await?;
+            }
+            Ok(())
+        };
+        contact.run_with_lease(self.fabric, store).await?;
         raise_epoch(&contact.link, contact.info.incarnation, configuration.epoch).await?;
         Contact::connect(self.fabric, contact.link.get_address()).await
+    }
+
+    /// Fails unless the contents of `member`, which has not stored the configuration, have led to it. After a start
+    /// from an old image it may have gone through other epochs, and its extents would be taken for other shards.
+    async fn verify_lagging_member(
+        &self,
+        member: usize,
+        contact: &Contact,
+    ) -> Result<(), JoinError> {
+        let lease = self.get_lease();
+        if contact.info.epoch == Epoch(0) || self.fabric.has_bug(SeededBug("trust-old-image")) {
+            return Ok(());
+        } else if lease.list_links().next().is_none() {
+            return Err(JoinError::Reconfiguring);
+        }
+        let mut starts = vec![None; lease.members.len()];
+        starts[member] = Some(contact.starts.clone());
+        self.joiner.known_starts.verify(&lease, &starts).await?;
+        if contact.info.epoch.0 + 1 == lease.configuration.epoch.0
+            || contact.starts.check_recorded(&lease, self.get_member(member).start_slot).await?
+        {
+            return Ok(());
+        }
+        let reason =
+            "it is in an earlier epoch, and no member has a record of its start".to_owned();
+        Err(JoinError::Unreachable { address: contact.get_address(), reason })
     }
 
     async fn wait_until_settled(&self) {

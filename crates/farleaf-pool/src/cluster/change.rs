@@ -222,6 +222,12 @@ impl Configuration {
             return Err(ChangeError::ServerTooSmall { address, extent_bytes });
         }
         self.evicted_servers.retain(|evicted| evicted.address != address);
+        // A former member has left its address, which stays open to another server.
+        for evicted in
+            self.evicted_servers.iter_mut().filter(|it| it.incarnation == member.incarnation)
+        {
+            evicted.incarnation = Incarnation(0);
+        }
         self.members.push(member);
         Ok(())
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::transfers::Progress;
 use crate::ChecksumKey;
 use crate::layout::Geometry;
+use crate::table::Table;
 
 /// With fewer members, the loss of one leaves no majority to evict it while it does not answer.
 pub(super) const MIN_MEMBERS: usize = 3;
@@ -198,6 +199,7 @@ pub(super) struct FormerMember {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct EvictedServer {
     pub(super) address: String,
+    /// It is 0 if that server has been readmitted at another address.
     pub(super) incarnation: Incarnation,
     /// The first epoch without it. Only a pool that has split off can have raised it to that one.
     pub(super) epoch: Epoch,
@@ -298,6 +300,11 @@ impl Configuration {
                 replicas.binary_search_by_key(&shard, |it| it.shard).map(|it| replicas[it]);
             replica.is_ok_and(|it| it.role == Role::Backup && !it.may_be_ahead)
         })
+    }
+
+    /// Returns whether the unfinished recovery, or one that it resumes, has found no copy of the group of `table`.
+    pub fn is_group_lost(&self, table: &Table) -> bool {
+        self.recovery.is_some_and(|state| table.get_reset_epoch() > state.last_session_epoch)
     }
 
     pub(super) fn find_member(&self, incarnation: Incarnation) -> Option<usize> {

@@ -117,6 +117,7 @@ impl GroupCopy<'_> {
                 let generation = 1 + fabric.choose_index(Pointer::MAX_GENERATION as usize) as u32;
                 let entry = TableEntry { generation, state: NodeState::Free };
                 Table::list_nodes(self.table).for_each(|node| table.set_entry(node, entry));
+                table.set_reset_epoch(self.lease.configuration.epoch);
             }
             Purpose::Reset | Purpose::Clear => {}
         }

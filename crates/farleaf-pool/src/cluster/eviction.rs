@@ -49,6 +49,8 @@ impl PartialLease {
         self.fabric.count_event("suspect_reported");
         tracing::debug!(evidence = %get_error(), "reporting a member");
         joiner.set_last_error(get_error());
+        let address = &self.configuration.members[suspect].address;
+        joiner.veto.record_report(address, self.configuration.epoch);
         if self.members.len() == 1 {
             let timeout = get_silence_timeout(&self.fabric);
             return self.fabric.run_with_timeout(timeout, cancellation).await.ok_or_else(get_error);

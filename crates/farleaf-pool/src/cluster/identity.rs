@@ -5,11 +5,12 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 
 use super::configuration::Configuration;
-use super::contact::Contact;
+use super::contact::{Contact, limit_request};
 use super::error::JoinError;
 use super::joiner::Joiner;
 use super::joiner::search::{Replies, probe_addresses};
 use super::metadata::{CLAIM_WORD, read_word};
+use super::starts::read_start_records;
 
 /// Fails if a server at one of `seed_addresses` belongs to another pool than `configuration`, which
 /// was read from the first of `contacts`, or is in a later epoch.
@@ -39,7 +40,12 @@ pub(super) async fn confirm_pool(
         let Ok(contact) = Contact::connect(fabric, address).await else { return Ok(()) };
         if contact.info.epoch > Epoch(0) && !is_member(&contact) {
             let read_claim = read_word(&contact.link, CLAIM_WORD);
-            if contact.run_with_lease(fabric, read_claim).await? != configuration.pool_id {
+            let pool_id = match contact.run_with_lease(fabric, read_claim).await {
+                // A readmission has reset it.
+                Err(JoinError::Restarted { .. }) => return Err(JoinError::Reconfiguring),
+                result => result?,
+            };
+            if pool_id != configuration.pool_id {
                 return Err(JoinError::ConflictingPools {
                     first_address: contacts[0].get_address(),
                     second_address: address.clone(),
@@ -105,4 +111,46 @@ pub(super) async fn check_pool_lost(
             JoinError::Restarted { .. }
         )
     })
+}
+
+/// Returns `contact`, or `None` if its server could not be identified. Fails if that server has joined this pool
+/// after `configuration`, whose members a recovery may have given up. They must not take it for an empty one.
+pub(super) async fn reject_later_member(
+    joiner: &Joiner,
+    configuration: &Configuration,
+    contact: Contact,
+) -> Result<Option<Contact>, JoinError> {
+    let is_listed = configuration.list_servers().any(|it| it.0 == contact.info.incarnation);
+    if is_listed || contact.info.epoch <= configuration.epoch {
+        return Ok(Some(contact));
+    }
+    match contact.run_with_lease(&joiner.fabric, read_word(&contact.link, CLAIM_WORD)).await {
+        Ok(pool_id) if pool_id == configuration.pool_id => Err(joiner.record_later_epoch(&contact)),
+        result => Ok(result.ok().map(|_| contact)),
+    }
+}
+
+/// Fails if the first of `contacts`, which has a lease and a later epoch than `known`, is no member of it, and
+/// has not come from the present contents of the members. A worker stays with them, and its next probe of that
+/// server stops the pool, unless the operator has given that server up.
+pub(super) async fn reject_other_history(
+    fabric: &Fabric,
+    known: &Configuration,
+    contacts: &[&Contact],
+) -> Result<(), JoinError> {
+    let Contact { link, info, .. } = contacts[0];
+    // A member that stays is at most one epoch behind.
+    let lagging: Vec<_> = (contacts.iter().filter(|it| it.info.epoch.0 + 1 < info.epoch.0))
+        .filter_map(|it| {
+            Some((&it.starts, known.members[known.find_member(it.info.incarnation)?].start_slot))
+        })
+        .collect();
+    if known.find_member(info.incarnation).is_some() || lagging.is_empty() {
+        return Ok(());
+    }
+    let records = limit_request(fabric, link.get_address(), read_start_records(link)).await?;
+    match lagging.iter().any(|(starts, slot)| starts.lacks(records.get_word(usize::from(*slot)))) {
+        true => Err(JoinError::OtherPool { address: link.get_address().to_owned() }),
+        false => Ok(()),
+    }
 }

@@ -1,5 +1,6 @@
 //! Finds the current configuration and obtains a lease in it.
 
+mod evicted;
 mod relocation;
 pub(super) mod search;
 
@@ -15,6 +16,7 @@ use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 
+use self::evicted::LastLocations;
 use self::relocation::AgreedAddresses;
 use super::attempt::{Attempt, Mode};
 use super::avoidance::Verdicts;
@@ -23,13 +25,14 @@ use super::configuration::Configuration;
 use super::contact::{Contact, generate_lease_id, limit_request, sleep_randomly};
 use super::error::{JoinError, SessionEnd};
 use super::heartbeat::monitor_link;
-use super::identity::{check_pool_lost, confirm_pool};
+use super::identity::{check_pool_lost, confirm_pool, reject_other_history};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::RecordSlot;
 use super::pool_identity::PoolIdentity;
 use super::report::Report;
 use super::slots::retain_slots;
 use super::starts::KnownStarts;
+use super::veto::Veto;
 
 /// After one formatted server has answered, the others get this long.
 const SURVEY_GRACE: Duration = Duration::from_millis(20);
@@ -55,6 +58,9 @@ pub struct Joiner {
     installed_epoch: Cell<Epoch>,
     pub(super) known_starts: KnownStarts,
     pub(super) verdicts: Verdicts,
+    pub(super) veto: Veto,
+    /// The address of the last member that has been silent for a session, until it has passed a large frame.
+    pub(super) silent_address: RefCell<Option<String>>,
     /// The log of the latest session.
     pub(super) commit_log: RefCell<Option<Rc<CommitLog>>>,
     /// The address of the member whose failure ended the last lease.
@@ -65,6 +71,7 @@ pub struct Joiner {
     later_address: RefCell<Option<String>>,
     /// The addresses at which the last lease reached members that have other ones. Surveys wait for them.
     moved_addresses: RefCell<Vec<String>>,
+    last_locations: LastLocations,
     pub(super) agreed_addresses: AgreedAddresses,
     /// Whether a formatted server has ever answered.
     has_seen_pool: Cell<bool>,
@@ -96,11 +103,14 @@ impl Joiner {
             known_starts: KnownStarts::new(identity.clone()),
             identity,
             verdicts: Verdicts::default(),
+            veto: Veto::default(),
+            silent_address: RefCell::default(),
             commit_log: RefCell::default(),
             suspect: RefCell::default(),
             spare_links: RefCell::default(),
             later_address: RefCell::default(),
             moved_addresses: RefCell::default(),
+            last_locations: LastLocations::default(),
             agreed_addresses: AgreedAddresses::default(),
             has_seen_pool: Cell::new(false),
             has_seen_damage: Cell::new(false),
@@ -237,6 +247,7 @@ impl Joiner {
             (address != lease.configuration.members[member].address).then(|| address.to_owned())
         });
         self.moved_addresses.replace(addresses.collect());
+        self.last_locations.record_members(lease);
     }
 
     /// Returns every address at which a server of `configuration` could be found.
@@ -345,7 +356,10 @@ impl Joiner {
             self.has_seen_damage.set(true);
             return Err(JoinError::DamagedConfiguration { address, epoch });
         };
-        if self.configuration.borrow().is_none() {
+        let known = self.configuration.borrow().clone();
+        if let Some(known) = known {
+            reject_other_history(&self.fabric, &known, contacts).await?;
+        } else {
             let confirmation = confirm_pool(self, &self.seed_addresses, &configuration, contacts);
             let heartbeats = monitor_link(&self.fabric, lease_id, &contact.link, || Duration::MAX);
             match select(pin!(confirmation), pin!(heartbeats)).await {

@@ -31,6 +31,9 @@ pub(super) const ACCEPTOR_WORD: Address = CLAIM_WORD.add_offset(64);
 pub(super) const CONFIRMED_START_WORD: Address = CLAIM_WORD.add_offset(1024);
 /// The latest start of this server that was verified against the records on all members.
 pub(super) const VERIFIED_START_WORD: Address = CLAIM_WORD.add_offset(1032);
+/// Takes the writes of [`transfer_probe`]. Nothing depends on its content.
+const PROBE_AREA: Address = CLAIM_WORD.add_offset(1536);
+const PROBE_AREA_BYTES: usize = 512;
 /// One word for each `start_slot`.
 const START_RECORDS: Address = CLAIM_WORD.add_offset(2048);
 const PROPOSALS: Address = CLAIM_WORD.add_offset(4096);
@@ -80,6 +83,14 @@ pub(super) fn locate_copy_lock(extent: u32) -> Address {
 pub(super) async fn wait_for_verb(link: &Link, ticket: Ticket) -> Result<ReplyData, JoinError> {
     link.expedite();
     ticket.await.map_err(|error| JoinError::from_link_error(link, error))
+}
+
+/// Sends `byte_count` bytes to the server of `link`, and receives as many. It changes nothing.
+pub(super) async fn transfer_probe(link: &Link, byte_count: usize) -> Result<(), JoinError> {
+    for _ in 0..byte_count / PROBE_AREA_BYTES {
+        link.write(PROBE_AREA, &[0; PROBE_AREA_BYTES]);
+    }
+    wait_for_verb(link, link.read(CLAIM_WORD, byte_count)).await.map(drop)
 }
 
 /// Reads the word at `address`.
@@ -169,10 +180,14 @@ impl Record {
 
     /// Writes the record unless its header is present.
     pub(super) async fn write_if_absent(&self, link: &Link) -> Result<(), JoinError> {
-        let header = wait_for_verb(link, link.read(self.address, HEADER_BYTES)).await?;
-        if *header != *self.header {
+        if !self.check_present(link).await? {
             wait_for_verb(link, self.write(link)).await?;
         }
         Ok(())
+    }
+
+    /// Returns whether the server of `link` has the header of the record.
+    pub(super) async fn check_present(&self, link: &Link) -> Result<bool, JoinError> {
+        Ok(*wait_for_verb(link, link.read(self.address, HEADER_BYTES)).await? == *self.header)
     }
 }

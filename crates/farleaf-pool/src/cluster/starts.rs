@@ -48,7 +48,7 @@ impl Starts {
 
     /// Returns whether `record` names a start of this incarnation from which the server does not
     /// descend.
-    fn lacks(&self, record: u64) -> bool {
+    pub(super) fn lacks(&self, record: u64) -> bool {
         (record ^ self.get_latest()) & INCARNATION_MASK == 0 && !self.0.contains(&record)
     }
 

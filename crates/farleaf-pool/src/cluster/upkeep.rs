@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Notify, SeededBug};
-use futures::future::{Either, join_all, select, try_join, try_join4};
+use futures::FutureExt;
+use futures::future::{Either, join_all, select, try_join3, try_join4};
 
 use super::acceptor::AcceptorState;
 use super::admission::{check_usable_link, prepare_readmission};
 use super::avoidance::Avoidance;
 use super::change::Change;
-use super::configuration::{Configuration, Shard, Transfer};
+use super::configuration::{Configuration, EvictedServer, Shard, Transfer};
 use super::contact::{count_live_leases, sleep_randomly};
 use super::error::{AdminError, JoinError, SessionEnd};
 use super::heartbeat::{TICK, wait_for_tick};
@@ -26,6 +27,7 @@ use super::report::{Report, read_reports};
 use super::slowness::{check_slow_candidate, watch_for_slow_members};
 use super::suspicion::monitor_members;
 use super::transfers::Transfers;
+use super::veto::check_vetoed;
 
 /// The mean time between two looks at the transfers, by any workers.
 const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(4);
@@ -105,10 +107,14 @@ impl Upkeep {
                 std::future::pending::<()>().await;
             }
         };
-        match select(pin!(monitor_members(&self.lease, joiner)), pin!(work)).await {
+        let end = match select(pin!(monitor_members(&self.lease, joiner)), pin!(work)).await {
             Either::Left((end, _)) if end.get_suspect().is_some() || self.is_steady() => end,
             _ => SessionEnd::Reconfiguration,
+        };
+        if let SessionEnd::Silent { address, .. } = &end {
+            joiner.silent_address.replace(Some(address.clone()));
         }
+        end
     }
 
     /// Works until the lease ends, and then gives it up. It must be provisional.
@@ -218,7 +224,8 @@ impl Upkeep {
     }
 
     async fn maintain_pool(&self, joiner: &Joiner) -> Result<Infallible, JoinError> {
-        try_join(self.advance_plan(joiner), self.readmit_servers(joiner)).await?;
+        let veto = joiner.veto.maintain_report(joiner, &self.lease).map(Ok);
+        try_join3(veto, self.advance_plan(joiner), self.readmit_servers(joiner)).await?;
         std::future::pending().await
     }
 
@@ -268,11 +275,18 @@ impl Upkeep {
         // evicted again at once.
         let accepts_slow =
             !tolerates_loss(configuration) || fabric.has_bug(SeededBug("readmit-slow-server"));
-        let probe = async |address: &String| {
+        let probe = async |evicted: &EvictedServer| {
+            let address = &joiner.locate_evicted(&self.lease, evicted).await;
             if (accepts_slow || !check_slow_candidate(&self.lease, address).await?)
-                && (lacks_backup || check_usable_link(fabric, address).await?)
+                && check_usable_link(&self.lease, address).await?
             {
-                self.propose_unless_proposing(prepare_readmission(&self.lease, address).await?);
+                if check_vetoed(&self.lease, evicted).await? {
+                    fabric.count_event("readmission_vetoed");
+                    return Ok(());
+                }
+                self.propose_unless_proposing(
+                    prepare_readmission(&self.lease, &evicted.address, address).await?,
+                );
             } else {
                 fabric.count_event("slow_server_refused");
                 tracing::debug!(address, "an evicted server is too slow to be admitted");
@@ -284,7 +298,7 @@ impl Upkeep {
             if !is_urgent {
                 self.wait_for_backlogs(MAX_READMISSION_WAIT).await?;
             }
-            for result in join_all(configuration.list_evicted_addresses().map(probe)).await {
+            for result in join_all(configuration.evicted_servers.iter().map(probe)).await {
                 if let Err(error) = result {
                     tracing::debug!(%error, "an evicted server was not admitted");
                 }

@@ -101,6 +101,12 @@ impl Network {
         self.hosts[host.0].link_delay = Some((server, delay));
     }
 
+    /// Stalls each connection to `server` at its first frame that exceeds the bytes of `limit` in its direction,
+    /// as a path that drops large packets does.
+    pub fn set_frame_limit(&mut self, server: ServerId, limit: Option<(Direction, usize)>) {
+        self.servers[server.0].frame_limit = limit;
+    }
+
     /// Holds back the frames that match `cut`, those in transit included.
     pub fn add_cut(&mut self, cut: Cut) {
         self.cuts.push(cut);

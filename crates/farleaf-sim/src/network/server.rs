@@ -21,6 +21,8 @@ pub(super) struct Server {
     pub(super) clock: Clock,
     pub(super) is_paused: bool,
     pub(super) slowdown: Slowdown,
+    /// The size in bytes above which a frame in that direction never arrives.
+    pub(super) frame_limit: Option<(Direction, usize)>,
     /// When the messages that are queued for its link will have passed.
     pub(super) link_free_at: Timestamp,
 }
@@ -33,6 +35,7 @@ impl Network {
             clock: Clock::new(self.now),
             is_paused: false,
             slowdown: Slowdown::default(),
+            frame_limit: None,
             link_free_at: self.now,
         });
         let server = ServerId(self.servers.len() - 1);

@@ -8,7 +8,7 @@ use farleaf_sim::{Crash, Cut, Network, NetworkOptions, RequiredEvent, ServerId, 
 
 use crate::harness::{Pool, milliseconds};
 
-fn kill_workers(pool: &mut Pool) {
+pub fn kill_workers(pool: &mut Pool) {
     for (host, _) in pool.workers.clone() {
         pool.network.kill_host(host, Crash::Immediate);
     }
@@ -21,7 +21,7 @@ fn add_delay(pool: &mut Pool, servers: &[ServerId]) {
 }
 
 /// Restarts each of `servers` from the image of the next one.
-fn rotate_images(pool: &mut Pool, servers: &[ServerId]) {
+pub fn rotate_images(pool: &mut Pool, servers: &[ServerId]) {
     let mut images: Vec<_> = servers.iter().map(|&it| pool.network.stop_server(it)).collect();
     images.rotate_left(1);
     for (&server, image) in servers.iter().zip(&images) {
@@ -164,13 +164,16 @@ fn a_process_with_one_address_finds_a_member_at_an_evicted_address() {
 
 #[test]
 fn a_drain_empties_the_server_that_runs_at_its_address() {
-    let mut pool = create_exchanged_pool();
-    let addresses = pool.get_addresses();
-    let drain = async move |fabric| drain_server(&fabric, &addresses, &addresses[0]).await;
-    pool.network.run_task(drain).unwrap();
-    pool.network.kill_server(ServerId(0));
-    let status = pool.get_status();
-    assert_eq!((status.memory_servers.len(), status.degraded_shards), (3, 0));
+    // The second prefix gives other names for the same servers.
+    for prefix in ["memory-", "memory-0"] {
+        let mut pool = create_exchanged_pool();
+        let addresses: Vec<_> = (0..4).map(|index| format!("{prefix}{index}")).collect();
+        let drain = async move |fabric| drain_server(&fabric, &addresses, "memory-0").await;
+        pool.network.run_task(drain).unwrap();
+        pool.network.kill_server(ServerId(0));
+        let status = pool.get_status();
+        assert_eq!((status.memory_servers.len(), status.degraded_shards), (3, 0));
+    }
 }
 
 #[test]

@@ -6,8 +6,9 @@ use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, ClusterOptions};
 use farleaf_tree::Error;
 
-/// Restarts each of three servers, and writes once while it is down. Returns the errors.
-fn restart_servers(waits_for_readiness: bool) -> Vec<Error> {
+/// Restarts each of three servers, and writes once while it is down. The next one stops after `interval`, or
+/// else once the last one is ready. Returns the errors.
+fn restart_servers(interval: Option<Duration>) -> Vec<Error> {
     let mut options = ClusterOptions::default();
     options.engine.timeout = Duration::from_millis(1500);
     let mut cluster = Cluster::new(1, options);
@@ -19,8 +20,9 @@ fn restart_servers(waits_for_readiness: bool) -> Vec<Error> {
         cluster.run_for(Duration::from_millis(2900));
         errors.extend(cluster.wait_for_completion(tag).result.err());
         cluster.network.resume_server(server, image.as_ref());
-        if waits_for_readiness {
-            cluster.wait_until(|cluster| cluster.network.get_memory(server).unwrap().is_ready());
+        match interval {
+            Some(interval) => cluster.run_for(interval),
+            None => cluster.wait_until(|it| it.network.get_memory(server).unwrap().is_ready()),
         }
     }
     cluster.wait_for_recovery();
@@ -30,13 +32,18 @@ fn restart_servers(waits_for_readiness: bool) -> Vec<Error> {
 
 #[test]
 fn a_rolling_restart_that_waits_for_readiness_fails_no_write() {
-    assert_eq!(restart_servers(true), []);
+    assert_eq!(restart_servers(None), []);
+}
+
+#[test]
+fn a_rolling_restart_that_leaves_time_for_the_copies_fails_no_write() {
+    assert_eq!(restart_servers(Some(Duration::from_secs(1))), []);
 }
 
 #[test]
 #[should_panic(expected = "known issue: a rolling restart that ignores readiness fails writes")]
 fn a_rolling_restart_that_ignores_readiness_fails_no_write() {
-    let errors = restart_servers(false);
+    let errors = restart_servers(Some(Duration::ZERO));
     assert!(errors.iter().all(|it| matches!(it, Error::NotApplied(_))), "{errors:?}");
     assert!(
         errors.is_empty(),

@@ -57,6 +57,10 @@ fn a_restarted_server_with_a_long_delay_is_not_readmitted() {
     assert!(restart_distant_server(Some(SeededBug("readmit-slow-server"))) > 0);
 }
 
+fn create_delay(delay_ms: u64) -> Slowdown {
+    Slowdown { delay: Duration::from_millis(delay_ms), ..Slowdown::default() }
+}
+
 /// Restarts a server with `slowdown`. Returns how often it is evicted in a minute, and whether it is a member then.
 fn restart_slow_server(server_count: usize, slowdown: Slowdown) -> (u64, bool) {
     let mut pool = create_pool(server_count, None);
@@ -72,7 +76,6 @@ fn restart_slow_server(server_count: usize, slowdown: Slowdown) -> (u64, bool) {
 
 #[test]
 fn a_slow_server_is_not_evicted_and_readmitted_repeatedly() {
-    let create_delay = |ms| Slowdown { delay: Duration::from_millis(ms), ..Slowdown::default() };
     assert_eq!(restart_slow_server(3, create_delay(200)), (1, true));
     assert_eq!(restart_slow_server(3, create_delay(400)).0, 1);
     assert_eq!(restart_slow_server(3, create_delay(600)), (1, false));
@@ -80,6 +83,46 @@ fn a_slow_server_is_not_evicted_and_readmitted_repeatedly() {
         let throttle = Slowdown { time_factor: 64, ..Slowdown::default() };
         assert_eq!(restart_slow_server(server_count, throttle), (1, false));
     }
+}
+
+/// Loses two servers in turn, so that shards have no backup, and restarts one of them with `slowdown`. It must
+/// neither stop the pool nor be evicted again. Returns whether every shard has a backup after a minute.
+fn restart_only_candidate(server_count: usize, slowdown: Slowdown) -> bool {
+    let mut pool = create_pool(server_count, None);
+    pool.network.kill_server(SLOW);
+    pool.wait_until_stable(server_count - 1);
+    // Of two members, one evicts the other only for an empty server.
+    pool.network.restart_server(ServerId(1));
+    pool.wait_for_members(server_count - 2);
+    pool.network.kill_server(ServerId(1));
+    pool.network.set_slowdown(SLOW, slowdown);
+    pool.network.restart_server(SLOW);
+    pool.network.run_for(60 * SECOND);
+    let status = pool.get_status();
+    assert_eq!(
+        (status.is_stopped, pool.get_event_count("eviction_chosen")),
+        (false, 2),
+        "{slowdown:?}"
+    );
+    pool.network.set_slowdown(SLOW, Slowdown::default());
+    pool.check_writes();
+    status.degraded_shards == 0
+}
+
+#[test]
+fn a_slow_server_restores_the_redundancy_if_no_other_has_room() {
+    for (server_count, delay_ms) in [(3, 200), (3, 400), (5, 200), (5, 400)] {
+        assert!(restart_only_candidate(server_count, create_delay(delay_ms)), "{delay_ms} ms");
+    }
+}
+
+/// journal/bug-slow-server-readmitted-repeatedly.md
+#[test]
+#[should_panic(expected = "known issue: a very slow server gets no backups")]
+fn a_very_slow_server_restores_the_redundancy_if_no_other_has_room() {
+    let slowdowns = [create_delay(600), Slowdown { time_factor: 64, ..Slowdown::default() }];
+    let results = [3, 5].map(|count| slowdowns.map(|it| restart_only_candidate(count, it)));
+    assert_eq!(results, [[true; 2]; 2], "known issue: a very slow server gets no backups");
 }
 
 #[test]

@@ -70,6 +70,8 @@ pub(super) struct PoolContents {
     groups: BTreeMap<NodeId, GroupNodes>,
     old_record: StoredRecord,
     unrevoked_leases: BTreeSet<LeaseId>,
+    /// Whether every allocation group had a copy.
+    has_all_groups: bool,
 }
 
 pub(super) struct Survey {
@@ -110,7 +112,9 @@ pub(super) async fn survey_pool(
     let table_nodes = (0..node_count).step_by(GROUP_NODES as usize).map(NodeId);
     let mut groups = stream::iter(table_nodes).map(read_group).buffer_unordered(GROUP_CONCURRENCY);
     let (mut tables, mut nodes_by_group) = (BTreeMap::new(), BTreeMap::new());
+    let mut has_all_groups = true;
     while let Some(group) = groups.try_next().await? {
+        has_all_groups &= group.as_ref().is_some_and(|it| !configuration.is_group_lost(&it.1));
         let Some((table_node, table, runs)) = group else { continue };
         let mut nodes = GroupNodes::default();
         for (first, images) in runs {
@@ -124,7 +128,13 @@ pub(super) async fn survey_pool(
     }
     let old_record = read_loss_record(survivors).await?;
     let unrevoked_leases = survivors.list_unrevoked_leases().await?;
-    Ok(PoolContents { tables, groups: nodes_by_group, old_record, unrevoked_leases })
+    Ok(PoolContents {
+        tables,
+        groups: nodes_by_group,
+        old_record,
+        unrevoked_leases,
+        has_all_groups,
+    })
 }
 
 impl GroupNodes {
@@ -270,11 +280,10 @@ impl ValidNodes {
 impl PoolContents {
     /// Decides which nodes stay, and which ranges are lost.
     pub(super) fn select_leaves(self, fabric: &Fabric) -> Result<Survey, RecoveryError> {
-        let has_all_groups = !self.tables.values().any(Table::may_be_reset);
         let (mut tables, mut nodes) =
             (Tables::new(self.tables), ValidNodes::from_groups(self.groups));
         let (old_ranges, old_record) = (self.old_record.decode_ranges(), self.old_record.pointers);
-        let uncertain = nodes.take_uncertain_leaves(has_all_groups);
+        let uncertain = nodes.take_uncertain_leaves(self.has_all_groups);
         let mut leaves = nodes.take_linked_leaves(fabric);
         leaves.extend(nodes.take_claimed_leaves(&leaves, &self.unrevoked_leases));
         let mut lost_spans = old_ranges.get_spans().to_vec();
@@ -329,17 +338,21 @@ mod tests {
     use crate::format::image::Layout;
     use crate::format::node::Node;
 
+    fn add_node(group: &mut GroupNodes, node_id: NodeId, node: &Node, state: NodeState) {
+        let checksum_key = ChecksumKey::from([1; 32]);
+        let (pointer, layout) =
+            (Pointer { node: node_id, generation: 1 }, Layout::plan_any_size(node));
+        let mut bytes = Image::encode(&checksum_key, pointer, node, layout.unwrap()).bytes;
+        bytes.resize(NODE_BYTES, 0);
+        group.add_node(&checksum_key, node_id, TableEntry { generation: 1, state }, &bytes);
+    }
+
     /// Returns the low fences of the uncertain leaves that stay. Each of `leaves` has its fences and its state.
     fn list_kept_fences(leaves: &[(&str, &str, NodeState)], has_all_groups: bool) -> Vec<String> {
-        let (checksum_key, mut group) = (ChecksumKey::from([1; 32]), GroupNodes::default());
+        let mut group = GroupNodes::default();
         for (node_id, &(low, high, state)) in (1..).map(NodeId).zip(leaves) {
             let [low, high] = [low, high].map(|fence| Bytes::from_slice(fence.as_bytes()));
-            let (node, pointer) =
-                (Node { low, high, ..Node::default() }, Pointer { node: node_id, generation: 1 });
-            let layout = Layout::plan_any_size(&node).unwrap();
-            let mut bytes = Image::encode(&checksum_key, pointer, &node, layout).bytes;
-            bytes.resize(NODE_BYTES, 0);
-            group.add_node(&checksum_key, node_id, TableEntry { generation: 1, state }, &bytes);
+            add_node(&mut group, node_id, &Node { low, high, ..Node::default() }, state);
         }
         let kept = ValidNodes::from_groups([(NodeId(0), group)].into())
             .take_uncertain_leaves(has_all_groups);
@@ -360,5 +373,29 @@ mod tests {
         ];
         assert_eq!(list_kept_fences(&leaves, true), ["", "e"]);
         assert_eq!(list_kept_fences(&leaves, false), [""; 0]);
+    }
+
+    #[test]
+    fn an_uncertain_leaf_that_is_frozen_does_not_stay() {
+        for is_frozen in [false, true] {
+            let (mut group, leaf) = (GroupNodes::default(), Node { is_frozen, ..Node::default() });
+            add_node(&mut group, NodeId(1), &leaf, NodeState::UNCERTAIN);
+            let kept =
+                ValidNodes::from_groups([(NodeId(0), group)].into()).take_uncertain_leaves(true);
+            assert_eq!(kept.is_empty(), is_frozen);
+        }
+    }
+
+    #[test]
+    fn an_uncertain_parent_proves_no_link() {
+        let mut parent = Node { level: 1, ..Node::default() };
+        parent
+            .entries
+            .push(b"", &Child::new(Pointer { node: NodeId(2), generation: 1 }, None).encode());
+        for (state, expected_count) in [(NodeState::InUse, 1), (NodeState::UNCERTAIN, 0)] {
+            let mut group = GroupNodes::default();
+            add_node(&mut group, NodeId(1), &parent, state);
+            assert_eq!(group.posted_leaves.len(), expected_count);
+        }
     }
 }

@@ -5,6 +5,7 @@ use fastrand::Rng;
 
 use super::*;
 use crate::cluster::metadata::{Record, RecordSlot};
+use crate::table::Table;
 
 fn describe_server(index: usize, capacity_bytes: u64) -> (String, ServerInfo) {
     let info = ServerInfo {
@@ -215,4 +216,68 @@ fn the_largest_configurations_fit_their_slot() {
             pool.shards.len() > 4000 && pool.shards.len() << pool.geometry.shard_shift < 1 << 32
         );
     }
+}
+
+/// Returns a pool of four that has evicted two members in turn, so that shards have no backup.
+fn evict_two_members() -> Configuration {
+    let pool = create_pool(&[64 << 20; 4]);
+    let pool = pool.apply(&create_eviction(&pool, 0)).unwrap();
+    pool.apply(&create_eviction(&pool, 0)).unwrap()
+}
+
+#[test]
+fn only_the_last_former_replica_of_a_shard_without_a_backup_is_needed() {
+    let pool = evict_two_members();
+    assert!(pool.former_members[0].replicas.iter().any(|it| !pool.shards[it.shard].has_backup()));
+    assert_eq!([0, 1].map(|index| pool.has_needed_replica(index)), [false, true]);
+}
+
+#[test]
+fn a_readmission_forgets_the_earlier_replicas_of_its_shards() {
+    let pool = evict_two_members();
+    let Member { address, incarnation, .. } = pool.former_members[1].member.clone();
+    for has_complete_replicas in [false, true] {
+        let (address, adds_shards) = (address.clone(), false);
+        let change = Change::Readmit { address, incarnation, adds_shards, has_complete_replicas };
+        let next = pool.apply(&change).unwrap();
+        let earlier = next.former_members.iter().filter(|it| it.member.incarnation != incarnation);
+        assert!(earlier.flat_map(|it| &it.replicas).all(|it| pool.shards[it.shard].has_backup()));
+    }
+}
+
+#[test]
+fn a_relocation_gives_a_former_member_the_address_that_the_moved_member_has_left() {
+    let pool = evict_two_members();
+    let next = pool.apply(&Change::Relocate { moves: vec![(0, 3)] }).unwrap();
+    assert_eq!(next.members[0].address, pool.evicted_servers[1].address);
+    assert_eq!(next.evicted_servers[1].address, pool.members[0].address);
+    assert_eq!(next.former_members[1].member.address, pool.members[0].address);
+}
+
+#[test]
+fn a_group_is_lost_only_for_the_recovery_that_has_reset_it_and_those_that_resume_it() {
+    let (successors, has_all_shards) = (Vec::new(), true);
+    let start = Change::Recover { owner: 1, missing_mask: 0, successors, has_all_shards };
+    let finish = Change::ContinueRecovery { loss_record: None, is_finished: true };
+    let (mut pool, mut table) =
+        (create_pool(&[64 << 20; 4]).apply(&start).unwrap(), Table::default());
+    assert!(!pool.is_group_lost(&table));
+    table.set_reset_epoch(pool.epoch);
+    for (change, is_lost) in [(&start, true), (&finish, false), (&start, false)] {
+        pool = pool.apply(change).unwrap();
+        assert_eq!(pool.is_group_lost(&table), is_lost, "{change:?}");
+    }
+}
+
+#[test]
+fn the_numbers_of_members_and_of_evicted_addresses_are_limited() {
+    let mut pool = create_pool(&[64 << 20; MAX_MEMBERS]);
+    let admission = create_admission(MAX_MEMBERS, 64 << 20, false);
+    assert_eq!(pool.apply(&admission), Err(ChangeError::TooManyMembers));
+    pool.shards.clear();
+    for _ in 0..=MAX_EVICTED_ADDRESSES {
+        pool = pool.apply(&create_eviction(&pool, 0)).unwrap();
+    }
+    let expected = (1..=MAX_EVICTED_ADDRESSES).map(|index| describe_server(index, 0).0);
+    assert!(pool.list_evicted_addresses().cloned().eq(expected));
 }

@@ -10,13 +10,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, Incarnation, Notify};
-use futures::future::join_all;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 
 use crate::cluster::configuration::{Configuration, Member};
 use crate::cluster::contact::Contact;
 use crate::cluster::error::JoinError;
 use crate::cluster::heartbeat::get_silence_timeout;
+use crate::cluster::identity::reject_later_member;
 use crate::cluster::joiner::Joiner;
 use crate::cluster::lease::PartialLease;
 
@@ -194,8 +195,11 @@ impl<'a> Search<'a> {
     }
 
     /// Probes the candidate addresses while a member is missing. It starts when `has_failure` holds, or a
-    /// member has been silent for half of the silence timeout.
-    pub(in crate::cluster) async fn run(&self, has_failure: impl Fn() -> bool) -> Infallible {
+    /// member has been silent for half of the silence timeout. It fails if it finds a later epoch.
+    pub(in crate::cluster) async fn run(
+        &self,
+        has_failure: impl Fn() -> bool,
+    ) -> Result<Infallible, JoinError> {
         let fabric = &self.joiner.fabric;
         let delay = get_silence_timeout(fabric) / 2;
         fabric.run_with_timeout(delay, self.changed.wait_until(has_failure)).await;
@@ -203,9 +207,16 @@ impl<'a> Search<'a> {
             let probe = async |address: String| {
                 let connect = Contact::connect(fabric, &address);
                 let result = fabric.run_with_timeout(get_silence_timeout(fabric), connect).await;
-                self.record_reply(&address, result.and_then(Result::ok));
+                let contact = match result {
+                    Some(Ok(it)) => {
+                        reject_later_member(self.joiner, &self.configuration, it).await?
+                    }
+                    _ => None,
+                };
+                self.record_reply(&address, contact);
+                Ok::<_, JoinError>(())
             };
-            join_all(self.list_candidates().into_iter().map(probe)).await;
+            try_join_all(self.list_candidates().into_iter().map(probe)).await?;
             let new_candidate = self.changed.wait_until(|| !self.is_complete());
             fabric.run_with_timeout(SEARCH_INTERVAL, new_candidate).await;
         }

@@ -83,3 +83,16 @@ impl RollbackLog {
             || self.epochs.get(&node).is_some_and(|&it| it >= first_epoch)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overflow_counts_as_a_rollback_of_every_node_up_to_its_epoch() {
+        let log = RollbackLog { epochs: [(NodeId(1), Epoch(7))].into(), overflow_epoch: Epoch(5) };
+        let check_nodes =
+            |epoch| [1, 2].map(|node| log.may_have_rollback(NodeId(node), Epoch(epoch)));
+        assert_eq!([5, 7, 8].map(check_nodes), [[true, true], [true, false], [false, false]]);
+    }
+}

@@ -6,7 +6,7 @@ use std::panic::catch_unwind;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::RecoveryRisk;
+use farleaf_pool::cluster::{RecoveryRisk, drain_server};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{
     Cluster, Crash, Cut, Direction, HostId, Load, RequiredEvent, ServerId, WorkloadShape,
@@ -20,6 +20,7 @@ use crate::support::*;
 const ENTRY_COUNT: u64 = 2000;
 const EVICTED: ServerId = ServerId(0);
 const LOST: ServerId = ServerId(1);
+const SPARE: ServerId = ServerId(4);
 
 /// Returns a pool whose re-replication takes about a second, and its only worker.
 fn create_pool(seed: u64, server_count: usize, bug: Option<SeededBug>) -> (Cluster, HostId) {
@@ -31,6 +32,28 @@ fn create_pool(seed: u64, server_count: usize, bug: Option<SeededBug>) -> (Clust
     (0..ENTRY_COUNT).step_by(50).for_each(|it| load_entries(&mut cluster, worker, it..it + 50));
     cluster.run_for(Duration::from_secs(1));
     (cluster, worker)
+}
+
+/// As [`create_pool`], with four members. Without `has_reserve`, the eviction of one leaves shards without a backup.
+fn create_four_members(seed: u64, has_reserve: bool, bug: Option<SeededBug>) -> (Cluster, HostId) {
+    let (mut cluster, worker) = create_pool(seed, if has_reserve { 4 } else { 5 }, bug);
+    if !has_reserve {
+        remove_reserve(&mut cluster);
+    }
+    (cluster, worker)
+}
+
+fn remove_reserve(cluster: &mut Cluster) {
+    cluster.network.kill_server(SPARE);
+    cluster.run_for(Duration::from_secs(5));
+}
+
+/// Restarts `server` empty, and [`SPARE`] too if it exists, so that a recovery has room.
+fn lose_server(cluster: &mut Cluster, server: ServerId) {
+    cluster.network.restart_server(server);
+    if cluster.get_servers().contains(&SPARE) {
+        cluster.network.restart_server(SPARE);
+    }
 }
 
 fn wait_for_eviction(cluster: &mut Cluster, worker: HostId) {
@@ -168,6 +191,11 @@ fn a_recovery_finds_an_evicted_member_at_the_address_of_a_lost_one() {
     cluster.network.resume_server(LOST, image.as_ref());
     let report = run_recovery(&mut cluster, RecoveryOptions::default());
     assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
+    assert_eq!(
+        cluster.get_status().unwrap().memory_servers.len(),
+        3,
+        "the empty server is a member"
+    );
     assert_eq!(read_all_keys(&mut cluster, worker), 0);
     assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 4);
     assert_eq!(cluster.finish().entries, ENTRY_COUNT);
@@ -185,6 +213,63 @@ fn a_recovery_finds_an_evicted_member_at_a_new_address_of_its_own_list() {
     let report = run_recovery(&mut cluster, RecoveryOptions::default());
     assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
     assert_eq!(read_all_keys(&mut cluster, worker), 0);
+}
+
+#[test]
+fn a_recovery_finds_a_member_that_was_evicted_during_its_drain() {
+    let (mut cluster, worker) = create_pool(1, 5, None);
+    let (addresses, lease) =
+        (cluster.engine_options.memory_servers.clone(), cluster.get_lease(worker));
+    let drain = async move |fabric| _ = drain_server(&fabric, &addresses, &addresses[0]).await;
+    let (host, _) = cluster.network.spawn_task(drain);
+    cluster.wait_until(|cluster| cluster.get_lease(worker).is_some_and(|it| Some(it) != lease));
+    cluster.network.kill_host(host, Crash::Immediate);
+    let image = cluster.network.stop_server(EVICTED);
+    wait_for_eviction(&mut cluster, worker);
+    cluster.network.restart_server(LOST);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    // Its address is neither in the list nor an evicted one.
+    cluster.engine_options.memory_servers.remove(EVICTED.0);
+    let report = run_recovery(&mut cluster, RecoveryOptions::default());
+    assert!(report.lost_shards > 0);
+    assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
+}
+
+#[test]
+fn a_server_with_an_old_image_is_reset_although_its_shards_have_no_backup() {
+    let (mut cluster, worker) = create_four_members(1, false, None);
+    let image = cluster.network.stop_server(EVICTED);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    cluster.run_for(Duration::from_secs(1));
+    execute_all(
+        &mut cluster,
+        worker,
+        (0..ENTRY_COUNT).map(|it| create_put(&create_key(it), b"new")),
+    );
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    cluster.run_for(Duration::from_secs(5));
+    let counts =
+        ["eviction_chosen", "former_member_reset"].map(|it| cluster.network.get_event_count(it));
+    assert_eq!(counts, [2, 1]);
+    cluster.network.restart_server(SPARE);
+    assert_eq!(cluster.finish().entries, ENTRY_COUNT);
+}
+
+#[test]
+fn a_server_that_was_readmitted_at_another_address_is_no_newer_server_after_its_next_eviction() {
+    let (mut cluster, _) = create_four_members(1, false, None);
+    let mut image = cluster.network.stop_server(EVICTED);
+    for _ in 0..2 {
+        cluster.run_for(Duration::from_secs(5));
+        cluster.network.resume_server(SPARE, image.as_ref());
+        cluster.run_for(Duration::from_secs(10));
+        let status = cluster.get_status().unwrap();
+        assert_eq!((status.is_stopped, status.memory_servers.len()), (false, 4), "{status:?}");
+        image = cluster.network.stop_server(SPARE);
+    }
+    cluster.network.resume_server(SPARE, image.as_ref());
+    cluster.network.restart_server(EVICTED);
+    assert_eq!(cluster.finish().entries, ENTRY_COUNT);
 }
 
 #[test]
@@ -239,8 +324,8 @@ fn a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image() {
 #[test]
 fn the_locks_of_an_idle_holder_on_an_evicted_member_lose_no_key() {
     let mut locked_count = 0;
-    for seed in 0..8 {
-        let (mut cluster, worker) = create_pool(seed, 4, None);
+    for seed in 0..16 {
+        let (mut cluster, worker) = create_four_members(seed, seed < 8, None);
         let keys = (ENTRY_COUNT..ENTRY_COUNT + 500).map(create_key);
         execute_all(&mut cluster, worker, keys.map(|key| create_put(&key, b"new")));
         cluster.run_for(Duration::from_millis(10));
@@ -248,7 +333,7 @@ fn the_locks_of_an_idle_holder_on_an_evicted_member_lose_no_key() {
         locked_count += lock_words.iter().filter(|word| word.server == EVICTED).count();
         let image = cluster.network.stop_server(EVICTED);
         wait_for_eviction(&mut cluster, worker);
-        cluster.network.restart_server(LOST);
+        lose_server(&mut cluster, LOST);
         cluster.network.resume_server(EVICTED, image.as_ref());
         let report = run_recovery(&mut cluster, RecoveryOptions::default());
         assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()), "seed {seed}");
@@ -259,9 +344,14 @@ fn the_locks_of_an_idle_holder_on_an_evicted_member_lose_no_key() {
 
 /// Stops a member during the commits of a worker, which `is_killed` too or not. Every key is read, and
 /// then a second member is lost. Checks the history, and returns how many keys are lost.
-fn interrupt_commits(seed: u64, is_killed: bool, bug: Option<SeededBug>) -> usize {
+fn interrupt_commits(
+    seed: u64,
+    has_reserve: bool,
+    is_killed: bool,
+    bug: Option<SeededBug>,
+) -> usize {
     let mut random = Rng::with_seed(seed);
-    let (mut cluster, worker) = create_pool(seed, 4, bug);
+    let (mut cluster, worker) = create_four_members(seed, has_reserve, bug);
     for index in (0..ENTRY_COUNT).step_by(40) {
         cluster.submit(worker, create_put(&create_key(index), b"new"));
     }
@@ -270,14 +360,18 @@ fn interrupt_commits(seed: u64, is_killed: bool, bug: Option<SeededBug>) -> usiz
     if is_killed {
         cluster.kill_host(worker, Crash::Immediate);
     }
+    let count_events = |cluster: &Cluster| {
+        ["lease_rolled_back", "shard_replicated"].map(|name| cluster.network.get_event_count(name))
+    };
+    let initial_counts = count_events(&cluster);
     let worker = if is_killed { cluster.connect_worker() } else { worker };
     cluster.wait_until(|cluster| {
-        let is_recovered = cluster.network.get_event_count("lease_rolled_back") > 0;
-        is_recovered || cluster.network.get_event_count("shard_replicated") > 20
+        let counts = count_events(cluster);
+        counts[0] > initial_counts[0] || counts[1] > initial_counts[1] + 20
     });
     cluster.settle_killed_requests();
     read_all_keys(&mut cluster, worker);
-    cluster.network.restart_server(LOST);
+    lose_server(&mut cluster, LOST);
     cluster.network.resume_server(EVICTED, image.as_ref());
     run_recovery(&mut cluster, RecoveryOptions::default());
     let lost_count = read_all_keys(&mut cluster, worker);
@@ -287,23 +381,18 @@ fn interrupt_commits(seed: u64, is_killed: bool, bug: Option<SeededBug>) -> usiz
     lost_count
 }
 
+/// Requires that `bug` makes [`interrupt_commits`] fail for some seed.
+fn expect_caught_bug(has_reserve: bool, is_killed: bool, bug: SeededBug) {
+    let is_caught =
+        |seed| catch_unwind(|| interrupt_commits(seed, has_reserve, is_killed, Some(bug))).is_err();
+    assert!((0..100).any(is_caught), "no seed catches {bug:?}");
+}
+
 #[test]
 fn commits_in_flight_at_the_eviction_change_no_answer() {
-    for seed in 0..12 {
-        // A killed worker leaves no certificate, so the leaves that it had locked may be lost.
-        let lost_count = interrupt_commits(seed, true, None);
-        assert!(lost_count <= ENTRY_COUNT as usize / 20, "seed {seed}: {lost_count}");
-        assert_eq!(interrupt_commits(seed, false, None), 0, "seed {seed}");
-    }
-    for (is_killed, bug) in [
-        (true, SeededBug("restore-locked-nodes")),
-        (true, SeededBug("roll-back-before-copy")),
-        (false, SeededBug("certify-unacknowledged")),
-    ] {
-        let is_caught =
-            |seed| catch_unwind(|| interrupt_commits(seed, is_killed, Some(bug))).is_err();
-        assert!((0..100).any(is_caught), "no seed catches {bug:?}");
-    }
+    (0..12)
+        .for_each(|seed| assert_eq!(interrupt_commits(seed, true, false, None), 0, "seed {seed}"));
+    expect_caught_bug(true, true, SeededBug("roll-back-before-copy"));
 }
 
 #[test]
@@ -311,11 +400,28 @@ fn commits_in_flight_at_the_eviction_change_no_answer() {
     expected = "known issue: a holder that dies with the primary loses its locked leaves"
 )]
 fn commits_of_a_killed_worker_at_the_eviction_lose_no_key() {
-    let is_complete = (0..12).all(|seed| interrupt_commits(seed, true, None) == 0);
+    let is_complete = (0..12).all(|seed| interrupt_commits(seed, true, true, None) == 0);
     assert!(
         is_complete,
         "known issue: a holder that dies with the primary loses its locked leaves"
     );
+}
+
+#[test]
+fn commits_in_flight_in_a_shard_without_a_backup_change_no_answer() {
+    for (seed, is_killed) in (0..12).zip([false, true].into_iter().cycle()) {
+        let lost_count = interrupt_commits(seed, false, is_killed, None);
+        assert!(lost_count <= ENTRY_COUNT as usize / 20, "seed {seed}: {lost_count}");
+    }
+    expect_caught_bug(false, true, SeededBug("restore-locked-nodes"));
+    expect_caught_bug(false, false, SeededBug("certify-unacknowledged"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a shard without a backup loses its locked leaves")]
+fn commits_in_flight_in_a_shard_without_a_backup_lose_no_key() {
+    let is_complete = (0..40).all(|seed| interrupt_commits(seed, false, true, None) == 0);
+    assert!(is_complete, "known issue: a shard without a backup loses its locked leaves");
 }
 
 /// Stops a member of a pool without a reserve `stop_count` times, and loses another during its readmission.
@@ -327,9 +433,7 @@ fn interrupt_readmission(
     bug: Option<SeededBug>,
 ) -> usize {
     let mut random = Rng::with_seed(seed);
-    let (mut cluster, worker) = create_pool(seed, 5, bug);
-    cluster.network.kill_server(ServerId(4));
-    cluster.run_for(Duration::from_secs(5));
+    let (mut cluster, worker) = create_four_members(seed, false, bug);
     let cut = Cut { host: None, server: Some(EVICTED), direction: Some(Direction::Replies) };
     if has_commits {
         for _ in 0..500 {
@@ -354,8 +458,7 @@ fn interrupt_readmission(
         cluster.wait_until(|it| it.network.get_event_count("admission_chosen") > admission_count);
         cluster.run_for(Duration::from_millis(seed % 4 * 30));
     }
-    cluster.network.restart_server(ServerId(random.usize(1..4)));
-    cluster.network.restart_server(ServerId(4));
+    lose_server(&mut cluster, ServerId(random.usize(1..4)));
     assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, None);
     let values = read_all_values(&mut cluster, worker);
     let is_unchanged = values

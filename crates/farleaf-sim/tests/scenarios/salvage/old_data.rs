@@ -1,11 +1,13 @@
 //! Servers that come back with older or newer data than the pool has.
 
+mod newer_servers;
+
 use std::time::Duration;
 
 use farleaf_fabric::Incarnation;
-use farleaf_pool::cluster::RecoveryRisk;
+use farleaf_pool::cluster::{RecoveryRisk, add_server};
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, Crash, Cut, HostId, Image, RequiredEvent, ServerId};
+use farleaf_sim::{Cluster, Crash, Cut, HostId, Image, RequiredEvent, ServerId, Slowdown};
 use farleaf_tree::{RecoveryOptions, Response};
 
 use super::{ACCEPT_LOSS, FORCE, accept_loss, create_loaded_pool, run_recovery};
@@ -212,6 +214,60 @@ fn abandoned_servers_that_restart_from_their_images_serve_nothing() {
     assert_eq!(cluster.network.get_event_count("eviction_chosen"), 0);
 }
 
+/// Recovers from server 2 and gives the others up. The pool gets two new members and a new value, and server 2
+/// restarts empty, and `is_readmitted` or not. Then the others resume from their images.
+fn abandon_two_servers(is_readmitted: bool) -> Cluster {
+    let mut cluster = create_pool(3);
+    let images = [0, 1].map(|index| cluster.network.stop_server(ServerId(index)));
+    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
+    for _ in 0..2 {
+        let (addresses, new) =
+            ([ServerId(2).get_address()], cluster.network.add_server().get_address());
+        cluster.engine_options.memory_servers.push(new.clone());
+        cluster.run_task(async move |fabric| add_server(&fabric, &addresses, &new).await).unwrap();
+    }
+    cluster.network.kill_server(ServerId(2));
+    if is_readmitted {
+        cluster.network.restart_server(ServerId(2));
+    }
+    write_value(&mut cluster, b"new");
+    if !is_readmitted {
+        cluster.network.restart_server(ServerId(2));
+    }
+    (0..2).for_each(|index| cluster.network.resume_server(ServerId(index), images[index].as_ref()));
+    cluster
+}
+
+#[test]
+fn abandoned_servers_serve_nothing_while_a_later_member_answers_late() {
+    // The later member has the address of the survivor, or only a new one.
+    for (is_readmitted, address_count) in [(true, 3), (false, 4)] {
+        let mut cluster = abandon_two_servers(is_readmitted);
+        let slowdown = Slowdown { delay: Duration::from_millis(40), ..Slowdown::default() };
+        cluster.network.set_slowdown(ServerId(address_count - 1), slowdown);
+        cluster.engine_options.memory_servers.truncate(address_count);
+        if !is_readmitted {
+            // With most of its list answered, a process does not wait for the rest.
+            cluster.engine_options.memory_servers.remove(2);
+        }
+        let worker = cluster.start_worker();
+        assert_eq!(get_value(&mut cluster, worker, KEY).as_deref(), Some(&b"new"[..]));
+    }
+}
+
+/// journal/bug-old-data-after-recovery.md
+#[test]
+#[should_panic(expected = "known issue: abandoned servers evict an empty one and serve old values")]
+fn abandoned_servers_serve_nothing_while_an_empty_server_has_the_address_of_the_survivor() {
+    let mut cluster = abandon_two_servers(false);
+    cluster.engine_options.memory_servers.truncate(3);
+    let worker = cluster.start_worker();
+    assert!(
+        !check_old_value(&mut cluster, worker),
+        "known issue: abandoned servers evict an empty one and serve old values"
+    );
+}
+
 #[test]
 fn a_pool_stops_when_it_meets_the_servers_of_a_second_pool_and_resets_none() {
     let (mut cluster, worker, cuts) = split_pool();
@@ -221,6 +277,19 @@ fn a_pool_stops_when_it_meets_the_servers_of_a_second_pool_and_resets_none() {
     assert_eq!(cluster.network.get_event_count("former_member_reset"), 0);
     assert!(cluster.get_status().unwrap().is_stopped);
     assert_eq!(get_value(&mut cluster, worker, KEY).as_deref(), Some(&b"new"[..]));
+}
+
+#[test]
+fn the_servers_of_a_second_pool_are_recognized_at_exchanged_addresses() {
+    let (mut cluster, worker, cuts) = split_pool();
+    cluster.execute(worker, create_put(KEY, b"new")).unwrap();
+    cluster.kill_host(worker, Crash::Process);
+    let images = [1, 0].map(|index| cluster.network.stop_server(ServerId(index)));
+    (0..2).for_each(|index| cluster.network.resume_server(ServerId(index), images[index].as_ref()));
+    cuts.into_iter().for_each(|cut| cluster.network.heal_cut(cut));
+    cluster.run_for(SETTLE_TIME);
+    assert_eq!(cluster.network.get_event_count("former_member_reset"), 0);
+    assert!(cluster.get_status().unwrap().is_stopped);
 }
 
 #[test]

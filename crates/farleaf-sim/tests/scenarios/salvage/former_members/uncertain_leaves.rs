@@ -7,7 +7,10 @@ use farleaf_sim::{Cluster, Crash, HostId};
 use farleaf_tree::{KeyRange, RecoveryOptions};
 use fastrand::Rng;
 
-use super::{EVICTED, LOST, create_pool, wait_for_eviction};
+use super::{
+    ENTRY_COUNT, EVICTED, LOST, create_four_members, create_pool, lose_server, remove_reserve,
+    wait_for_eviction,
+};
 use crate::salvage::{accept_loss, run_recovery, scan_around, start_recovery};
 use crate::support::*;
 
@@ -17,6 +20,8 @@ const KEY_COUNT: u64 = 600;
 #[derive(Clone, Copy, Default)]
 struct Scenario {
     seed: u64,
+    /// Whether every shard of the first member gets a new backup.
+    has_reserve: bool,
     /// Whether the worker dies with the first member.
     is_killed: bool,
     /// Whether inserts split the leaves meanwhile.
@@ -37,8 +42,14 @@ fn submit_writes(cluster: &mut Cluster, worker: HostId, suffix: &[u8], value: &[
 /// Stops a member under writes, and loses another soon after the eviction. No acknowledged overwrite may be
 /// undone. Returns the listed ranges, and how many keys are absent once their loss is accepted.
 fn run_scenario(scenario: Scenario) -> (Vec<KeyRange>, usize) {
-    let Scenario { seed, is_killed, has_splits, recovery_verb_count } = scenario;
-    let (mut cluster, mut worker) = create_pool(seed, 4, None);
+    run_scenario_on(create_four_members(scenario.seed, scenario.has_reserve, None), scenario)
+}
+
+fn run_scenario_on(
+    (mut cluster, mut worker): (Cluster, HostId),
+    scenario: Scenario,
+) -> (Vec<KeyRange>, usize) {
+    let Scenario { seed, is_killed, has_splits, recovery_verb_count, .. } = scenario;
     if has_splits {
         submit_writes(&mut cluster, worker, b"a", b"first");
     }
@@ -56,7 +67,7 @@ fn run_scenario(scenario: Scenario) -> (Vec<KeyRange>, usize) {
     } else {
         wait_for_eviction(&mut cluster, worker);
     }
-    cluster.network.restart_server(LOST);
+    lose_server(&mut cluster, LOST);
     let is_acknowledged: Vec<_> =
         tags.into_iter().map(|tag| cluster.wait_for_completion(tag).result.is_ok()).collect();
     cluster.wait_until(|cluster| cluster.get_pending_count(Some(worker)) == 0);
@@ -84,8 +95,14 @@ fn run_scenario(scenario: Scenario) -> (Vec<KeyRange>, usize) {
 
 #[test]
 fn a_leaf_whose_split_was_in_flight_serves_no_old_value() {
-    for seed in 0..24 {
-        run_scenario(Scenario { seed, is_killed: true, has_splits: true, recovery_verb_count: 0 });
+    for seed in 0..48 {
+        run_scenario(Scenario {
+            seed,
+            has_reserve: seed < 24,
+            is_killed: true,
+            has_splits: true,
+            ..Scenario::default()
+        });
     }
 }
 
@@ -108,4 +125,23 @@ fn an_interrupted_recovery_lists_the_same_locked_leaves() {
     for recovery_verb_count in (1..=24).map(|index| index * 250) {
         assert_eq!(run_scenario(Scenario { recovery_verb_count, ..scenario }), expected);
     }
+}
+
+#[test]
+fn the_unused_groups_of_an_earlier_loss_discard_no_locked_leaf() {
+    let run_after_loss = |seed| {
+        let (mut cluster, worker) = create_pool(seed, 5, None);
+        [EVICTED, LOST].into_iter().for_each(|server| cluster.network.restart_server(server));
+        accept_loss(&mut cluster);
+        cluster.wait_for_recovery();
+        load_entries(&mut cluster, worker, 0..ENTRY_COUNT);
+        remove_reserve(&mut cluster);
+        run_scenario_on(
+            (cluster, worker),
+            Scenario { seed, is_killed: true, ..Scenario::default() },
+        )
+    };
+    let (ranges, absent_counts): (Vec<_>, Vec<_>) = (0..12).map(run_after_loss).unzip();
+    assert!(!ranges.concat().is_empty());
+    assert_eq!(absent_counts, [0; 12]);
 }
