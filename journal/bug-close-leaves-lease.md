@@ -8,3 +8,6 @@ ended the session, which closed the other links before their members had answere
 **Fix.** The supervisor is no longer polled during that step, which has the silence timeout of `Lease::release` instead. It costs nothing.
 
 **Test.** The same one, unchanged.
+
+**Related reports.** A range delete ended as `Incomplete(LeaseLost)` when a memory server died during a close. Any end of a session does that, also without a close. `HolderFailed` was suspected under
+closes, and did not occur in 94,000 writes to a hot key and a hot tail during 729 closes and reconnects.

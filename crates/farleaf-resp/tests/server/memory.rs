@@ -102,10 +102,12 @@ fn run_concurrent_multi_gets(client_count: usize, timeout: Duration) -> Vec<(Str
     let server = Server::start(options).unwrap();
     let run_client = || {
         let (mut client, mut start) = (RawClient::connect(server.get_address()), [0; 4]);
-        client.send(create_multi_get(100) + "QUIT\r\n");
+        client.send(create_multi_get(100));
         let sent_at = Instant::now();
         client.0.read_exact(&mut start).unwrap();
         let duration = sent_at.elapsed();
+        // An unread command would turn `TRYAGAIN` for the `MGET` into `UNKNOWN`.
+        client.send("QUIT\r\n");
         std::io::copy(&mut client.0, &mut std::io::sink()).unwrap();
         (String::from_utf8_lossy(&start).into_owned(), duration)
     };
