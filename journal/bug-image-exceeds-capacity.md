@@ -1,4 +1,4 @@
-# Open: an image can exceed `--capacity`
+# An image could exceed the free space that a start had required
 
 **Found by.** A model-run test of restarts and recovery.
 
@@ -11,12 +11,14 @@ save failed.
 flags and the lock list. That was still one or two pages per worker, so hundreds of workers exceeded a small server. Each lock list
 now ends at its last used word, and the doorbells behind it are omitted.
 
-**What remains.** The lock lists, the revoked ids and the metadata take the place of the lock words, which are 0.2% of the capacity and
-mostly zero, and of the extents that were never used. That is no strict bound. Nodes can hold incompressible values, and no word of a
-lock list may be dropped, so no encoding fits in every case. The worst case is 256 MiB of lock lists, 9 MiB of ids and 2 MiB of metadata.
-Requiring that much more free space at start was rejected, since it would refuse volumes of the documented size. A failed save keeps the
-memory and is repeated.
+That is no bound. Nodes can hold incompressible values and fill all but 0.2% of the capacity, and the server cannot tell which words of a lock list
+are stale. So no encoding fits `--capacity` in every case: 200 leases with 1,000 listed locks each exceeded a full server of 16 MiB. The mistake was in the check
+at start, which took the capacity for a bound. It now requires the real one, from the sizes of the regions and the limits of the lease table.
 
-**Tests.** `the_image_of_a_server_whose_leases_have_filled_their_mailboxes_fits_its_capacity` and
-`the_image_of_a_small_full_server_with_hundreds_of_leases_fits_its_capacity`.
-`the_image_of_a_small_full_server_with_long_lock_lists_fits_its_capacity` is expected to fail.
+Omitting the lock lists from a large image was rejected. A recoverer would have to search all lock words and tables instead, in a path that almost never runs.
+
+**Cost.** A data directory needs 270 MiB and 0.01% more than `--capacity`: 256 MiB of lock lists, 10 MiB of revoked ids, and the metadata. A start refuses a smaller
+volume, although its images would usually fit. A server that has an image still starts on any volume.
+
+**Tests.** `the_largest_image_is_within_its_bound` and `a_start_requires_room_for_the_lock_lists_besides_the_capacity`.
+`the_image_of_a_server_whose_leases_have_filled_their_mailboxes_fits_its_capacity` and `the_image_of_a_small_full_server_with_hundreds_of_leases_fits_its_capacity` cover the usual size.

@@ -12,13 +12,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::{io, panic, thread};
 
-use farleaf_fabric::wire::WORD_BYTES;
+use farleaf_fabric::wire::{METADATA_REGION_BYTES, SAVED_SCRATCH_BYTES, WORD_BYTES};
 use farleaf_fabric::{Epoch, Incarnation, Region, StartId};
 use polymur_hash::PolymurHash;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::leases::SavedLeases;
+use crate::leases::{MAX_RETIRED_IDS, SavedLeases};
+use crate::memory::{MAX_STARTS, MemoryOptions};
 use crate::words::{Words, load_words, store_words};
 
 /// It rises with the pool format too, since a server removes the image that it has loaded.
@@ -27,6 +28,8 @@ const IMAGE_VERSION: u64 = 2;
 /// ends with these words.
 const TRAILER_BYTES: usize = 3 * WORD_BYTES;
 const MAX_MANIFEST_BYTES: u64 = 1 << 30;
+/// The manifest encodes a word in at most this many bytes.
+const MAX_VARINT_BYTES: u64 = 10;
 const PAGE_WORDS: usize = 4096 / WORD_BYTES;
 const SEGMENT_PAGES: usize = 256;
 const SEGMENT_WORDS: usize = SEGMENT_PAGES * PAGE_WORDS;
@@ -143,6 +146,22 @@ impl Segment {
         let page_data = buffer.chunks(PAGE_WORDS * WORD_BYTES);
         pages.zip(page_data).for_each(|(page, data)| store_words(page, data));
         Ok(())
+    }
+}
+
+impl MemoryOptions {
+    /// Returns a bound on the length of an image, whatever the clients have stored.
+    pub fn get_max_image_bytes(&self) -> u64 {
+        let slot_count = u64::from(self.scratch_slot_count);
+        let slot_bytes = SAVED_SCRATCH_BYTES.min(self.scratch_slot_bytes.into());
+        let segment_count = [self.capacity_bytes, METADATA_REGION_BYTES]
+            .map(|byte_count| byte_count.div_ceil((SEGMENT_WORDS * WORD_BYTES) as u64));
+        let word_count = (size_of::<Manifest>() / WORD_BYTES + MAX_RETIRED_IDS + MAX_STARTS + 1) as u64
+            // The row of a lease has a tag, an id and an epoch.
+            + 3 * slot_count
+            + (segment_count[0] + segment_count[1] + slot_count) * (size_of::<Segment>() / WORD_BYTES) as u64;
+        let other_bytes = METADATA_REGION_BYTES + slot_count * slot_bytes + TRAILER_BYTES as u64;
+        self.capacity_bytes.saturating_add(other_bytes + word_count * MAX_VARINT_BYTES)
     }
 }
 

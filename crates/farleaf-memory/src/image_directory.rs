@@ -33,11 +33,11 @@ pub(crate) struct ImageDirectory {
 
 impl ImageDirectory {
     /// Creates and locks the directory at `path`, and verifies that it can take an image of
-    /// `capacity_bytes`.
-    pub(crate) fn open(path: &Path, capacity_bytes: u64) -> io::Result<Self> {
+    /// `max_image_bytes`.
+    pub(crate) fn open(path: &Path, max_image_bytes: u64) -> io::Result<Self> {
         let open_directory = || {
             let directory = Self::lock(std::path::absolute(path)?)?;
-            directory.verify_writable(capacity_bytes)?;
+            directory.verify_writable(max_image_bytes)?;
             Ok(directory)
         };
         open_directory().map_err(|error| add_context(error, "cannot use the data directory", path))
@@ -64,7 +64,7 @@ impl ImageDirectory {
     }
 
     /// This also removes the rest of an interrupted save.
-    fn verify_writable(&self, capacity_bytes: u64) -> io::Result<()> {
+    fn verify_writable(&self, max_image_bytes: u64) -> io::Result<()> {
         let partial_path = self.path.join(PARTIAL_FILE_NAME);
         let mut file = create_file(&partial_path)?;
         fs::remove_file(partial_path)?;
@@ -75,10 +75,10 @@ impl ImageDirectory {
         file.write_all(&[0])?;
         let volume = rustix::fs::statvfs(&self.path)?;
         let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
-        if free_bytes < capacity_bytes {
+        if free_bytes < max_image_bytes {
             let message = format!(
-                "it has {free_bytes} free bytes, and an image can need the capacity of \
-                 {capacity_bytes} bytes; choose another with --data-dir, or pass --no-save"
+                "it has {free_bytes} free bytes, and an image can need {max_image_bytes} bytes; \
+                 choose another with --data-dir, or pass --no-save"
             );
             return Err(io::Error::new(ErrorKind::StorageFull, message));
         }

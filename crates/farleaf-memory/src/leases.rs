@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 /// Beyond this many retired ids, the oldest is forgotten. For that id to open again, its `Open`
 /// call would have to stay in transit while all the later leases are retired.
-const MAX_RETIRED_IDS: usize = 1 << 20;
+pub(crate) const MAX_RETIRED_IDS: usize = 1 << 20;
 
 /// The access right of one connection.
 ///

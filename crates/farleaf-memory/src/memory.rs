@@ -17,7 +17,7 @@ use crate::words::{Words, load_words, store_words};
 
 /// Beyond this many starts, the oldest is forgotten. The pool takes the server for an old image only
 /// if no worker has joined during all of them.
-const MAX_STARTS: usize = 4096;
+pub(crate) const MAX_STARTS: usize = 4096;
 
 /// The sizes and the lease timeout of a [`Memory`].
 #[derive(Clone, Copy, Debug)]

@@ -105,7 +105,10 @@ impl Server {
         let socket = bind_socket(&options, missing_secret)?;
         let address = socket.get_address();
         let open_directory = |parent: &Path| {
-            ImageDirectory::open(&locate_directory(parent, address), options.memory.capacity_bytes)
+            ImageDirectory::open(
+                &locate_directory(parent, address),
+                options.memory.get_max_image_bytes(),
+            )
         };
         let directory = options.data_directory.as_deref().map(open_directory).transpose()?;
         let http_listener = options.metrics_listen.as_ref().map(|it| bind_listener(it, None));

@@ -193,9 +193,9 @@ fn a_server_that_cannot_create_its_image_is_not_ready() {
     assert!(!server.get_memory().is_ready());
 }
 
-/// Returns whether the image of a full server of 16 MiB fits that capacity, with `lease_count` leases
-/// that have each used `lock_count` words of their lock list and a doorbell.
-fn check_full_image_fits(lease_count: u64, lock_count: usize) -> bool {
+/// Each lease has used 100 words of its lock list, and a doorbell.
+#[test]
+fn the_image_of_a_small_full_server_with_hundreds_of_leases_fits_its_capacity() {
     let options = MemoryOptions { capacity_bytes: 16 << 20, ..MemoryOptions::default() };
     let (memory, mut random) = (Memory::new(options, INCARNATION).unwrap(), Rng::with_seed(1));
     connect(&memory).run_call(Call::RaiseEpoch { incarnation: INCARNATION, epoch: Epoch(3) });
@@ -205,28 +205,52 @@ fn check_full_image_fits(lease_count: u64, lock_count: usize) -> bool {
     };
     // The server has 15 extents of 1 MiB of nodes.
     fill_words(Region::Data, 0, 15 << 20);
-    for slot in 0..lease_count {
+    for slot in 0..800 {
         connect(&memory).with_lease(slot + 1);
         let offset = slot * u64::from(options.scratch_slot_bytes);
-        fill_words(Region::Scratch, offset, 64 + 8 * lock_count);
+        fill_words(Region::Scratch, offset, 64 + 8 * 100);
         fill_words(Region::Scratch, offset + (66 << 10), 8);
     }
-    memory.save_image(&tempfile::tempfile().unwrap(), 1).unwrap() <= options.capacity_bytes
-}
-
-#[test]
-fn the_image_of_a_small_full_server_with_hundreds_of_leases_fits_its_capacity() {
-    assert!(check_full_image_fits(800, 100));
-}
-
-/// journal/bug-image-exceeds-capacity.md
-#[test]
-#[should_panic(expected = "known issue: lock lists can make an image exceed the capacity")]
-fn the_image_of_a_small_full_server_with_long_lock_lists_fits_its_capacity() {
     assert!(
-        check_full_image_fits(200, 1000),
-        "known issue: lock lists can make an image exceed the capacity"
+        memory.save_image(&tempfile::tempfile().unwrap(), 1).unwrap() <= options.capacity_bytes
     );
+}
+
+#[test]
+fn the_largest_image_is_within_its_bound() {
+    let options = MemoryOptions {
+        capacity_bytes: 16 << 20,
+        scratch_slot_count: 200,
+        scratch_slot_bytes: 128 << 10,
+        ..MemoryOptions::default()
+    };
+    let memory = Memory::new(options, INCARNATION).unwrap();
+    let mut client = connect(&memory);
+    client.run_call(Call::RaiseEpoch { incarnation: INCARNATION, epoch: Epoch(3) });
+    (0..(1 << 20) + 10).for_each(|it| _ = client.run_call(Call::Revoke { lease: LeaseId(!it) }));
+    (1..=200).for_each(|id| _ = connect(&memory).with_lease(id));
+    for (region, byte_count) in
+        [(Region::Data, 16 << 20), (Region::Metadata, 2 << 20), (Region::Scratch, 200 << 17)]
+    {
+        let words = memory.get_words(Address { region, offset: 0 }, byte_count).unwrap();
+        words.iter().for_each(|word| word.store(u64::MAX, Relaxed));
+    }
+    let byte_count = memory.save_image(&tempfile::tempfile().unwrap(), 1).unwrap();
+    let max_bytes = options.get_max_image_bytes();
+    assert!(
+        (max_bytes / 100 * 99..=max_bytes).contains(&byte_count),
+        "{byte_count} of {max_bytes}"
+    );
+}
+
+#[test]
+fn a_start_requires_room_for_the_lock_lists_besides_the_capacity() {
+    let directory = TempDir::new().unwrap();
+    let (mut options, _socket) = create_options(&directory);
+    // Their lock lists take 64 TiB.
+    (options.memory.scratch_slot_count, options.memory.scratch_slot_bytes) = (1 << 30, 64 << 10);
+    let error = Server::start(options).err().expect("the start fails");
+    assert_eq!(error.kind(), std::io::ErrorKind::StorageFull, "{error}");
 }
 
 #[test]
