@@ -79,4 +79,4 @@ millisecond. With `panic = "abort"` that lost the pool. It was reproduced by res
 | Unwind, raise `SIGTERM`, and clear the poisoned locks for the save | Chosen. Every other command aborts in its panic hook, as before. |
 
 Unwinding costs 1.2 to 2.6% of CPU time: six pairs of release builds of the simulator on the parcel mix, each pair interleaved on one core.
-It was not measured on real processes. `SIGKILL`, a failed allocation and a stack overflow still end a server without an image.
+It was not measured on real processes. [Other common causes](bug-servers-end-without-image.md) have their own entry.

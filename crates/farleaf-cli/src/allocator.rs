@@ -1,11 +1,8 @@
-//! The memory allocator of the process.
+//! The settings of mimalloc.
 
 #![allow(unsafe_code)]
 
 use libmimalloc_sys::{mi_option_set_default, mi_option_t};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay` of `mimalloc.h`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;

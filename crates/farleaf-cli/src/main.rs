@@ -7,6 +7,7 @@ mod commands;
 mod data_directory;
 mod encoding;
 mod logging;
+mod memory_reserve;
 mod output;
 mod output_queue;
 mod panics;

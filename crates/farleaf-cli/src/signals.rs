@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGTTOU, SIGUSR1, SIGUSR2, SIGXCPU, SIGXFSZ};
+use signal_hook::consts::{
+    SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTTOU, SIGUSR1, SIGUSR2, SIGXCPU, SIGXFSZ,
+};
 use signal_hook::iterator::Signals;
 use signal_hook::{flag, low_level};
 
@@ -16,7 +18,7 @@ const IGNORED_SIGNALS: [i32; 5] = [SIGHUP, SIGUSR1, SIGUSR2, SIGTTOU, SIGXFSZ];
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// While this value exists, `SIGINT`, `SIGTERM` and `SIGXCPU` are queued and do not end the process.
+/// While this value exists, `SIGINT`, `SIGQUIT`, `SIGTERM` and `SIGXCPU` are queued and do not end the process.
 /// Servers under equal load reach a limit on processor time together.
 pub(crate) struct StopSignals(Signals);
 
@@ -30,7 +32,7 @@ impl StopSignals {
                 libc::signal(signal, libc::SIG_IGN)
             };
         }
-        Signals::new([SIGINT, SIGTERM, SIGXCPU]).map(Self)
+        Signals::new([SIGINT, SIGQUIT, SIGTERM, SIGXCPU]).map(Self)
     }
 
     /// Returns whether a signal has arrived since the last call.

@@ -3,16 +3,16 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use farleaf_memory::{Server, ServerOptions};
 
 use crate::arguments::{parse_address, parse_capacity, parse_duration};
 use crate::data_directory::DataDirectoryArguments;
 use crate::output::announce_addresses;
-use crate::panics;
 use crate::secrets::TokenArguments;
 use crate::signals::StopSignals;
+use crate::{memory_reserve, panics};
 
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
@@ -51,6 +51,7 @@ impl Arguments {
         let mut signals = StopSignals::register()?;
         // Every server gets the same calls and runs on the same kernel, so all may panic together.
         panics::terminate_on_panic();
+        memory_reserve::terminate_on_failed_allocation().context("cannot reserve memory")?;
         let mut server = Server::start(ServerOptions {
             metrics_listen: self.metrics,
             data_directory: self.data_directory.get_path(),
@@ -66,6 +67,7 @@ impl Arguments {
         // Further signals have no effect, since one stop can arrive as several.
         server.stop_and_save_with_retries();
         ensure!(!panics::has_panicked(), "stopped after a panic");
+        ensure!(!memory_reserve::has_allocation_failed(), "stopped after an allocation failed");
         Ok(())
     }
 }

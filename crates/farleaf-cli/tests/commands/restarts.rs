@@ -1,5 +1,7 @@
 //! Graceful restarts of memory servers, and the images that they save.
 
+mod common_causes;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
@@ -9,7 +11,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farleaf::blocking;
-use farleaf_launcher::{MemorySettings, Node, Process};
+use farleaf_launcher::{MemorySettings, Process};
 use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 use tempfile::TempDir;
 
@@ -246,23 +248,9 @@ fn a_start_whose_sync_fails_leaves_the_image() {
 #[test]
 fn servers_that_all_panic_save_their_memory() {
     let mut pool = SavingPool::start(3);
-    pool.stop_servers(&[0, 1, 2]);
-    let start_server = |node: &Node| {
-        let mut command =
-            create_command(&["memory", "--capacity=64MiB", "--listen", node.get_address()]);
-        refuse_page_release(command.env("FARLEAF_DATA_DIR", pool.directory.path()));
-        let process = Process::spawn(command).unwrap();
-        wait_until("the server listens", || TcpStream::connect(node.get_address()).is_ok());
-        process
-    };
-    let processes: Vec<_> = pool.pool.nodes.iter().map(start_server).collect();
+    let processes = pool.restart_with(refuse_page_release);
     pool.pool.create_command(&["get", "key:000000", "--timeout=1s"]).expect_failure(1, "");
-    for mut process in processes {
-        wait_until("the server exits", || process.get_exit_status().is_some());
-        assert_eq!(process.wait_for_exit().unwrap().code(), Some(1));
-    }
-    pool.start_servers(&[0, 1, 2]);
-    pool.assert_entries("first");
+    pool.assert_saved(processes, 1);
 }
 
 #[test]
