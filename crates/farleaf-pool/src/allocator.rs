@@ -22,7 +22,7 @@ use crate::session::Session;
 use crate::table::{ENTRY_BYTES, GROUP_CAPACITY, NodeState, Table, TableEntry, get_entry_offset};
 use crate::table_update::apply_states;
 
-/// Nodes of each group that only [`Priority::Structure`] may take.
+/// Nodes of each group that [`Priority::Growth`] may not take.
 const RESERVED_NODES: u32 = 4;
 /// Consecutive leaves come from one claim, hence one server, so claims stay small.
 const MAX_CLAIM_NODES: usize = 48;
@@ -45,8 +45,21 @@ pub struct NoWritableNode;
 pub enum Priority {
     /// For new data.
     Growth,
+    /// For the dump of a full pool, which has taken its last inner nodes from the reserve.
+    Restore,
     /// For deletes, merges and inner nodes, which must work in a full pool.
     Structure,
+}
+
+impl Priority {
+    /// Returns how many nodes of each group an allocation leaves free.
+    fn get_reserved_count(self) -> u32 {
+        match self {
+            Self::Growth => RESERVED_NODES,
+            Self::Restore => RESERVED_NODES / 2,
+            Self::Structure => 0,
+        }
+    }
 }
 
 /// A claimed and locked node that nothing points to. Its user ends the claim with
@@ -122,8 +135,9 @@ impl Allocator {
         loop {
             self.take_stock(count - nodes.len(), &mut nodes).await;
             while nodes.len() < count
-                && priority == Priority::Structure
-                && let Some(claimed) = self.claim_nodes(count - nodes.len(), 0).await
+                && priority != Priority::Growth
+                && let Some(claimed) =
+                    self.claim_nodes(count - nodes.len(), priority.get_reserved_count()).await
             {
                 nodes.extend(claimed);
             }

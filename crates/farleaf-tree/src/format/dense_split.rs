@@ -1,10 +1,10 @@
-//! Cuts a load into as few leaves as possible, for a pool that has no room for more.
+//! Cuts a load into as few nodes as possible, for a pool that has no room for more.
 //!
 //! Inserts can fill a leaf completely, in any geometry that it has kept. So only this packing is
 //! certain to be as dense as the pool that a dump came from. Its lookups read more bytes, and the
 //! first insert into a leaf splits it.
 
-use super::geometry::SlotGeometry;
+use super::geometry::{MAX_INNER_SLOT_COUNT, SlotGeometry};
 use super::layout::Layout;
 use super::node::Node;
 use super::packing::Packer;
@@ -14,15 +14,15 @@ use super::spacing::Spacing;
 /// A leaf can have twice the entries per block of the usual geometry, and keep half of those slots.
 const MAX_SLOT_COUNT_RATIO: usize = 4;
 
-/// Cuts `leaf` into full leaves and a remainder. They are in key order and have no links.
-pub(super) fn split_densely(leaf: &Node) -> Vec<(Node, Layout)> {
+/// Cuts `node`, which has no marked child, into full nodes and a remainder. They are in key order and have no links.
+pub(super) fn split_densely(node: &Node) -> Vec<(Node, Layout)> {
     let (mut parts, mut start) = (Vec::new(), 0);
-    while start < leaf.entries.len() {
-        let geometry = find_densest_geometry(leaf, start);
+    while start < node.entries.len() {
+        let geometry = find_densest_geometry(node, start);
         let plan_part = |end: usize| {
-            let low = if start == 0 { &leaf.low } else { leaf.get_separator(start) };
-            let high = if end == leaf.entries.len() { &leaf.high } else { leaf.get_separator(end) };
-            let part = Node { geometry: Some(geometry), ..leaf.copy_part(start..end, low, high) };
+            let low = if start == 0 { &node.low } else { node.get_separator(start) };
+            let high = if end == node.entries.len() { &node.high } else { node.get_separator(end) };
+            let part = Node { geometry: Some(geometry), ..node.copy_part(start..end, low, high) };
             let layout = match end - start {
                 1 => Layout::plan_any_size(&part),
                 _ => Layout::plan(&part, None),
@@ -30,8 +30,8 @@ pub(super) fn split_densely(leaf: &Node) -> Vec<(Node, Layout)> {
             Some((Node { geometry: Some(layout.geometry), ..part }, layout))
         };
         // The last leaf of a run holds fewer entries, since it has room for a forecast.
-        let ends = start + 1..=start + Packer::new(leaf, geometry).count_fitting(start);
-        let part = ends.rev().find_map(plan_part).expect("a leaf with one entry fits");
+        let ends = start + 1..=start + Packer::new(node, geometry).count_fitting(start);
+        let part = ends.rev().find_map(plan_part).expect("a node with one entry fits");
         start += part.0.entries.len();
         parts.push(part);
     }
@@ -39,10 +39,11 @@ pub(super) fn split_densely(leaf: &Node) -> Vec<(Node, Layout)> {
 }
 
 /// Returns the geometry that holds the most entries from `start` on, and of those the one with the most slots.
-fn find_densest_geometry(leaf: &Node, start: usize) -> SlotGeometry {
-    let usual_slot_count = choose_geometry(leaf, start, Spacing::Even).get_slot_count();
+fn find_densest_geometry(node: &Node, start: usize) -> SlotGeometry {
+    let usual_slot_count = choose_geometry(node, start, Spacing::Even).get_slot_count();
     SlotGeometry::list_all()
         .filter(|geometry| geometry.get_slot_count() >= usual_slot_count / MAX_SLOT_COUNT_RATIO)
-        .max_by_key(|&geometry| Packer::new(leaf, geometry).count_fitting(start))
+        .filter(|geometry| node.level == 0 || geometry.get_slot_count() <= MAX_INNER_SLOT_COUNT)
+        .max_by_key(|&geometry| Packer::new(node, geometry).count_fitting(start))
         .expect("the usual geometry is a candidate")
 }

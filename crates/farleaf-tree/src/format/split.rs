@@ -53,7 +53,7 @@ pub(crate) struct SplitHint {
     pub(crate) inserted: Option<RangeInclusive<usize>>,
     /// The new entries are sorted input that no later insert falls between.
     pub(crate) is_load: bool,
-    /// The node is a leaf that is cut into as few as possible.
+    /// The node is cut into as few as possible.
     pub(crate) is_dense: bool,
     /// The node is a leaf that is split here, even if it fits.
     pub(crate) fence: Option<Bytes>,
@@ -87,7 +87,9 @@ pub(crate) fn split_node(
     hint: &SplitHint,
     max_entries: Option<usize>,
 ) -> Vec<(Node, Layout)> {
-    if hint.is_dense && max_entries.is_none() && node.entries.len() > 1 {
+    let can_cut_anywhere =
+        || node.level == 0 || (0..node.entries.len()).all(|index| !node.get_child(index).is_marked);
+    if hint.is_dense && max_entries.is_none() && node.entries.len() > 1 && can_cut_anywhere() {
         return split_densely(node);
     }
     let mut parts = Vec::new();

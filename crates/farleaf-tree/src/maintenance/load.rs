@@ -199,10 +199,12 @@ impl Load {
     async fn commit_merge(&self, guard: &mut Guard, merge: Merge) -> Result<(), Interruption> {
         let (Merge { mut entries, mut hint, mut changes }, store) =
             (merge, &self.structure.overflow);
+        hint.is_dense = self.structure.worker.options.loads_densely;
+        let priority = if hint.is_dense { Priority::Restore } else { Priority::Growth };
         let values = entries.iterate_stored(0..entries.len()).enumerate();
         let writes = values.filter(|(_, (_, value))| value.bytes.len() > MAX_INLINE_BYTES).map(
             async |(index, (key, value))| {
-                store.write_value(key, value.bytes).await.map(|it| (index, it))
+                store.write_value(key, value.bytes, priority).await.map(|it| (index, it))
             },
         );
         let references = join_all(writes).await;
@@ -215,8 +217,7 @@ impl Load {
             changes.link_value(bytes);
         }
         guard.node.entries = entries;
-        hint.is_dense = self.structure.worker.options.loads_densely;
-        let commit = self.structure.commit_node(guard, &hint, Priority::Growth, changes);
+        let commit = self.structure.commit_node(guard, &hint, priority, changes);
         commit.await.map_err(|NoWritableNode| Interruption::NoWritableNode)
     }
 }

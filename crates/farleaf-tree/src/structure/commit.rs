@@ -220,7 +220,7 @@ impl Structure {
         }
         guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
         farleaf_fabric::prefetch(&guard.image.bytes[..]);
-        let has_grown = change.priority == Priority::Growth || change.hint.inserted.is_some();
+        let has_grown = change.priority != Priority::Structure || change.hint.inserted.is_some();
         let mut layout = Layout::plan(&guard.node, self.worker.options.max_node_entries);
         if layout.is_none() && !has_grown {
             // A node that has not grown is split only if no block size holds it.

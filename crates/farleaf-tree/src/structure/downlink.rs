@@ -150,7 +150,8 @@ impl Structure {
 
     async fn insert_covered_downlinks(self: &Rc<Self>, parent: &mut Guard) {
         let downlinks = self.take_covered_downlinks(&parent.node);
-        let (mut hint, mut replaced) = (SplitHint::default(), Vec::new());
+        let is_dense = self.worker.options.loads_densely;
+        let (mut hint, mut replaced) = (SplitHint { is_dense, ..SplitHint::default() }, Vec::new());
         for downlink in downlinks.iter().filter(|downlink| !downlink.pin.state.is_frozen.get()) {
             let node = &mut parent.node;
             let index = node.find_child(Probe::below(&downlink.high));

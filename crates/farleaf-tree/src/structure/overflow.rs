@@ -60,10 +60,11 @@ impl OverflowStore {
         &self,
         key: &[u8],
         value: &[u8],
+        priority: Priority,
     ) -> Result<Vec<u8>, NoWritableNode> {
         let chunks = value.chunks(get_chunk_capacity(key));
         let _permit = self.node_permits.acquire(chunks.len()).await;
-        let spares = self.allocator.allocate(chunks.len(), Priority::Growth).await?;
+        let spares = self.allocator.allocate(chunks.len(), priority).await?;
         let checksum_key = self.context.session.get_checksum_key();
         let images: Vec<_> = spares
             .iter()

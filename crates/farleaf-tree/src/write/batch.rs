@@ -387,7 +387,7 @@ impl BatchCommitter {
     async fn write_large_values(&self, operations: &[Operation]) -> Vec<Reference> {
         let write_value = async |operation| {
             let (key, value) = get_large_value(operation)?;
-            Some(self.structure.overflow.write_value(key, value).await)
+            Some(self.structure.overflow.write_value(key, value, Priority::Growth).await)
         };
         join_all(operations.iter().map(write_value)).await
     }

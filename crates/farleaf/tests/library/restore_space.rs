@@ -6,8 +6,6 @@ use fastrand::Rng;
 use crate::*;
 
 const BATCH_SIZE: u64 = 256;
-/// Three large entries fill a leaf in any packing, so then the position of a few inner nodes decides.
-const DELETED_COUNT: usize = 12;
 
 fn create_parcel(run_length: u64, index: u64) -> Entry {
     let depot = (index / run_length) as u16;
@@ -36,9 +34,7 @@ fn check_full_pool(create_entry: impl Fn(u64) -> Entry) {
             break;
         }
     }
-    let mut expected = collect_entries(client.scan(..));
-    let first_deleted = expected.split_off(expected.len() - DELETED_COUNT).swap_remove(0);
-    client.delete_range(first_deleted.0..).unwrap();
+    let expected = collect_entries(client.scan(..));
     drop(client);
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("index.dump");
@@ -52,6 +48,8 @@ fn check_full_pool(create_entry: impl Fn(u64) -> Entry) {
     assert_eq!(result.unwrap().entry_count, expected.len() as u64);
     assert!(collect_entries(connect_client(&target.get_options()).scan(..)) == expected);
     assert_pool_is_clean(&target, expected.len());
+    connect_client(&target.get_options()).delete_range(..).unwrap();
+    assert_pool_is_clean(&target, 0);
 }
 
 fn get_usage(cluster: &TestCluster) -> f64 {
@@ -97,4 +95,19 @@ fn a_full_pool_with_late_inserts_fits() {
         };
         create_parcel(u64::MAX, start + number)
     });
+}
+
+/// Both pools have the same leaves, and the source has taken its last inner nodes from the reserve.
+#[test]
+fn a_full_pool_of_large_entries_fits() {
+    for (key_length, value_length) in [(10, 500), (10, 700), (10, 1024), (256, 1024), (10, 3000)] {
+        check_full_pool(|index| (format!("{index:0key_length$}").into(), vec![1; value_length]));
+    }
+    for run_length in 14..24 {
+        check_full_pool(|index| {
+            let run = index / run_length;
+            let prefix = randomize_end(format!("{run:08}{:240}", "").into(), 240, run);
+            ([&prefix[..], &index.to_be_bytes()].concat(), vec![1; 1024])
+        });
+    }
 }
