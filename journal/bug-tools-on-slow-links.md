@@ -1,15 +1,26 @@
-# Open: `recover` loses its lease on a slow link, as `check` did
+# `recover`, `check` and `restore` lost their lease on a slow link
 
-**Found by.** A model-run test of backups saw one failure of `check`. Its reproduction found that of `recover`.
+**Found by.** A model-run test of backups saw one failure of `check`. Its reproduction found the others.
 
-**How it showed.** With 20 Mbit/s shared by four memory servers, both ended with "the pool is changing its configuration" or "no reply".
+**How it showed.** With 20 Mbit/s shared by all memory servers, `check` ended with "no reply" or "the pool is changing its configuration". So did
+`recover` with 12 servers, and it left the pool stopped. At 5 Mbit/s `restore` failed too.
 
-**Cause.** Both post megabytes of reads at once. The heartbeats queue behind them until the lease expires or a member seems silent.
+**Cause.** These commands post megabytes at once, in frames of up to 512 KiB per link. A lease is renewed only by a frame, and a member counts as alive
+only when a whole reply arrives, so both timeouts expired behind that queue.
 
-**Fix.** `check` starts with four units of work, and runs more only while they take less than 100 ms. It then passed 2 of 2 runs.
+| Attempt | Result |
+| --- | --- |
+| `check` adapts its number of tasks | It passed at 20 Mbit/s, and was removed with the fix. It does nothing for the copies and writes of `recover`. |
+| A window of whole frames per link | No effect. One frame per link is too much already, and the simulator of that test sent every frame at once, whatever the link allowed. |
+| A window in bytes per link and one for all links, with frames cut to fit | Chosen |
 
-**What remains.** `recover` still fails, and must be repeated from a host with a faster link. A window per link, which started at one frame
-and grew with each prompt large reply, did not help and was removed. Probably one frame of up to 512 KiB per link is already too long,
-so the reads of the survey and of the copies would have to shrink too. That was not tried.
+**Fix.** `recover`, `check`, `add`, `drain`, `dump` and `restore` enable flow control. A window starts at one packet, at most doubles per round trip, and
+follows the bytes that add 100 ms to the shortest round trip. A link with no frame in flight may always send a packet. Verbs are cut at packet
+boundaries only, so a failure leaves no new kind of state. The counts of frames ignore fragments, since shared reads and the commit log rely on them.
 
-**Tests.** `a_check_finishes_on_slow_links`. `a_recovery_finishes_on_slow_links` is expected to fail.
+On loopback with a token bucket, all six commands finished at 20 Mbit/s with 4 and with 12 servers, and at 5 Mbit/s with 4.
+
+**Cost.** A few round trips per lease, and a copy of each frame that is cut. `add` took 6.4 s instead of 5.1 s at 20 Mbit/s. Compute servers do not use it.
+One packet per member must still pass within the silence timeout, and a link that suddenly gets five times slower can still end a command, which is safe to repeat.
+
+**Tests.** `flow_control.rs` of `farleaf-fabric`, and `salvage/slow_links.rs`

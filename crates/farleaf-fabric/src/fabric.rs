@@ -114,6 +114,12 @@ impl Fabric {
         link
     }
 
+    /// Makes the links that are created from now on keep only as many bytes in flight as pass promptly.
+    /// That is for bulk transfers. It costs a few round trips per link, and a copy of each frame that is cut.
+    pub fn enable_flow_control(&self) {
+        self.shared.window.get_or_init(Rc::default);
+    }
+
     /// Returns whether a connection to `address` has waited for the first DNS lookup of its name at
     /// some time after `start`. The silence of that period is no evidence against the server.
     pub fn has_awaited_lookup(&self, address: &str, start: Timestamp) -> bool {

@@ -7,6 +7,8 @@ mod buffers;
 
 pub mod control;
 mod fabric;
+mod flow_control;
+mod fragmentation;
 pub mod handshake;
 mod link;
 mod pace;

@@ -8,6 +8,8 @@ use std::time::Duration;
 use crate::buffers::BufferPool;
 use crate::control::{Answer, Call};
 use crate::fabric::Traffic;
+use crate::flow_control::{Reservation, Window, Windows};
+use crate::fragmentation::{FragmentCursor, join_replies};
 use crate::pace::Pacer;
 use crate::peak::DecayingPeak;
 use crate::purpose::{Purpose, PurposeCounters};
@@ -46,6 +48,8 @@ pub(crate) struct LinkShared {
     pub(crate) round_trip_ns: Cell<u64>,
     pub(crate) peak_round_trip: DecayingPeak,
     pub(crate) pacer: Pacer,
+    /// It is set if flow control is enabled.
+    pub(crate) window: OnceCell<Rc<Window>>,
     request_buffers: BufferPool,
     pub(crate) reply_buffers: BufferPool,
 }
@@ -60,6 +64,7 @@ impl LinkShared {
             round_trip_ns: Cell::new(200_000),
             peak_round_trip: DecayingPeak::default(),
             pacer,
+            window: OnceCell::new(),
             request_buffers,
             reply_buffers,
         }
@@ -78,6 +83,9 @@ struct PendingFrame {
 
     /// The average round trip at `sent_at`.
     expected_round_trip_ns: u64,
+    reservation: Option<Reservation>,
+    /// A later fragment completes `frame`.
+    is_partial: bool,
 }
 
 impl PendingFrame {
@@ -101,8 +109,14 @@ pub struct Link {
     round_trip_sums: Cell<[f64; 2]>,
     unsent: RefCell<VecDeque<PendingFrame>>,
     in_flight: RefCell<VecDeque<PendingFrame>>,
+    windows: Option<Windows>,
+    /// The frame of which only the first fragments have left. It takes no more verbs.
+    partly_sent: RefCell<Option<(PendingFrame, FragmentCursor)>>,
+    /// The joined replies to the fragments of a frame that is not complete.
+    partial_reply: RefCell<Vec<u8>>,
     error: OnceCell<LinkError>,
     failure: Notify,
+    in_flight_count: Cell<usize>,
     reply_count: Cell<u64>,
     byte_count: Cell<u64>,
     lease_table_version: Cell<u32>,
@@ -113,6 +127,7 @@ impl Link {
     pub(crate) fn new(address: &str, shared: Rc<LinkShared>, path: Rc<PathDelay>) -> Self {
         Self {
             address: address.to_owned(),
+            windows: shared.window.get().cloned().map(Windows::new),
             shared,
             path,
             due_at: Cell::default(),
@@ -122,8 +137,11 @@ impl Link {
             round_trip_sums: Cell::default(),
             unsent: RefCell::default(),
             in_flight: RefCell::default(),
+            partly_sent: RefCell::default(),
+            partial_reply: RefCell::default(),
             error: OnceCell::new(),
             failure: Notify::default(),
+            in_flight_count: Cell::new(0),
             reply_count: Cell::new(0),
             byte_count: Cell::new(0),
             lease_table_version: Cell::new(0),
@@ -200,6 +218,8 @@ impl Link {
             sent_at: Timestamp(0),
 
             expected_round_trip_ns: 0,
+            reservation: None,
+            is_partial: false,
         }
     }
 
@@ -252,12 +272,13 @@ impl Link {
         self.failure.wait_until(|| self.error.get().is_some()).await;
     }
 
-    /// Returns the number of replies so far.
+    /// Returns the number of frames that have their whole reply.
     pub fn get_reply_count(&self) -> u64 {
         self.reply_count.get()
     }
 
-    /// Returns the bytes of the answered frames, each counted in its longer direction.
+    /// Returns the bytes of the answered frames and fragments, each counted in its longer direction.
+    /// Every reply increases it.
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count.get()
     }
@@ -313,9 +334,9 @@ impl Link {
         self.unsent.borrow().len()
     }
 
-    /// Returns the number of frames that the driver has taken and not completed.
+    /// Returns the number of frames that the driver has taken, at least in part, and not completed.
     pub fn get_in_flight_count(&self) -> usize {
-        self.in_flight.borrow().len()
+        self.in_flight_count.get()
     }
 
     /// Returns when the oldest frame without a reply was sent.
@@ -335,7 +356,7 @@ impl Link {
     #[inline]
     pub fn is_ready(&self) -> bool {
         let is_large = |pending: &PendingFrame| pending.get_byte_count() >= UNPACED_FRAME_BYTES;
-        self.in_flight.borrow().is_empty()
+        self.in_flight_count.get() == 0
             && (self.is_expedited.get()
                 || self.unsent.borrow().front().is_some_and(is_large)
                 || self.shared.pacer.check_due(self.due_at.get()))
@@ -347,7 +368,8 @@ impl Link {
     /// batch size follows the load. A frame with another queued behind it cannot grow any more.
     pub fn is_frame_due(&self) -> bool {
         let unsent_count = self.get_unsent_count();
-        (unsent_count > 1 && self.can_pipeline()) || (unsent_count == 1 && self.is_ready())
+        let has_complete_frame = unsent_count > 1 || self.partly_sent.borrow().is_some();
+        (has_complete_frame && self.can_pipeline()) || (unsent_count == 1 && self.is_ready())
     }
 
     /// Returns whether the bytes in flight allow another frame. The backlogs of all workers would
@@ -355,15 +377,50 @@ impl Link {
     fn can_pipeline(&self) -> bool {
         let frame_count = (PIPELINE_DURATION_NS / self.shared.round_trip_ns.get()).max(1) as usize;
         let in_flight = self.in_flight.borrow();
+        let fits_window = |windows: &Windows| windows.get_frame_limit() >= FRAME_TARGET_BYTES;
         in_flight.iter().map(|pending| pending.byte_count).sum::<usize>()
             < frame_count * FRAME_TARGET_BYTES
+            && (in_flight.is_empty() || self.windows.as_ref().is_none_or(fits_window))
+    }
+
+    fn take_unsent_frame(&self) -> Option<PendingFrame> {
+        self.unsent.borrow_mut().pop_front().inspect(|_| self.in_flight_count.update(|it| it + 1))
+    }
+
+    /// Takes as much of the next frame as `windows` allow. A control call is never cut.
+    fn take_fragment(&self, windows: &Windows) -> Option<PendingFrame> {
+        let max_bytes = windows.get_frame_limit();
+        let (whole, mut cursor) = match self.partly_sent.take() {
+            Some(partly_sent) => partly_sent,
+            None => match self.take_unsent_frame()? {
+                whole if whole.reply_length.is_some() && whole.get_byte_count() > max_bytes => {
+                    (whole, FragmentCursor::default())
+                }
+                whole => return Some(whole),
+            },
+        };
+        let mut fragment = PendingFrame { frame: whole.frame.clone(), ..self.create_frame(None) };
+        let body = &whole.request[RequestHeader::BYTES..];
+        fragment.reply_length =
+            Some(cursor.encode_fragment(body, max_bytes, &mut fragment.request));
+        fragment.is_partial = !cursor.is_at_end(body);
+        if fragment.is_partial {
+            self.partly_sent.replace(Some((whole, cursor)));
+        } else {
+            fragment.verb_count = whole.verb_count;
+        }
+        Some(fragment)
     }
 
     /// For the driver: takes the next request, header included. Later verbs start a new frame, so
     /// the driver controls batching by when it calls this.
     pub fn take_request(&self) -> Option<Vec<u8>> {
-        let mut pending = self.unsent.borrow_mut().pop_front()?;
+        let mut pending = match &self.windows {
+            Some(windows) => self.take_fragment(windows)?,
+            None => self.take_unsent_frame()?,
+        };
         pending.byte_count = pending.get_byte_count();
+        pending.reservation = self.windows.as_ref().map(|it| it.reserve_bytes(pending.byte_count));
         let mut request = std::mem::take(&mut pending.request);
         let header = RequestHeader {
             body_length: request.len() - RequestHeader::BYTES,
@@ -431,6 +488,9 @@ impl Link {
             self.round_trip_sums
                 .update(|[sum, squares]| [sum + time_ns, squares + time_ns * time_ns]);
             self.path.add_sample(now.0 - pending.sent_at.0, now);
+            if let Some(reservation) = &pending.reservation {
+                reservation.record_delay(now - pending.sent_at - self.path.get_distance());
+            }
             self.due_at.set(pending.sent_at + self.shared.pacer.choose_pace(&self.path));
             let average = self.shared.round_trip_ns.get();
             // The bound keeps one pause from inflating every timeout that follows the average,
@@ -438,20 +498,30 @@ impl Link {
             let sample = (now.0 - pending.sent_at.0).min(pending.expected_round_trip_ns * 8);
             self.shared.round_trip_ns.set(((average * 31 + sample) / 32).max(1000));
         }
-        self.reply_count.set(self.reply_count.get() + 1);
         self.byte_count.update(|count| count + pending.byte_count as u64);
         if self.lease_table_version.replace(header.lease_table_version)
             != header.lease_table_version
         {
             self.lease_table_changed.notify_all();
         }
+        let reply = join_replies(self.partial_reply.take(), reply);
+        if pending.is_partial {
+            self.partial_reply.replace(reply);
+            return;
+        }
+        self.reply_count.update(|count| count + 1);
+        self.in_flight_count.update(|count| count - 1);
         pending.frame.complete(Ok(reply));
     }
 
     /// For the driver: fails the link and every frame that has no reply.
     pub fn fail(&self, error: LinkError) {
         let error = self.error.get_or_init(|| error);
-        for pending in self.in_flight.take().into_iter().chain(self.unsent.take()) {
+        let partly_sent = self.partly_sent.take().map(|(whole, _)| whole);
+        self.in_flight_count.set(0);
+        for pending in
+            self.in_flight.take().into_iter().chain(partly_sent).chain(self.unsent.take())
+        {
             pending.frame.complete(Err(error.clone()));
         }
         self.failure.notify_all();

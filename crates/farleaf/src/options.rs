@@ -31,6 +31,9 @@ pub struct Options {
     /// Whether a client adds threads under load.
     is_elastic: bool,
     connect_timeout: Option<Duration>,
+    /// Bulk transfers then keep their lease on a slow link (journal/bug-tools-on-slow-links.md). It is off
+    /// because the windows of each session start small. `dump` and `restore` turn it on.
+    pub(crate) uses_flow_control: bool,
 }
 
 /// Why [`Options`] cannot be used.
@@ -62,7 +65,14 @@ impl Options {
             .filter(|address| !address.is_empty())
             .collect();
         let engine = EngineOptions { memory_servers, ..EngineOptions::default() };
-        Self { engine, token: None, thread_count: 1, is_elastic: true, connect_timeout: None }
+        Self {
+            engine,
+            token: None,
+            thread_count: 1,
+            is_elastic: true,
+            connect_timeout: None,
+            uses_flow_control: false,
+        }
     }
 
     /// Creates default options from `FARLEAF_MEMORY` and, if it is set, `FARLEAF_TOKEN`.

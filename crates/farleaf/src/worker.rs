@@ -104,6 +104,9 @@ impl Worker {
         let mut engine_options = options.engine.clone();
         engine_options.cache_bytes /= options.thread_count;
         let fabric = driver.get_fabric();
+        if options.uses_flow_control {
+            fabric.enable_flow_control();
+        }
         let engine = Engine::new(fabric.clone(), engine_options);
         let mut worker = Self { engine, driver, next_completion: None, is_time_current: false };
         let timeout = options.get_connect_timeout();

@@ -155,6 +155,7 @@ async fn run_steps(
     joiner: &Joiner,
     mut plan_step: impl AsyncFnMut(&Lease) -> Result<Step, AdminError>,
 ) -> Result<(), AdminError> {
+    joiner.fabric.enable_flow_control();
     loop {
         let lease = join_with_timeout(joiner).await?;
         let upkeep = Upkeep::new(lease.clone());

@@ -85,12 +85,12 @@ pub(super) async fn wait_for_isolation(
     lease: LeaseId,
     links: &[Rc<Link>],
 ) -> SessionEnd {
-    let count_replies = || links.iter().map(|link| link.get_reply_count()).sum::<u64>();
+    let count_bytes = || links.iter().map(|link| link.get_byte_count()).sum::<u64>();
     let mut duration = Duration::ZERO;
     while duration < ISOLATION_TIMEOUT {
-        let earlier_count = count_replies();
+        let earlier_count = count_bytes();
         wait_for_tick(fabric, lease).await;
-        duration = if count_replies() > earlier_count { Duration::ZERO } else { duration + TICK };
+        duration = if count_bytes() > earlier_count { Duration::ZERO } else { duration + TICK };
     }
     fabric.count_event("worker_isolated");
     SessionEnd::Silent { address: links[0].get_address().to_owned(), duration }
@@ -106,7 +106,7 @@ async fn wait_for_silence(
 ) -> Duration {
     let (mut silence, mut quiet_tick_count) = (Duration::ZERO, 0);
     while silence < get_timeout() {
-        let earlier_count = link.get_reply_count();
+        let earlier_count = link.get_byte_count();
         let is_awaited = link.get_in_flight_count() + link.get_unsent_count() > 0;
         let started_at = fabric.get_time();
         wait_for_tick(fabric, lease).await;
@@ -114,7 +114,7 @@ async fn wait_for_silence(
         if fabric.get_time() - started_at > TICKS_PER_HEARTBEAT * TICK {
             link.ping();
         }
-        if link.get_reply_count() > earlier_count {
+        if link.get_byte_count() > earlier_count {
             (silence, quiet_tick_count) = (Duration::ZERO, 0);
             continue;
         }

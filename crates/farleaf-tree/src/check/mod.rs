@@ -36,10 +36,6 @@ const MAX_FINDINGS: usize = 100_000;
 /// The number of times that a check starts again because the configuration changed.
 const MAX_RESTARTS: u32 = 8;
 const RESTART_DELAY: Duration = Duration::from_millis(200);
-/// The concurrency starts at this, and grows while units of work take less than [`TARGET_WORK_DURATION`].
-/// On a slow link, a longer queue of reads would delay the heartbeats until the lease expires.
-const MIN_CONCURRENCY: usize = 4;
-const TARGET_WORK_DURATION: Duration = Duration::from_millis(100);
 
 /// Verifies the pool that `addresses` lead to. Every member must be reachable.
 ///
@@ -59,6 +55,7 @@ pub async fn check_identified_pool(
     identity: PoolIdentity,
     options: CheckOptions,
 ) -> Result<CheckReport, JoinError> {
+    fabric.enable_flow_control();
     let joiner = Joiner::with_identity(fabric.clone(), addresses.to_vec(), identity);
     for _ in 0..MAX_RESTARTS {
         match check_one_epoch(&joiner, options).await {
@@ -209,28 +206,22 @@ impl<'a> Checker<'a> {
 
     async fn run_work(&self, work: Vec<Work>) {
         self.pending.replace(work);
-        let (fabric, max_concurrency) = (&self.lease.fabric, self.options.concurrency.get());
-        let (mut running, mut concurrency) = (FuturesUnordered::new(), MIN_CONCURRENCY);
+        let mut running = FuturesUnordered::new();
         loop {
-            concurrency = concurrency.max(MIN_CONCURRENCY).min(max_concurrency);
-            while running.len() < concurrency
+            while running.len() < self.options.concurrency.get()
                 && let Some(work) = self.pending.borrow_mut().pop()
             {
                 running.push(async move {
-                    let started_at = fabric.get_time();
                     match &work {
                         Work::Table(table) => self.check_table(*table).await,
                         Work::Range(bounds) => self.check_span(&Span::for_root(), bounds).await,
                         Work::Span(span, bounds) => self.check_span(span, bounds).await,
                         Work::Leaks(table) => self.check_leaks(*table).await,
                     }
-                    fabric.get_time() - started_at
                 });
             }
-            match running.next().await {
-                Some(duration) if duration < TARGET_WORK_DURATION => concurrency += 1,
-                Some(_) => concurrency -= 1,
-                None => return,
+            if running.next().await.is_none() {
+                return;
             }
         }
     }

@@ -99,7 +99,7 @@ pub fn dump_with_version(
         false => Ok(()),
     };
     let target_path = resolve_target(path).map_err(describe_failure)?;
-    let client = blocking::Client::connect(options)?;
+    let client = connect_for_bulk_transfer(options.clone())?;
     let file = DumpTarget::create(target_path).map_err(describe_failure)?;
 
     let mut writer = DumpWriter::new(file.as_file(), version).map_err(describe_failure)?;
@@ -117,6 +117,11 @@ pub fn dump_with_version(
     file.commit().map_err(describe_failure)?;
     report_progress(size);
     Ok(size)
+}
+
+fn connect_for_bulk_transfer(mut options: Options) -> Result<blocking::Client, AdminError> {
+    options.uses_flow_control = true;
+    Ok(blocking::Client::connect(&options)?)
 }
 
 /// Returns the absolute path to rename a finished dump to. A rename would replace a symbolic link or
@@ -165,7 +170,7 @@ pub fn restore(
     let (blocks, size) = verify_file(file, &mut report_progress)
         .map_err(|error| describe_file_error(path, error))?;
     let RestorePlan { options, range_count } = plan_restore(options, file, path, &blocks)?;
-    let client = blocking::Client::connect(&options)?;
+    let client = connect_for_bulk_transfer(options)?;
 
     let has_failed = &AtomicBool::new(false);
     let (sender, receiver) = mpsc::sync_channel(range_count);
