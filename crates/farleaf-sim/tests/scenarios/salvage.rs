@@ -3,7 +3,9 @@
 mod allocations;
 mod claimed_leaves;
 mod former_members;
+mod interruptions;
 mod old_data;
+mod slow_links;
 mod successors;
 mod tails;
 
@@ -19,9 +21,7 @@ use farleaf_pool::cluster::{Recovery, RecoveryRisk, Shard, observe};
 use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, Pointer};
 use farleaf_pool::table::{NodeState, Table, TableEntry};
 use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};
-use farleaf_sim::{
-    Cluster, Crash, HostId, LinkSpeed, Load, RequiredEvent, ServerId, WorkloadShape,
-};
+use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, ServerId, WorkloadShape};
 use farleaf_tree::{
     Error, KeyRange, RecoveryOptions, RecoveryReport, Request, Response, recover_pool,
 };
@@ -445,7 +445,7 @@ fn count_remaining_images(seeded_bug: Option<SeededBug>) -> usize {
         list_allocated_nodes(&mut cluster).iter().map(|it| it.node).collect();
     // Without empty successors, the lost shards go to free extents of the survivors.
     (0..2).for_each(|index| cluster.network.kill_server(ServerId(index)));
-    accept_loss(&mut cluster);
+    run_recovery(&mut cluster, FORCE);
     let mut images = read_images(&mut cluster, |state| state == NodeState::Free);
     images
         .retain(|(pointer, image)| old_nodes.contains(&pointer.node) && *image != [0; NODE_BYTES]);
@@ -476,34 +476,4 @@ fn check_leaves_after_crash(batch_count: usize) {
     let is_discarded =
         claimed_leaves::check_discarded_key(&mut cluster, ENTRY_COUNT..indexes.start);
     assert!(!is_discarded, "a key with a copy is listed as lost after {batch_count} batches");
-}
-
-fn create_pool_with_slow_links() -> Cluster {
-    let mut options = create_options(Some(4), 64);
-    options.server_count = 4;
-    let mut cluster = Cluster::new(1, options);
-    let worker = cluster.connect_worker();
-    (0..12_000).step_by(500).for_each(|it| load_entries(&mut cluster, worker, it..it + 500));
-    cluster.close_worker(worker);
-    cluster.run_for(Duration::from_secs(5));
-    cluster.network.options.server_link =
-        Some(LinkSpeed { message_time: Duration::ZERO, bytes_per_second: 600_000 });
-    cluster
-}
-
-#[test]
-fn a_check_finishes_on_slow_links() {
-    assert_eq!(create_pool_with_slow_links().check_pool().entries, 12_000);
-}
-
-/// journal/bug-tools-on-slow-links.md
-#[test]
-#[should_panic(expected = "known issue: a recovery loses its lease on a slow link: Unavailable")]
-fn a_recovery_finishes_on_slow_links() {
-    let mut cluster = create_pool_with_slow_links();
-    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
-    let addresses = cluster.engine_options.memory_servers.clone();
-    let result = cluster
-        .run_task(async move |it| recover_pool(&it, &addresses, RecoveryOptions::default()).await);
-    result.expect("known issue: a recovery loses its lease on a slow link");
 }

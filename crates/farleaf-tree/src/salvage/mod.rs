@@ -2,7 +2,7 @@
 //!
 //! 1. [`survey`] reads every allocated node, and finds the leaves that are provably current.
 //! 2. All other nodes are freed, including the inner nodes.
-//! 3. The key ranges without a leaf are recorded in the pool, unless their loss is accepted.
+//! 3. The key ranges without a leaf are recorded in the pool. If their loss is accepted, the last step frees that record.
 //! 4. [`rebuild`] gives each of these ranges an empty leaf, and writes the [`inner_levels`] anew.
 //!
 //! No session runs meanwhile. After a crash at any point, another run finds the same leaves and the
@@ -70,6 +70,7 @@ pub async fn recover_pool(
     addresses: &[String],
     options: RecoveryOptions,
 ) -> Result<RecoveryReport, RecoveryError> {
+    fabric.enable_flow_control();
     let recovery = Recovery::new(fabric, addresses, options.force, options.accept_loss);
     let inspect = async |survivors: &Survivors| {
         let record = read_loss_record(survivors).await?;
@@ -86,14 +87,21 @@ pub async fn recover_pool(
     };
     if report.refusal.is_some() {
         let nodes = recovery.inspect_pool(async |it| survey_pool(fabric, it, false).await).await?;
-        let survey = nodes.select_leaves(fabric)?;
-        (report.entries, lost_ranges) = (Some(survey.entry_count), survey.lost_ranges);
+        // The pool may be in use, so the survey can have met a leaf both before and after its split.
+        if let Ok(survey) = nodes.select_leaves(fabric) {
+            (report.entries, lost_ranges) = (Some(survey.entry_count), survey.lost_ranges);
+        }
     } else if !report.missing_servers.is_empty()
         || configuration.is_recovering()
         || options.accept_loss && configuration.loss_record.is_some()
     {
         recovery.acquire_pool().await?;
-        (report.entries, lost_ranges) = repair_pool(fabric, &recovery, options.accept_loss).await?;
+        let repair =
+            |records_loss| repair_pool(fabric, &recovery, options.accept_loss, records_loss);
+        (report.entries, lost_ranges) = match repair(true).await {
+            Err(RecoveryError::PoolFull) if options.accept_loss => repair(false).await,
+            result => result,
+        }?;
     }
     report.lost_ranges = lost_ranges.get_spans().iter().map(convert_span).collect();
     Ok(report)
@@ -110,24 +118,19 @@ async fn read_loss_record(survivors: &Survivors) -> Result<StoredRecord, Recover
 }
 
 /// Finishes a recovery that owns the pool. Returns the entry count, if it has rebuilt the tree, and
-/// the lost ranges.
+/// the lost ranges. Without `records_loss` it needs fewer nodes, but only its log survives an interruption.
 async fn repair_pool(
     fabric: &Fabric,
     recovery: &Recovery,
     accepts_loss: bool,
+    records_loss: bool,
 ) -> Result<(Option<u64>, LostRanges), RecoveryError> {
     let get_configuration = async |it: &Survivors| Ok(it.get_configuration().clone());
     let configuration = recovery.run_exclusively(get_configuration).await?;
     if !configuration.needs_salvage() {
-        let release_record = async |survivors: &Survivors| {
-            let record = read_loss_record(survivors).await?;
-            if accepts_loss {
-                Tables::free_record(survivors, &record.pointers).await?;
-            }
-            Ok(record)
-        };
-        let record = recovery.run_exclusively(release_record).await?;
-        recovery.commit_progress(configuration.loss_record.filter(|_| !accepts_loss), true).await?;
+        let record = recovery.run_exclusively(read_loss_record).await?;
+        finish_recovery(recovery, configuration.loss_record, &record.pointers, accepts_loss)
+            .await?;
         return Ok((None, record.decode_ranges()));
     }
 
@@ -142,8 +145,11 @@ async fn repair_pool(
     };
     run_step(fabric, recovery, free_unlinked).await?;
 
-    let mut record = None;
-    if !accepts_loss {
+    if accepts_loss {
+        log_lost_ranges(&lost_ranges);
+    }
+    let (mut record, mut record_pointers) = (None, Vec::new());
+    if records_loss {
         tables.collect_free_nodes(&configuration);
         let images = encode_loss_record(&configuration.checksum_key, &mut tables, &lost_ranges)?;
         let write_record = async |survivors: &Survivors| {
@@ -151,6 +157,7 @@ async fn repair_pool(
             write_images(survivors, &images).await
         };
         run_step(fabric, recovery, write_record).await?;
+        record_pointers.extend(images.iter().map(|(pointer, _)| *pointer));
         let range_count = lost_ranges.get_spans().len() as u64;
         record =
             images.last().map(|(head, _)| LossRecord { head_word: head.to_word(), range_count });
@@ -176,8 +183,29 @@ async fn repair_pool(
         children = builder.level;
     }
     refresh_clock(fabric).await;
-    recovery.commit_progress(record, true).await?;
+    finish_recovery(recovery, record, &record_pointers, accepts_loss).await?;
     Ok((Some(entry_count), lost_ranges))
+}
+
+/// Lets sessions start again. With `accepts_loss` it frees `record`, whose nodes are at `record_pointers`.
+async fn finish_recovery(
+    recovery: &Recovery,
+    record: Option<LossRecord>,
+    record_pointers: &[Pointer],
+    accepts_loss: bool,
+) -> Result<(), RecoveryError> {
+    if accepts_loss {
+        recovery.run_exclusively(async |it| Tables::free_record(it, record_pointers).await).await?;
+    }
+    recovery.commit_progress(record.filter(|_| !accepts_loss), true).await
+}
+
+/// The caller gets its report only after the pool has forgotten these ranges, and may fail in between.
+fn log_lost_ranges(lost_ranges: &LostRanges) {
+    for Span { low, high } in lost_ranges.get_spans() {
+        let (from, before) = (low.escape_ascii(), high.escape_ascii());
+        tracing::info!("giving up the keys from \"{from}\" before \"{before}\"");
+    }
 }
 
 /// Runs `work` under a new lease, after a computation of any duration.
