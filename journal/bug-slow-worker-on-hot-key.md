@@ -24,6 +24,9 @@ The holder must know that their call has not returned. It can learn that in two 
 - It blocks the key for one round trip of the slow worker. Each such write then stalls all others, which is [another bug](bug-slow-holders.md).
 - It trusts a deadline, on which no answer may depend.
 
+No third way exists. What the holder knows of the call is at least one delay of that worker old. A write that arrives in that time may have begun after the call returned, by a timeout or a crash
+that the holder cannot have heard of. So it must be ordered after the slow write, and if its result shows that write, it must wait for it. The sender cannot promise not to return, since its client can leave.
+
 ## Tests
 
 `hot_keys.rs`. `a_slow_worker_changes_such_a_key_visibly` is the expected failure.

@@ -33,6 +33,14 @@ fell between the rows, and any change moves a figure by about 0.3 s. So only the
 
 It costs about 1 KB for each step through a chain, from the second link on, and an uneven load for 2 s after a new epoch.
 
+## Chains whose nodes are not consecutive
+
+In a fragmented pool the guess of the next nodes fails, and the repair followed the same links as the requests, one round trip each. But every such leaf is a claim of the failed lease. So its recoverer
+now reads the headers of all claims at once, follows their links in memory, and repairs those leaves before the unused claims. The requests then find the downlinks.
+
+With 190 such leaves at 20 ms, writes take 1.2 s instead of 4.1 s, and lookups 1.1 s instead of 4.0 s (`requests_to_unposted_leaves_that_are_not_consecutive_nodes_finish_in_2_s`).
+It costs one header and no lock per claim, once per ended lease.
+
 ## What failed
 
 None of these had a gain beyond the noise.
@@ -51,4 +59,4 @@ The links are full for two seconds after the rejoin, so shorter waits gain nothi
 - The writes to a tail wait for the copy of its shard until up to 1.5 s after the fault. Their backlog then takes about a second, since each waits for an echo at the new lock.
   A write that failed with an unknown outcome, and is repeated by its caller, is up to 0.3 s older than the fault.
 - With seed 2 the p99 is still about 1 s after 5 s. In the one run that was traced, the tail of the largest depot was handed off then.
-- A chain whose nodes are not consecutive still takes a round trip per leaf, and so does an ascending scan.
+- Until the repair has inserted its downlinks, a request still takes a round trip per leaf of a chain whose nodes are not consecutive, and so does an ascending scan.

@@ -42,6 +42,11 @@ pub trait Repairer {
     /// Finishes any split or merge at `pointer`, and returns whether the node is linked. The lease
     /// that last worked on the node is rolled back.
     fn repair_node(self: Rc<Self>, pointer: Pointer) -> LocalBoxFuture<'static, bool>;
+
+    /// Sorts `claims` by urgency, and returns a repairer that has read what their repairs share. Their
+    /// lease is rolled back.
+    fn plan_repairs(self: Rc<Self>, claims: &mut [Pointer])
+    -> LocalBoxFuture<'_, Rc<dyn Repairer>>;
 }
 
 struct EndedLease {
@@ -317,10 +322,11 @@ impl Session {
     /// Settles `claims` of `id`. Each decision is stored at once, so no later recoverer repeats it.
     async fn settle_claims(
         self: &Rc<Self>,
-        claims: Vec<Pointer>,
+        mut claims: Vec<Pointer>,
         id: LeaseId,
         repairer: &Rc<dyn Repairer>,
     ) {
+        let repairer = repairer.clone().plan_repairs(&mut claims).await;
         let settle = async |pointer: Pointer| {
             let state = if repairer.clone().repair_node(pointer).await {
                 NodeState::InUse

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, Crash, HostId, LOCK_RECOVERY_TIME, RequiredEvent, ServerId, Slowdown};
+use farleaf_sim::{
+    Cluster, Crash, Cut, HostId, LOCK_RECOVERY_TIME, RequiredEvent, ServerId, Slowdown,
+};
 use fastrand::Rng;
 
 use crate::support::{create_options, create_value};
@@ -216,6 +218,60 @@ fn a_slow_worker_locks_no_free_tail_in_its_next_sessions() {
     }
     cluster.network.set_host_delay(workers[1], Duration::ZERO);
     cluster.finish();
+}
+
+/// The worst time for the second fault is just before the lease ends, which is 1 s after its last heartbeat.
+#[test]
+fn the_locks_of_a_crashed_worker_are_free_within_2_s_if_one_memory_server_is_paused_too() {
+    for offset in [500, 750, 950].map(Duration::from_millis) {
+        for server in (0..4).map(ServerId) {
+            let (mut cluster, workers) = create_holders(1, None);
+            let lease = cluster.get_lease(workers[1]).unwrap();
+            assert!(cluster.network.list_lock_words().iter().any(|it| it.holder == lease));
+            cluster.kill_host(workers[1], Crash::Machine);
+            cluster.run_for(offset);
+            cluster.network.set_server_paused(server, true);
+            cluster.run_for(LOCK_RECOVERY_TIME - offset);
+            // The lock words of the evicted server have no meaning.
+            let words = cluster.network.list_lock_words();
+            let word = words.iter().find(|it| it.holder == lease && it.server != server);
+            assert!(word.is_none(), "{server:?} was paused after {offset:?}");
+            cluster.network.set_server_paused(server, false);
+            cluster.finish();
+        }
+    }
+}
+
+/// Returns the longest insert after the holder is cut off, if every round trip is longer by `delay`.
+fn measure_takeover(delay: Duration) -> Duration {
+    let (mut cluster, workers) = create_holders(1, None);
+    for server in cluster.get_servers() {
+        cluster.network.set_slowdown(server, Slowdown { delay, time_factor: 1 });
+    }
+    let longest = *measure_inserts(&mut cluster, &workers, 2 * SECOND, |_, _| {}).last().unwrap();
+    assert!(longest < LOCK_RECOVERY_TIME, "an insert took {longest:?} before the cut");
+    let holder = cluster.find_busiest_holder();
+    let other = workers[usize::from(holder == workers[0])];
+    cluster.network.add_cut(Cut { host: Some(holder), ..Cut::default() });
+    *measure_inserts(&mut cluster, &[other], SECOND, |_, _| {}).last().unwrap()
+}
+
+#[test]
+fn inserts_finish_within_2_s_of_a_cut_at_a_round_trip_of_20_ms() {
+    let longest = measure_takeover(Duration::from_millis(20));
+    assert!(longest > SECOND / 2 && longest < LOCK_RECOVERY_TIME, "{longest:?}");
+}
+
+/// On a host with too few cores, the waits for the scheduler make a round trip that long
+/// (journal/bug-lock-bound-after-one-cut.md).
+#[test]
+#[should_panic(expected = "known issue: a takeover takes too many round trips")]
+fn inserts_finish_within_2_s_of_a_cut_at_a_round_trip_of_60_ms() {
+    let longest = measure_takeover(Duration::from_millis(60));
+    assert!(
+        longest < LOCK_RECOVERY_TIME,
+        "known issue: a takeover takes too many round trips for this network: {longest:?}"
+    );
 }
 
 /// No lock changes hands before every member has revoked its lease or is evicted

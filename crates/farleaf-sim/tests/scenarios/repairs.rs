@@ -3,14 +3,15 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent};
 use farleaf_tree::{Request, Response, WriteMode};
 
 use crate::support::{
-    SCATTERED_LEAVES, crash_after_mark, create_key, create_long_chain, create_options, execute_all,
-    load_entries, replace_every_server, visit_lock_words,
+    crash_after_mark, create_key, create_long_chain, create_options, execute_all, load_entries,
+    replace_every_server, visit_lock_words,
 };
 
 #[test]
@@ -121,7 +122,8 @@ fn a_scan_over_many_empty_leaves_does_not_time_out() {
 fn start_long_settlement() -> Cluster {
     let mut options = create_options(Some(16), 64);
     options.network.round_trip = Duration::from_millis(40);
-    options.network.seeded_bug = Some(SCATTERED_LEAVES);
+    // The repair then takes a round trip per leaf.
+    options.network.seeded_bug = Some(SeededBug("follow-links-singly"));
     options.network.memory.scratch_slot_bytes = 2 << 20;
     let mut cluster = Cluster::new(1, options);
     let victim = cluster.connect_workers(12)[0];

@@ -9,7 +9,9 @@ use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, LOCK_RECOVERY_TIME};
 use farleaf_tree::{Bytes, Request};
 
-use crate::support::{create_key, create_options, execute_all, load_entries, visit_lock_words};
+use crate::support::{
+    SCATTERED_LEAVES, create_key, create_options, execute_all, load_entries, visit_lock_words,
+};
 
 const KEY_COUNT: u64 = 3000;
 const SINGLE_LINKS: SeededBug = SeededBug("follow-links-singly");
@@ -61,6 +63,15 @@ fn writes_to_the_unposted_leaves_of_a_killed_holder_finish_in_2_s() {
 fn lookups_in_the_unposted_leaves_of_a_killed_holder_finish_in_2_s() {
     let duration = measure_requests(None, |key| create_get(key));
     assert!(duration <= LOCK_RECOVERY_TIME, "{duration:?}");
+}
+
+#[test]
+fn requests_to_unposted_leaves_that_are_not_consecutive_nodes_finish_in_2_s() {
+    let durations = [
+        measure_requests(Some(SCATTERED_LEAVES), |key| create_put(key, b"new")),
+        measure_requests(Some(SCATTERED_LEAVES), |key| create_get(key)),
+    ];
+    assert!(durations.iter().all(|&duration| duration <= LOCK_RECOVERY_TIME), "{durations:?}");
 }
 
 #[test]

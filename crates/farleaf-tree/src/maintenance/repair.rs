@@ -7,15 +7,17 @@ use farleaf_fabric::{LeaseId, SeededBug};
 use farleaf_pool::Repairer;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use futures::future::{LocalBoxFuture, join_all};
+use rustc_hash::FxHashMap;
 
 use super::Compactor;
 use crate::context::{Context, deref_to_context};
 use crate::format::image::decode_node;
-use crate::format::node::{Node, ROOT};
+use crate::format::node::{Child, Node, ROOT};
 use crate::format::overflow;
 use crate::key::Probe;
 use crate::read::Reader;
 use crate::request::Bytes;
+use crate::routes::LeftLink;
 use crate::structure::{Structure, list_marked_children};
 
 /// The last leaves of a failed worker are those that the backlog of the others needs. A repair that asked
@@ -49,11 +51,15 @@ enum SweepStep {
     Inspected(usize),
 }
 
+#[derive(Clone)]
 pub(crate) struct TreeRepairer {
     context: Rc<Context>,
     structure: Rc<Structure>,
     compactor: Rc<Compactor>,
     reader: Rc<Reader>,
+    /// The links of the leaves that an ended lease has claimed, which include all of its leaves without
+    /// downlinks. A chain of those would otherwise take a round trip per leaf, unless its nodes are consecutive.
+    claimed_links: FxHashMap<Pointer, LeftLink>,
 }
 
 deref_to_context!(TreeRepairer);
@@ -86,6 +92,21 @@ impl Repairer for TreeRepairer {
             })
         })
     }
+
+    fn plan_repairs(
+        self: Rc<Self>,
+        claims: &mut [Pointer],
+    ) -> LocalBoxFuture<'_, Rc<dyn Repairer>> {
+        Box::pin(async move {
+            let claimed_links = match self.fabric.has_bug(SeededBug("follow-links-singly")) {
+                true => FxHashMap::default(),
+                false => self.structure.routes.read_links_of(claims).await,
+            };
+            // Requests may wait for the downlinks, and none waits for an unused node.
+            claims.sort_by_key(|pointer| !claimed_links.contains_key(pointer));
+            Rc::new(Self { claimed_links, ..(*self).clone() }) as Rc<dyn Repairer>
+        })
+    }
 }
 
 impl TreeRepairer {
@@ -97,7 +118,8 @@ impl TreeRepairer {
         reader: Rc<Reader>,
         previous_lease: Option<LeaseId>,
     ) {
-        let repairer = Rc::new(Self { context, structure, compactor, reader });
+        let claimed_links = FxHashMap::default();
+        let repairer = Rc::new(Self { context, structure, compactor, reader, claimed_links });
         let Context { spawner, session, .. } = &*repairer.context;
         spawner.spawn(session.clone().recover_leases(repairer.clone(), previous_lease));
         spawner.spawn(repairer.clone().sweep_periodically());
@@ -119,7 +141,9 @@ impl TreeRepairer {
                 return Some(false);
             }
             child = node.left.filter(|_| probe.is_before(&node.low))?;
-            if child.pointer != pointer {
+            if self.claimed_links.contains_key(&child.pointer) {
+                child = self.follow_claimed_links(child, probe);
+            } else if child.pointer != pointer {
                 (_, child) = structure.routes.skip_left_links((node.low, child), probe).await;
             }
             if child.pointer == pointer {
@@ -131,6 +155,16 @@ impl TreeRepairer {
             }
         }
         None
+    }
+
+    /// Returns the leaf nearest to `probe` that the claimed links lead to from `child`, which is linked.
+    fn follow_claimed_links(&self, child: Child, probe: Probe<'_>) -> Child {
+        let find_left = |child: &Child| {
+            let (low, left) = self.claimed_links.get(&child.pointer)?;
+            probe.is_before(low).then_some(*left)
+        };
+        let chain = std::iter::successors(Some(child), find_left);
+        chain.take(self.claimed_links.len() + 1).last().unwrap_or(child)
     }
 
     /// Rewrites the inner nodes that a crash may have left with retired blocks.

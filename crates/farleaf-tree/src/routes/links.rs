@@ -4,8 +4,12 @@
 //! before a leaf are read with its own. One counts only if the link before it names its node, so a guess
 //! never leads to a node that was not linked (journal/bug-unposted-chains.md).
 
+use std::future::ready;
+
 use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::{NodeId, Pointer};
+use futures::{StreamExt, stream};
+use rustc_hash::FxHashMap;
 
 use super::Routes;
 use super::window::Window;
@@ -15,6 +19,7 @@ use crate::key::Probe;
 use crate::request::Bytes;
 
 const MAX_HEADER_COUNT: usize = 16;
+const MAX_CONCURRENT_HEADERS: usize = 1024;
 
 /// The low fence of a leaf, or a prefix of it, and its left sibling.
 pub(crate) type LeftLink = (Bytes, Child);
@@ -37,16 +42,28 @@ impl Routes {
             if node != pointer.node {
                 continue;
             }
-            let bytes = read.wait().await;
-            let view = View::from_start(self.session.get_checksum_key(), pointer, &bytes);
-            let header = view.header.filter(|header| header.level == 0 && !header.is_frozen);
-            let Some((low, left)) = view.get_low().zip(header.and_then(|it| it.left)) else {
-                break;
-            };
+            let Some((low, left)) = self.decode_link(pointer, &read.wait().await) else { break };
             pointer = left.pointer;
             links.push((low, left));
         }
         links
+    }
+
+    /// Returns the link of each leaf among `pointers`. One counts only if a linked leaf names its node.
+    pub(crate) async fn read_links_of(&self, pointers: &[Pointer]) -> FxHashMap<Pointer, LeftLink> {
+        let read_link = async |pointer| {
+            let read = Window::for_header(Child::new(pointer, None)).post_read(&self.session).read;
+            Some((pointer, self.decode_link(pointer, &read.wait().await)?))
+        };
+        let links = stream::iter(pointers.iter().copied()).map(read_link);
+        links.buffered(MAX_CONCURRENT_HEADERS).filter_map(ready).collect().await
+    }
+
+    /// Returns the link in `header_bytes`, unless the node is no leaf, or is frozen, being changed or reused.
+    fn decode_link(&self, pointer: Pointer, header_bytes: &[u8]) -> Option<LeftLink> {
+        let view = View::from_start(self.session.get_checksum_key(), pointer, header_bytes);
+        let header = view.header.filter(|header| header.level == 0 && !header.is_frozen)?;
+        view.get_low().zip(header.left)
     }
 
     /// Returns the last link toward `probe` that one round trip shows, starting with `link`.
