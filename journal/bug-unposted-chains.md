@@ -56,7 +56,9 @@ The links are full for two seconds after the rejoin, so shorter waits gain nothi
 
 ## Open
 
-- The writes to a tail wait for the copy of its shard until up to 1.5 s after the fault. Their backlog then takes about a second, since each waits for an echo at the new lock.
-  A write that failed with an unknown outcome, and is repeated by its caller, is up to 0.3 s older than the fault.
-- With seed 2 the p99 is still about 1 s after 5 s. In the one run that was traced, the tail of the largest depot was handed off then.
+Writes [no longer wait for the tail that they have left](bug-stale-route-to-unwritable-leaf.md). After a pause, the slowest operations of seeds 0 to 3 now take 2.3, 2.9, 2.7 and 2.6 s.
+
+- That time is a sum, in which any change moves each term: up to 0.3 s before the fault for a write that its caller repeats, 0.6 s until the new epoch, 0.4 to 0.9 s for the copy of the tail's group,
+  0.2 to 0.3 s for the lock attempt, and about 0.8 s for the backlog. Ending the yield to a worker at the tail's home gave 2.2, 2.7, 2.8 and 3.1 s, so we kept it.
+- With seed 2 the p99 is still about 1 s after 5 s. The seven remaining links are saturated: with a third more bandwidth it was 0.22 s, and with a fifth less load 0.28 s.
 - Until the repair has inserted its downlinks, a request still takes a round trip per leaf of a chain whose nodes are not consecutive, and so does an ascending scan.

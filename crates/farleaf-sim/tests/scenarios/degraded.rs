@@ -72,6 +72,27 @@ fn writes_that_wait_for_a_backup_block_no_other_shard() {
     cluster.check_history();
 }
 
+/// Every leaf that `stale_worker` has cached is split by the second load.
+#[test]
+fn a_stale_route_to_a_leaf_without_a_backup_blocks_no_write_to_another_leaf() {
+    let mut options = create_options(Some(8), 32);
+    options.server_count = 4;
+    let mut cluster = Cluster::new(1, options);
+    let [worker, stale_worker] = cluster.connect_workers(2)[..] else { unreachable!() };
+    for (loader, step) in [(stale_worker, 3), (worker, 1)] {
+        let mut entries = Entries::default();
+        (0..KEY_COUNT).step_by(step).for_each(|index| entries.push(&create_key(index), b""));
+        cluster.execute(loader, Request::Load(entries)).unwrap();
+        cluster.run_for(Duration::from_secs(1));
+    }
+    remove_backups(&mut cluster);
+    let [stale_counts, counts] =
+        [stale_worker, worker].map(|it| overwrite_each_leaf(&mut cluster, it));
+    assert!(counts.0 > 0 && counts.1 > 0, "{counts:?}");
+    assert_eq!(stale_counts, counts);
+    cluster.check_history();
+}
+
 #[test]
 fn writes_that_have_timed_out_leave_their_queues() {
     let (mut cluster, worker) = create_degraded_cluster();

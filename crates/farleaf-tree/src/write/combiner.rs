@@ -14,6 +14,7 @@ use farleaf_fabric::{LeaseId, Notify, Purpose, Semaphore, Ticket};
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::{get_lock_holder, is_lock_cached};
+use futures::future::join;
 use rustc_hash::FxHashMap;
 
 use super::batch::{BatchCommitter, BatchError, PostedBatch};
@@ -52,6 +53,8 @@ struct LeafQueue {
     commit_count: u32,
     /// The lock word that the block writer has found, and its read of the start of the leaf.
     failed_attempt: Option<(u64, Ticket)>,
+    /// The left link of the leaf, while the queue waits for a shard.
+    link: Option<LeftLink>,
 }
 
 pub(super) struct Combiner {
@@ -155,7 +158,9 @@ impl Combiner {
     /// Drops the queued operations that nobody waits for, and declines the stale ones. Otherwise the
     /// queue of a leaf that cannot be written would keep all that was ever sent to it.
     pub(super) fn prune_queues(&self) {
-        for LeafQueue { operations, .. } in self.queues.borrow_mut().values_mut() {
+        for queue in self.queues.borrow_mut().values_mut() {
+            self.reroute_earlier_keys(queue);
+            let operations = &mut queue.operations;
             operations.retain(|operation| match operation.origin {
                 Origin::Request(id) if !self.worker.pending.is_pending(id) => {
                     self.fabric.count_event("timed_out_write_dropped");
@@ -257,6 +262,9 @@ impl Combiner {
     async fn lock_leaf(&self, state: &Rc<NodeLockState>) -> Option<Guard> {
         let (structure, node) = (&self.structure, state.pointer.node);
         let mut failed_attempt = self.with_queue(state, |queue| queue.failed_attempt.take());
+        if self.expects_long_wait(state) {
+            Box::pin(self.wait_without_earlier_keys(state)).await;
+        }
         for attempt in u32::from(failed_attempt.is_some()).. {
             if !self.session.is_fully_writable() {
                 Box::pin(self.wait_for_shards(state)).await;
@@ -371,6 +379,40 @@ impl Combiner {
                 self.worker.cache.borrow().find_unmarked_route(0, operation.action.get_probe())?;
             (route.child.pointer == state.pointer).then_some(route.high)
         })
+    }
+
+    /// Returns whether the queue will wait for the copy of its shard, or for the backlog of a new epoch.
+    #[inline]
+    fn expects_long_wait(&self, state: &NodeLockState) -> bool {
+        let awaits_shard = || {
+            !self.session.is_fully_writable()
+                && !self.session.is_writable(state.pointer.node)
+                && self.has_queued_write(state)
+        };
+        let is_resuming = self.fabric.get_time() < self.resuming_until.get();
+        !state.is_held_leaf()
+            && (awaits_shard() || (is_resuming && self.expects_contended_tail(state)))
+    }
+
+    /// Waits for the shards, and meanwhile reroutes the operations that a stale route has sent here, which
+    /// do not need them (journal/bug-stale-route-to-unwritable-leaf.md).
+    async fn wait_without_earlier_keys(&self, state: &NodeLockState) {
+        let read_link = async {
+            let link =
+                self.structure.routes.read_links_of(&[state.pointer]).await.into_values().next();
+            self.with_queue(state, |queue| {
+                queue.link = link;
+                self.reroute_earlier_keys(queue);
+            });
+        };
+        join(self.wait_for_shards(state), read_link).await;
+        self.with_queue(state, |queue| queue.link = None);
+    }
+
+    fn reroute_earlier_keys(&self, LeafQueue { operations, link, .. }: &mut LeafQueue) {
+        let Some((low, _)) = &*link else { return };
+        let earlier = operations.extract_if(.., |it| it.action.get_probe().is_before(low));
+        self.add_misrouted(earlier.collect(), link.clone());
     }
 
     /// Waits until the leaf is writable. A task that waited with its permit would block other shards.
@@ -513,7 +555,7 @@ impl Combiner {
                 budget.admit_entry(&it.key, it.value.as_deref().unwrap_or_default())
             })
         };
-        self.with_queue(state, |LeafQueue { operations, commit_count, failed_attempt }| {
+        self.with_queue(state, |LeafQueue { operations, commit_count, failed_attempt, .. }| {
             *failed_attempt = None;
             *commit_count += 1;
             let count = match self.worker.options.write_mode {
