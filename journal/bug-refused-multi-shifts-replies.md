@@ -8,15 +8,19 @@ connection then returned the value of another key, without an error.
 **Cause.** `MULTI` got an error. go-redis up to 9.23 then reads no further reply, and pools the connection if none has
 arrived yet. Valkey accepts every `MULTI`, so that path of the client is otherwise unused.
 
-**First fix.** `MULTI` got `OK`, each command after it an error, and `EXEC` got `EXECABORT`. A model-run test of stock clients then showed that Predis 1.1.10 stops reading at the
-first error of an atomic pipeline: 92 to 100 of its next 100 `GET`s returned the value of another key.
+**Fix.** `MULTI` gets `OK`, each command after it an error, and `EXEC` gets `EXECABORT`. That is how Valkey refuses a transaction. One other refusal shifted replies: after `CLIENT REPLY OFF` or `SKIP` a client
+expects fewer replies than it got. That refusal now closes the connection.
 
-**Fix.** Each command gets `QUEUED`, and only `EXEC` fails. phpredis 5.3.7 then waits for one reply per queued command, so the connection is closed unless its client has sent `HELLO` or the name of its library,
-which phpredis does not. An array of errors as the reply to `EXEC` would need no close, but a caller that does not inspect it would take the transaction for applied.
+A model-run test of stock clients then showed that Predis 1.1.10 stops reading at the first error of an atomic pipeline, and sends `DISCARD`. Of its next 100 `GET`s, 92 to 100 returned the value of another key.
+A `DISCARD` of two or more commands now gets an error too, and closes the connection. All replies that Predis has left unread are then errors, and none of its later commands runs there.
 
-One other refusal shifted replies: after `CLIENT REPLY OFF` or `SKIP` a client expects fewer replies than it got. That refusal closes the connection too.
+| Other option | Result |
+| --- | --- |
+| `QUEUED` for each command, and then `EXECABORT` | phpredis 5.3.7 waits for one more reply per command. |
+| The same with a close, for clients that do not name their library | It was committed and undone. redis-rb 5 resent the pipeline around the transaction and applied its writes twice, and shared connections failed unrelated commands. |
+| An array of errors as the reply to `EXEC` | Not built. A caller that does not inspect it would take the transaction for applied. |
 
-**Cost.** A client learns of the refusal at `EXEC`. An unnamed one must reconnect. Within `pipeline()`, phpredis reports the refusal only as an empty list of results, and Predis 1.1 raises a `TypeError` for an atomic pipeline.
+**Cost.** A client learns of the refusal at the first command of its transaction instead of at `MULTI`. phpredis reports it only as `false` for each command and an empty list of results. After an atomic pipeline of
+n commands, up to n further commands of Predis fail.
 
-**Tests.** `test_php_clients_after_a_refused_transaction`, `a_client_that_stops_reading_at_the_first_error_of_a_transaction_stays_in_step`, `a_client_that_may_be_phpredis_gets_no_reply_after_a_refused_transaction` and
-`a_client_that_expects_no_reply_gets_none_for_a_later_command`.
+**Tests.** `test_php_clients_after_a_refused_transaction`, and the tests of transactions and of `CLIENT REPLY` in `tests/server/stock_clients.rs`.

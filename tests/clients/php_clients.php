@@ -22,13 +22,16 @@ function print_result(callable $run_step): void
     }
 }
 
-$queue_writes = fn ($target) => $target->set('a', 'new')->set('b', 'new')->set('c', 'new');
+$queue_writes = function ($target) {
+    array_map(fn ($key) => $target->set($key, 'new'), ['a', 'b', 'c']);
+    return $target;
+};
 print_result(fn () => match ("$library $kind") {
     'predis transaction' => $client->transaction($queue_writes),
     'predis pipeline' => $client->pipeline(['atomic' => true], $queue_writes),
     'phpredis transaction' => $queue_writes($client->multi())->exec(),
     'phpredis pipeline' => $queue_writes($client->pipeline()->multi())->exec()->exec(),
 });
-foreach (['a', 'b', 'a', 'b'] as $key) {
+foreach (['a', 'b', 'a', 'b', 'a', 'b'] as $key) {
     print_result(fn () => $client->get($key));
 }

@@ -78,9 +78,10 @@ def test_php_clients_after_a_refused_transaction(cluster: Cluster, library: str,
     client.set("a", "first")
     client.set("b", "second")
     outcome, *results = cluster.run_program("php", script, library, kind).splitlines()
-    assert outcome == ("[[]]" if (library, kind) == ("phpredis", "pipeline") else "exception")
-    # The server closes the connection. Only Predis reconnects by itself.
-    for result, value in zip(results, ['"first"', '"second"'] * 2, strict=True):
-        assert result in (value, "exception"), results
-    assert library == "phpredis" or results[1:] == ['"second"', '"first"', '"second"']
+    assert outcome in ("exception", "[]", "[[]]", "false")
+    expected = ['"first"', '"second"'] * 3
+    # Predis has left replies to the pipeline unread, and its connection is closed.
+    error_count = 3 if (library, kind) == ("predis", "pipeline") else 0
+    for index, (result, value) in enumerate(zip(results, expected, strict=True)):
+        assert result == value or (result == "exception" and index < error_count), results
     assert client.mget("a", "b", "c") == [b"first", b"second", None]

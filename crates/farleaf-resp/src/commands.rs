@@ -40,8 +40,6 @@ pub(crate) enum LocalCommand {
     Multi,
     Exec,
     Discard,
-    /// Any command between `MULTI` and `EXEC`. It never runs.
-    Queued,
 }
 
 pub(crate) struct Specification {
@@ -102,11 +100,10 @@ pub(crate) enum Refusal {
          use a pipeline without a transaction"
     )]
     Transaction,
-    #[error(
-        "EXECABORT Transaction discarded because Farleaf does not support MULTI; \
-         use a pipeline without a transaction"
-    )]
+    #[error("EXECABORT Transaction discarded because Farleaf does not support MULTI")]
     AbortedTransaction,
+    #[error("ERR Farleaf does not support MULTI, and closes the connection")]
+    DiscardedTransaction,
     #[error("ERR Farleaf does not support CLIENT REPLY, and closes the connection")]
     ReplySuppression,
     #[error("NOAUTH Authentication required.")]

@@ -272,7 +272,11 @@ impl Pipeline {
                 Ok(true) => {}
                 Ok(false) => return StopReason::GrantUsed,
                 Err(refusal) => {
-                    self.is_closed |= self.session.must_close_after(&refusal);
+                    // Such a client would take each later reply for that of another command.
+                    self.is_closed |= matches!(
+                        refusal,
+                        Refusal::ReplySuppression | Refusal::DiscardedTransaction
+                    );
                     self.push_error(refusal, turn.buffer);
                     room.take_bytes(turn.buffer.len());
                 }

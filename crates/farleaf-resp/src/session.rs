@@ -17,9 +17,12 @@ pub(crate) struct Session {
     name: Vec<u8>,
     pub(crate) protocol: Protocol,
     pub(crate) is_authenticated: bool,
-    /// Only `EXEC` is refused. After an earlier error in a transaction, go-redis up to 9.23 and Predis read
-    /// no further reply, and take those of the transaction for their next commands.
+    /// `MULTI` is accepted, and its commands and `EXEC` are refused. After an error for `MULTI`, go-redis
+    /// up to 9.23 reads no further reply, and takes those of the transaction for its next commands.
     is_in_transaction: bool,
+    /// The commands of that transaction. Predis sends all of them, reads up to the first error, and takes
+    /// the next reply for that of its `DISCARD`.
+    refused_count: usize,
     has_sent_hello: bool,
     /// Whether the library of the client is go-redis, if it has named one.
     is_go_redis: Option<bool>,
@@ -33,6 +36,7 @@ impl Session {
             protocol: Protocol::default(),
             is_authenticated: shared.options.password.is_none(),
             is_in_transaction: false,
+            refused_count: 0,
             has_sent_hello: false,
             is_go_redis: None,
         }
@@ -45,27 +49,19 @@ impl Session {
         self.is_go_redis.unwrap_or(self.has_sent_hello)
     }
 
-    /// Returns whether the client would take a later reply for that of another command after `refusal`.
-    /// phpredis reads one reply per queued command whatever `EXEC` replies. It sends neither `HELLO` nor
-    /// the name of its library.
-    pub(crate) fn must_close_after(&self, refusal: &Refusal) -> bool {
-        match refusal {
-            Refusal::ReplySuppression => true,
-            Refusal::AbortedTransaction => !self.has_sent_hello && self.is_go_redis.is_none(),
-            _ => false,
-        }
-    }
-
     /// Identifies the command in `arguments`, if this session may run it.
     #[inline]
-    pub(crate) fn admit_command(&self, arguments: Arguments<'_>) -> Result<Command, Refusal> {
-        use LocalCommand::{Auth, Discard, Exec, Hello, Queued, Quit};
+    pub(crate) fn admit_command(&mut self, arguments: Arguments<'_>) -> Result<Command, Refusal> {
+        use LocalCommand::{Auth, Discard, Exec, Hello, Quit};
         match identify_command(arguments) {
             Ok(Command::Local(Quit)) => Ok(Command::Local(Quit)),
             result @ Ok(Command::Local(Auth | Hello)) if !self.is_in_transaction => result,
             _ if !self.is_authenticated => Err(Refusal::NotAuthenticated),
             result @ Ok(Command::Local(Exec | Discard)) => result,
-            _ if self.is_in_transaction => Ok(Command::Local(Queued)),
+            _ if self.is_in_transaction => {
+                self.refused_count += 1;
+                Err(Refusal::Transaction)
+            }
             result => result,
         }
     }
@@ -110,7 +106,6 @@ impl Session {
                 return Err(Refusal::Invalid("DB index is out of range: SELECT accepts only 0"));
             }
             (LocalCommand::Select | LocalCommand::Quit, _) => encoder.write_status("OK"),
-            (LocalCommand::Queued, _) => encoder.write_status("QUEUED"),
             (LocalCommand::Exec | LocalCommand::Discard, _) if !self.is_in_transaction => {
                 return Err(Refusal::Transaction);
             }
@@ -118,7 +113,11 @@ impl Session {
                 self.is_in_transaction = false;
                 return Err(Refusal::AbortedTransaction);
             }
+            (LocalCommand::Discard, _) if self.refused_count > 1 => {
+                return Err(Refusal::DiscardedTransaction);
+            }
             (LocalCommand::Multi | LocalCommand::Discard, _) => {
+                self.refused_count = 0;
                 self.is_in_transaction = command == LocalCommand::Multi;
                 encoder.write_status("OK");
             }

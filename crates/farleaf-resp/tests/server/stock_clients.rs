@@ -4,31 +4,47 @@ use std::time::Duration;
 
 use crate::support::*;
 
-/// go-redis 9.23 stops reading at an error for `MULTI`, and Predis 1.1 at one for a queued command.
+/// Reads as `txPipelineReadQueued` of go-redis 9.23 does.
 #[test]
-fn a_client_that_stops_reading_at_the_first_error_of_a_transaction_stays_in_step() {
-    let fixture = Fixture::start();
-    for handshake in ["HELLO 3", "CLIENT SETINFO LIB-NAME predis"] {
-        let mut client = fixture.connect();
-        client.run_command(handshake);
-        client.run_command("SET k v");
-        client.send("MULTI\r\nSET k a\r\nUNSUPPORTED\r\nSET k b\r\nEXEC\r\n");
-        let error = (0..5).map(|_| client.receive_reply()).find(|reply| reply.starts_with('-'));
-        assert!(error.unwrap().contains("does not support MULTI"));
-        client.check_script(&[("GET k", r#""v""#)]);
-    }
-}
-
-/// phpredis 5.3 takes the replies after `EXECABORT` for those of the queued commands.
-#[test]
-fn a_client_that_may_be_phpredis_gets_no_reply_after_a_refused_transaction() {
+fn a_client_that_stops_reading_at_an_error_for_multi_stays_in_step() {
     let fixture = Fixture::start();
     let mut client = fixture.connect();
-    client.send("MULTI\r\nSET k a\r\nEXEC\r\nSET k b\r\nQUIT\r\n");
+    client.run_command("SET k v");
+    client.send("MULTI\r\nSET k a\r\nSET k b\r\nEXEC\r\n");
+    if !client.receive_reply().starts_with('-') {
+        assert!((0..3).all(|_| client.receive_reply().contains("does not support MULTI")));
+    }
+    client.check_script(&[("GET k", r#""v""#)]);
+}
+
+/// Acts as an atomic pipeline of Predis 1.1 does.
+#[test]
+fn a_client_that_stops_reading_at_the_first_error_of_a_transaction_gets_only_errors() {
+    let fixture = Fixture::start();
+    for command_count in [2, 10] {
+        let mut client = fixture.connect();
+        client.run_command("MULTI");
+        client.send("SET k a\r\n".repeat(command_count));
+        assert!(client.receive_reply().starts_with('-'));
+        client.run_command("DISCARD");
+        client.send("SET k b\r\nQUIT\r\n");
+        let replies = client.read_until_close();
+        assert!(replies.lines().all(|reply| reply.starts_with('-')), "{replies}");
+    }
+    // After one command it is in step.
+    let script = [("MULTI", "+OK"), ("SET k a", "-ERR"), ("DISCARD", "+OK"), ("GET k", "$-1")];
+    fixture.connect().check_script(&script.repeat(2));
+}
+
+/// redis-rb 5 resends a whole pipeline whose connection closes.
+#[test]
+fn the_commands_around_a_refused_transaction_run_and_reply() {
+    let fixture = Fixture::start();
+    let mut client = fixture.connect();
+    client.send("SET k v\r\nMULTI\r\nSET k a\r\nSET k b\r\nEXEC\r\nGET k\r\nQUIT\r\n");
     let replies = client.read_until_close();
     let codes: Vec<_> = replies.lines().filter_map(|line| line.split(' ').next()).collect();
-    assert_eq!(codes, ["+OK", "+QUEUED", "-EXECABORT"]);
-    fixture.connect().check_script(&[("GET k", "$-1")]);
+    assert_eq!(codes, ["+OK", "+OK", "-ERR", "-ERR", "-EXECABORT", "$1", "v", "+OK"]);
 }
 
 #[test]
