@@ -24,8 +24,13 @@ the scratch slot and of the configuration have one more field each.
 was revoked or is of an earlier epoch, until a worker has settled the claim. Each has two histories with the same surviving bytes.
 In one, nothing has touched its keys since. In the other, the sibling has absorbed the leaf or was rolled back, and has then
 acknowledged a write to one of them, which reached only the two lost servers. No recovery can keep the leaf in the first and
-discard it in the second. Only a protocol in which that write first waits for the leaf to be freed would tell them apart. It would make writes
-wait for the settlement of a failed worker, which can take seconds, and was not built.
+discard it in the second. Only a protocol in which that write first waits for the leaf to be freed would tell them apart.
+
+| Leaf | Design | Result |
+| --- | --- | --- |
+| Frozen | The merger claims the leaf, commits the sibling and frees the leaf, all under the lock of the sibling. A recovery then treats it like the leaf of a split. | Built in the commit "Claim a leaf before its absorption, and free it under its sibling's lock", and reverted. No crash point of a merge discarded a leaf, and the random losses passed. But the sibling is locked for three commits instead of one. Both tests of a scan behind rolling deletes then failed, and so did one of a load beside a shard without a backup, where a frozen leaf can no longer be absorbed. That trades timeouts in plain use for a few leaves after two losses. |
+| Claimed | Writes wait for the settlement of every ended lease. | Not built. That takes seconds, which breaks the 2 s bound, and never ends while a claim is in a shard without a backup. |
 
 **Tests.** `claimed_leaves.rs`, with the seeded bugs `salvage-ignores-revocation` and `salvage-ignores-epoch`, and
-`a_recovery_keeps_the_leaves_of_the_last_splits_of_a_crashed_worker`. `a_crash_at_any_point_of_a_merge_discards_no_leaf_with_a_copy` is expected to fail.
+`a_recovery_keeps_the_leaves_of_the_last_splits_of_a_crashed_worker`. `a_crash_at_any_point_of_a_merge_discards_no_leaf_with_a_copy` and
+`a_crash_and_a_revocation_discard_no_leaf_with_a_copy` are expected to fail.

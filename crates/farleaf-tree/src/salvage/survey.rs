@@ -3,11 +3,9 @@
 //! A valid image proves nothing: an interrupted split leaves new leaves that were never linked, and a
 //! merge leaves frozen ones whose entries have changed since. A leaf is current if
 //!
-//! - its table says that it is linked, which it does not once its absorption has begun,
-//! - it is not frozen, and any inner node or any frozen leaf says that it was linked,
+//! - it is not frozen, and its table, any inner node or any frozen leaf says that it was linked,
 //! - it is the left sibling of a current leaf, or
-//! - the lease that claimed it has lost no lock, and no other current leaf overlaps it. If it was absorbed, its
-//!   right sibling has stayed locked.
+//! - it is not frozen, the lease that claimed it has lost no lock, and no other current leaf overlaps it.
 //!   If its split was not committed, the node that it was split off has stayed locked. The leaf then has
 //!   the entries of that node, with writes whose outcome is unknown.
 //!
@@ -232,9 +230,10 @@ impl ValidNodes {
         let trusts_frozen = fabric.has_bug(SeededBug("salvage-frozen-leaves"));
         let trusts_claimed = fabric.has_bug(SeededBug("salvage-claimed-leaves"));
         let is_current = |(pointer, leaf): &(&Pointer, &Leaf)| {
-            leaf.state == NodeState::InUse
-                || (!leaf.is_frozen || trusts_frozen)
-                    && (trusts_claimed || self.posted_leaves.contains(pointer))
+            (!leaf.is_frozen || trusts_frozen)
+                && (leaf.state == NodeState::InUse
+                    || trusts_claimed
+                    || self.posted_leaves.contains(pointer))
         };
         let mut pending: Vec<_> = self.leaves.iter().filter(is_current).map(|it| *it.0).collect();
         let mut leaves = Vec::new();
@@ -256,7 +255,10 @@ impl ValidNodes {
         linked: &[Leaf],
         unrevoked_leases: &BTreeSet<LeaseId>,
     ) -> Vec<Leaf> {
-        let is_candidate = |leaf: &&Leaf| matches!(leaf.state, NodeState::Claimed(id) if unrevoked_leases.contains(&id));
+        let is_candidate = |leaf: &&Leaf| {
+            !leaf.is_frozen
+                && matches!(leaf.state, NodeState::Claimed(id) if unrevoked_leases.contains(&id))
+        };
         let get_sort_key =
             |leaf: &Leaf| (leaf.span.high.is_empty(), leaf.span.high.clone(), leaf.child.pointer);
         let mut pending: BinaryHeap<_> =
