@@ -11,7 +11,7 @@ its old value, and `status` was healthy.
 either shows a history that the pool lacks, the workers choose `Stop`. No session runs until `recover --accept-loss`, which permits the reset. `add` refuses such a server.
 A server that was removed before a recovery is also not reset while that recovery's lost ranges are not accepted.
 
-**Why the rest cannot be fixed.** Old images of all members are byte for byte a pool that was stopped then, and a memory server has no state besides its image.
+**Why the rest cannot be fixed.** Old data directories of all members are byte for byte a pool that was stopped then. Old image files alone are [refused](bug-used-image-loaded-again.md).
 With one member missing, the pool [waits for it](bug-unverified-images.md).
 
 **Cost.** Two more round trips for each readmission. A pool that used to go on with old data now stops. After `recover --force`, a returning server waits for

@@ -15,6 +15,9 @@ pub const IMAGE_FILE_NAME: &str = "image";
 const PARTIAL_FILE_NAME: &str = "image.partial";
 /// The name of an image that could not be loaded, until the next save.
 const DAMAGED_FILE_NAME: &str = "image.damaged";
+/// It has an empty file for each image from which a server has resumed here. Unlike one list, these
+/// stay if a backup of the directory is copied over it.
+const RESUMED_DIRECTORY_NAME: &str = "resumed";
 const LOCK_FILE_NAME: &str = "lock";
 /// These threads mostly wait for the disk, so their number does not depend on the cores.
 const LOAD_THREAD_COUNT: usize = 8;
@@ -94,6 +97,14 @@ impl ImageDirectory {
         let (path, started_at) = (self.get_image_path(), Instant::now());
         let file = File::open(&path).map_err(ImageError::from);
         match file.and_then(|file| memory.load_image(&file, LOAD_THREAD_COUNT)) {
+            Ok(()) if self.locate_resumption(memory).is_some_and(|record| record.exists()) => {
+                let message = format!(
+                    "a server has resumed from it before, so it lacks the writes since then; remove the \
+                     file to start empty, or remove {} to load it anyway",
+                    self.path.join(RESUMED_DIRECTORY_NAME).display()
+                );
+                return Err(add_context(io::Error::other(message), "cannot load", &path));
+            }
             Ok(()) => {
                 let (epoch, elapsed) = (memory.get_info().epoch.0, started_at.elapsed());
                 tracing::info!(path = %path.display(), epoch, ?elapsed, "loaded the image");
@@ -127,6 +138,23 @@ impl ImageDirectory {
                 .inspect_err(|_| _ = fs::rename(&partial_path, &path)),
         };
         result.map_err(|error| add_context(error, "cannot remove", &path))
+    }
+
+    /// Returns the file that records a start from the image which `memory` has loaded, if it has loaded one.
+    fn locate_resumption(&self, memory: &Memory) -> Option<PathBuf> {
+        let name = format!("{:016x}", memory.get_previous_start()?.0);
+        Some(self.path.join(RESUMED_DIRECTORY_NAME).join(name))
+    }
+
+    /// Makes later starts refuse a copy of the image that `memory` has loaded. That image must be removed
+    /// already. A failure only leaves the detection to the pool, so it does not stop the start.
+    pub(crate) fn record_resumption(&self, memory: &Memory) {
+        let Some(path) = self.locate_resumption(memory) else { return };
+        let directory = self.path.join(RESUMED_DIRECTORY_NAME);
+        let result = create_directory(&directory).and_then(|()| create_file(&path));
+        if let Err(error) = result.and_then(|_| sync_directory(&directory)) {
+            tracing::warn!(path = %path.display(), %error, "cannot record the start");
+        }
     }
 
     pub(crate) fn has_image(&self) -> bool {

@@ -154,6 +154,11 @@ impl Memory {
         Ok(())
     }
 
+    /// Returns the start that has saved the loaded image, if there is one.
+    pub(crate) fn get_previous_start(&self) -> Option<StartId> {
+        self.lock_control().earlier_starts.last().copied()
+    }
+
     /// Returns whether a live lease has the flag of `SetReady`.
     pub fn is_ready(&self) -> bool {
         self.lock_control().leases.iter_mut().any(|row| row.is_ready && row.ended_at.is_none())

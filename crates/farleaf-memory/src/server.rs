@@ -135,7 +135,9 @@ impl Server {
         }
         let start_http = |listener| HttpServer::start(listener, MemoryEndpoints(shared.clone()));
         let http_server = http_listener.map(start_http).transpose()?;
-        let acceptor = directory.iter().try_for_each(ImageDirectory::remove_image);
+        let acceptor = directory.iter().try_for_each(|directory| {
+            directory.remove_image().map(|()| directory.record_resumption(&memory))
+        });
         let acceptor = acceptor.and_then(|()| socket.listen()).and_then(|listener| {
             Acceptor::start(listener, inboxes, shared.options.max_connections, b"")
         });

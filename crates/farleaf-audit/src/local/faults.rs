@@ -231,7 +231,11 @@ impl Injector<'_> {
         self.cluster.restart_pool(|| fs::read(&path).map(|bytes| image = bytes))?;
         self.cluster.wait_until_redundant()?;
         thread::sleep(FAULT_GAP);
-        self.cluster.restart_pool(|| fs::write(&path, image))
+        self.cluster.restart_pool(|| {
+            // As after the rollback of its volume, the server itself cannot tell.
+            fs::remove_dir_all(path.with_file_name("resumed"))?;
+            fs::write(&path, image)
+        })
     }
 
     fn end_fault(&mut self, fault: Fault) -> Result<()> {

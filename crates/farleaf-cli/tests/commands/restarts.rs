@@ -176,6 +176,8 @@ fn a_copy_of_an_image_is_not_trusted_after_later_writes() {
     assert!(!pool.locate_image(0).exists(), "a crash must not bring the image back");
     pool.write_entries("second");
     pool.stop_servers(&[0, 1, 2]);
+    // As after the rollback of its volume, the server itself cannot tell.
+    fs::remove_dir_all(pool.locate_image(0).with_file_name("resumed")).unwrap();
     fs::write(pool.locate_image(0), old_image).unwrap();
     pool.start_servers(&[0, 1, 2]);
     let status = pool.pool.create_command(&["status"]).expect_json();

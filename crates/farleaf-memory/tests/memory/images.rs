@@ -275,3 +275,21 @@ fn an_image_that_is_still_being_copied_survives_a_start() {
     save_formatted_server();
     assert!(image_path.exists() && !damaged_path.exists());
 }
+
+#[test]
+fn a_copy_of_an_image_that_has_been_used_in_the_directory_is_an_error_and_stays() {
+    let directory = TempDir::new().unwrap();
+    let (mut options, socket) = create_options(&directory);
+    options.memory = *create_memory().get_options();
+    let path = directory.path().join(socket.get_address().port().to_string());
+    let (image, image_path) = (create_image(), path.join(IMAGE_FILE_NAME));
+    fs::create_dir(&path).and_then(|()| fs::write(&image_path, &image)).unwrap();
+    for _ in 0..2 {
+        Server::start(options.clone()).unwrap().stop_and_save().unwrap();
+    }
+    fs::write(&image_path, &image).unwrap();
+    let error = Server::start(options.clone()).err().unwrap().to_string();
+    assert!(error.contains("a server has resumed from it before"), "{error}");
+    fs::remove_dir_all(path.join("resumed")).unwrap();
+    assert_eq!(Server::start(options).unwrap().get_memory().get_info().incarnation, INCARNATION);
+}

@@ -4,14 +4,15 @@
 //! no engine beside them. Running compute servers share the work, and finish it if the caller
 //! stops after the first change.
 
+use std::cell::OnceCell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::Fabric;
+use farleaf_fabric::{Epoch, Fabric};
 use futures::future::{Either, select};
 
-use super::admission::prepare_admission;
+use super::admission::{check_usable_link, prepare_admission};
 use super::change::Change;
 use super::contact::Contact;
 use super::error::{AdminError, ChangeError, JoinError};
@@ -38,13 +39,15 @@ pub async fn add_server(
     address: &str,
 ) -> Result<(), AdminError> {
     let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
-    let plan_step = async |lease: &Lease| match plan_addition(lease, address, true).await? {
-        // The server may have been admitted without new shards, as after a restart with more capacity.
-        Step::Done if !lease.configuration.apply(&Change::Grow)?.staged_shards.is_empty() => {
-            Ok(Step::Propose(Change::Grow))
-        }
-        step => Ok(step),
-    };
+    let first_epoch = OnceCell::new();
+    let plan_step =
+        async |lease: &Lease| match plan_addition(lease, address, true, &first_epoch).await? {
+            // The server may have been admitted without new shards, as after a restart with more capacity.
+            Step::Done if !lease.configuration.apply(&Change::Grow)?.staged_shards.is_empty() => {
+                Ok(Step::Propose(Change::Grow))
+            }
+            step => Ok(step),
+        };
     run_steps(&joiner, plan_step).await
 }
 
@@ -82,11 +85,12 @@ pub async fn replace_server(
         return Err(ChangeError::SameAddress { address: old_address.to_owned() }.into());
     }
     let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
+    let first_epoch = OnceCell::new();
     let plan_step = async |lease: &Lease| {
         if !is_known(lease, old_address) && !is_replaced(lease, old_address, new_address).await {
             return Err(ChangeError::NotMember { address: old_address.to_owned() }.into());
         }
-        match plan_addition(lease, new_address, false).await? {
+        match plan_addition(lease, new_address, false, &first_epoch).await? {
             Step::Wait if lease.configuration.find_address(new_address).is_some() => Ok(Step::Done),
             step => Ok(step),
         }
@@ -123,13 +127,33 @@ fn wait_for_plan(lease: &Lease) -> Step {
     if lease.configuration.has_unfinished_plan() { Step::Wait } else { Step::Done }
 }
 
+/// `first_epoch` is that of the first step of the command.
 async fn plan_addition(
     lease: &Lease,
     address: &str,
     adds_shards: bool,
+    first_epoch: &OnceCell<Epoch>,
 ) -> Result<Step, AdminError> {
-    if lease.configuration.find_address(address).is_some() {
+    let configuration = &lease.configuration;
+    let first_epoch = *first_epoch.get_or_init(|| configuration.epoch);
+    if let Some(member) = configuration.find_address(address) {
+        let location = lease.links[member].get_address();
+        if location != address
+            && let Ok(contact) = Contact::connect(&lease.fabric, address).await
+            && contact.info.incarnation != configuration.members[member].incarnation
+        {
+            let (address, location) = (address.to_owned(), location.to_owned());
+            return Err(ChangeError::AddressOfMovedMember { address, location }.into());
+        }
         return Ok(wait_for_plan(lease));
+    }
+    // Each admission of a server that is evicted again at once stops the pool for seconds. One probe can
+    // also fail because a worker resets the server.
+    if configuration.find_evicted(address).is_some_and(|it| it.epoch > first_epoch)
+        && check_usable_link(lease, address).await == Ok(false)
+        && check_usable_link(lease, address).await == Ok(false)
+    {
+        return Err(ChangeError::TooSlow { address: address.to_owned() }.into());
     }
     match prepare_admission(lease, address, adds_shards).await {
         // Another worker is admitting or resetting the same server.

@@ -41,7 +41,8 @@ pub(super) async fn check_usable_link(lease: &Lease, address: &str) -> Result<bo
         transfer_probe(&contact.link, CHUNK_NODES * NODE_BYTES).await?;
         Ok((opened_at - started_at).max(fabric.get_time() - opened_at) < timeout)
     };
-    contact.run_with_lease(fabric, measure).await
+    // A very slow link outlasts the request timeout or the lease.
+    Ok(contact.run_with_lease(fabric, measure).await.unwrap_or(false))
 }
 
 /// Returns the change that admits the server at `location` under an evicted `address`, or that stops the pool if

@@ -163,7 +163,7 @@ pub enum ChangeError {
     NoMajority { address: String },
     #[error(
         "all other members have resumed from images, and memory server {address} may have newer data: \
-         start it, or run `farleaf recover --force`"
+         start it, or run `farleaf recover --force --accept-loss`"
     )]
     UnverifiedImages { address: String },
     #[error(
@@ -171,6 +171,13 @@ pub enum ChangeError {
          server and remove its image"
     )]
     NewerServer { address: String },
+    #[error(
+        "address {address} is that of a member which now runs at {location}: start the new server \
+         at another address"
+    )]
+    AddressOfMovedMember { address: String, location: String },
+    #[error("memory server {address} was evicted after its admission, and its link is too slow")]
+    TooSlow { address: String },
     #[error(
         "memory server {address} may have the last copy of a lost key range: run `farleaf recover \
          --accept-loss` first"

@@ -311,7 +311,13 @@ impl Survivors {
             unreachable_former,
         );
         let witness = self.missing_witness.map(get_address);
-        let risk = risk.or(witness.map(|address| RecoveryRisk::UnverifiedImages { address }));
+        // A risk that `--force` overrides must not hide one that it does not.
+        let risk = match witness {
+            Some(address) if !risk.as_ref().is_some_and(RecoveryRisk::may_serve_old_data) => {
+                Some(RecoveryRisk::UnverifiedImages { address })
+            }
+            _ => risk,
+        };
         Damage {
             missing_servers: self.lease.list_missing().into_iter().map(get_address).collect(),
             lost_shard_count: self.sources.iter().filter(|it| it.is_none()).count() as u64,

@@ -34,7 +34,10 @@ pub enum RecoveryRisk {
 impl RecoveryRisk {
     /// Returns whether the pool could serve old values, so that only an accepted loss overrides this.
     pub fn may_serve_old_data(&self) -> bool {
-        matches!(self, Self::SingleSurvivor { .. } | Self::NewerServer { .. })
+        matches!(
+            self,
+            Self::SingleSurvivor { .. } | Self::NewerServer { .. } | Self::UnverifiedImages { .. }
+        )
     }
 
     /// Returns the worst risk of removing the members that have `errors`. `sources` has the complete

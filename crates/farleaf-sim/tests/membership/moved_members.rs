@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::{ChangeError, JoinError};
+use farleaf_pool::cluster::{AdminError, ChangeError, JoinError, replace_server};
 use farleaf_sim::{Network, ServerId, Slowdown};
 use fastrand::Rng;
 
@@ -167,4 +167,17 @@ fn a_member_at_an_unrecorded_address_is_readmitted_there() {
             pool.check_writes();
         }
     }
+}
+
+#[test]
+fn a_new_server_at_the_recorded_address_of_a_moved_member_replaces_nothing() {
+    let (mut pool, moved) = move_to_unrecorded_address();
+    pool.network.restart_server(ServerId(0));
+    let addresses = pool.get_addresses();
+    let replace =
+        async move |it| replace_server(&it, &addresses, &addresses[1], &addresses[0]).await;
+    let (address, location) = (ServerId(0).get_address(), moved.get_address());
+    let error = AdminError::Invalid(ChangeError::AddressOfMovedMember { address, location });
+    assert_eq!(pool.network.run_task(replace), Err(error));
+    assert_eq!(pool.get_status().memory_servers.len(), 4);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::MemberState;
+use farleaf_pool::cluster::{AdminError, ChangeError, MemberState, add_server};
 use farleaf_sim::{LinkSpeed, NetworkOptions, RequiredEvent, ServerFault, ServerId, Slowdown};
 
 use crate::harness::Pool;
@@ -123,6 +123,18 @@ fn a_very_slow_server_restores_the_redundancy_if_no_other_has_room() {
     let slowdowns = [create_delay(600), Slowdown { time_factor: 64, ..Slowdown::default() }];
     let results = [3, 5].map(|count| slowdowns.map(|it| restart_only_candidate(count, it)));
     assert_eq!(results, [[true; 2]; 2], "known issue: a very slow server gets no backups");
+}
+
+#[test]
+fn an_addition_does_not_admit_a_very_slow_server_twice() {
+    let mut pool = create_pool(4, None);
+    let server = pool.network.add_server();
+    pool.network.set_slowdown(server, Slowdown { time_factor: 32, ..Slowdown::default() });
+    let (addresses, address) = (pool.get_addresses(), server.get_address());
+    let error = AdminError::Invalid(ChangeError::TooSlow { address: address.clone() });
+    let result = pool.network.run_task(async move |it| add_server(&it, &addresses, &address).await);
+    assert_eq!((result, pool.get_event_count("admission_chosen")), (Err(error), 1));
+    pool.check_writes();
 }
 
 #[test]

@@ -57,7 +57,7 @@ fn a_server_with_newer_data_stops_the_pool_and_is_reset_only_after_an_accepted_l
     let (mut cluster, server) = (create_pool(4), ServerId(3));
     let incarnation = get_incarnation(&cluster, server);
     let images = restore_old_images(&mut cluster, 3);
-    assert_eq!(run_recovery(&mut cluster, FORCE).refusal, None);
+    assert_eq!(run_recovery(&mut cluster, ACCEPT_LOSS).refusal, None);
     let worker = cluster.connect_worker();
     cluster.network.resume_server(server, images[0].as_ref());
     cluster.run_for(SETTLE_TIME);
@@ -81,11 +81,19 @@ fn old_images_are_not_served_while_the_only_current_member_is_stopped() {
         assert!(!check_old_value(&mut cluster, worker));
         assert!(cluster.get_status().unwrap().is_stopped);
         let risk = RecoveryRisk::UnverifiedImages { address: server.get_address() };
-        assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, Some(risk));
+        assert_eq!(run_recovery(&mut cluster, FORCE).refusal, Some(risk));
         cluster.network.resume_server(server, images[0].as_ref());
         assert!(!check_old_value(&mut cluster, worker));
         assert_eq!(cluster.network.get_event_count("eviction_chosen"), 0);
     }
+}
+
+#[test]
+fn force_serves_no_old_images_while_two_current_members_are_stopped() {
+    let mut cluster = create_pool(5);
+    restore_old_images(&mut cluster, 3);
+    let risk = RecoveryRisk::UnverifiedImages { address: ServerId(3).get_address() };
+    assert_eq!(run_recovery(&mut cluster, FORCE).refusal, Some(risk));
 }
 
 #[test]
