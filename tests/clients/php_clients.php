@@ -32,6 +32,9 @@ print_result(fn () => match ("$library $kind") {
     'phpredis transaction' => $queue_writes($client->multi())->exec(),
     'phpredis pipeline' => $queue_writes($client->pipeline()->multi())->exec()->exec(),
 });
+if ($library == 'phpredis' && $client->getMode() == Redis::MULTI) {
+    $client->discard();
+}
 foreach (['a', 'b', 'a', 'b', 'a', 'b'] as $key) {
     print_result(fn () => $client->get($key));
 }

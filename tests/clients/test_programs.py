@@ -78,7 +78,7 @@ def test_php_clients_after_a_refused_transaction(cluster: Cluster, library: str,
     client.set("a", "first")
     client.set("b", "second")
     outcome, *results = cluster.run_program("php", script, library, kind).splitlines()
-    assert outcome in ("exception", "[]", "[[]]", "false")
+    assert outcome == "exception"
     expected = ['"first"', '"second"'] * 3
     # Predis has left replies to the pipeline unread, and its connection is closed.
     error_count = 3 if (library, kind) == ("predis", "pipeline") else 0

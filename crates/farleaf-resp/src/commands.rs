@@ -95,13 +95,15 @@ pub(crate) enum Refusal {
     Invalid(&'static str),
     #[error("ERR {0}")]
     TooLarge(farleaf::Error),
+    /// For the code `ERR`, phpredis raises no exception and returns what it returns for an absent key.
     #[error(
-        "ERR Farleaf does not support MULTI, and runs no command from MULTI to EXEC or DISCARD; \
-         use a pipeline without a transaction"
+        "EXECABORT Farleaf does not support MULTI, and runs no command from MULTI to EXEC or \
+         DISCARD; use a pipeline without a transaction"
     )]
     Transaction,
     #[error("EXECABORT Transaction discarded because Farleaf does not support MULTI")]
     AbortedTransaction,
+    /// phpredis sends `DISCARD` from its destructor, where an exception would be fatal.
     #[error("ERR Farleaf does not support MULTI, and closes the connection")]
     DiscardedTransaction,
     #[error("ERR Farleaf does not support CLIENT REPLY, and closes the connection")]

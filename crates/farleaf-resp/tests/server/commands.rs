@@ -79,10 +79,10 @@ fn a_refused_command_names_its_cause_and_changes_nothing() {
         ("RANGE - + LIMIT 0", "-ERR LIMIT needs a positive integer"),
         ("RANGE - + LIMIT -1", "-ERR LIMIT needs a positive integer"),
         ("MULTI", "+OK"),
-        ("SET k x", "-ERR Farleaf does not support MULTI"),
-        ("MULTI", "-ERR Farleaf does not support MULTI"),
+        ("SET k x", "-EXECABORT Farleaf does not support MULTI"),
+        ("MULTI", "-EXECABORT Farleaf does not support MULTI"),
         ("EXEC", "-EXECABORT Transaction discarded because Farleaf does not support MULTI"),
-        ("EXEC", "-ERR Farleaf does not support MULTI"),
+        ("EXEC", "-EXECABORT Farleaf does not support MULTI"),
         ("RANGE - +", r#"*[$-1 *["k" "v"]]"#),
     ]);
 }

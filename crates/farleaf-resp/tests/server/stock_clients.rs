@@ -32,7 +32,8 @@ fn a_client_that_stops_reading_at_the_first_error_of_a_transaction_gets_only_err
         assert!(replies.lines().all(|reply| reply.starts_with('-')), "{replies}");
     }
     // After one command it is in step.
-    let script = [("MULTI", "+OK"), ("SET k a", "-ERR"), ("DISCARD", "+OK"), ("GET k", "$-1")];
+    let script =
+        [("MULTI", "+OK"), ("SET k a", "-EXECABORT"), ("DISCARD", "+OK"), ("GET k", "$-1")];
     fixture.connect().check_script(&script.repeat(2));
 }
 
@@ -44,7 +45,7 @@ fn the_commands_around_a_refused_transaction_run_and_reply() {
     client.send("SET k v\r\nMULTI\r\nSET k a\r\nSET k b\r\nEXEC\r\nGET k\r\nQUIT\r\n");
     let replies = client.read_until_close();
     let codes: Vec<_> = replies.lines().filter_map(|line| line.split(' ').next()).collect();
-    assert_eq!(codes, ["+OK", "+OK", "-ERR", "-ERR", "-EXECABORT", "$1", "v", "+OK"]);
+    assert_eq!(codes, ["+OK", "+OK", "-EXECABORT", "-EXECABORT", "-EXECABORT", "$1", "v", "+OK"]);
 }
 
 #[test]
