@@ -17,8 +17,15 @@ Each run took 10 s on a busy host.
 | The first two fixes | 1,408 | 270 | 1.83 s |
 | All four | 1,953 | 0 | 0.78 s |
 
-**Cost.** Beyond the capacity of a thread, `MGET`s fail with `TRYAGAIN` instead of being late: three in four with 600 such clients. So does one of at most 4,096 keys that a slow link cannot carry within the
-timeout. Each turn has a few more comparisons.
+A model-run test of that version found two regressions.
 
-**Tests.** `multi_gets_that_wait_for_each_other_are_answered_at_their_timeout` and `the_exemption_goes_to_the_oldest_command_whichever_asks_first`. An earlier test required that no `MGET`
+| Regression | Fix |
+| --- | --- |
+| Two clients repeated an `MGET` of 62 MiB that takes 1 s alone, and all 20 failed. Serving the oldest first cannot help: each would get half of a timeout, and waste it. | The timeout begins again after each 8 MiB of values, so a larger reply can still be late. |
+| The last lookups of an `MGET` timed out soon after their start. That counted as overload, and failed waiting commands of other connections after 0.1 s. | Such a lookup counts only if it has run for half of the timeout. |
+
+**Cost.** Beyond the capacity of a thread, `MGET`s fail with `TRYAGAIN` instead of being late: three in four with 600 such clients. While slow readers hold the memory, one of 200 KiB can wait behind larger
+ones until its timeout. Each turn has a few more comparisons.
+
+**Tests.** `one_of_several_multi_gets_of_the_largest_size_succeeds`, `multi_gets_that_wait_for_each_other_are_answered_at_their_timeout` and `the_exemption_goes_to_the_oldest_command_whichever_asks_first`. An earlier test required that no `MGET`
 times out while its queue advances, which was this bug. `multi_gets_that_wait_for_each_other_all_succeed_if_their_timeout_suffices` replaces it.

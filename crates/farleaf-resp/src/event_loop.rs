@@ -268,7 +268,9 @@ impl EventLoop {
             self.observed_at
         });
         if is_timeout(&completion.result) {
-            self.has_timeout[lane as usize] = true;
+            // The last lookups of an `MGET` get only the rest of its timeout, and show no overload.
+            self.has_timeout[lane as usize] |= !connection.pipeline.is_oldest_multi_key_read()
+                || now - submitted_at >= self.shared.options.client.get_timeout() / 2;
             if connection.is_backlogged() && !connection.pipeline.has_expired_input() {
                 connection.expire_input(Cause::Timeout);
             }

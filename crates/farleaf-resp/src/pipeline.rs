@@ -25,6 +25,9 @@ const MAX_OPERATION_BYTES: usize = 64 << 20;
 /// Expired commands need no grant. With a whole window per turn, those of a few hundred connections would
 /// delay the worker and all other replies beyond the timeout.
 const MAX_EXPIRED_PER_TURN: usize = 128;
+/// The timeout of an `MGET` or `EXISTS` applies to each such part of its values. Otherwise a few of the
+/// largest ones that share the links would all fail, at every repetition.
+const READ_STEP_BYTES: usize = 8 << 20;
 /// Neither the write buffer of a client nor TCP divides a pipeline of fewer bytes.
 const MIN_DIVIDED_BYTES: usize = 512;
 
@@ -329,9 +332,11 @@ impl Pipeline {
     ) {
         let may_continue = has_unread_commands
             || (self.session.may_resend_pipelines() && self.burst_length >= MIN_DIVIDED_BYTES);
-        let reply_count = self.replies.get_reply_count();
+        let get_position =
+            |it: &Replies| (it.get_reply_count(), it.get_found_bytes() / READ_STEP_BYTES);
+        let position = get_position(&self.replies);
         self.replies.encode_complete(&mut self.scheduler, may_continue, output, max_length);
-        if self.replies.get_reply_count() < reply_count {
+        if get_position(&self.replies) != position {
             self.read_timer.stop();
         }
     }

@@ -34,6 +34,7 @@ pub(crate) enum Source {
 struct Aggregate {
     result_count: usize,
     found_count: i64,
+    found_bytes: usize,
     encoded_values: ByteQueue,
     may_have_applied: bool,
     error: Option<Error>,
@@ -65,6 +66,12 @@ impl Replies {
     /// Returns the size of the encoded replies that wait for an earlier one.
     pub(crate) fn get_literal_length(&self) -> usize {
         self.literals.len()
+    }
+
+    /// Returns the size of the values that the oldest command has read, if it has several keys.
+    #[inline]
+    pub(crate) fn get_found_bytes(&self) -> usize {
+        self.aggregate.found_bytes
     }
 
     /// Returns the size of the values that wait for the last key of their `MGET`.
@@ -154,6 +161,9 @@ impl Aggregate {
         encoder: &mut Encoder<'_>,
     ) {
         self.result_count += 1;
+        if let Ok(Response::Value(Some(value))) = &result {
+            self.found_bytes += value.len();
+        }
         match result {
             Ok(Response::Value(value))
                 if command == KeysCommand::MultiGet && self.error.is_none() =>

@@ -90,9 +90,13 @@ fn replies_behind_a_range_delete_block_no_other_connection() {
     assert!(client.scan_prefix("old:").next().is_some(), "a lookup has waited for the delete");
 }
 
-/// Sends an `MGET` of 6 MiB from each of `client_count` clients to a server whose budget is 10 MiB, where
+/// Sends an `MGET` of `key_count` values of 64 KiB from each of `client_count` clients to a server whose budget is 10 MiB, where
 /// they run one at a time. Returns the start of each reply, and when that arrived.
-fn run_concurrent_multi_gets(client_count: usize, timeout: Duration) -> Vec<(String, Duration)> {
+fn run_concurrent_multi_gets(
+    client_count: usize,
+    key_count: usize,
+    timeout: Duration,
+) -> Vec<(String, Duration)> {
     let cluster = TestCluster::start_with(3, |server| server.latency = Duration::from_millis(5));
     let client = Client::connect(&cluster.get_options().with_timeout(TEST_TIMEOUT)).unwrap();
     client.put("large", [b'v'; farleaf::MAX_VALUE_BYTES]).unwrap();
@@ -102,7 +106,7 @@ fn run_concurrent_multi_gets(client_count: usize, timeout: Duration) -> Vec<(Str
     let server = Server::start(options).unwrap();
     let run_client = || {
         let (mut client, mut start) = (RawClient::connect(server.get_address()), [0; 4]);
-        client.send(create_multi_get(100));
+        client.send(create_multi_get(key_count));
         let sent_at = Instant::now();
         client.0.read_exact(&mut start).unwrap();
         let duration = sent_at.elapsed();
@@ -119,17 +123,26 @@ fn run_concurrent_multi_gets(client_count: usize, timeout: Duration) -> Vec<(Str
 
 #[test]
 fn multi_gets_that_wait_for_each_other_all_succeed_if_their_timeout_suffices() {
-    let replies = run_concurrent_multi_gets(20, TEST_TIMEOUT);
+    let replies = run_concurrent_multi_gets(20, 100, TEST_TIMEOUT);
     assert!(replies.iter().all(|(start, _)| start == "*100"), "{replies:?}");
 }
 
 /// The latency alone makes the whole queue take more than five timeouts.
 #[test]
 fn multi_gets_that_wait_for_each_other_are_answered_at_their_timeout() {
-    for (start, duration) in run_concurrent_multi_gets(80, TIMEOUT) {
+    let replies = run_concurrent_multi_gets(80, 100, TIMEOUT);
+    assert!(replies.iter().any(|(start, _)| start == "*100"), "{replies:?}");
+    for (start, duration) in replies {
         assert!(start == "*100" || start == "-TRY", "{start}");
         assert!(duration < 2 * TIMEOUT, "the reply {start} took {duration:?}");
     }
+}
+
+/// The latency alone makes each take longer than the timeout.
+#[test]
+fn one_of_several_multi_gets_of_the_largest_size_succeeds() {
+    let replies = run_concurrent_multi_gets(3, 1000, TIMEOUT);
+    assert!(replies.iter().any(|(start, _)| start == "*100"), "{replies:?}");
 }
 
 #[test]
