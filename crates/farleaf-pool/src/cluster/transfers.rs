@@ -4,6 +4,8 @@
 //! at once. In the background, a worker takes the copy lock of a whole transfer, completes each of its
 //! groups, and sets its marker. That lock only divides the work: each group has its own.
 
+mod preemption;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
@@ -12,9 +14,10 @@ use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{LeaseId, Notify, SeededBug};
-use futures::future::{select_all, try_join, try_join_all};
+use futures::future::{select_all, try_join_all, try_join3};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use self::preemption::preempt_slow_movers;
 use super::configuration::{Purpose, Role, Transfer};
 use super::copy::{GroupCopy, GroupState, list_incomplete_groups, roll_back_locked_nodes};
 use super::error::JoinError;
@@ -188,11 +191,12 @@ impl Transfers {
         self.completed.notify_all();
     }
 
-    /// Copies the groups that local writers wait for.
+    /// Copies the groups that local writers wait for, and frees the moves that they wait for from slow copiers.
     pub(super) async fn run_urgent_copies(&self) -> Result<Infallible, JoinError> {
         let copiers = (0..URGENT_COPY_COUNT).map(|_| Box::pin(self.run_urgent_copier()));
         let copy = async { select_all(copiers).await.0 };
-        let work = try_join(self.watch_urgent_groups(), copy);
+        let preemption = preempt_slow_movers(&self.lease, &self.lease_tables);
+        let work = try_join3(self.watch_urgent_groups(), copy, preemption);
         Ok(farleaf_fabric::Purpose::Copy.instrument(work).await?.0)
     }
 

@@ -45,6 +45,7 @@ mod scarce_nodes;
 mod scratch_slots;
 mod server_faults;
 mod short_lived_workers;
+mod slow_movers;
 mod slow_worker;
 mod space;
 mod stale_routes;
