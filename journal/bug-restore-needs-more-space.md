@@ -17,6 +17,12 @@ Always packing completely would make every restored pool slower to read. Packing
 **Cost.** A complete packing took 1.2 to 4 times as long. Its lookups read more bytes, and the first insert splits a leaf. In any load, the last keys of a short run can now share
 a leaf with the next run, as they do after inserts. Neither effect on lookups was measured.
 
-**Limit.** Where three entries fill a leaf, both pools have the same leaves, so the dump of a pool that has refused a write can be a few nodes too large.
+**Large entries.** Where three entries fill a leaf, both pools have the same leaves, so the inner nodes decide. The source takes its last ones from the reserve, while a load
+creates them earlier, and its last leaves found no node.
 
-**Tests.** `restore_space.rs` restores full pools of short runs, decimal keys, long keys and late inserts. `a_load_of_runs_of_any_length_wastes_at_most_an_eighth` covers runs of 100 to 1,200 keys.
+| Attempt | Result |
+| --- | --- |
+| A complete packing may use half of the reserve | 2 of 15 full pools still failed. With long separators the restored tree had up to 22 more inner nodes than its source. With all of the reserve, a dump that is too large would leave no node for deletes. |
+| Also pack the inner nodes completely | The first version chose more than 16 slots, which the cache cannot record, and panicked. With that limit all 15 fit, and so did 132 random shapes of keys and values. |
+
+**Tests.** `restore_space.rs` restores full pools of short runs, decimal keys, long keys, large entries and late inserts. `a_load_of_runs_of_any_length_wastes_at_most_an_eighth` covers runs of 100 to 1,200 keys.

@@ -21,6 +21,7 @@ boundaries only, so a failure leaves no new kind of state. The counts of frames 
 On loopback with a token bucket, all six commands finished at 20 Mbit/s with 4 and with 12 servers, and at 5 Mbit/s with 4.
 
 **Cost.** A few round trips per lease, and a copy of each frame that is cut. `add` took 6.4 s instead of 5.1 s at 20 Mbit/s. Compute servers do not use it.
-One packet per member must still pass within the silence timeout, and a link that suddenly gets five times slower can still end a command, which is safe to repeat.
+One packet per member and thread must still pass within the silence timeout. At 2 Mbit/s with 12 servers, `recover`, `add`, `drain` and `dump` finished, but `check` with 20 threads
+lost a member, and `restore` exceeded its `--timeout`. A link that suddenly gets five times slower can still end a command, which is safe to repeat.
 
 **Tests.** `flow_control.rs` of `farleaf-fabric`, and `salvage/slow_links.rs`

@@ -10,7 +10,7 @@ mod successors;
 mod tails;
 
 use std::collections::{BTreeSet, HashSet};
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 use std::panic::catch_unwind;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -71,10 +71,7 @@ fn scan_around(cluster: &mut Cluster, worker: HostId, lost_ranges: &[KeyRange]) 
                 }
             }
             Err(Error::DataLost) => match &remaining.next().expect("the range is listed").end {
-                Bound::Excluded(key) if key.len() <= 256 => {
-                    range.start = Bound::Included(key.clone())
-                }
-                Bound::Excluded(key) => range.start = Bound::Excluded(key[..256].into()),
+                Bound::Excluded(key) => range.start = Bound::Included(key.clone()),
                 _ => break,
             },
             other => panic!("a scan failed: {other:?}"),
@@ -236,20 +233,44 @@ fn trust_single_survivor(cluster: &mut Cluster) {
     }
 }
 
+/// A pool of a random shape, on which three workers have run a random workload.
+struct RandomRun {
+    cluster: Cluster,
+    load: Load,
+    workers: Vec<HostId>,
+    /// In random order.
+    servers: Vec<ServerId>,
+    random: Rng,
+}
+
+impl RandomRun {
+    fn start(
+        seed: u64,
+        capacity_mib: u64,
+        server_counts: Range<usize>,
+        seeded_bug: Option<SeededBug>,
+    ) -> Self {
+        let mut random = Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
+        let mut options = create_options([Some(4), Some(8), None][random.usize(..3)], capacity_mib);
+        options.server_count = random.usize(server_counts);
+        (options.network.jitter_percent, options.network.seeded_bug) = (100, seeded_bug);
+        let mut shape = WorkloadShape::generate(&mut random);
+        shape.large_value_percent = shape.large_value_percent.min(5);
+        let (mut cluster, mut load) =
+            (Cluster::new(seed, options), Load::new(shape, 4, random.fork()));
+        let workers = cluster.connect_workers(3);
+        load.run_requests(&mut cluster, random.usize(200..1500));
+        let mut servers = cluster.get_servers();
+        random.shuffle(&mut servers);
+        Self { cluster, load, workers, servers, random }
+    }
+}
+
 /// Loses two servers at a random point of a random workload, interrupts recoveries, and checks the
 /// history, in which only the listed ranges may vanish.
 fn run_random_loss(seed: u64, seeded_bug: Option<SeededBug>) {
-    let mut random = Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
-    let mut options = create_options([Some(4), Some(8), None][random.usize(..3)], 7);
-    options.server_count = random.usize(3..7);
-    (options.network.jitter_percent, options.network.seeded_bug) = (100, seeded_bug);
-    let mut shape = WorkloadShape::generate(&mut random);
-    shape.large_value_percent = shape.large_value_percent.min(5);
-    let (mut cluster, mut load) = (Cluster::new(seed, options), Load::new(shape, 4, random.fork()));
-    let workers = cluster.connect_workers(3);
-    load.run_requests(&mut cluster, random.usize(200..1500));
-    let mut servers = cluster.get_servers();
-    random.shuffle(&mut servers);
+    let RandomRun { mut cluster, mut load, workers, mut servers, mut random } =
+        RandomRun::start(seed, 7, 3..7, seeded_bug);
 
     // The victim leaves a split or a merge unfinished, which nobody settles before the loss.
     load.budget = 200;

@@ -31,7 +31,7 @@ use self::rebuild::Builder;
 use self::survey::{Survey, survey_pool};
 use self::tables::Tables;
 use crate::lost_ranges::{LostRanges, StoredRecord, encode_record_node, read_record};
-use crate::request::{KeyRange, Span};
+use crate::request::{KeyRange, MAX_KEY_BYTES, Span};
 
 /// The number of nodes that are read or written at a time.
 const CONCURRENCY: usize = 256;
@@ -108,7 +108,14 @@ pub async fn recover_pool(
 }
 
 fn convert_span(Span { low, high }: &Span) -> KeyRange {
-    let end = if high.is_empty() { Bound::Unbounded } else { Bound::Excluded(high.clone()) };
+    let mut high = high.clone();
+    // The span of a single key ends at that key and a zero byte, which can be too long for a request.
+    if high.len() > MAX_KEY_BYTES {
+        let last_index = high[..MAX_KEY_BYTES].iter().rposition(|&byte| byte < u8::MAX);
+        high.truncate(last_index.map_or(0, |index| index + 1));
+        last_index.inspect(|&index| high[index] += 1);
+    }
+    let end = if high.is_empty() { Bound::Unbounded } else { Bound::Excluded(high) };
     KeyRange { start: Bound::Included(low.clone()), end }
 }
 
@@ -250,4 +257,24 @@ async fn write_images(
 ) -> Result<(), RecoveryError> {
     let writes = images.iter().map(|(pointer, image)| survivors.write_node(pointer.node, image));
     Ok(stream::iter(writes).buffer_unordered(CONCURRENCY).try_collect().await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::key::join_key;
+
+    #[test]
+    fn the_range_of_a_lost_key_of_the_largest_length_ends_at_the_next_valid_key() {
+        for (prefix, filler, expected_end) in [
+            (&[7][..], 7, Some([&[7; 255][..], &[8]].concat())),
+            (&[1, 2], u8::MAX, Some(vec![1, 3])),
+            (&[], u8::MAX, None),
+        ] {
+            let low = join_key(prefix, &vec![filler; MAX_KEY_BYTES - prefix.len()]);
+            let range = convert_span(&Span { high: join_key(&low, &[0]), low });
+            let end = expected_end.map_or(Bound::Unbounded, |key| Bound::Excluded(key.into()));
+            assert_eq!(range.end, end);
+        }
+    }
 }

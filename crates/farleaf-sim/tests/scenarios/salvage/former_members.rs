@@ -8,13 +8,11 @@ use std::time::Duration;
 use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::{RecoveryRisk, drain_server};
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{
-    Cluster, Crash, Cut, Direction, HostId, Load, RequiredEvent, ServerId, WorkloadShape,
-};
+use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, RequiredEvent, ServerId};
 use farleaf_tree::{Error, RecoveryOptions, Response};
 use fastrand::Rng;
 
-use super::{FORCE, accept_loss, run_recovery, scan_around};
+use super::{FORCE, RandomRun, accept_loss, run_recovery, scan_around};
 use crate::support::*;
 
 const ENTRY_COUNT: u64 = 2000;
@@ -493,16 +491,8 @@ fn rollbacks_in_a_shard_without_a_backup_change_no_answer() {
 /// Stops one or two members at random points of a random workload, and then loses another. Only the
 /// listed ranges may vanish from the history.
 fn run_random_faults(seed: u64) {
-    let mut random = Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()));
-    let mut options = create_options([Some(4), Some(8), None][random.usize(..3)], 70);
-    (options.server_count, options.network.jitter_percent) = (random.usize(4..7), 100);
-    let mut shape = WorkloadShape::generate(&mut random);
-    shape.large_value_percent = shape.large_value_percent.min(5);
-    let (mut cluster, mut load) = (Cluster::new(seed, options), Load::new(shape, 4, random.fork()));
-    let workers = cluster.connect_workers(3);
-    load.run_requests(&mut cluster, random.usize(200..1500));
-    let mut servers = cluster.get_servers();
-    random.shuffle(&mut servers);
+    let RandomRun { mut cluster, mut load, workers, servers, mut random } =
+        RandomRun::start(seed, 70, 4..7, None);
 
     load.budget = 3000;
     let mut images = Vec::new();
