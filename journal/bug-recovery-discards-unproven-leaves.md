@@ -21,7 +21,7 @@ revocation completes. The left link of a frozen leaf counts as a proof too, sinc
 the scratch slot and of the configuration have one more field each.
 
 **What remains.** Three kinds of leaf are still discarded if their right sibling is lost: a frozen one, and a claimed one whose lease
-was revoked or is of an earlier epoch, until a worker has settled the claim. Each has two histories with the same surviving bytes.
+was revoked or is of an earlier epoch (but see [an unused eviction](bug-refusal-understates-loss.md)), until a worker has settled the claim. Each has two histories with the same surviving bytes.
 In one, nothing has touched its keys since. In the other, the sibling has absorbed the leaf or was rolled back, and has then
 acknowledged a write to one of them, which reached only the two lost servers. No recovery can keep the leaf in the first and
 discard it in the second. Only a protocol in which that write first waits for the leaf to be freed would tell them apart.

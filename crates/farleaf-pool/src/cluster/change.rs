@@ -55,8 +55,15 @@ pub(super) enum Change {
     /// Stops all sessions until a recovery, since the evicted server at `address` has newer data.
     Stop { address: String },
     /// Stops all sessions for the recovery of `owner`, and removes each member whose bit is set. With
-    /// `has_all_shards`, its proposer has seen a complete replica of each shard on the other members.
-    Recover { owner: u64, missing_mask: u128, successors: Vec<Successor>, has_all_shards: bool },
+    /// `has_all_shards`, its proposer has seen a complete replica of each shard on the other members. With
+    /// `is_epoch_unused`, no session has started since an eviction.
+    Recover {
+        owner: u64,
+        missing_mask: u128,
+        successors: Vec<Successor>,
+        has_all_shards: bool,
+        is_epoch_unused: bool,
+    },
     /// A step of the owner, which has seen every transfer complete.
     ContinueRecovery { loss_record: Option<LossRecord>, is_finished: bool },
     /// Gives each member index the address with the other index, among the members and then the evicted servers.
@@ -64,6 +71,11 @@ pub(super) enum Change {
 }
 
 impl Change {
+    /// Returns whether this change is valid only in an epoch without a session.
+    pub(super) fn excludes_session(&self) -> bool {
+        matches!(self, Self::Reinstate | Self::Recover { is_epoch_unused: true, .. })
+    }
+
     /// Returns whether this change of `configuration` removes `member` with its replicas.
     pub(super) fn removes_member(&self, configuration: &Configuration, member: usize) -> bool {
         match self {
@@ -160,8 +172,21 @@ impl Configuration {
             }
             Change::Relocate { moves } => next.relocate_members(moves),
             Change::Stop { address } => next.newer_server = Some(address.clone()),
-            Change::Recover { owner, missing_mask, successors, has_all_shards } => {
-                next.start_recovery(*owner, *missing_mask, successors, *has_all_shards)?;
+            Change::Recover {
+                owner,
+                missing_mask,
+                successors,
+                has_all_shards,
+                is_epoch_unused,
+            } => {
+                let last_session_epoch = self.get_last_session_epoch(*is_epoch_unused);
+                next.start_recovery(
+                    *owner,
+                    *missing_mask,
+                    successors,
+                    *has_all_shards,
+                    last_session_epoch,
+                )?;
             }
             &Change::ContinueRecovery { loss_record, is_finished } => {
                 next.continue_recovery(loss_record, is_finished);

@@ -216,7 +216,7 @@ pub(super) struct RecoveryState {
     pub(super) owner: u64,
     /// Whether nodes may be missing.
     pub(super) needs_salvage: bool,
-    /// The epoch before the first one of this recovery and of the interrupted ones that it resumes.
+    /// The last epoch that can have had a session, before this recovery and the interrupted ones that it resumes.
     pub(super) last_session_epoch: Epoch,
 }
 

@@ -113,9 +113,7 @@ impl PartialLease {
                 self.fabric.count_event("accepted_change_adopted");
                 RecordSlot::for_proposal(epoch, state.accepted).read(link).await?
             }
-            None => {
-                change.filter(|it| **it != Change::Reinstate || ballot < SESSION_BALLOT).cloned()
-            }
+            None => change.filter(|it| !it.excludes_session() || ballot < SESSION_BALLOT).cloned(),
         };
         let Some(change) = change else { return Ok(None) };
         let record = RecordSlot::for_proposal(epoch, ballot).encode(&change);

@@ -145,11 +145,14 @@ impl Recovery {
             if reinstatement.is_some() {
                 return Ok(reinstatement);
             }
+            let is_epoch_unused = lease.check_epoch_unused().await?
+                && !lease.fabric.has_bug(SeededBug("salvage-counts-unused-epoch"));
             let create_change = |successors| Change::Recover {
                 owner: self.owner,
                 missing_mask: lease.list_missing().iter().map(|member| 1 << member).sum(),
                 successors,
                 has_all_shards: survivors.sources.iter().all(Option::is_some),
+                is_epoch_unused,
             };
             let change = lease.choose_successors(&survivors.errors, &self.addresses, create_change);
             Ok(Some(change.await?))

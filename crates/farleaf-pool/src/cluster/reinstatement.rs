@@ -4,7 +4,8 @@
 //! evicted member then has the only copy of some shards, and that copy is exact until a session starts.
 //!
 //! Paxos orders the two events. A session first has every member promise [`SESSION_BALLOT`], and starts
-//! only if none has accepted a value. [`Change::Reinstate`] is proposed only in a lower ballot.
+//! only if none has accepted a value. [`Change::Reinstate`] is proposed only in a lower ballot, as is
+//! every change that [excludes a session](Change::excludes_session).
 
 use farleaf_fabric::{Link, SeededBug};
 use futures::StreamExt;
@@ -62,6 +63,12 @@ impl PartialLease {
         Err(JoinError::Reconfiguring)
     }
 
+    /// Returns whether this epoch began with an eviction, and has had no session so far.
+    pub(super) async fn check_epoch_unused(&self) -> Result<bool, JoinError> {
+        Ok(self.configuration.find_just_evicted().is_some()
+            && self.read_acceptor_states().await?.iter().all(|it| it.promised < SESSION_BALLOT))
+    }
+
     /// Returns [`Change::Reinstate`] if this epoch began with an eviction, has had no session, and the
     /// evicted member answers at a known address. Its starts are verified once it is a member again.
     pub(super) async fn prepare_reinstatement(
@@ -69,8 +76,7 @@ impl PartialLease {
         joiner: &Joiner,
     ) -> Result<Option<Change>, JoinError> {
         let Some(former) = self.configuration.find_just_evicted() else { return Ok(None) };
-        let states = self.read_acceptor_states().await?;
-        if states.iter().any(|state| state.promised >= SESSION_BALLOT) {
+        if !self.check_epoch_unused().await? {
             return Ok(None);
         }
         let is_intact = |contact: Contact| {

@@ -21,7 +21,11 @@ impl PartialLease {
     /// owns the pool.
     pub(super) async fn list_unrevoked_leases(&self) -> Result<BTreeSet<LeaseId>, JoinError> {
         let configuration = &self.configuration;
-        let epoch = configuration.recovery.map_or(configuration.epoch, |it| it.last_session_epoch);
+        // A recovery installs an accepted change first, and a preview must not promise more than it keeps.
+        if !configuration.is_recovering() && self.has_accepted_change().await? {
+            return Ok(BTreeSet::new());
+        }
+        let epoch = configuration.get_last_session_epoch(self.check_epoch_unused().await?);
         let ignores_epoch = self.fabric.has_bug(SeededBug("salvage-ignores-epoch"));
         let mut is_revoked = BTreeMap::<LeaseId, bool>::new();
         let read_marks = self.list_links().map(async |(_, link)| {

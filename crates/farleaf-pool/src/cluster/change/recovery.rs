@@ -31,6 +31,7 @@ impl Configuration {
         missing_mask: u128,
         successors: &[Successor],
         has_all_shards: bool,
+        last_session_epoch: Epoch,
     ) -> Result<(), ChangeError> {
         let member_count = self.members.len();
         let is_missing = |member: usize| member < member_count && missing_mask >> member & 1 == 1;
@@ -98,10 +99,14 @@ impl Configuration {
         // An interrupted recovery may have left any state behind.
         let needs_salvage = self.recovery.is_some()
             || self.transfers.iter().any(|transfer| transfer.purpose == Purpose::Reset);
-        let last_session_epoch =
-            self.recovery.map_or(Epoch(self.epoch.0 - 1), |state| state.last_session_epoch);
         self.recovery = Some(RecoveryState { owner, needs_salvage, last_session_epoch });
         Ok(())
+    }
+
+    /// Returns the last epoch that can have had a session, for a recovery that starts or runs in this one.
+    pub(in crate::cluster) fn get_last_session_epoch(&self, is_epoch_unused: bool) -> Epoch {
+        let epoch = Epoch(self.epoch.0 - if is_epoch_unused { 1 } else { 0 });
+        self.recovery.map_or(epoch, |state| state.last_session_epoch)
     }
 
     pub(super) fn continue_recovery(&mut self, loss_record: Option<LossRecord>, is_finished: bool) {

@@ -257,7 +257,13 @@ fn a_relocation_gives_a_former_member_the_address_that_the_moved_member_has_left
 #[test]
 fn a_group_is_lost_only_for_the_recovery_that_has_reset_it_and_those_that_resume_it() {
     let (successors, has_all_shards) = (Vec::new(), true);
-    let start = Change::Recover { owner: 1, missing_mask: 0, successors, has_all_shards };
+    let start = Change::Recover {
+        owner: 1,
+        missing_mask: 0,
+        successors,
+        has_all_shards,
+        is_epoch_unused: false,
+    };
     let finish = Change::ContinueRecovery { loss_record: None, is_finished: true };
     let (mut pool, mut table) =
         (create_pool(&[64 << 20; 4]).apply(&start).unwrap(), Table::default());

@@ -113,6 +113,50 @@ fn the_leaf_of_an_uncommitted_split_is_discarded_once_its_lease_can_have_lost_a_
     }
 }
 
+/// Loses two servers, and returns the entry counts of a refused recovery and of the forced one that follows.
+fn count_promised_and_kept_entries(cluster: &mut Cluster) -> [u64; 2] {
+    [0, 1].iter().for_each(|&index| cluster.network.kill_server(ServerId(index)));
+    let preview = run_recovery(cluster, RecoveryOptions::default());
+    assert!(preview.refusal.is_some(), "{preview:?}");
+    [preview, run_recovery(cluster, FORCE)].map(|report| report.entries.unwrap())
+}
+
+#[test]
+fn a_refused_recovery_promises_no_entry_that_an_accepted_admission_costs() {
+    for seed in 0..24 {
+        let (mut cluster, worker) = create_pool(seed, 5);
+        let victim = cluster.connect_worker();
+        cluster.network.restart_server(ServerId(4));
+        cluster.wait_until(|cluster| cluster.network.get_event_count("admission_chosen") > 0);
+        cluster.kill_host(worker, Crash::Immediate);
+        submit_inserts(&mut cluster, victim);
+        cluster.run_verbs(victim, 100 + seed * 37 % 200);
+        cluster.kill_host(victim, Crash::Immediate);
+        let [promised, kept] = count_promised_and_kept_entries(&mut cluster);
+        assert!(promised <= kept, "seed {seed}: {kept} of {promised} entries are kept");
+    }
+}
+
+#[test]
+fn an_eviction_without_a_session_discards_no_claimed_leaf() {
+    let count_entries = |seed, seeded_bug| {
+        let (mut cluster, worker) = create_pool(seed, 5);
+        cluster.network.options.seeded_bug = seeded_bug;
+        let victim = cluster.connect_worker();
+        submit_inserts(&mut cluster, victim);
+        cluster.run_verbs(victim, 100 + seed * 37 % 200);
+        cluster.network.kill_server(ServerId(0));
+        cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
+        [worker, victim].iter().for_each(|&host| cluster.kill_host(host, Crash::Immediate));
+        let [promised, kept] = count_promised_and_kept_entries(&mut cluster);
+        assert!(promised <= kept, "seed {seed}: {kept} of {promised} entries are kept");
+        kept
+    };
+    let [kept, kept_with_bug] = [None, Some(SeededBug("salvage-counts-unused-epoch"))]
+        .map(|seeded_bug| (0..12).map(|seed| count_entries(seed, seeded_bug)).sum::<u64>());
+    assert!(kept > kept_with_bug, "{kept} entries are kept, and {kept_with_bug} with the bug");
+}
+
 /// journal/bug-recovery-discards-unproven-leaves.md
 #[test]
 #[should_panic(expected = "known issue: a recovery discards a frozen leaf")]
