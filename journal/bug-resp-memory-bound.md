@@ -32,3 +32,6 @@ A later model-run test sent pipelines of `DEL`s of 15,000 keys of 256 bytes. A t
 **Cost.** Input that is received ahead is copied twice more. A third fewer large requests fit into the budget: with 40 such clients, 65% of the `DEL`s failed instead of 33%.
 
 **Test.** `pipelines_of_large_deletes_stay_within_the_memory_bound`.
+
+**Still unexplained.** With 16 clients that repeat an `MGET` of 62 MiB for 10 s, 2 of 23 runs added 278 and 284 MiB, and the others at most 220. Before the [deadline of `MGET`](bug-large-mget-exceeds-timeout.md),
+16 runs added at most 244. The 19 runs whose counted memory was sampled stayed at 193 MiB or less, but neither outlier was among them.
