@@ -137,6 +137,22 @@ fn an_addition_does_not_admit_a_very_slow_server_twice() {
     pool.check_writes();
 }
 
+/// journal/bug-throttled-server-not-named.md
+#[test]
+#[should_panic(expected = "known issue: a member that answers within 20 ms is not named")]
+fn a_member_that_is_many_times_slower_than_the_others_is_named() {
+    let mut pool = Pool::with_workers(1, 5, 8);
+    pool.network.set_slowdown(SLOW, create_delay(12));
+    pool.network.run_for(20 * SECOND);
+    let status = pool.get_status();
+    assert_eq!(status.epoch, 1);
+    let expected = [SLOW.get_address()];
+    assert_eq!(
+        status.slow_servers, expected,
+        "known issue: a member that answers within 20 ms is not named"
+    );
+}
+
 #[test]
 fn a_slow_member_of_three_is_named() {
     let mut pool = create_pool(3, None);
