@@ -52,6 +52,10 @@ pub(crate) fn set_lookup_function(address: &str, function: LookupFunction) {
 
 #[cfg(feature = "testing")]
 pub(crate) fn clear_cached_addresses(address: &str) {
+    // A running lookup may have an earlier function, and would store its result afterwards.
+    while lock_cache().get(address).is_some_and(|entry| entry.started_at.is_some()) {
+        thread::sleep(Duration::from_millis(1));
+    }
     lock_cache().entry(address.to_owned()).or_default().result = None;
 }
 
