@@ -71,6 +71,8 @@ impl<'a> Packer<'a> {
 
     #[inline(always)]
     fn can_hold(&self, indexes: Range<usize>, fences: [&'a [u8]; 2], is_first: bool) -> bool {
+        #[cfg(test)]
+        tests::EXAMINED_COUNT.set(tests::EXAMINED_COUNT.get() + indexes.len());
         let position = BlockPosition { is_first, ..BlockPosition::default() };
         BlockPlan::new(self.node, indexes, fences, position, self.geometry.get_stride()).is_some()
     }
@@ -149,17 +151,22 @@ impl<'a> Packer<'a> {
                 sizes.get_capacity(block, self.geometry)
             };
             indexes = grid.balance_indexes((0..slot_count).map(get_capacity));
+            // An entry takes at least a byte. If one cell has all entries, each slot would otherwise try them all.
+            let max_length = self.geometry.get_stride();
             for slot in 0..slot_count - 1 {
                 let (start, max_end) =
                     (indexes[slot], count - min_length * (slot_count - 1 - slot));
                 let end = indexes[slot + 1].max(start + min_length).min(max_end);
-                let mut ends = (start..=end).rev().chain((end < max_end).then_some(end + 1));
+                let mut ends = (start..=end.min(start + max_length))
+                    .rev()
+                    .chain((end < max_end).then_some(end + 1));
                 indexes[slot + 1] = ends.find(|&end| fits(slot, start, end))?;
             }
             for slot in (0..slot_count).rev() {
                 let (start, end) = (indexes[slot], indexes[slot + 1]);
                 let max_start = if slot == 0 { 0 } else { end };
-                indexes[slot] = (start..=max_start).find(|&start| fits(slot, start, end))?;
+                indexes[slot] = (start.max(end.saturating_sub(max_length))..=max_start)
+                    .find(|&start| fits(slot, start, end))?;
                 if indexes[slot] == start {
                     break;
                 }
@@ -177,5 +184,31 @@ impl<'a> Packer<'a> {
             is_irregular: displacement as f32 > MAX_MEAN_DISPLACEMENT * count as f32,
             boundaries: indexes.iter().enumerate().map(create_boundary).collect(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    thread_local! {
+        /// The entries in all blocks that were tried.
+        pub(super) static EXAMINED_COUNT: Cell<usize> = const { Cell::new(0) };
+    }
+
+    #[test]
+    fn the_search_for_the_end_of_a_block_tries_no_more_entries_than_it_has_bytes() {
+        let mut leaf = Node { low: [1][..].into(), high: [3][..].into(), ..Node::default() };
+        for index in 0..700_u16 {
+            leaf.entries.push(&[&[2; 240][..], &index.to_be_bytes()].concat(), b"");
+        }
+        for geometry in SlotGeometry::list_all() {
+            EXAMINED_COUNT.set(0);
+            _ = Packer::new(&leaf, geometry).pack_on_grid();
+            let max_count = geometry.get_slot_count() * geometry.get_stride().pow(2) + 700;
+            assert!(EXAMINED_COUNT.get() <= max_count, "{geometry:?}: {}", EXAMINED_COUNT.get());
+        }
     }
 }
