@@ -10,4 +10,7 @@ empty, and removed the file. One flipped bit or one bad read had the same effect
 **Fix.** The file is renamed to `image.damaged`, which is never loaded. It stays until the server has joined a pool and saves, since the
 volume may have room for only one image. Refusing to start was rejected: the pool usually has another copy, and needs the server back.
 
+A model-run review of that fix found two gaps. A second damaged image replaced the first, and is now an error at start. And `image.damaged` turned off the
+check of the free space, to which it now adds its length.
+
 **Test.** `an_image_that_is_still_being_copied_survives_a_start`

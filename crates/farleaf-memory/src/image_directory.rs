@@ -72,12 +72,17 @@ impl ImageDirectory {
         let mut file = create_file(&partial_path)?;
         fs::remove_file(partial_path)?;
         // An image frees its space when it is loaded, and must stay loadable on a full disk.
-        if self.get_image_path().try_exists()? || self.path.join(DAMAGED_FILE_NAME).try_exists()? {
+        if self.get_image_path().try_exists()? {
             return Ok(());
         }
-        file.write_all(&[0])?;
+        // A save removes a damaged image first.
+        let damaged_bytes = self.path.join(DAMAGED_FILE_NAME).metadata().map_or(0, |it| it.len());
+        if damaged_bytes == 0 {
+            file.write_all(&[0])?;
+        }
         let volume = rustix::fs::statvfs(&self.path)?;
-        let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
+        let free_bytes =
+            volume.f_bavail.saturating_mul(volume.f_frsize).saturating_add(damaged_bytes);
         if free_bytes < max_image_bytes {
             let message = format!(
                 "it has {free_bytes} free bytes, and an image can need {max_image_bytes} bytes; \
@@ -110,7 +115,8 @@ impl ImageDirectory {
                 tracing::info!(path = %path.display(), epoch, ?elapsed, "loaded the image");
             }
             Err(ImageError::Io(error)) if error.kind() == ErrorKind::NotFound => {}
-            Err(error @ ImageError::Damaged) => {
+            // A second damaged image is an error, since it must not replace the first.
+            Err(error @ ImageError::Damaged) if !self.path.join(DAMAGED_FILE_NAME).exists() => {
                 // It may be the last copy, and be intact after an unfinished copy or a failed read.
                 let damaged_path = self.path.join(DAMAGED_FILE_NAME);
                 fs::rename(&path, &damaged_path)

@@ -246,11 +246,14 @@ fn the_largest_image_is_within_its_bound() {
 #[test]
 fn a_start_requires_room_for_the_lock_lists_besides_the_capacity() {
     let directory = TempDir::new().unwrap();
-    let (mut options, _socket) = create_options(&directory);
+    let (mut options, socket) = create_options(&directory);
     // Their lock lists take 64 TiB.
     (options.memory.scratch_slot_count, options.memory.scratch_slot_bytes) = (1 << 30, 64 << 10);
-    let error = Server::start(options).err().expect("the start fails");
-    assert_eq!(error.kind(), std::io::ErrorKind::StorageFull, "{error}");
+    let get_error_kind = || Server::start(options.clone()).err().map(|error| error.kind());
+    assert_eq!(get_error_kind(), Some(std::io::ErrorKind::StorageFull));
+    let path = directory.path().join(format!("{}/image.damaged", socket.get_address().port()));
+    fs::write(path, "damaged").unwrap();
+    assert_eq!(get_error_kind(), Some(std::io::ErrorKind::StorageFull));
 }
 
 #[test]
@@ -271,6 +274,9 @@ fn an_image_that_is_still_being_copied_survives_a_start() {
     copy.write_all(&bytes[..8]).unwrap();
     Server::start(options.clone()).unwrap().stop_and_save().unwrap();
     copy.write_all(&bytes[8..]).unwrap();
+    fs::write(&image_path, &bytes[..8]).unwrap();
+    assert!(Server::start(options.clone()).is_err());
+    fs::remove_file(&image_path).unwrap();
     assert_eq!(fs::read(&damaged_path).unwrap(), bytes);
     save_formatted_server();
     assert!(image_path.exists() && !damaged_path.exists());
