@@ -95,8 +95,12 @@ impl KeyFormat {
 
     /// Returns whether `text` is a tuple of which a field is empty.
     pub(crate) fn has_empty_field(&self, text: &OsStr) -> bool {
-        matches!(self, Self::Tuple(_))
-            && split_fields(text.as_bytes()).is_some_and(|mut fields| fields.any(<[u8]>::is_empty))
+        let is_empty = |(field, field_type): (&[u8], &FieldType)| match field_type {
+            FieldType::Hex => parse_hex(field).is_ok_and(|bytes| bytes.is_empty()),
+            _ => field.is_empty(),
+        };
+        matches!(self, Self::Tuple(types)
+            if split_fields(text.as_bytes()).is_some_and(|fields| fields.zip(types).any(is_empty)))
     }
 
     pub(crate) fn print_key(&self, key: &[u8], output: &mut Vec<u8>) {

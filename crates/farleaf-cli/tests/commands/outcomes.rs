@@ -22,6 +22,7 @@ fn an_empty_argument_never_widens_a_delete() {
         &["--from=,", "--key-format=tuple:str,str"],
         &["--from=(hull, )", "--key-format=tuple:str,str"],
         &["--prefix=hull,", "--key-format=tuple:str,hex"],
+        &["--prefix=hull,0x", "--key-format=tuple:str,hex"],
     ] {
         pool.create_command(&["delete"]).args(arguments).expect_failure(2, "");
         assert_eq!(pool.run(&["scan", "--count"]), "1\n", "{arguments:?}");
