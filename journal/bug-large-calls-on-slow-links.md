@@ -12,13 +12,16 @@ was bounded only by its number of requests, and a scan read two pages per thread
 
 | Call | Rule |
 | --- | --- |
-| `put_many` | A message ends at 1 MiB. |
+| `put_many` | A message ends at 1 MiB. The first has at most 256 writes, and later ones as many as have taken a quarter of the timeout. |
 | `get_many` | It cannot know the sizes. If lookups time out while others of their message have returned at least 1 MiB, it repeats them, in messages of half the number that returned. Each repetition follows progress, so the call ends. |
-| A scan | It reads as many pages at once as take a quarter of the timeout, by the time of its last page. |
+| A scan | It reads as many pages at once as take a quarter of the timeout, by the bytes that it has received in about the last timeout. |
 
 A `get_many` that starts with small messages was rejected: a few small values say nothing about the next.
 
-**Cost.** A `put_many` takes one more round of writes per MiB. A `get_many` of large values that includes an unavailable key fails after two timeouts.
+A second model-run test showed that the first fix was incomplete. A scan judged the link by the time of one page, which can be short. A `put_many` counted only its own
+bytes, although each small write can move a whole leaf.
+
+**Cost.** A `put_many` takes one more round of writes above 256 entries, and one per MiB. A `get_many` of large values that includes an unavailable key fails after two timeouts.
 A link must still carry 1 MiB to both copies within the timeout.
 
-**Tests.** `library/slow_links.rs`. All three failed before. The cases above pass with a rate limit of the kernel, as does a `get_many` of 4,096 values at 100 Mbit/s.
+**Tests.** `library/slow_links.rs`. Each failed before its fix. The scan above also passed 3 of 3 runs with a rate limit of the kernel.

@@ -10,6 +10,7 @@ mod partition;
 mod saturation;
 mod scan;
 mod thread;
+mod throughput;
 
 use std::cell::Cell;
 use std::pin::Pin;

@@ -6,7 +6,6 @@ use std::ops::{Bound, Range};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Instant;
 
 use farleaf_tree::{Bytes, Entries, Error, KeyRange, Request, Response};
 use futures::future::Either;
@@ -18,6 +17,7 @@ use super::inbox::{Reply, SingleReply};
 use super::lane::Outcome;
 use super::partition::{FenceQueue, cut_range};
 use super::thread::ThreadGroup;
+use super::throughput::Throughput;
 
 /// Pages start small, so that a caller who stops early has not paid for much, and grow
 /// geometrically, so that a long scan takes few round trips.
@@ -29,8 +29,6 @@ const PARALLEL_PAGE_BYTES: usize = 768 << 10;
 /// A worker decodes one page while it waits for the leaves of the other.
 const READS_PER_THREAD: usize = 2;
 const MAX_READS: usize = 16;
-/// The timeouts of parallel reads run at once, so together they should take this part of one.
-const TIMEOUT_FRACTION: f64 = 0.25;
 /// A long page with fewer entries has values outside its leaves, so a parent holds many such pages.
 const MIN_INLINE_PART_ENTRIES: usize = 768;
 
@@ -72,6 +70,8 @@ pub struct Scan {
     part_entry_count: usize,
     /// The source of the cuts, once an extrapolated part has been too short.
     fences: Option<FenceQueue>,
+    /// In bytes.
+    throughput: Throughput,
     is_reverse: bool,
     remaining_count: usize,
     page: Entries,
@@ -84,9 +84,6 @@ struct PageRead {
     range: KeyRange,
     /// A closing client accepts only batches.
     reply: Either<SingleReply, Reply<Vec<Outcome>>>,
-    requested_at: Instant,
-    /// The reads in flight at that time, this one included.
-    read_count: usize,
 }
 
 impl PageRead {
@@ -102,6 +99,7 @@ impl Scan {
     pub(super) fn new(client: Client, range: KeyRange) -> Self {
         Self {
             thread_index: client.assign_thread(),
+            throughput: Throughput::new(client.0.threads.options.get_timeout()),
             client,
             is_started: false,
             call: None,
@@ -190,8 +188,7 @@ impl Scan {
         }
         while let Some(read) = self.reads.front_mut() {
             let outcome = ready!(read.poll_outcome(context));
-            let PageRead { range, requested_at, read_count, .. } =
-                self.reads.pop_front().expect("the read was polled");
+            let range = self.reads.pop_front().expect("the read was polled").range;
             let Response::Page { mut entries, is_last } =
                 outcome.inspect_err(|_| self.reads.clear())?
             else {
@@ -204,11 +201,7 @@ impl Scan {
             if self.remaining_count == 0 {
                 self.reads.clear();
             } else {
-                let timeout = self.client.0.threads.options.get_timeout();
-                let reads_per_timeout =
-                    read_count as f64 * timeout.div_duration_f64(requested_at.elapsed());
-                let read_limit = (reads_per_timeout * TIMEOUT_FRACTION) as usize;
-                self.read_after_page(Some(range).filter(|_| !is_last), &entries, read_limit);
+                self.read_after_page(Some(range).filter(|_| !is_last), &entries);
             }
             if !entries.is_empty() {
                 return Poll::Ready(Ok(Some(entries)));
@@ -218,8 +211,9 @@ impl Scan {
     }
 
     /// Starts the reads that follow `page`. `range` is that of the page, if it has more keys.
-    /// The link carries `read_limit` parallel reads like that one well within their timeout.
-    fn read_after_page(&mut self, range: Option<KeyRange>, page: &Entries, read_limit: usize) {
+    fn read_after_page(&mut self, range: Option<KeyRange>, page: &Entries) {
+        let read_limit =
+            self.throughput.record_completion(page.get_byte_count()) / PARALLEL_PAGE_BYTES;
         let is_long =
             page.len() == MAX_PAGE_ENTRIES || page.get_byte_count() >= PARALLEL_PAGE_BYTES;
         // All reads can be on one thread, together with a request for fences.
@@ -228,6 +222,10 @@ impl Scan {
             .clamp(1, MAX_READS);
         if is_long && range.is_some() && max_read_count > 1 {
             self.part_entry_count = (page.len() * 3 / 4).max(1);
+        } else if self.part_entry_count > 0 && page.get_byte_count() < PARALLEL_PAGE_BYTES / 4 {
+            // The entries have become smaller than those that the parts were sized for.
+            self.part_entry_count =
+                self.part_entry_count.max((2 * page.len()).min(MAX_PAGE_ENTRIES * 3 / 4));
         }
         // Pages of large values end early, and a limit far above their length reads in vain.
         let page_limit =
@@ -282,7 +280,7 @@ impl Scan {
             }
             _ => Either::Left(reply),
         };
-        PageRead { range, reply, requested_at: Instant::now(), read_count: self.reads.len() + 1 }
+        PageRead { range, reply }
     }
 }
 

@@ -87,6 +87,18 @@ fn a_put_many_of_large_values_ends_on_a_slow_link() {
 }
 
 #[test]
+fn a_put_many_of_keys_in_as_many_leaves_ends_on_a_slow_link() {
+    let create_keys = |step| (0..4096 * 8_u32).step_by(step).map(u32::to_be_bytes);
+    run_on_slow_link(
+        |client| _ = client.bulk_load(create_keys(1).map(|key| (key, [0; 480]))).unwrap(),
+        |client| {
+            client.put_many(create_keys(8).map(|key| (key, [1; 8]))).unwrap();
+            assert_eq!(client.get(8_u32.to_be_bytes()).unwrap().as_deref(), Some(&[1; 8][..]));
+        },
+    );
+}
+
+#[test]
 fn a_get_many_of_large_values_ends_on_a_slow_link() {
     run_on_slow_link(load_entries, |client| {
         let values = client.get_many(create_entries().map(|(key, _)| key)).unwrap();
@@ -101,4 +113,16 @@ fn a_parallel_scan_of_large_values_ends_on_a_slow_link() {
         let expected = create_entries().map(|(key, value)| (key.to_vec(), value));
         assert!(crate::collect_entries(client.scan(..)).into_iter().eq(expected));
     });
+}
+
+#[test]
+fn the_pages_of_a_scan_grow_again_after_large_values() {
+    let cluster = crate::start_cluster(64);
+    let client = crate::connect_client(&cluster.get_options().with_threads(2));
+    let small_entries = (60..100_000_u32).map(|index| (index.to_be_bytes(), vec![0; 8]));
+    client.bulk_load(create_entries().take(60).chain(small_entries)).unwrap();
+    let mut scan = client.scan(..);
+    let pages: Vec<_> = std::iter::from_fn(|| scan.next_page().unwrap()).collect();
+    assert_eq!(pages.iter().map(|page| page.len()).sum::<usize>(), 100_000);
+    assert!(pages.len() < 200, "the scan took {} pages", pages.len());
 }
