@@ -75,7 +75,7 @@ Each test below fails with its mutant and passes without it. None found a bug in
 | A batch that is committed singly keeps stale operations. | `a_holder_drops_the_writes_of_a_crashed_sender_from_a_batch_that_it_commits_singly`. With the mutant, 82 writes apply more than 2 s after the crash. |
 | A route from a parent counts as a left link. | `a_late_route_to_an_absorbed_leaf_does_not_count_as_a_left_link`. With the mutant, an acknowledged key reads as absent. |
 | A sender that ended before its first request counts as live. | It costs only time. A new sender has the echo 0, which is later than no stamp, so its writes are parked. An ended sender echoes no tick. |
-| A reader caches one leaf too many of an abandoned forecast. | `a_reader_does_not_cache_the_unlinked_leaf_of_an_abandoned_forecast`. With the mutant, a lookup returns a value that was rolled back. The same mistake where one forecast replaces another still survives this test. |
+| A reader caches one leaf too many of an abandoned forecast. | `a_reader_does_not_cache_the_unlinked_leaf_of_an_abandoned_forecast`. With the mutant, a lookup returns a value that was rolled back. `…_of_a_replaced_forecast` shows the same mistake where one forecast replaces another. |
 | A write that returns from the block writer gets the stamp 0. | Its code is gone: `Operation::for_request` takes the stamp for all three callers, and four tests fail if that is 0. No script reaches the block writer's case, which takes a merge in progress. |
 
 ## Moved, returning and former members

@@ -49,6 +49,16 @@ impl Run {
         self.cluster.wait_for_completion(tag).round_trips
     }
 
+    /// Appends keys while the reader is paused, so that its sweep does not refresh its cache.
+    fn append_keys(&mut self, step_count: u32, stride: u64) {
+        self.cluster.network.set_host_paused(self.reader, true);
+        for _ in 0..step_count {
+            self.submit_keys(KEYS_PER_STEP, stride);
+            self.cluster.run_for(STEP);
+        }
+        self.cluster.network.set_host_paused(self.reader, false);
+    }
+
     fn count_round_trips(&mut self, step_count: u32, stride: u64) -> u32 {
         (0..step_count).map(|_| self.run_step(stride)).sum()
     }
@@ -129,28 +139,68 @@ fn a_forecast_is_dropped_when_its_leaves_have_been_merged() {
     cluster.finish();
 }
 
-/// The writer is killed at each verb of a split, so the next leaf of its forecast may be written and never linked.
-#[test]
-fn a_reader_does_not_cache_the_unlinked_leaf_of_an_abandoned_forecast() {
+/// Kills the writer at each verb of a split, so the next leaf of its forecast may be written and never linked. A
+/// successor overwrites the keys of that split, and appends keys for `step_count` steps.
+fn read_after_abandoned_forecast(step_count: u32) {
     for verb_count in 0..40 {
         for offset in [25, 125, 225] {
             let mut run = Run::start(None);
             let (first, last) = (run.key_count, run.key_count + 499);
             run.submit_keys(500, 1);
-            let Run { mut cluster, writer, reader, .. } = run;
-            cluster.run_verbs(writer, verb_count);
-            cluster.kill_host(writer, Crash::Immediate);
-            cluster.run_for(STEP * 30);
-            let successor = cluster.connect_worker();
+            run.cluster.run_verbs(run.writer, verb_count);
+            run.cluster.kill_host(run.writer, Crash::Immediate);
+            run.cluster.run_for(STEP * 30);
+            run.writer = run.cluster.connect_worker();
             // The reader learns the last link, and the successor then splits the tail without the forecast.
-            get_value(&mut cluster, reader, &create_key(last));
+            get_value(&mut run.cluster, run.reader, &create_key(last));
             let puts = (first..=last).map(|index| create_put(&create_key(index), b"new"));
-            execute_all(&mut cluster, successor, puts);
-            for index in [last, first + offset] {
+            execute_all(&mut run.cluster, run.writer, puts);
+            run.append_keys(step_count, 1);
+            let Run { mut cluster, reader, key_count, .. } = run;
+            get_value(&mut cluster, reader, &create_key(key_count - 1));
+            for index in [first + offset, last] {
                 let value = get_value(&mut cluster, reader, &create_key(index));
                 assert_eq!(value.as_deref(), Some(&b"new"[..]), "verb_count is {verb_count}");
             }
-            assert!(cluster.network.get_event_count("forecast_dropped") > 0);
+            let is_dropped = cluster.network.get_event_count("forecast_dropped") > 0;
+            assert_eq!(is_dropped, step_count == 0, "verb_count is {verb_count}");
         }
     }
+}
+
+#[test]
+fn a_reader_does_not_cache_the_unlinked_leaf_of_an_abandoned_forecast() {
+    read_after_abandoned_forecast(0);
+}
+
+#[test]
+fn a_reader_does_not_cache_the_unlinked_leaf_of_a_replaced_forecast() {
+    // With some of these, the successor reuses the node of that leaf.
+    [20, 30, 40].into_iter().for_each(read_after_abandoned_forecast);
+}
+
+/// The seeded bug has the reader cache a dropped forecast with spans that are too long, as after a revision that it has
+/// missed. Its cache then names leaves that are left of their keys. It changes no code that routes a write.
+#[test]
+fn a_write_follows_no_left_link_away_from_its_key() {
+    let mut drop_count = 0;
+    // The forecast is replaced instead, if the lookup is due to read it.
+    for step_count in [200, 215, 230, 245, 260] {
+        let mut run = Run::start(Some(SeededBug("cache-outdated-spans")));
+        run.count_round_trips(step_count, 10);
+        let first = run.key_count;
+        run.append_keys(60, 5);
+        let Run { mut cluster, reader, key_count, .. } = run;
+        let tag = cluster.submit(reader, create_get(&create_key(key_count - 1)));
+        let initial_count = cluster.network.get_event_count("forecast_dropped");
+        let is_dropped =
+            |it: &Cluster| it.network.get_event_count("forecast_dropped") > initial_count;
+        drop_count += u32::from(cluster.run_until(STEP, is_dropped));
+        let puts = [create_put(&create_key(first), b"")];
+        let round_trips = execute_all(&mut cluster, reader, puts)[0].round_trips;
+        assert!(round_trips < 40, "{round_trips} round trips, and step_count is {step_count}");
+        cluster.wait_for_completion(tag);
+        cluster.finish();
+    }
+    assert!(drop_count > 0);
 }

@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::time::Duration;
 
-use farleaf_fabric::Timestamp;
+use farleaf_fabric::{SeededBug, Timestamp};
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
@@ -373,6 +373,9 @@ impl Tails {
             return true;
         }
         context.fabric.count_event("forecast_dropped");
+        if context.fabric.has_bug(SeededBug("cache-outdated-spans")) {
+            tail.forecast.extents.iter_mut().for_each(|extent| extent.span *= 2);
+        }
         tail.cache_leaves(&mut context.worker.cache.borrow_mut(), pointer, tail.linked_count);
         self.0.remove(&pointer);
         false
