@@ -36,6 +36,12 @@ Found by a model-run review of the history. Each earlier form was run again. Non
 ## Missing tests
 
 Three of the [five changes for 200 workers](failover.md#with-200-workers) now have a test in `failover.rs` that fails without them: the kept lock of a tail, the wait for a worker at its primary, and
-the repair without locks. `resumption.rs` tests the wait for three quarters of the workers. The redirect after a handoff, and the link that is followed only towards the key, still have no test of their own.
+the repair without locks. `resumption.rs` tests the wait for three quarters of the workers. `handoffs.rs` tests the redirect after a handoff. `forecasts.rs` tests the link that is followed only towards the key, which takes 6 round trips
+and 227 without the rule. No script and none of 600 seeds gave a cache the wrong fences, so a seeded bug does.
+
+## Tests that depended on their seed
+
+`single_deletes_return_their_space_under_faults` could check the pool during a merge of the successor's own sweep. Its recoverer now has no sweep, which also proves that the records suffice. The
+[scan over empty leaves](bug-sweep-ends-long-scan.md) showed a bug.
 
 The go-redis tests still skip in CI. They need version 9, and Debian 12 has only versions 2 and 5.

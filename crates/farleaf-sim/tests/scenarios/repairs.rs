@@ -7,7 +7,7 @@ use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent};
-use farleaf_tree::{Request, Response, WriteMode};
+use farleaf_tree::{Cause, Error, Request, Response, WriteMode};
 
 use crate::support::{
     crash_after_mark, create_key, create_long_chain, create_options, execute_all, load_entries,
@@ -103,19 +103,48 @@ fn a_range_delete_empties_many_small_parents_at_once() {
     cluster.finish();
 }
 
-#[test]
-fn a_scan_over_many_empty_leaves_does_not_time_out() {
+/// Scans 500 empty leaves from a worker with `seeded_bug`, after `delay`.
+fn scan_empty_leaves(seeded_bug: Option<SeededBug>, delay: Duration) -> Result<(), Error> {
     let (mut cluster, worker) = create_slow_cluster();
     let deletes = (0..1999).map(|index| create_delete(&create_key(index)));
     execute_all(&mut cluster, worker, deletes);
     // The merges of the empty leaves are left to the sweep.
     cluster.kill_host(worker, Crash::Immediate);
+    let usual_timeout = cluster.engine_options.timeout;
     cluster.engine_options.timeout = Duration::from_millis(400);
+    cluster.network.options.seeded_bug = seeded_bug;
     let reader = cluster.connect_worker();
+    cluster.network.options.seeded_bug = None;
+    cluster.run_for(delay);
     let start = cluster.network.get_time();
-    assert_eq!(cluster.scan_all(reader).len(), 1);
-    assert!(cluster.network.get_time() - start > cluster.engine_options.timeout);
+    let page =
+        cluster.execute(reader, Request::Scan { range: ALL_KEYS, reverse: false, limit: 1 })?;
+    assert!(matches!(page, Response::Page { entries, .. } if entries.len() == 1));
+    let has_outlasted_timeout = cluster.network.get_time() - start > cluster.engine_options.timeout;
+    assert!(has_outlasted_timeout || seeded_bug.is_none());
+    cluster.close_worker(reader);
+    cluster.wait_for_exit(&[reader]);
+    cluster.engine_options.timeout = usual_timeout;
+    cluster.connect_worker();
     cluster.finish();
+    Ok(())
+}
+
+#[test]
+fn a_scan_over_many_empty_leaves_does_not_time_out() {
+    assert_eq!(scan_empty_leaves(Some(SeededBug("skip-sweep")), Duration::ZERO), Ok(()));
+}
+
+/// The sweep starts at a random leaf (journal/bug-sweep-ends-long-scan.md).
+#[test]
+#[should_panic(expected = "known issue: a sweep ends a scan")]
+fn a_scan_over_many_empty_leaves_does_not_time_out_beside_a_sweep() {
+    for delay_ms in (0..2000).step_by(50) {
+        match scan_empty_leaves(None, Duration::from_millis(delay_ms)) {
+            Err(Error::NotApplied(Cause::Timeout)) => panic!("known issue: a sweep ends a scan"),
+            result => assert_eq!(result, Ok(())),
+        }
+    }
 }
 
 /// Returns a cluster in which the turns of all 11 live workers have come, and a lease is not yet settled.

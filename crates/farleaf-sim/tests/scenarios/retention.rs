@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::create_delete;
 use farleaf_sim::{Cluster, Crash, HostId};
 use farleaf_tree::{Request, Response};
@@ -41,14 +42,18 @@ fn inject_fault(
         cluster.network.kill_server(server);
         cluster.network.restart_server(server);
     }
-    let successor = cluster.connect_worker();
+    // Without a sweep, only the records of the killed worker lead to its merges, and no other one starts later.
+    cluster.network.options.seeded_bug = Some(SeededBug("skip-sweep"));
+    let recoverer = cluster.connect_worker();
+    cluster.network.options.seeded_bug = None;
     cluster.wait_for_recovery();
     cluster.wait_for_released_leases();
     cluster.settle_killed_requests();
-    // The sweep is too slow to have done this: the records of the killed worker sufficed.
     let report = cluster.check_pool();
     assert_eq!((report.unfinished_merges, report.leaked_nodes), (0, 0), "{report:?}");
-    successor
+    cluster.close_worker(recoverer);
+    cluster.wait_for_exit(&[recoverer]);
+    cluster.connect_worker()
 }
 
 fn run_retention(create_deletes: CreateDeletes, has_faults: bool) {
