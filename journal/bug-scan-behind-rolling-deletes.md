@@ -9,8 +9,7 @@ the timeout restarts only for that long. In the simulator, a reader with 2 ms of
 
 **Tried.** A limit of 16 timeouts for the library too. Without a cache, a scan over 500 empty leaves that nobody merges then failed at every attempt, so the library has no limit.
 
-**Second fix.** With 5 ms of delay, the reader does not overtake 10,000 deletes per second, and a library scan then still waited until the deletes slowed down. The restart is needed only
-if a repetition would meet the same empty leaves. So an empty page samples its leaf eight times per timeout, and restarts the timeout only while its first and its previous sample are still in the tree
-(`read/empty_run.rs`). Once one has been merged, the page ends at its timeout. Where nothing merges the emptied leaves, the page still follows them, which the size of the pool bounds.
+**Second fix.** With 5 ms of delay, the reader does not overtake 10,000 deletes per second, and a library scan then still waited until the deletes slowed down. The restarts now stop once
+the page has [passed a key that it has seen ahead](bug-sweep-ends-long-scan.md).
 
-**Cost.** One counter per block of a scan, and two headers per sample. **Tests.** `empty_leaves.rs`.
+**Cost.** One counter per block of a scan. **Tests.** `empty_leaves.rs`.

@@ -10,9 +10,10 @@ use crate::support::{create_key, create_options, execute_all};
 
 const STEP: Duration = Duration::from_millis(5);
 const TIMEOUT: Duration = Duration::from_millis(500);
-/// The timeout of an empty page restarts until the merges reach a leaf that it has sampled.
-const MAX_MERGE_DELAY: Duration = Duration::from_millis(400);
+/// The timeout of an empty page restarts until it passes a key that it has seen ahead.
+const MAX_RESTART_TIME: Duration = Duration::from_millis(400);
 const QUEUE_LENGTH: u64 = 2000;
+const MAX_INDEX: u64 = 900_000;
 const VALUE: [u8; 1000] = [7; 1000];
 
 /// A writer that appends keys and deletes the oldest, with three entries per leaf.
@@ -20,24 +21,33 @@ struct Queue {
     cluster: Cluster,
     writer: HostId,
     oldest_index: u64,
+    is_descending: bool,
 }
 
 impl Queue {
     fn start(seed: u64) -> Self {
+        Self::start_with(seed, false)
+    }
+
+    fn start_with(seed: u64, is_descending: bool) -> Self {
         let mut cluster = Cluster::new(seed, create_options(None, 64));
         let writer = cluster.connect_worker();
-        execute_all(
-            &mut cluster,
-            writer,
-            (0..QUEUE_LENGTH).map(|it| create_put(&create_key(it), &VALUE)),
-        );
-        Self { cluster, writer, oldest_index: 0 }
+        let mut queue = Self { cluster, writer, oldest_index: 0, is_descending };
+        let puts: Vec<_> =
+            (0..QUEUE_LENGTH).map(|it| create_put(&queue.get_key(it), &VALUE)).collect();
+        execute_all(&mut queue.cluster, writer, puts);
+        queue
+    }
+
+    fn get_key(&self, index: u64) -> Vec<u8> {
+        create_key(if self.is_descending { MAX_INDEX - index } else { index }).to_vec()
     }
 
     fn run_step(&mut self, key_count: u64) {
         for index in self.oldest_index..self.oldest_index + key_count {
-            self.cluster.submit(self.writer, create_put(&create_key(index + QUEUE_LENGTH), &VALUE));
-            self.cluster.submit(self.writer, create_delete(&create_key(index)));
+            let [newest, oldest] = [index + QUEUE_LENGTH, index].map(|it| self.get_key(it));
+            self.cluster.submit(self.writer, create_put(&newest, &VALUE));
+            self.cluster.submit(self.writer, create_delete(&oldest));
         }
         self.oldest_index += key_count;
         self.cluster.run_for(STEP);
@@ -54,7 +64,7 @@ impl Queue {
         let reader = self.cluster.connect_worker();
         self.cluster.network.set_host_delay(reader, delay);
         (0..20).for_each(|_| self.run_step(key_count));
-        let request = Request::Scan { range: ALL_KEYS, reverse: false, limit: 1 };
+        let request = Request::Scan { range: ALL_KEYS, reverse: self.is_descending, limit: 1 };
         let (tag, start) = (self.cluster.submit(reader, request), self.cluster.network.get_time());
         while self.cluster.is_pending(tag) {
             let elapsed = self.cluster.network.get_time() - start;
@@ -87,8 +97,27 @@ fn a_scan_that_cannot_overtake_them_ends_at_the_timeout_of_a_server() {
 fn a_scan_of_the_library_that_cannot_overtake_them_ends_at_its_timeout() {
     for seed in 0..12 {
         let mut queue = Queue::start(seed);
-        let completion = queue.scan_oldest(STEP, 100, MAX_MERGE_DELAY + TIMEOUT);
+        let completion = queue.scan_oldest(STEP, 100, MAX_RESTART_TIME + TIMEOUT);
         assert_eq!(completion.result, Err(Error::NotApplied(Cause::Timeout)), "seed {seed}");
         queue.cluster.finish();
+    }
+}
+
+/// The search for the end of the empty leaves must not stop at the keys behind the queue, which stay.
+#[test]
+fn such_a_scan_also_ends_in_either_direction_if_other_keys_follow_the_queue() {
+    for is_descending in [false, true] {
+        let mut timeout_count = 0;
+        for seed in 0..6 {
+            let mut queue = Queue::start_with(seed, is_descending);
+            let puts = (0..6000).map(|it| create_put(&create_key(MAX_INDEX / 2 + it), &VALUE));
+            execute_all(&mut queue.cluster, queue.writer, puts);
+            match queue.scan_oldest(STEP, 100, 12 * TIMEOUT).result {
+                Err(Error::NotApplied(Cause::Timeout)) => timeout_count += 1,
+                result => assert!(result.is_ok(), "{result:?}"),
+            }
+            queue.cluster.finish();
+        }
+        assert!(timeout_count > 0, "is_descending is {is_descending}");
     }
 }

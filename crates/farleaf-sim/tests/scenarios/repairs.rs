@@ -7,7 +7,7 @@ use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent};
-use farleaf_tree::{Cause, Error, Request, Response, WriteMode};
+use farleaf_tree::{Error, Request, Response, WriteMode};
 
 use crate::support::{
     crash_after_mark, create_key, create_long_chain, create_options, execute_all, load_entries,
@@ -137,13 +137,10 @@ fn a_scan_over_many_empty_leaves_does_not_time_out() {
 
 /// The sweep starts at a random leaf (journal/bug-sweep-ends-long-scan.md).
 #[test]
-#[should_panic(expected = "known issue: a sweep ends a scan")]
 fn a_scan_over_many_empty_leaves_does_not_time_out_beside_a_sweep() {
     for delay_ms in (0..2000).step_by(50) {
-        match scan_empty_leaves(None, Duration::from_millis(delay_ms)) {
-            Err(Error::NotApplied(Cause::Timeout)) => panic!("known issue: a sweep ends a scan"),
-            result => assert_eq!(result, Ok(())),
-        }
+        let result = scan_empty_leaves(None, Duration::from_millis(delay_ms));
+        assert_eq!(result, Ok(()), "delay_ms is {delay_ms}");
     }
 }
 

@@ -97,7 +97,7 @@ fn use_view(
         }
         Job::Scan(scan) => {
             let continuation = scan.emit_blocks(locator, read, view, slot, block);
-            scan.finish_page(locator, progress, Some(view.pointer))
+            scan.finish_page(locator, progress)
                 .map_or(Outcome::Advanced(continuation), Outcome::Finished)
         }
     }

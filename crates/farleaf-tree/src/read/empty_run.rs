@@ -1,69 +1,110 @@
 //! The timeout of a page that has found no entry yet.
 //!
 //! Such a page cannot tell its caller how far it has come, so a repetition would time out on the same empty
-//! leaves. Its timeout therefore restarts, but only while those leaves exist. Once they are being merged, a
-//! repetition does not meet them, and the deletes that have emptied them can stay ahead of the page for ever.
+//! leaves. Its timeout therefore restarts. But deletes can stay ahead of the page for ever. So a search finds
+//! a key at which the empty leaves end, and the restarts stop once the page has passed that key.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
-use farleaf_pool::layout::Pointer;
-use futures::future::join_all;
 
-use crate::context::Context;
-use crate::format::node::Child;
-use crate::format::view::View;
+use super::page::Page;
+use crate::format::node::{Node, ROOT};
+use crate::key::Probe;
 use crate::pending::RequestId;
-use crate::routes::window::Window;
+use crate::request::{Bytes, Cause, Span};
+use crate::routes::Routes;
 
-/// An empty page samples its current leaf this often per timeout.
-pub(super) const SAMPLES_PER_TIMEOUT: u32 = 8;
+/// An empty page restarts its timeout this often per timeout.
+pub(super) const RESTARTS_PER_TIMEOUT: u32 = 8;
 
-/// The empty leaves that one page has passed.
+/// The empty leaves that one page is passing.
 #[derive(Default)]
 pub(super) struct EmptyRun {
-    /// The first sample and the latest one. A merger may follow the page closely or far behind.
-    leaves: Option<[Pointer; 2]>,
-    sampled_at: Timestamp,
-    has_merged_leaf: Rc<Cell<bool>>,
+    restarted_at: Timestamp,
+    /// The nearest key that a search has found ahead of the page. A running search owns a reference.
+    end_key: Rc<RefCell<Option<Bytes>>>,
 }
 
 impl EmptyRun {
-    /// Records that the page of request `id`, which began at `started_at`, has reached `leaf`. Restarts its
-    /// timeout if the earlier samples are still in the tree.
+    /// Records that `page` has advanced, `elapsed` after its start. Restarts the timeout of request `id`, unless
+    /// `page` has passed a key that was deleted while it ran.
     #[cold]
-    pub(super) fn record_leaf(
+    pub(super) fn record_progress(
         &mut self,
-        context: &Context,
-        (id, started_at): (RequestId, Timestamp),
-        leaf: Pointer,
+        routes: &Rc<Routes>,
+        id: RequestId,
+        page: &Page,
+        elapsed: Duration,
     ) {
-        let (now, timeout) = (context.fabric.get_time(), context.worker.options.timeout);
-        if now < self.sampled_at + timeout / SAMPLES_PER_TIMEOUT || self.has_merged_leaf.get() {
+        let (now, timeout) = (routes.fabric.get_time(), routes.worker.options.timeout);
+        if now < self.restarted_at + timeout / RESTARTS_PER_TIMEOUT {
             return;
         }
-        self.sampled_at = now;
-        let Some(leaves) = self.leaves.replace([self.leaves.map_or(leaf, |it| it[0]), leaf]) else {
-            // A second sample would come too late.
-            if now > started_at + timeout / 3 {
-                context.worker.pending.record_progress(id);
+        let (mut span, is_reverse) = (page.span.clone(), page.is_reverse);
+        match self.end_key.borrow().clone() {
+            Some(key) if !Probe::at(&key).is_within(&span.low, &span.high) => {
+                // The next key is usually near. Deletes that stay ahead for this long are not being overtaken.
+                if elapsed >= timeout && now >= self.restarted_at + timeout / 2 {
+                    routes.worker.pending.fail(id, Cause::Timeout);
+                }
+                return;
             }
-            return;
-        };
-        let (session, worker) = (context.session.clone(), context.worker.clone());
-        let has_merged_leaf = self.has_merged_leaf.clone();
-        context.spawner.spawn(async move {
-            let check_merged = async |pointer| {
-                let window = Window::for_header(Child::new(pointer, None));
-                let bytes = window.post_read(&session).read.wait().await;
-                let view = View::from_start(session.get_checksum_key(), pointer, &bytes);
-                view.header.is_none_or(|header| header.is_frozen)
-            };
-            match join_all(leaves.map(check_merged)).await.contains(&true) {
-                true => has_merged_leaf.set(true),
-                false => worker.pending.record_progress(id),
-            }
-        });
+            Some(key) if is_reverse => span.low = key,
+            Some(key) => span.high = key,
+            None => {}
+        }
+        self.restarted_at = now;
+        routes.worker.pending.record_progress(id);
+        // The last search may have failed, or found the end of a later run of empty leaves.
+        if Rc::strong_count(&self.end_key) == 1 {
+            let search = search_end_key(routes.clone(), span, is_reverse, self.end_key.clone());
+            routes.spawner.spawn(search);
+        }
+    }
+}
+
+/// Bisects `span` at random leaves, and stores each key that it finds in `end_key`. It stops with the page.
+async fn search_end_key(
+    routes: Rc<Routes>,
+    mut span: Span,
+    is_reverse: bool,
+    end_key: Rc<RefCell<Option<Bytes>>>,
+) {
+    while Rc::strong_count(&end_key) > 1
+        && let Some((fences, leaf)) = read_random_leaf(&routes, &span).await
+    {
+        let keys = leaf.entries.iter().map(|(key, _)| key);
+        let mut keys = keys.filter(|key| Probe::at(key).is_within(&span.low, &span.high));
+        let key = if is_reverse { keys.next_back() } else { keys.next() };
+        if let Some(key) = key {
+            end_key.replace(Some(Bytes::from_slice(key)));
+        }
+        match key.is_some() == is_reverse {
+            true if span.ends_after(&fences) => span.low = fences.high,
+            false if span.low < fences.low => span.high = fences.low,
+            _ => return,
+        }
+    }
+}
+
+/// Returns a leaf that overlaps `span`, and its fences in its parent. A leaf that is frozen or unreadable
+/// counts as empty. Returns `None` if an inner node has changed.
+async fn read_random_leaf(routes: &Routes, span: &Span) -> Option<(Span, Node)> {
+    let mut parent = routes.read_node(ROOT).await.filter(|root| root.level > 0)?;
+    loop {
+        let [first, last] =
+            [Probe::at(&span.low), Probe::below(&span.high)].map(|probe| parent.find_child(probe));
+        let index = first + routes.fabric.choose_index(last.checked_sub(first)? + 1);
+        let [low, high] =
+            [parent.entries.get_key(index), parent.get_child_high(index)].map(Bytes::from_slice);
+        let fences = Some(Span { low, high }).filter(|fences| fences.overlaps(span))?;
+        let child = routes.read_node(parent.get_child(index).pointer).await;
+        if parent.level == 1 {
+            return Some((fences, child.filter(|leaf| !leaf.is_frozen).unwrap_or_default()));
+        }
+        parent = child?;
     }
 }

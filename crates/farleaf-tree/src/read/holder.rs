@@ -96,7 +96,7 @@ impl HolderReader {
                 let mut fence = KeyBuffer::new(scan.page.get_probe().key);
                 scan.page.emit_block(&block, &mut fence, false);
                 scan.page.move_cursor(&fence);
-                let step = scan.finish_page(&self.locator, &mut operation.progress, None);
+                let step = scan.finish_page(&self.locator, &mut operation.progress);
                 step.unwrap_or_else(|| post_by_cache(&self.locator, operation))
             }
         }

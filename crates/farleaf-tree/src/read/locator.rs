@@ -18,6 +18,7 @@ use crate::format::forecast::Forecast;
 use crate::format::node::{Child, Route};
 use crate::format::view::View;
 use crate::key::{OPEN_RANGE_POSITION, Probe, interpolate};
+use crate::routes::Routes;
 
 /// A leaf is the end of a run if its range is this many times that of the leaf before it.
 const MIN_TAIL_SPANS: f32 = 64.0;
@@ -36,6 +37,7 @@ pub(super) enum Location {
 /// What the reads of one session have learned about the leaves.
 pub(super) struct Locator {
     context: Rc<Context>,
+    pub(super) routes: Rc<Routes>,
     tails: RefCell<Tails>,
     quiet_tails: RefCell<QuietTails>,
     pub(super) scan_estimate: ScanEstimate,
@@ -45,9 +47,9 @@ pub(super) struct Locator {
 deref_to_context!(Locator);
 
 impl Locator {
-    pub(super) fn new(context: Rc<Context>) -> Self {
+    pub(super) fn new(context: Rc<Context>, routes: Rc<Routes>) -> Self {
         let (tails, quiet_tails, scan_estimate, lookup_margins) = Default::default();
-        Self { context, tails, quiet_tails, scan_estimate, lookup_margins }
+        Self { context, routes, tails, quiet_tails, scan_estimate, lookup_margins }
     }
 
     /// Learns from the result of `read`, and from the bytes of its forecast if those were read.

@@ -65,7 +65,7 @@ pub(crate) struct Reader {
 impl Reader {
     /// `writer` serves the reads that have missed too often.
     pub(crate) fn new(context: Rc<Context>, routes: Rc<Routes>, writer: Rc<Writer>) -> Rc<Self> {
-        let locator = Rc::new(Locator::new(context.clone()));
+        let locator = Rc::new(Locator::new(context.clone(), routes.clone()));
         let scheduler = Scheduler::new(locator.clone(), routes, writer);
         Rc::new(Self {
             context,

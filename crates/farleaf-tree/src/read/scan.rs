@@ -1,10 +1,9 @@
 //! The progress of one page of a scan, from block to block and from leaf to leaf.
 
 use farleaf_fabric::Timestamp;
-use farleaf_pool::layout::Pointer;
 
 use super::correction::{Progress, get_link_role, push_reads};
-use super::empty_run::{EmptyRun, SAMPLES_PER_TIMEOUT};
+use super::empty_run::{EmptyRun, RESTARTS_PER_TIMEOUT};
 use super::locator::{Location, Locator};
 use super::operation::{Job, LeafRead, ReadOperation, Role, Step, is_current};
 use super::page::Page;
@@ -115,25 +114,23 @@ impl Scan {
         }
     }
 
-    /// Ends a page that has made progress, if it is full or late. `leaf` is where, unless a holder has sent the block.
+    /// Ends a page that has made progress, if it is full or late.
     #[inline]
     pub(super) fn finish_page(
         &mut self,
         locator: &Locator,
         progress: &mut Progress,
-        leaf: Option<Pointer>,
     ) -> Option<Step> {
         progress.record_hit();
         let page = &mut self.page;
         if !page.is_finished() {
             let EngineOptions { timeout, outcome_timeout, .. } = locator.worker.options;
             let elapsed = locator.fabric.get_time() - self.started_at;
-            if page.entries.is_empty() && elapsed >= timeout / SAMPLES_PER_TIMEOUT {
+            if page.entries.is_empty() && elapsed >= timeout / RESTARTS_PER_TIMEOUT {
                 // A server must reply in time.
-                if let Some(leaf) = leaf.filter(|_| outcome_timeout.is_none_or(|it| elapsed <= it))
-                {
-                    let request = (self.id, self.started_at);
-                    self.empty_run.get_or_insert_default().record_leaf(locator, request, leaf);
+                if outcome_timeout.is_none_or(|it| elapsed <= it) {
+                    let empty_run = self.empty_run.get_or_insert_default();
+                    empty_run.record_progress(&locator.routes, self.id, page, elapsed);
                 }
                 return (!locator.worker.pending.is_pending(self.id)).then_some(Step::Finish);
             } else if elapsed < timeout / PAGES_PER_TIMEOUT {
