@@ -7,7 +7,7 @@ use farleaf::{Cause, Request};
 use farleaf_socket::Socket;
 use mio::event::Event;
 
-use crate::admission::{Grant, Lane, MAX_WINDOW};
+use crate::admission::{Grant, Lane};
 use crate::deadline::CommandTimer;
 use crate::liveness::Liveness;
 use crate::pipeline::{Pipeline, Room, StopReason, Turn};
@@ -44,7 +44,8 @@ pub(crate) enum Progress {
     Runnable,
     /// It waits for an event or a completion.
     Waiting,
-    /// A write needs newer proof that the client is connected, which raises no event.
+    /// It waits for something that raises no event: newer proof that the client is connected, or the end of
+    /// another connection's large read.
     Polling,
     /// Its incomplete reply can grow only with the exemption from the memory budget.
     NotExempt,
@@ -117,6 +118,16 @@ impl Connection {
             true => self.pipeline.read_timer.limit_start(started_at),
             false => started_at,
         }
+    }
+
+    /// Returns when the timeout of the oldest command began, if that is a large read which does not wait for its client.
+    #[inline]
+    pub(crate) fn get_large_read_start(&self) -> Option<Instant> {
+        self.pipeline.read_timer.get_start().filter(|_| {
+            self.socket.get_unsent_length() == 0
+                && !self.pipeline.has_expired_input()
+                && self.pipeline.is_oldest_large_read()
+        })
     }
 
     pub(crate) fn is_stalled(&self) -> bool {
@@ -265,10 +276,7 @@ impl Connection {
         } else {
             StopReason::GrantUsed
         };
-        if self.pipeline.scheduler.get_operation_count() >= MAX_WINDOW {
-            // The timeout of the keys beyond the window begins when it has room, as that of commands does.
-            self.pipeline.read_timer.stop();
-        } else if self.pipeline.is_oldest_multi_key_read() {
+        if self.pipeline.is_oldest_multi_key_read() {
             self.pipeline.read_timer.start_once(room.started_at);
         }
         self.is_backlogged = matches!(stop_reason, StopReason::WindowFull | StopReason::GrantUsed);
@@ -302,7 +310,9 @@ impl Connection {
                 return Ok(Progress::NotAdmitted(Lane::Write));
             }
             self.is_stalled = self.socket.get_unsent_length() > 0;
-            if !self.is_stalled && self.needs_exemption(turn.grant) {
+            if !turn.can_run_large_read && self.pipeline.is_next_key_queued() {
+                return Ok(Progress::Polling);
+            } else if !self.is_stalled && self.needs_exemption(turn.grant) {
                 return Ok(Progress::NotExempt);
             }
         }

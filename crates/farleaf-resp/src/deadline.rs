@@ -61,7 +61,7 @@ impl CommandTimer {
 }
 
 /// The start of the timeout of the oldest command of a connection, if it looks up several keys. The
-/// results of its own keys do not advance it, because scarce memory admits only a few keys at a time.
+/// results of its own keys do not advance it, so the command has one deadline.
 #[derive(Default)]
 pub(crate) struct ReadTimer {
     started_at: Option<Instant>,
@@ -73,6 +73,12 @@ impl ReadTimer {
     #[inline]
     pub(crate) fn start_once(&mut self, started_at: Instant) {
         self.started_at.get_or_insert(started_at);
+    }
+
+    /// Returns its start without the extension, if it runs.
+    #[inline]
+    pub(crate) fn get_start(&self) -> Option<Instant> {
+        self.started_at
     }
 
     /// Delays the deadline by `extension`, unless that was done before.

@@ -13,6 +13,7 @@ use slab::Slab;
 use crate::admission::{Admission, Lane, RunningOperations};
 use crate::connection::{Connection, Progress};
 use crate::deadline::PollHistory;
+use crate::large_reads::LargeReadQueue;
 use crate::metrics::{Counters, Snapshot};
 use crate::pipeline::Turn;
 use crate::scheduler::{OperationKind, Sequence, Submission, Submitter, is_timeout};
@@ -32,6 +33,8 @@ const MAX_BUSY_SLEEP_DURATION: Duration = Duration::from_millis(5);
 const MAX_SHUTDOWN_STALL_DURATION: Duration = Duration::from_secs(5);
 /// While connections wait for memory, a client that holds some may stall for this long.
 const MAX_STALL_DURATION: Duration = Duration::from_secs(2);
+/// When a large read times out, so do those that have used this fraction of their timeout.
+const LARGE_READ_EXPIRY_DIVISOR: u32 = 5;
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
 struct Entry {
@@ -49,6 +52,8 @@ struct Entry {
     waiting_lane: Option<Lane>,
     /// Its position in the queue for the exemption, until its next turn.
     exemption_key: Option<Instant>,
+    /// The start of the timeout of its command in the queue of large reads.
+    large_read_start: Option<Instant>,
 }
 
 pub(crate) struct EventLoop {
@@ -62,6 +67,7 @@ pub(crate) struct EventLoop {
     /// The connections that get a turn after the next poll, which may sleep.
     poll_queue: VecDeque<usize>,
     admission: Admission,
+    large_reads: LargeReadQueue,
     /// The events of the sockets before this time have been handled.
     observed_at: Instant,
     /// By [`Lane`], whether an operation has timed out since the last turn.
@@ -126,6 +132,7 @@ impl EventLoop {
             entries: Slab::new(),
             run_queue: VecDeque::new(),
             poll_queue: VecDeque::new(),
+            large_reads: LargeReadQueue::default(),
             observed_at: Instant::now(),
             has_timeout: [false; 2],
             has_cancellation: false,
@@ -147,7 +154,9 @@ impl EventLoop {
         while (self.cancellation_deadline)
             .is_none_or(|deadline| now < deadline + client_timeout && !self.entries.is_empty())
         {
-            let is_idle = self.run_queue.is_empty() && !self.admission.can_pass_exemption();
+            let is_idle = !std::mem::take(&mut self.large_reads.has_advanced)
+                && self.run_queue.is_empty()
+                && !self.admission.can_pass_exemption();
             let wake_at = if is_idle { self.next_maintenance_at } else { now };
             let mut max_sleep_duration = self.maintenance_interval / POLLS_PER_MAINTENANCE;
             if !self.admission.running.is_empty() || !self.poll_queue.is_empty() {
@@ -205,6 +214,7 @@ impl EventLoop {
             backlog_started_at: now,
             waiting_lane: None,
             exemption_key: None,
+            large_read_start: None,
         });
         self.counters.accepted_count += 1;
         Ok(())
@@ -328,6 +338,8 @@ impl EventLoop {
             observed_at,
             grant,
             is_running,
+            // The first large read may wait for the exemption.
+            can_run_large_read: grant.is_exempt || self.large_reads.can_run(index),
             submitter: create_submitter(&mut self.worker, totals, index, connected_at, now),
             buffer: &mut self.buffer,
         });
@@ -338,13 +350,17 @@ impl EventLoop {
         }
         self.admission.update_usage(&mut entry.used_bytes, connection.get_used_bytes());
         self.admission.update_exemption(index, connection.get_oversized_reply_bytes(grant));
+        let (timeout, large_read_start) =
+            (self.shared.options.client.get_timeout(), connection.get_large_read_start());
+        let has_large_read_expired = (entry.large_read_start)
+            .is_some_and(|it| Some(it) != large_read_start && now - it >= timeout);
+        self.large_reads.update_read(index, &mut entry.large_read_start, large_read_start);
         let waiting_lane = entry.waiting_lane.take().filter(|_| dequeued_lane.is_none());
         match progress {
             Ok(Progress::Runnable) => entry.enqueue(index, &mut self.run_queue),
             Ok(Progress::NotExempt) => {
                 let started_at = connection.get_timeout_start(now);
                 if self.admission.request_exemption(index, started_at) {
-                    let timeout = self.shared.options.client.get_timeout();
                     connection.pipeline.read_timer.extend_once(timeout / OUTCOME_TIMEOUT_DIVISOR);
                     entry.enqueue(index, &mut self.run_queue);
                 } else {
@@ -367,6 +383,19 @@ impl EventLoop {
                 self.close_connection(index);
             }
         }
+        if has_large_read_expired {
+            self.expire_large_reads(timeout / LARGE_READ_EXPIRY_DIVISOR, now);
+        }
+    }
+
+    /// Fails the large reads that arrived `min_age` ago or earlier. Otherwise each would get its turn when its
+    /// predecessor has timed out, too late to finish.
+    #[cold]
+    fn expire_large_reads(&mut self, min_age: Duration, now: Instant) {
+        self.expire_entries(|entry| {
+            entry.large_read_start.is_some_and(|it| now - it >= min_age)
+                && entry.connection.as_ref().is_some_and(|it| it.pipeline.has_waiting_read())
+        });
     }
 
     fn admit_waiters(&mut self, now: Instant) {
@@ -387,9 +416,14 @@ impl EventLoop {
 
     /// Fails the commands of each connection that waits for admission in a lane that `is_selected`.
     fn expire_waiters(&mut self, is_selected: impl Fn(Lane) -> bool) {
+        self.expire_entries(|entry| entry.waiting_lane.is_some_and(&is_selected));
+    }
+
+    /// Fails the waiting commands of each entry that `is_selected`, unless they wait for its client.
+    fn expire_entries(&mut self, is_selected: impl Fn(&Entry) -> bool) {
         for (index, entry) in &mut self.entries {
-            if let Some(connection) = &mut entry.connection
-                && entry.waiting_lane.is_some_and(&is_selected)
+            if is_selected(entry)
+                && let Some(connection) = &mut entry.connection
                 && connection.socket.get_unsent_length() == 0
             {
                 connection.expire_input(Cause::Timeout);
@@ -427,6 +461,7 @@ impl EventLoop {
         self.has_cancellation |= entry.cancel_commands(usize::MAX);
         (entry.connection, entry.waiting_lane) = (None, None);
         self.admission.update_exemption(index, 0);
+        self.large_reads.update_read(index, &mut entry.large_read_start, None);
         if let Some(started_at) = entry.exemption_key.take() {
             self.admission.remove_exemption_waiter(index, started_at);
         }

@@ -26,6 +26,7 @@ mod exposition;
 mod http;
 mod inline;
 mod introspection;
+mod large_reads;
 mod liveness;
 mod metrics;
 mod parser;

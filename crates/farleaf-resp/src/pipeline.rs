@@ -2,12 +2,13 @@
 
 use std::time::Instant;
 
-use farleaf::{Cause, Error, Request, Response};
+use farleaf::{Bytes, Cause, Error, Request, Response};
 
 use crate::admission::{Grant, MAX_WINDOW};
 use crate::commands::{Command, KeysCommand, LocalCommand, Refusal};
 use crate::deadline::ReadTimer;
 use crate::encoder::Encoder;
+use crate::large_reads::{MIN_LARGE_READ_BYTES, SAMPLE_KEY_COUNT};
 use crate::parser::Parser;
 use crate::replies::{Replies, Source};
 use crate::requests::{
@@ -25,9 +26,6 @@ const MAX_OPERATION_BYTES: usize = 64 << 20;
 /// Expired commands need no grant. With a whole window per turn, those of a few hundred connections would
 /// delay the worker and all other replies beyond the timeout.
 const MAX_EXPIRED_PER_TURN: usize = 128;
-/// The timeout of an `MGET` or `EXISTS` applies to each such part of its values. Otherwise a few of the
-/// largest ones that share the links would all fail, at every repetition.
-const READ_STEP_BYTES: usize = 8 << 20;
 /// Neither the write buffer of a client nor TCP divides a pipeline of fewer bytes.
 const MIN_DIVIDED_BYTES: usize = 512;
 
@@ -54,6 +52,8 @@ pub(crate) struct Turn<'a, F: FnMut(Submission, Request)> {
     pub(crate) grant: Grant,
     /// Whether an operation of the connection was running when the turn began.
     pub(crate) is_running: bool,
+    /// Whether no large read of another connection is ahead in the queue.
+    pub(crate) can_run_large_read: bool,
     pub(crate) submitter: Submitter<F>,
     /// A buffer that all connections of the thread share.
     pub(crate) buffer: &'a mut Vec<u8>,
@@ -174,6 +174,24 @@ impl Pipeline {
                 || self.scheduler.has_deferred_lookup())
     }
 
+    /// Returns whether the oldest command is a [large read](crate::large_reads), judged by its results so far.
+    #[inline]
+    pub(crate) fn is_oldest_large_read(&self) -> bool {
+        self.is_oldest_multi_key_read() && {
+            let lookup_bytes = self.estimate.get_reservation(&Request::Get(Bytes::new()));
+            self.replies.estimate_oldest_bytes(lookup_bytes) >= MIN_LARGE_READ_BYTES
+        }
+    }
+
+    /// Returns whether the next key belongs to that read, and can start only when the read is first in its queue.
+    #[inline]
+    pub(crate) fn is_next_key_queued(&self) -> bool {
+        self.remaining_keys.is_some_and(|(_, index)| index > SAMPLE_KEY_COUNT)
+            && !self.awaits_reply()
+            && !self.has_expired_input()
+            && self.is_oldest_large_read()
+    }
+
     pub(crate) fn get_used_bytes(&self) -> usize {
         self.scheduler.get_reserved_bytes()
             + self.scheduler.get_capacity_bytes()
@@ -265,7 +283,10 @@ impl Pipeline {
                     return StopReason::Closed;
                 }
             };
-            if room.free_bytes == 0 || (room.is_exempt && !self.has_waiting_read()) {
+            if room.free_bytes == 0
+                || (room.is_exempt && !self.has_waiting_read())
+                || (!turn.can_run_large_read && self.is_next_key_queued())
+            {
                 return StopReason::GrantUsed;
             }
             if self.is_idle() {
@@ -332,11 +353,9 @@ impl Pipeline {
     ) {
         let may_continue = has_unread_commands
             || (self.session.may_resend_pipelines() && self.burst_length >= MIN_DIVIDED_BYTES);
-        let get_position =
-            |it: &Replies| (it.get_reply_count(), it.get_found_bytes() / READ_STEP_BYTES);
-        let position = get_position(&self.replies);
+        let reply_count = self.replies.get_reply_count();
         self.replies.encode_complete(&mut self.scheduler, may_continue, output, max_length);
-        if get_position(&self.replies) != position {
+        if self.replies.get_reply_count() < reply_count {
             self.read_timer.stop();
         }
     }
@@ -361,8 +380,14 @@ impl Pipeline {
             let has_window = self.has_window(Command::Keys(command), turn.grant, room);
             if has_window {
                 let request = create_key_request(command, arguments.get(index));
-                self.remaining_keys = (index + 1 < arguments.len()).then_some((command, index + 1));
+                let later_count = arguments.len() - 1 - index;
+                self.remaining_keys = (later_count > 0).then_some((command, index + 1));
                 self.push_request(self.estimate.get_reservation(&request), request, room, turn);
+                // That failure decides the reply, which one for each other key would delay.
+                if self.has_expired_input() && self.remaining_keys.take().is_some() {
+                    self.replies.truncate_keys(index);
+                    self.expired_count += later_count as u64;
+                }
             }
             return Ok(has_window);
         }

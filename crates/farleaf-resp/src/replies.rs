@@ -9,6 +9,7 @@ use farleaf_socket::ByteQueue;
 use crate::commands::KeysCommand;
 use crate::cursor::encode_cursor;
 use crate::encoder::{Encoder, Protocol};
+use crate::reservation::{OPERATION_BYTES, measure_result};
 use crate::scheduler::{OperationResult, Scheduler};
 
 /// Largest reply to `MGET`. It is held back until its last key, since an error replaces all of it.
@@ -34,7 +35,8 @@ pub(crate) enum Source {
 struct Aggregate {
     result_count: usize,
     found_count: i64,
-    found_bytes: usize,
+    /// The memory that their operations have needed.
+    measured_bytes: usize,
     encoded_values: ByteQueue,
     may_have_applied: bool,
     error: Option<Error>,
@@ -68,10 +70,12 @@ impl Replies {
         self.literals.len()
     }
 
-    /// Returns the size of the values that the oldest command has read, if it has several keys.
-    #[inline]
-    pub(crate) fn get_found_bytes(&self) -> usize {
-        self.aggregate.found_bytes
+    /// Returns the memory that the operations of the oldest command need together, if it has several keys.
+    /// Before its first result, each counts as `default_bytes`.
+    pub(crate) fn estimate_oldest_bytes(&self, default_bytes: usize) -> usize {
+        let Some((Source::Keys(_, key_count), _)) = self.queue.front() else { return 0 };
+        let Aggregate { measured_bytes, result_count, .. } = self.aggregate;
+        key_count * measured_bytes.checked_div(result_count).unwrap_or(default_bytes)
     }
 
     /// Returns the size of the values that wait for the last key of their `MGET`.
@@ -90,6 +94,14 @@ impl Replies {
     pub(crate) fn push_source(&mut self, source: Source, protocol: Protocol) {
         self.is_oldest_first |= self.queue.is_empty();
         self.queue.push_back((source, protocol));
+    }
+
+    /// Ends the newest reply, which is for several keys, after the results of `key_count` of them.
+    #[cold]
+    pub(crate) fn truncate_keys(&mut self, key_count: usize) {
+        if let Some((Source::Keys(_, count), _)) = self.queue.back_mut() {
+            *count = key_count;
+        }
     }
 
     pub(crate) fn push_literal(&mut self, reply: &[u8]) {
@@ -161,9 +173,7 @@ impl Aggregate {
         encoder: &mut Encoder<'_>,
     ) {
         self.result_count += 1;
-        if let Ok(Response::Value(Some(value))) = &result {
-            self.found_bytes += value.len();
-        }
+        self.measured_bytes += OPERATION_BYTES + measure_result(&result);
         match result {
             Ok(Response::Value(value))
                 if command == KeysCommand::MultiGet && self.error.is_none() =>

@@ -98,8 +98,7 @@ fn pages_and_multi_gets_of_large_values_stay_within_the_memory_bound() {
         };
         thread::scope(|scope| (0..16).for_each(|_| drop(scope.spawn(run_client))));
         let added_kib = process.status().unwrap().vmhwm.unwrap() - initial_kib;
-        // The bound is 256 MiB, and the allocator keeps freed memory.
-        assert!((32 << 10..288 << 10).contains(&added_kib), "{commands:.5} added {added_kib} KiB");
+        assert!((32 << 10..256 << 10).contains(&added_kib), "{commands:.5} added {added_kib} KiB");
     }
 }
 

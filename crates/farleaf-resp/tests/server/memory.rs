@@ -1,6 +1,8 @@
 //! Clients that hold memory for long block no other, and no command waits for it beyond its timeout.
 
 use std::io::Read;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -140,16 +142,67 @@ fn multi_gets_that_wait_for_each_other_are_answered_at_their_timeout() {
 
 /// The latency alone makes each take longer than the timeout.
 #[test]
-fn one_of_several_multi_gets_of_the_largest_size_succeeds() {
-    let replies = run_concurrent_multi_gets(3, 1000, TIMEOUT);
-    assert!(replies.iter().any(|(start, _)| start == "*100"), "{replies:?}");
+fn multi_gets_of_the_largest_size_are_answered_at_their_timeout() {
+    let timeout = Duration::from_millis(1500);
+    for (start, duration) in run_concurrent_multi_gets(3, 1000, timeout) {
+        assert!(start == "-TRY" && duration < 2 * timeout, "the reply {start} took {duration:?}");
+    }
+    let replies = run_concurrent_multi_gets(3, 1000, TEST_TIMEOUT);
+    assert!(replies.iter().all(|(start, _)| start == "*100"), "{replies:?}");
 }
 
+/// The latency alone makes its 62 windows take longer than the timeout.
 #[test]
-fn a_multi_get_of_many_windows_of_keys_can_take_longer_than_the_timeout() {
+fn a_read_of_many_windows_of_keys_has_one_timeout() {
     let (fixture, _) = Fixture::start_with_latency(Duration::from_millis(50), TIMEOUT);
-    let reply = fixture.connect().run_command(&format!("MGET{}", " k".repeat(250_000)));
-    assert!(reply.starts_with("*[$-1 "), "{reply:.80}");
+    for command in ["MGET", "EXISTS"] {
+        let sent_at = Instant::now();
+        let reply = fixture.connect().run_command(&format!("{command}{}", " k".repeat(250_000)));
+        let duration = sent_at.elapsed();
+        assert!(
+            reply.starts_with("-TRYAGAIN ") && duration < 2 * TIMEOUT,
+            "{duration:?}: {reply:.80}"
+        );
+    }
+}
+
+/// One alone takes half of the timeout, so none finishes if they share the links or take equal turns.
+#[test]
+fn large_multi_gets_keep_succeeding_while_their_clients_overload_the_links() {
+    const CLIENT_COUNT: u32 = 5;
+    const EXPECTED_COUNT: u32 = 3;
+    let (fixture, client) = Fixture::start_with_latency(Duration::from_millis(40), TEST_TIMEOUT);
+    client.put("large", [b'v'; farleaf::MAX_VALUE_BYTES]).unwrap();
+    let run_multi_get = |connection: &mut redis::Connection| {
+        redis::cmd("MGET").arg(&["large"; 900]).exec(connection)
+    };
+    let sent_at = Instant::now();
+    run_multi_get(&mut fixture.connect_redis("", "resp2").unwrap()).unwrap();
+    let (timeout, cluster) = (2 * sent_at.elapsed(), fixture.cluster);
+    drop(fixture.server);
+    let mut options = ServerOptions::new("127.0.0.1:0", cluster.get_options());
+    options.client = options.client.with_timeout(timeout);
+    let fixture = Fixture { server: Server::start(options).unwrap(), cluster };
+
+    let (started_at, late_success_count) = (Instant::now(), AtomicU32::new(0));
+    let run_client = || {
+        let mut connection = fixture.connect_redis("", "resp2").unwrap();
+        while started_at.elapsed() < 16 * timeout
+            && late_success_count.load(Relaxed) < EXPECTED_COUNT
+        {
+            let is_late = started_at.elapsed() > 2 * timeout;
+            let is_success = run_multi_get(&mut connection).is_ok();
+            late_success_count.fetch_add((is_late && is_success).into(), Relaxed);
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 0..CLIENT_COUNT {
+            scope.spawn(run_client);
+            thread::sleep(timeout / CLIENT_COUNT);
+        }
+    });
+    let count = late_success_count.into_inner();
+    assert!(count >= EXPECTED_COUNT, "{count} have succeeded with a timeout of {timeout:?}");
 }
 
 #[test]
