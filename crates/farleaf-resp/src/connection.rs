@@ -294,7 +294,11 @@ impl Connection {
             || self.pipeline.is_closed()
             || match stop_reason {
                 StopReason::WindowFull => self.pipeline.is_below_limits(),
-                StopReason::GrantUsed => room.free_bytes < free_bytes,
+                // The commands behind an exempt read need a turn of their own, also after its failure.
+                StopReason::GrantUsed => {
+                    room.free_bytes < free_bytes
+                        || (room.is_exempt && !self.pipeline.has_waiting_read())
+                }
                 _ => self.socket.is_readable(),
             };
         if is_runnable {

@@ -510,10 +510,12 @@ impl EventLoop {
             (connection.has_abandoned_range_delete(timeout, self.observed_at, now))
                 .then(|| connection.count_input_bytes())
         };
+        let is_waiting = entry.waiting_lane.is_some()
+            || (connection.is_backlogged() && entry.running.is_empty());
         // Other connections may have freed the memory that a stalled one lacks.
         if cancelled_length.is_some()
             || connection.is_stalled()
-            || (entry.waiting_lane.is_some() && now - connection.get_timeout_start(now) >= timeout)
+            || (is_waiting && now - connection.get_timeout_start(now) >= timeout)
         {
             entry.enqueue(index, &mut self.run_queue);
         }

@@ -29,6 +29,17 @@ fn start_with_memory_bound(max_bytes: usize) -> Fixture {
     fixture
 }
 
+/// As [`start_with_large_value`], with `timeout` and a latency of 5 ms.
+fn start_with_slow_large_value(timeout: Duration) -> Fixture {
+    let cluster = TestCluster::start_with(3, |server| server.latency = Duration::from_millis(5));
+    let client = Client::connect(&cluster.get_options().with_timeout(TEST_TIMEOUT)).unwrap();
+    client.put("large", [b'v'; farleaf::MAX_VALUE_BYTES]).unwrap();
+    let mut options = ServerOptions::new("127.0.0.1:0", cluster.get_options());
+    options.client = options.client.with_timeout(timeout);
+    options.max_buffered_bytes_per_thread = 16 << 20;
+    Fixture { server: Server::start(options).unwrap(), cluster }
+}
+
 fn create_multi_get(key_count: usize) -> String {
     format!("MGET{}\r\n", " large".repeat(key_count))
 }
@@ -99,15 +110,9 @@ fn run_concurrent_multi_gets(
     key_count: usize,
     timeout: Duration,
 ) -> Vec<(String, Duration)> {
-    let cluster = TestCluster::start_with(3, |server| server.latency = Duration::from_millis(5));
-    let client = Client::connect(&cluster.get_options().with_timeout(TEST_TIMEOUT)).unwrap();
-    client.put("large", [b'v'; farleaf::MAX_VALUE_BYTES]).unwrap();
-    let mut options = ServerOptions::new("127.0.0.1:0", cluster.get_options());
-    options.client = options.client.with_timeout(timeout);
-    options.max_buffered_bytes_per_thread = 16 << 20;
-    let server = Server::start(options).unwrap();
+    let fixture = start_with_slow_large_value(timeout);
     let run_client = || {
-        let (mut client, mut start) = (RawClient::connect(server.get_address()), [0; 4]);
+        let (mut client, mut start) = (fixture.connect(), [0; 4]);
         client.send(create_multi_get(key_count));
         let sent_at = Instant::now();
         client.0.read_exact(&mut start).unwrap();
@@ -149,6 +154,16 @@ fn multi_gets_of_the_largest_size_are_answered_at_their_timeout() {
     }
     let replies = run_concurrent_multi_gets(3, 1000, TEST_TIMEOUT);
     assert!(replies.iter().all(|(start, _)| start == "*100"), "{replies:?}");
+}
+
+#[test]
+fn the_command_behind_a_multi_get_whose_discarded_lookups_time_out_gets_a_reply() {
+    let fixture = start_with_slow_large_value(TIMEOUT);
+    let mut client = fixture.connect();
+    client.run_command(&format!("EXISTS{}", " absent".repeat(100)));
+    client.send(create_multi_get(1020) + "PING\r\n");
+    assert!(client.receive_reply().starts_with('-'));
+    assert_eq!(client.receive_reply(), "+PONG");
 }
 
 /// The latency alone makes its 62 windows take longer than the timeout.
