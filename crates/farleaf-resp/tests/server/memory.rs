@@ -161,7 +161,10 @@ fn the_command_behind_a_multi_get_whose_discarded_lookups_time_out_gets_a_reply(
     let fixture = start_with_slow_large_value(TIMEOUT);
     let mut client = fixture.connect();
     client.run_command(&format!("EXISTS{}", " absent".repeat(100)));
-    client.send(create_multi_get(1020) + "PING\r\n");
+    client.send(create_multi_get(1020));
+    // The next command must arrive after the first result has been discarded.
+    thread::sleep(TIMEOUT / 2);
+    client.send("PING\r\n");
     assert!(client.receive_reply().starts_with('-'));
     assert_eq!(client.receive_reply(), "+PONG");
 }
@@ -179,6 +182,20 @@ fn a_read_of_many_windows_of_keys_has_one_timeout() {
             "{duration:?}: {reply:.80}"
         );
     }
+}
+
+#[test]
+fn large_reads_finish_one_after_the_other() {
+    let (fixture, _) = Fixture::start_with_latency(Duration::from_millis(30), TEST_TIMEOUT);
+    let (command, started_at) = (format!("EXISTS{}", " k".repeat(50_000)), Instant::now());
+    let run_client = || {
+        assert_eq!(fixture.connect().run_command(&command), ":0");
+        started_at.elapsed()
+    };
+    let mut durations =
+        thread::scope(|scope| [0; 8].map(|_| scope.spawn(run_client)).map(|it| it.join().unwrap()));
+    durations.sort_unstable();
+    assert!(durations[0] < durations[7] / 2, "{durations:?}");
 }
 
 /// One alone takes half of the timeout, so none finishes if they share the links or take equal turns.
