@@ -1,24 +1,38 @@
-# Bug: pauses just below the lease time kept locks for over 2 s
+# Open: some series of pauses keep locks for over 2 s
 
 **Found by** a model-run test of the fix for [slow holders](bug-slow-holders.md). With pauses of 0.9 s, inserts waited up to 1.9 s, and one of 36 rounds on a busy machine took 2.01 s.
 
 **Cause.** The holder ended its session after the second pause, so two pauses of 0.99 s left no time for the takeover.
 
-**Tried and undone.** In bf83ad5, a holder with senders ended its session once pauses had kept one leaf locked for 0.7 s. But one pause of 0.75 s of the whole
-machine then ended the sessions of healthy holders: 140 to 179 writes per run had an unknown outcome, against none before.
+## Fixed: long pauses
 
-**Rejected.** A memory server could add up the gaps between the frames of a lease. It knows nothing of locks, so a `Worker` that is polled rarely would lose every lease.
-A waiter could revoke a holder that does not answer, but an overloaded holder looks the same.
+After the first pause the holder cannot know whether a second one follows, and during that one it cannot act. So it leaves the decision to the memory servers, which
+count only their own running time (`delegation/pauses.rs`). Once pauses have kept a leaf locked for 0.6 s, its first frames shorten its lease to 0.4 s with the new call `LimitTimeout`.
+After 1.1 s and a further pause, it asks them to [end the lease unless they were paused too](bug-session-loop-after-pauses.md). It restores the timeout after 16 replies of its home and a sample without a pause.
+A first sender shortens the lease as soon as its request is read. At first only the next sample did, which cost one more pause.
 
-**Fix** (`delegation/pauses.rs`). After the first pause the holder cannot know whether a second one follows, and during that one it cannot act. So it leaves the decision to the memory servers, which
-count only their own running time. Once pauses have kept a leaf locked for 0.6 s, its first frames shorten its lease to 0.4 s with the new call `LimitTimeout`. The next sample without a pause restores it.
-Pauses below 0.4 s end the session after 1.1 s, provided that the holder has had a whole interval to unlock its leaves.
+Over 18 patterns in the simulator, the longest insert takes 1.1 to 1.7 s. With pauses of 0.9 s on real processes it took 1.4 s.
 
-Over 18 patterns of pauses in the simulator, the longest insert takes 1.11 to 1.66 s.
+**Cost.** One control call in the wire format, and none of it on the path of a request. After a pause of 0.6 s or more, a second one of 0.4 s ends the lease of a holder.
 
-**Cost.** One control call in the wire format, and none of it on the path of a request. A pause of 0.6 s or more that is followed within 150 ms by one of 0.4 s now ends the lease of a holder.
+## What failed
 
-**Limit.** The rule needs a sender that the holder has seen. One that first writes during a pause is seen two round trips later.
+| Rule | Why |
+| --- | --- |
+| In bf83ad5, a holder ended its session once pauses had kept a leaf locked for 0.7 s. | One pause of 0.75 s of the whole machine ended healthy sessions: 140 to 179 writes per run had an unknown outcome. |
+| In 1a2ce14, it did so after 1.1 s and several pauses. | A model-run test ended healthy sessions in 3 of 8 trials, with four pauses of the whole machine. |
+| Any sample without a pause restored the lease. | Timers miss pauses of 60 ms. Six of 100 random patterns exceeded 2 s. |
+| A memory server adds up the gaps between frames (not built). | It knows nothing of locks, so a `Worker` that is polled rarely would lose every lease. |
+| A waiter revokes a holder that does not answer (not built). | An overloaded holder looks the same. |
 
-**Tests.** `a_holder_frees_its_locks_within_2_s_whatever_the_lengths_of_its_pauses`, `one_pause_of_a_holder_or_of_the_whole_machine_ends_no_session`
-and `a_limit_shortens_the_lease_timeout_and_never_lengthens_it`.
+## Still open
+
+- **A first sender** that arrives during a pause is seen only two round trips later. If the holder runs for less, that takes two more pauses: 3.3 s in the simulator, and up to 3.2 s on a busy machine with 1 ms between pauses of 0.9 s.
+  A short lease without a sender would cost a lone worker its lease in [long polls](bug-packing-outlasts-lease.md), and a `Worker` that is polled rarely in every write.
+- **Several threads** of one paused process take turns on a leaf. Each measures only its own locks, and pauses below 250 ms make none of them late. With four threads and pauses of 200 ms, a simulated insert waits for 8.5 s,
+  and with two and 400 ms for 2.2 s. A lower threshold would end sessions under an ordinary CPU quota. A model-run test once measured 2.5 s with long pauses, which 22 further rounds did not repeat.
+
+## Tests
+
+`late_holders.rs` has the 18 patterns, random ones that begin with a long pause, a first sender, and one and several pauses of the whole machine. Its expected failures are
+`a_holder_that_runs_for_less_than_a_round_trip_frees_its_locks_for_a_first_sender_within_2_s` and `four_workers_with_short_pauses_delay_no_insert_of_another_for_2_s`.

@@ -24,7 +24,7 @@ We dropped a rule by which a waiter revokes a silent holder: it cannot tell that
 
 ## Cost
 
-One more number in the status of a sender. If a whole machine is paused twice in a row for more than 250 ms, its holders may end their sessions. The writes of a late worker take
+One more number in the status of a sender. The rule at first [ended healthy sessions](bug-session-loop-after-pauses.md) after pauses of a whole machine. The writes of a late worker take
 the processor time of its proxy, and two more round trips for an echo. Its loads, range deletes and repairs still take locks.
 
 [Pauses just below the lease time](bug-pauses-below-lease-time.md), [other conditions of the bound](bug-conditions-of-lock-bound.md) and [a slow worker on a hot key](bug-slow-worker-on-hot-key.md) have their own files.

@@ -57,6 +57,9 @@ pub enum Call {
     /// Shortens the lease timeout of this connection to `limit_ms`, or restores it for `None`. It
     /// never exceeds the server's own. Answers [`Answer::Done`].
     LimitTimeout { limit_ms: Option<u32> },
+    /// Makes the connection's lease expire at the next check, unless the server has recently been
+    /// paused for `min_pause_ms` itself. Answers [`Answer::Done`].
+    ExpireUnlessPaused { min_pause_ms: u32 },
 }
 
 /// The reply to a [`Call`].

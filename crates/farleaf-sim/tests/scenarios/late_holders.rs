@@ -91,6 +91,7 @@ fn a_slow_majority_of_the_workers_gives_up_its_leaves() {
 
 #[test]
 fn a_holder_that_is_paused_again_and_again_frees_its_locks_within_2_s() {
+    let mut event = RequiredEvent::new("paused_holder_requested_expiry");
     for period in [400, 650, 800, 850, 900].map(Duration::from_millis) {
         // Small nodes make most commits split, which takes several steps.
         let (mut cluster, workers) = create_holders(1, Some(4));
@@ -103,6 +104,7 @@ fn a_holder_that_is_paused_again_and_again_frees_its_locks_within_2_s() {
             cluster.network.set_host_paused(workers[1], true);
         });
         assert!(latencies.last() < Some(&LOCK_RECOVERY_TIME), "{:?}", latencies.last());
+        event.observe_network(&cluster.network);
         cluster.network.set_host_paused(workers[1], false);
         cluster.finish();
     }
@@ -116,6 +118,35 @@ fn a_memory_server_that_is_slow_for_all_workers_makes_none_of_them_late() {
         measure_inserts(&mut cluster, &workers, 5 * SECOND, |_, _| {});
         assert_eq!(cluster.network.get_event_count("slow_holder_ended_session"), 0);
     }
+}
+
+/// Returns the longest insert while the holder repeats `pauses_ms`, and runs for less than a round trip in between.
+fn measure_longest(pauses_ms: &[u64]) -> Duration {
+    measure_paused_holder(create_holders(1, Some(4)), pauses_ms, Duration::from_micros(100))
+}
+
+/// Returns the longest insert while the holders repeat `pauses_ms` together, and run for `run_time` in between.
+fn measure_paused_holder(
+    (mut cluster, workers): (Cluster, Vec<HostId>),
+    pauses_ms: &[u64],
+    run_time: Duration,
+) -> Duration {
+    let set_holders_paused = |cluster: &mut Cluster, is_paused| {
+        workers[1..].iter().for_each(|&worker| cluster.network.set_host_paused(worker, is_paused));
+    };
+    let mut pauses = pauses_ms.iter().cycle().map(|&it| Duration::from_millis(it));
+    let mut resume_at = pauses.next().unwrap();
+    let latencies = measure_inserts(&mut cluster, &workers, 2 * SECOND, |cluster, elapsed| {
+        if elapsed >= resume_at {
+            resume_at += pauses.next().unwrap();
+            set_holders_paused(cluster, false);
+            cluster.run_for(run_time);
+        }
+        set_holders_paused(cluster, true);
+    });
+    set_holders_paused(&mut cluster, false);
+    cluster.finish();
+    *latencies.last().unwrap()
 }
 
 /// Each pause is shorter than the lease time.
@@ -141,25 +172,66 @@ fn a_holder_frees_its_locks_within_2_s_whatever_the_lengths_of_its_pauses() {
         &[990, 60, 60, 380],
         &[100, 100, 100, 990],
     ];
-    let measure_longest = |pauses_ms: &[u64]| {
-        let (mut cluster, workers) = create_holders(1, Some(4));
-        let mut pauses = pauses_ms.iter().cycle().map(|&it| Duration::from_millis(it));
-        let mut resume_at = pauses.next().unwrap();
-        let latencies = measure_inserts(&mut cluster, &workers, 2 * SECOND, |cluster, elapsed| {
-            if elapsed >= resume_at {
-                resume_at += pauses.next().unwrap();
-                cluster.network.set_host_paused(workers[1], false);
-                cluster.run_for(Duration::from_micros(100));
-            }
-            cluster.network.set_host_paused(workers[1], true);
-        });
-        cluster.network.set_host_paused(workers[1], false);
-        cluster.finish();
-        *latencies.last().unwrap()
-    };
     let latencies = patterns.map(|pattern| (pattern, measure_longest(pattern)));
     // The rest is the margin for a slower network.
     assert!(latencies.iter().all(|it| it.1 < LOCK_RECOVERY_TIME * 7 / 8), "{latencies:?}");
+}
+
+/// Returns the longest insert of a worker whose first one begins during a pause of the holder.
+fn measure_first_sender(pause_ms: u64, run_time_us: u64) -> Duration {
+    let (mut cluster, workers) = create_holders(1, Some(4));
+    measure_inserts(&mut cluster, &[workers[1]; 2], 4 * SECOND, |_, _| {});
+    measure_paused_holder((cluster, workers), &[pause_ms], Duration::from_micros(run_time_us))
+}
+
+/// The holder runs for three round trips between its pauses.
+#[test]
+fn a_first_sender_waits_no_longer_for_a_paused_holder_than_a_known_one() {
+    let longest = measure_first_sender(990, 1600);
+    assert!(longest < LOCK_RECOVERY_TIME * 7 / 8, "{longest:?}");
+}
+
+/// The holder needs two round trips to see the request (journal/bug-pauses-below-lease-time.md).
+#[test]
+#[should_panic(expected = "known issue: the holder sees a first sender too late")]
+fn a_holder_that_runs_for_less_than_a_round_trip_frees_its_locks_for_a_first_sender_within_2_s() {
+    let longest = measure_first_sender(950, 100);
+    assert!(
+        longest < LOCK_RECOVERY_TIME,
+        "known issue: the holder sees a first sender too late: {longest:?}"
+    );
+}
+
+/// Pauses of 200 ms make no worker late, so each goes on locking leaves (journal/bug-pauses-below-lease-time.md).
+#[test]
+#[should_panic(expected = "known issue: paused workers take turns on a leaf")]
+fn four_workers_with_short_pauses_delay_no_insert_of_another_for_2_s() {
+    let measure = |pause_ms| {
+        measure_paused_holder(create_holders(4, Some(4)), &[pause_ms], Duration::from_micros(1100))
+    };
+    assert!(measure(950) < LOCK_RECOVERY_TIME);
+    let longest = measure(200);
+    assert!(
+        longest < LOCK_RECOVERY_TIME,
+        "known issue: paused workers take turns on a leaf: {longest:?}"
+    );
+}
+
+/// The timers of a holder miss some of the short pauses after the long one.
+#[test]
+fn a_holder_frees_its_locks_within_2_s_under_random_series_of_short_and_long_pauses() {
+    let mut random = Rng::with_seed(1);
+    let mut draw_pause = |_| match random.u8(..5) {
+        0 => random.u64(500..990),
+        1 => random.u64(100..400),
+        _ => random.u64(10..80),
+    };
+    for _ in 0..24 {
+        let mut pattern = [0; 8].map(&mut draw_pause);
+        pattern[0] = 600 + pattern[0] % 390;
+        let longest = measure_longest(&pattern);
+        assert!(longest < LOCK_RECOVERY_TIME, "{pattern:?}: {longest:?}");
+    }
 }
 
 #[test]
@@ -185,6 +257,42 @@ fn one_pause_of_a_holder_or_of_the_whole_machine_ends_no_session() {
         assert_eq!(cluster.get_counts().unknown, 0);
         cluster.finish();
     }
+}
+
+/// Pauses all workers and servers for each of `pauses_ms`, with two round trips in between, and runs the load for
+/// 5 s more. Returns the number of sessions that have ended.
+fn count_ended_sessions(pauses_ms: &[u64]) -> u64 {
+    let (mut cluster, workers) = create_holders(2, None);
+    // Each worker locks other tails, so each has senders.
+    cluster.run_for(SECOND);
+    for index in 0..4 * u64::from(TAIL_COUNT) {
+        let (tail, time) = (index as u8 % TAIL_COUNT, cluster.network.get_time().0 + index);
+        let key = [&[tail][..], &time.to_be_bytes()].concat();
+        cluster.submit(workers[usize::from(tail) % workers.len()], create_put(&key, b""));
+    }
+    cluster.run_for(2 * STEP);
+    let mut pauses = pauses_ms.iter().map(|&it| Duration::from_millis(it));
+    measure_inserts(&mut cluster, &workers, SECOND, |cluster, elapsed| {
+        for pause in pauses.by_ref().take(if elapsed > SECOND / 2 { usize::MAX } else { 0 }) {
+            set_paused(cluster, &workers, true, true);
+            cluster.run_for(pause);
+            set_paused(cluster, &workers, true, false);
+            cluster.run_for(STEP / 2);
+        }
+    });
+    measure_inserts(&mut cluster, &workers, 5 * SECOND, |_, _| {});
+    workers.iter().map(|&it| cluster.get_statistics(it).sessions_lost).sum()
+}
+
+#[test]
+fn two_long_pauses_of_the_whole_machine_end_no_session() {
+    let counts = [400, 900, 1400].map(|pause_ms| count_ended_sessions(&[pause_ms; 2]));
+    assert_eq!(counts, [0; 3]);
+}
+
+#[test]
+fn short_pauses_of_the_whole_machine_end_no_session() {
+    assert_eq!([&[950, 150, 150, 150][..], &[200; 8]].map(count_ended_sessions), [0, 0]);
 }
 
 /// Pauses or resumes the holder, or all workers and servers if `is_machine`.

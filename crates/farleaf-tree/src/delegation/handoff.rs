@@ -7,14 +7,16 @@
 //! take the locks. A holder in turn locks leaves for a slow sender (journal/slow-workers.md).
 
 use std::cell::RefCell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Link};
 use farleaf_pool::layout::Pointer;
+use futures::future::select;
 use rustc_hash::FxHashMap;
 
-use super::pauses::PauseSeries;
+use super::pauses::{PauseSeries, request_expiry};
 use super::slowness::{MAX_HOLDER_DELAY, SLOW_FACTOR};
 use super::{Delegator, Responder};
 use crate::admission::Admission;
@@ -122,12 +124,16 @@ impl Balancer {
         loop {
             let (start, cache_time) =
                 (self.fabric.get_time(), self.admission.get_lock_cache_time());
-            match previous_sample > self.responder.max_delay.get() {
-                true => self.fabric.sleep(SLOW_INTERVAL).await,
-                false => {
-                    self.session.sleep_coarsely(INTERVAL.max(self.fabric.get_pace() * 8)).await
-                }
+            let mut timer = pin!(match previous_sample > self.responder.max_delay.get() {
+                true => self.fabric.sleep(SLOW_INTERVAL),
+                false => self.session.sleep_coarsely(INTERVAL.max(self.fabric.get_pace() * 8)),
+            });
+            // The request of a first sender may have arrived during the pause, and the next one may precede the timer.
+            if pauses.is_active() && !self.has_senders() {
+                select(pin!(self.responder.operation_received.wait()), timer.as_mut()).await;
+                self.update_lease_timeout(&mut pauses);
             }
+            timer.await;
             // On a fast network most links are idle when a worker is descheduled, so only its timers show that.
             let (now, lateness) = (self.fabric.get_time(), self.fabric.take_longest_lateness());
             let round_trips = self.sample_round_trips();
@@ -156,23 +162,26 @@ impl Balancer {
                 self.fabric.count_event("worker_slow");
                 self.locks.release_unused_nodes();
             }
-            pauses.record_sample(&self.session, Some(pause).filter(|&it| it > min_pause), || {
-                let leaves = self.locks.list_held_leaves();
-                leaves.iter().map(|it| it.locked_at.get()).min().filter(|_| !senders.is_empty())
-            });
+            pauses.record_sample(&self.session, Some(pause).filter(|&it| it > min_pause));
+            let is_lock_overdue = self.update_lease_timeout(&mut pauses);
             let is_late_holder = self.is_slow.get()
                 && (was_slow || peak.is_paused_repeatedly())
                 && delay > MAX_HOLDER_DELAY
                 && !senders.is_empty()
                 && self.locks.get_held_leaf_count() > 0;
-            // A worker that `was_slow` has had a whole interval to unlock its leaves.
-            if is_late_holder || (was_slow && pauses.is_lock_overdue()) {
+            if is_late_holder && peak.has_slow_link() {
                 self.fabric.count_event("slow_holder_ended_session");
                 tracing::warn!(
                     ?delay,
                     "ending the session, since other workers wait for its locks"
                 );
                 return;
+            }
+            // A worker that `was_slow` has had a whole interval to unlock its leaves.
+            if (is_late_holder && pause > MAX_HOLDER_DELAY)
+                || (was_slow && is_lock_overdue && pause > min_pause)
+            {
+                request_expiry(&self.session, pause);
             }
             let senders = self.responder.list_senders(now - start);
             let mut senders: Vec<_> =
@@ -190,6 +199,18 @@ impl Balancer {
                 peak_delay: peak.get_delay(),
             });
         }
+    }
+
+    fn has_senders(&self) -> bool {
+        !self.responder.list_senders(DELAY_WINDOW).is_empty()
+    }
+
+    /// Returns whether pauses have kept a leaf locked for too long while this worker has senders.
+    fn update_lease_timeout(&self, pauses: &mut PauseSeries) -> bool {
+        pauses.update_lease_timeout(&self.session, || {
+            let leaves = self.locks.list_held_leaves();
+            leaves.iter().map(|it| it.locked_at.get()).min().filter(|_| self.has_senders())
+        })
     }
 
     fn sample_round_trips(&self) -> Vec<Duration> {

@@ -27,6 +27,8 @@ pub(crate) struct PeakDelay {
     /// The successive samples in which the timers were later than that.
     pause_count: Cell<u32>,
     is_late: Cell<bool>,
+    has_slow_link: Cell<bool>,
+    previous_lateness: Cell<Duration>,
     /// While the worker is late, a faster one. It locks the leaves whose holders are not known.
     pub(super) proxy: Cell<Option<LeaseId>>,
 }
@@ -40,6 +42,12 @@ impl PeakDelay {
         self.is_late.get()
     }
 
+    /// Returns whether a round trip of this session has exceeded [`MAX_HOLDER_DELAY`], and no pause explains that.
+    /// An earlier peak expires only within a session, so it must not end one.
+    pub(super) fn has_slow_link(&self) -> bool {
+        self.has_slow_link.get()
+    }
+
     /// Returns whether the worker has been paused twice in a row. A third pause would exceed the 2 s in which
     /// its locks must be free.
     pub(super) fn is_paused_repeatedly(&self) -> bool {
@@ -49,6 +57,7 @@ impl PeakDelay {
     /// Keeps the peak over the time without a session, which has no samples.
     pub(super) fn start_session(&self, now: Timestamp) {
         self.pause_count.set(0);
+        self.has_slow_link.set(false);
         match self.is_late() {
             true => self.peak.set((self.get_delay(), now)),
             false => (_, _) = (self.peak.take(), self.exceeded_at.take()),
@@ -64,6 +73,11 @@ impl PeakDelay {
         now: Timestamp,
     ) {
         self.pause_count.update(|count| if lateness > MAX_HOLDER_DELAY { count + 1 } else { 0 });
+        // The reply to a frame from before a pause can follow the sample of that pause.
+        let pause_time = lateness + self.previous_lateness.replace(lateness);
+        if round_trip > MAX_HOLDER_DELAY.max(2 * pause_time) {
+            self.has_slow_link.set(true);
+        }
         // A slow link shows its round trip only once in that time.
         let (sample, (peak, sampled_at)) = (round_trip.max(lateness), self.peak.get());
         if sample.max(MAX_HOLDER_DELAY) >= peak
