@@ -24,7 +24,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
 use self::chains::ChainLink;
-use self::combining::{Replay, Run};
+use self::combining::{Replay, Run, find_refusal_cause};
 use self::ranges::{OrderedKey, PendingRange};
 use crate::reservation::{MAX_LOOKUP_BYTES, OPERATION_BYTES, measure_result};
 
@@ -431,7 +431,8 @@ impl Scheduler {
             |(_, operation): &(_, &Operation)| matches!(operation.state, State::Combined { .. });
         let run: Vec<_> =
             self.iterate_chain(first).take_while(is_combined).map(|(member, _)| member).collect();
-        if result == Err(Error::PoolFull) && self.dissolve_run(&run) {
+        if let Some(cause) = find_refusal_cause(&result) {
+            self.dissolve_run(&run, cause);
             let submitted_at = self.get_operation_mut(first).submitted_at;
             return self.remove_blocker(first, false, submitted_at, submitter);
         }

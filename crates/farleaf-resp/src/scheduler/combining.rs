@@ -95,37 +95,44 @@ impl Replay {
             }
             (Ok(value), _) => Ok(Response::Value(value.as_deref().map(Bytes::from_slice))),
             (Err(Error::OutcomeUnknown(cause)), Request::Get(_)) => Err(Error::NotApplied(*cause)),
-            (Err(Error::PoolFull), Request::Get(_)) => Err(Error::NotApplied(Cause::PoolFull)),
             (Err(error), _) => Err(error.clone()),
         }
     }
 }
 
+/// Returns the cause of `result` if that is a refusal for lack of a writable node, which depends on the value.
+#[inline]
+pub(super) fn find_refusal_cause(result: &OperationResult) -> Option<Cause> {
+    match result {
+        Err(Error::PoolFull) => Some(Cause::PoolFull),
+        Err(Error::NotApplied(Cause::NoBackup)) => Some(Cause::NoBackup),
+        _ => None,
+    }
+}
+
 /// Returns those of `writes`, the writes of a refused run, that a full pool would refuse alone: their
-/// conditions hold, and their values are no shorter than that of the run. Returns `None` if none has a value.
-fn list_refused_writes(writes: &[(Sequence, &Write)]) -> Option<Vec<Sequence>> {
-    writes.iter().find(|(_, write)| write.value.is_some())?;
+/// conditions hold, and their values are no shorter than that of the run. A delete is the shortest.
+fn list_refused_writes(writes: &[(Sequence, &Write)]) -> Vec<Sequence> {
     let mut later_writes = writes[1..].iter().map(|(_, write)| *write);
     let run = later_writes.try_fold(Run::start(writes[0].1), Run::append_write);
     let run = run.expect("these writes were combined before");
     // A write needs room only if its condition holds, so that of the run holds until the key changes.
-    let (mut is_unchanged, refused_length) = (true, run.value.map_or(0, <[u8]>::len));
+    let (mut is_unchanged, refused_length) = (true, run.value.map(<[u8]>::len));
     let refused = writes.iter().filter(|(_, write)| {
-        let is_refused = write.value.as_ref().is_some_and(|value| value.len() >= refused_length)
+        let is_refused = write.value.as_ref().map(Bytes::len) >= refused_length
             && (write.condition == Condition::Always
                 || (is_unchanged && write.condition == *run.condition));
         is_unchanged &= is_refused;
         is_refused
     });
-    Some(refused.map(|(member, _)| *member).collect())
+    refused.map(|(member, _)| *member).collect()
 }
 
 impl Scheduler {
     /// Makes the operations of `run`, which a full pool has refused, wait again. Those that it would refuse
-    /// alone will fail, and the first has one blocker for the caller to remove. Returns `false` without a
-    /// change if none stores a value.
+    /// alone will fail for `cause`, and the first has one blocker for the caller to remove.
     #[cold]
-    pub(super) fn dissolve_run(&mut self, run: &[Sequence]) -> bool {
+    pub(super) fn dissolve_run(&mut self, run: &[Sequence], cause: Cause) {
         let find_write = |&member: &Sequence| {
             let State::Combined { request, .. } = &self.find_operation(member)?.state else {
                 unreachable!("the run has only combined operations")
@@ -134,13 +141,13 @@ impl Scheduler {
             Some((member, write))
         };
         let writes: Vec<_> = run.iter().filter_map(find_write).collect();
-        let Some(refused_members) = list_refused_writes(&writes) else { return false };
+        let refused_members = list_refused_writes(&writes);
         // Otherwise the same run would form again.
         self.get_operation_mut(run[1]).starts_run |= refused_members.is_empty();
         for member in refused_members {
             if let State::Combined { cancellation, .. } = &mut self.get_operation_mut(member).state
             {
-                *cancellation = Some(Cause::PoolFull);
+                *cancellation = Some(cause);
             }
         }
         let mut blocker_counts = FxHashMap::from_iter([(run[0], 1)]);
@@ -157,6 +164,5 @@ impl Scheduler {
                 *blocker_counts.entry(dependent).or_default() += 1;
             }
         }
-        true
     }
 }

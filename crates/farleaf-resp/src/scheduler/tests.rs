@@ -175,7 +175,9 @@ fn in_a_full_pool_only_writes_that_would_fail_alone_fail_and_the_rest_is_sequent
                 Response::Written { applied: true, .. }
             )
     };
-    for seed in 0..1000 {
+    // A pool that lacks a backup cannot tell whether it is full.
+    let refusals = [Error::PoolFull, Error::NotApplied(Cause::NoBackup)];
+    for (seed, refusal) in (0..1000).flat_map(|seed| refusals.iter().map(move |it| (seed, it))) {
         let (mut random, mut scheduler) = (Rng::with_seed(seed), Scheduler::default());
         let mut requests: Vec<_> = (0..60).map(|_| generate_request(&mut random, 2)).collect();
         for request in &mut requests {
@@ -194,7 +196,7 @@ fn in_a_full_pool_only_writes_that_would_fail_alone_fail_and_the_rest_is_sequent
                 continue;
             };
             let result = match is_refused(&map, &request) {
-                true => Err(Error::PoolFull),
+                true => Err(refusal.clone()),
                 false => Ok(execute_request(&mut map, &request)),
             };
             scheduler.finish_operation(sequence, result, &mut submit);
@@ -202,7 +204,7 @@ fn in_a_full_pool_only_writes_that_would_fail_alone_fail_and_the_rest_is_sequent
         let mut expected_map = BTreeMap::new();
         for request in &requests {
             match scheduler.pop_result().unwrap() {
-                Err(Error::PoolFull) if is_refused(&expected_map, request) => {}
+                Err(error) if error == *refusal && is_refused(&expected_map, request) => {}
                 result => {
                     assert_eq!(
                         result,
@@ -229,6 +231,22 @@ fn a_full_pool_refuses_a_pipeline_of_equal_writes_on_one_key_twice_and_not_once_
         (0..2).for_each(|it| scheduler.finish_operation(it, Err(Error::PoolFull), &mut submit));
         assert!((0..500).all(|_| scheduler.pop_result() == Some(Err(Error::PoolFull))));
         assert_eq!(submitted, [0, 1]);
+    }
+}
+
+/// The old value of the key is large, and in a shard without a backup.
+#[test]
+fn a_lookup_that_is_combined_with_a_refused_delete_runs_alone() {
+    let (mut scheduler, refusal) = (Scheduler::default(), Err(Error::NotApplied(Cause::NoBackup)));
+    let mut submit = create_submitter(|_, _| {});
+    let (key, condition) = (Bytes::new(), Condition::Always);
+    let delete = Request::Write(Write { key, value: None, condition, return_previous: false });
+    for request in [delete.clone(), delete, Request::Get(Bytes::new())] {
+        scheduler.push_request(request, 100, Instant::now(), &mut submit);
+    }
+    for (sequence, result) in (0..).zip([refusal.clone(), refusal, Ok(Response::Value(None))]) {
+        scheduler.finish_operation(sequence, result.clone(), &mut submit);
+        assert_eq!((scheduler.pop_result(), scheduler.pop_result()), (Some(result), None));
     }
 }
 
