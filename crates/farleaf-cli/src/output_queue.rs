@@ -5,7 +5,6 @@
 
 use std::io::{self, Write};
 use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, PoisonError};
-use std::thread;
 use std::time::Duration;
 
 /// A message that arrives while this many bytes wait is dropped.
@@ -35,8 +34,12 @@ pub(crate) struct OutputQueue {
 impl OutputQueue {
     fn start(output: impl Write + Send + 'static) -> &'static Self {
         let queue = &*Box::leak(Box::<Self>::default());
-        let builder = thread::Builder::new().name("output".to_owned());
-        builder.spawn(|| queue.write_messages(output)).expect("a new process can start a thread");
+        if let Err(error) = farleaf_socket::start_thread("output", || queue.write_messages(output))
+        {
+            // The report of a panic would wait for this queue.
+            let _ = writeln!(io::stderr(), "error: cannot start a thread: {error}");
+            std::process::exit(1);
+        }
         queue
     }
 
@@ -100,6 +103,7 @@ impl Write for &OutputQueue {
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader};
+    use std::thread;
 
     use super::*;
 

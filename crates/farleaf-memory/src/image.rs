@@ -5,16 +5,17 @@
 //! in no order, so that several threads can write and read them.
 
 use std::fs::File;
+use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::{io, panic, thread};
 
 use farleaf_fabric::wire::{METADATA_REGION_BYTES, SAVED_SCRATCH_BYTES, WORD_BYTES};
 use farleaf_fabric::{Epoch, Incarnation, Region, StartId};
 use polymur_hash::PolymurHash;
+use rayon_core::ThreadPool;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -171,7 +172,7 @@ pub(crate) fn write_image(
     regions: &[Words; 3],
     word_ranges: impl Iterator<Item = (Region, Range<usize>)>,
     control: SavedControl,
-    thread_count: usize,
+    threads: Option<&ThreadPool>,
 ) -> io::Result<u64> {
     let split_range = |(region, words): (Region, Range<usize>)| {
         words.clone().step_by(SEGMENT_WORDS).map(move |start| Segment {
@@ -182,7 +183,7 @@ pub(crate) fn write_image(
     };
     let segments: Vec<_> = word_ranges.flat_map(split_range).collect();
     let (file_length, hash) = (AtomicU64::new(0), control.create_segment_hash());
-    let written = map_segments(&segments, thread_count, |segment, buffer| {
+    let written = map_segments(&segments, threads, |segment, buffer| {
         segment.clone().write(regions, &hash, file, &file_length, buffer)
     })?;
     let manifest = Manifest {
@@ -203,7 +204,7 @@ pub(crate) fn read_image(
     file: &File,
     regions: &[Words; 3],
     scratch_slot_bytes: u32,
-    thread_count: usize,
+    threads: Option<&ThreadPool>,
 ) -> Result<SavedControl, ImageError> {
     let Manifest { region_word_counts, control, segments } = read_manifest(file)?;
     if region_word_counts != regions.each_ref().map(|words| words.len())
@@ -213,9 +214,7 @@ pub(crate) fn read_image(
         return Err(ImageError::OtherSize { capacity_bytes });
     }
     let hash = control.create_segment_hash();
-    map_segments(&segments, thread_count, |segment, buffer| {
-        segment.read(regions, &hash, file, buffer)
-    })?;
+    map_segments(&segments, threads, |segment, buffer| segment.read(regions, &hash, file, buffer))?;
     Ok(control)
 }
 
@@ -245,11 +244,11 @@ fn read_bytes(file: &File, offset: u64, buffer: &mut [u8]) -> Result<(), ImageEr
     })
 }
 
-/// Applies `process` to each of `segments` on up to `thread_count` threads, this one included. Each
+/// Applies `process` to each of `segments` on `threads`, or else on this thread. Each
 /// thread passes a buffer of its own. The results are in no order.
 fn map_segments<T: Send, E: Send>(
     segments: &[Segment],
-    thread_count: usize,
+    threads: Option<&ThreadPool>,
     process: impl Fn(&Segment, &mut Vec<u8>) -> Result<T, E> + Sync,
 ) -> Result<Vec<T>, E> {
     let next_index = AtomicUsize::new(0);
@@ -258,14 +257,9 @@ fn map_segments<T: Send, E: Send>(
         let share = std::iter::from_fn(|| segments.get(next_index.fetch_add(1, Relaxed)));
         share.map(|segment| process(segment, &mut buffer)).collect::<Result<Vec<_>, _>>()
     };
-    thread::scope(|scope| {
-        // At a limit on threads, fewer of them do the work.
-        let spawn_thread = |_| thread::Builder::new().spawn_scoped(scope, process_share).ok();
-        let threads: Vec<_> = (1..thread_count).filter_map(spawn_thread).collect();
-        let mut results = process_share()?;
-        for thread in threads {
-            results.extend(thread.join().unwrap_or_else(|payload| panic::resume_unwind(payload))?);
-        }
-        Ok(results)
-    })
+    let shares = match threads {
+        Some(threads) => threads.broadcast(|_| process_share()),
+        None => vec![process_share()],
+    };
+    Ok(shares.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
 }

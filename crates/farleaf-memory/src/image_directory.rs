@@ -6,6 +6,8 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use rayon_core::{ThreadBuilder, ThreadPool, ThreadPoolBuilder};
+
 use crate::image::ImageError;
 use crate::memory::Memory;
 
@@ -32,6 +34,7 @@ pub(crate) struct ImageDirectory {
     _saving_lock: File,
     /// The image is complete, so a repeated save only syncs its name, and needs no room for a second one.
     is_written: bool,
+    save_threads: Option<ThreadPool>,
 }
 
 impl ImageDirectory {
@@ -63,6 +66,7 @@ impl ImageDirectory {
             serving_lock: Some(serving_lock),
             _saving_lock: saving_lock,
             is_written: false,
+            save_threads: None,
         })
     }
 
@@ -101,7 +105,13 @@ impl ImageDirectory {
     pub(crate) fn load_image(&self, memory: &Memory) -> io::Result<()> {
         let (path, started_at) = (self.get_image_path(), Instant::now());
         let file = File::open(&path).map_err(ImageError::from);
-        match file.and_then(|file| memory.load_image(&file, LOAD_THREAD_COUNT)) {
+        let load_file = |file| {
+            ThreadPoolBuilder::new()
+                .num_threads(LOAD_THREAD_COUNT)
+                .build_scoped(ThreadBuilder::run, |threads| memory.load_image(&file, Some(threads)))
+                .unwrap_or_else(|_| memory.load_image(&file, None))
+        };
+        match file.and_then(load_file) {
             Ok(()) if self.locate_resumption(memory).is_some_and(|record| record.exists()) => {
                 let message = format!(
                     "a server has resumed from it before, so it lacks the writes since then; remove the \
@@ -130,6 +140,15 @@ impl ImageDirectory {
             }
         }
         Ok(())
+    }
+
+    /// Starts the threads of the save now, since a thread that starts without free memory aborts the
+    /// process. At a limit on threads, the caller of the save does its work.
+    pub(crate) fn start_save_threads(&mut self) {
+        let builder = ThreadPoolBuilder::new().thread_name(|index| format!("save-{index}"));
+        let threads = builder.num_threads(SAVE_THREAD_COUNT).build().ok();
+        // A broadcast returns once every thread runs.
+        self.save_threads = threads.inspect(|threads| _ = threads.broadcast(|_| ()));
     }
 
     /// Removes the image durably. After the first write it is old, and a crash must not bring it back.
@@ -182,7 +201,7 @@ impl ImageDirectory {
                 // The volume may have room for only one image, and this server has joined a pool since.
                 let _ = fs::remove_file(self.path.join(DAMAGED_FILE_NAME));
                 let file = create_file(&partial_path)?;
-                memory.save_image(&file, SAVE_THREAD_COUNT)?;
+                memory.save_image(&file, self.save_threads.as_ref())?;
                 file.sync_all()?;
                 fs::rename(&partial_path, &path)?;
                 self.is_written = true;

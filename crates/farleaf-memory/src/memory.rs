@@ -10,6 +10,7 @@ use std::time::Duration;
 use farleaf_fabric::control::{Answer, Call, LeaseTable, Refusal, ServerInfo};
 use farleaf_fabric::wire::{METADATA_REGION_BYTES, SAVED_SCRATCH_BYTES, Verb, WORD_BYTES};
 use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, StartId, Timestamp};
+use rayon_core::ThreadPool;
 
 use crate::image::{ImageError, SavedControl, read_image, write_image};
 use crate::leases::{Lease, Leases, Row};
@@ -98,7 +99,7 @@ impl Memory {
 
     /// Ends every lease, writes the state of the server to the empty `file`, and returns its length.
     /// No connection may execute a frame afterwards, or the image would be old.
-    pub fn save_image(&self, file: &File, thread_count: usize) -> io::Result<u64> {
+    pub fn save_image(&self, file: &File, threads: Option<&ThreadPool>) -> io::Result<u64> {
         self.end_leases();
         let mut control = self.lock_control();
         // A save can follow a failure to zero a slot.
@@ -127,7 +128,7 @@ impl Memory {
         });
         let whole_regions = [Region::Data, Region::Metadata]
             .map(|region| (region, 0..self.regions[region as usize].len()));
-        write_image(file, &self.regions, slots.chain(whole_regions), saved, thread_count)
+        write_image(file, &self.regions, slots.chain(whole_regions), saved, threads)
     }
 
     /// Ends every lease, once no connection runs, and allows a save after a panic. An interrupted frame
@@ -142,9 +143,9 @@ impl Memory {
 
     /// Gives this new server the state that [`Memory::save_image`] wrote to `file`, under the id of
     /// its own start. After an error it is empty.
-    pub fn load_image(&self, file: &File, thread_count: usize) -> Result<(), ImageError> {
+    pub fn load_image(&self, file: &File, threads: Option<&ThreadPool>) -> Result<(), ImageError> {
         let mut control = self.lock_control();
-        let saved = read_image(file, &self.regions, self.options.scratch_slot_bytes, thread_count);
+        let saved = read_image(file, &self.regions, self.options.scratch_slot_bytes, threads);
         let SavedControl { incarnation, epoch, mut starts, leases, lease_table_version, .. } =
             saved.inspect_err(|_| self.reset(&mut control, Timestamp(0)))?;
         starts.drain(..starts.len().saturating_sub(MAX_STARTS));

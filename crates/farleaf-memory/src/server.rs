@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use farleaf_fabric::{Incarnation, Timestamp, Token};
-use farleaf_socket::{Acceptor, BoundSocket, HttpServer, bind_listener};
+use farleaf_socket::{Acceptor, BoundSocket, HttpServer, bind_listener, start_thread};
 
 use crate::event_loop::EventLoop;
 use crate::image_directory::{IMAGE_FILE_NAME, ImageDirectory};
@@ -110,7 +110,7 @@ impl Server {
                 options.memory.get_max_image_bytes(),
             )
         };
-        let directory = options.data_directory.as_deref().map(open_directory).transpose()?;
+        let mut directory = options.data_directory.as_deref().map(open_directory).transpose()?;
         let http_listener = options.metrics_listen.as_ref().map(|it| bind_listener(it, None));
         let http_listener = http_listener.transpose()?;
         let incarnation = Incarnation(getrandom::u64().map_err(io::Error::other)?);
@@ -130,17 +130,23 @@ impl Server {
         for index in 0..shared.options.thread_count {
             let (inbox, event_loop) = EventLoop::new(shared.clone())?;
             inboxes.push(inbox);
-            let builder = thread::Builder::new().name(format!("memory-{index}"));
-            threads.push(builder.spawn(move || event_loop.run().expect("epoll and timerfd work"))?);
+            let run_loop = move || event_loop.run().expect("epoll and timerfd work");
+            threads.push(start_thread(format!("memory-{index}"), run_loop)?);
         }
         let start_http = |listener| HttpServer::start(listener, MemoryEndpoints(shared.clone()));
         let http_server = http_listener.map(start_http).transpose()?;
-        let acceptor = directory.iter().try_for_each(|directory| {
-            directory.remove_image().map(|()| directory.record_resumption(&memory))
-        });
-        let acceptor = acceptor.and_then(|()| socket.listen()).and_then(|listener| {
-            Acceptor::start(listener, inboxes, shared.options.max_connections, b"")
-        });
+        // No thread starts after the removal of the image.
+        let create_listener = || {
+            if let Some(directory) = &mut directory {
+                directory.start_save_threads();
+                directory.remove_image()?;
+                directory.record_resumption(&memory);
+            }
+            socket.listen()
+        };
+        let max_connections = shared.options.max_connections;
+        let acceptor =
+            Acceptor::start_before_listening(create_listener, inboxes, max_connections, b"");
         let mut server = Self { address, memory, acceptor: None, threads, http_server, directory };
         match acceptor {
             Ok(acceptor) => server.acceptor = Some(acceptor),

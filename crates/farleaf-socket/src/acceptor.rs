@@ -12,6 +12,7 @@ use std::time::Duration;
 use socket2::SockRef;
 
 use crate::socket::Socket;
+use crate::threads::start_thread;
 
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -104,11 +105,24 @@ impl Acceptor {
         max_connections: usize,
         refusal: &'static [u8],
     ) -> io::Result<Self> {
-        let listener = Arc::new(listener);
-        let thread = std::thread::Builder::new().name("acceptor".to_owned()).spawn({
-            let listener = listener.clone();
-            move || accept_connections(&listener, &inboxes, max_connections, refusal)
+        Self::start_before_listening(|| Ok(listener), inboxes, max_connections, refusal)
+    }
+
+    /// Like [`Acceptor::start`], but calls `create_listener` only once the thread runs.
+    pub fn start_before_listening(
+        create_listener: impl FnOnce() -> io::Result<TcpListener>,
+        inboxes: Vec<InboxSender>,
+        max_connections: usize,
+        refusal: &'static [u8],
+    ) -> io::Result<Self> {
+        let (sender, receiver) = channel::<Arc<TcpListener>>();
+        let thread = start_thread("acceptor", move || {
+            if let Ok(listener) = receiver.recv() {
+                accept_connections(&listener, &inboxes, max_connections, refusal);
+            }
         })?;
+        let listener = Arc::new(create_listener()?);
+        sender.send(listener.clone()).map_err(io::Error::other)?;
         Ok(Self { listener, thread: Some(thread) })
     }
 }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -15,6 +15,8 @@ use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpListener;
 use tokio::task::AbortHandle;
+
+use crate::threads::start_thread;
 
 /// A further connection closes the oldest, so that idle ones cannot delay a readiness probe.
 const MAX_CONNECTIONS: usize = 64;
@@ -52,7 +54,7 @@ impl HttpServer {
         let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
         let accepting = runtime.spawn(accept_connections(listener, Arc::new(endpoints)));
         let task = accepting.abort_handle();
-        let thread = thread::Builder::new().name("http".to_owned()).spawn(move || {
+        let thread = start_thread("http", move || {
             // The task ends only by its abort.
             let _ = runtime.block_on(accepting);
             runtime.shutdown_background();

@@ -9,6 +9,7 @@ mod byte_queue;
 mod http;
 mod listener;
 mod socket;
+mod threads;
 
 pub use acceptor::{Acceptor, Inbox, InboxSender, create_inbox};
 pub use activity::Activity;
@@ -16,3 +17,4 @@ pub use byte_queue::ByteQueue;
 pub use http::{Endpoints, HttpServer};
 pub use listener::{BoundSocket, bind_listener};
 pub use socket::Socket;
+pub use threads::start_thread;

@@ -1,6 +1,8 @@
 //! `farleaf memory`
 
 use std::num::NonZeroUsize;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +12,7 @@ use farleaf_memory::{Server, ServerOptions};
 use crate::arguments::{parse_address, parse_capacity, parse_duration};
 use crate::data_directory::DataDirectoryArguments;
 use crate::output::announce_addresses;
+use crate::output_queue::STANDARD_OUTPUT;
 use crate::secrets::TokenArguments;
 use crate::signals::StopSignals;
 use crate::{memory_reserve, panics};
@@ -52,6 +55,8 @@ impl Arguments {
         // Every server gets the same calls and runs on the same kernel, so all may panic together.
         panics::terminate_on_panic();
         memory_reserve::terminate_on_failed_allocation().context("cannot reserve memory")?;
+        // Its thread must start while the image still exists.
+        LazyLock::force(&STANDARD_OUTPUT);
         let mut server = Server::start(ServerOptions {
             metrics_listen: self.metrics,
             data_directory: self.data_directory.get_path(),
@@ -62,8 +67,11 @@ impl Arguments {
             force_torn_reads: self.force_torn_reads,
             ..defaults
         })?;
-        announce_addresses(server.get_address(), server.get_metrics_address());
-        signals.wait_for_signal();
+        // The hook records a panic, and the save must follow it.
+        _ = panic::catch_unwind(AssertUnwindSafe(|| {
+            announce_addresses(server.get_address(), server.get_metrics_address());
+            signals.wait_for_signal();
+        }));
         // Further signals have no effect, since one stop can arrive as several.
         server.stop_and_save_with_retries();
         ensure!(!panics::has_panicked(), "stopped after a panic");

@@ -38,7 +38,7 @@ fn create_image_with(data: &[u8]) -> Vec<u8> {
     client.run_call(Call::SetReady);
     assert!(memory.is_ready());
     let mut file = tempfile::tempfile().unwrap();
-    memory.save_image(&file, 3).unwrap();
+    memory.save_image(&file, Some(&create_threads())).unwrap();
     assert!(!client.has_live_lease());
     let mut image = Vec::new();
     file.rewind().and_then(|()| file.read_to_end(&mut image)).unwrap();
@@ -49,7 +49,7 @@ fn load_image(image: &[u8]) -> (Arc<Memory>, Result<(), ImageError>) {
     let mut file: File = tempfile::tempfile().unwrap();
     file.write_all(image).unwrap();
     let memory = Memory::new(*create_memory().get_options(), Incarnation(NEW_START)).unwrap();
-    let result = memory.load_image(&file, 3);
+    let result = memory.load_image(&file, Some(&create_threads()));
     (memory, result)
 }
 
@@ -171,7 +171,7 @@ fn the_image_of_a_server_whose_leases_have_filled_their_mailboxes_fits_its_capac
         let words = memory.get_words(address, options.scratch_slot_bytes as usize).unwrap();
         words.iter().for_each(|word| word.store(7, Relaxed));
     }
-    let byte_count = memory.save_image(&tempfile::tempfile().unwrap(), 1).unwrap();
+    let byte_count = memory.save_image(&tempfile::tempfile().unwrap(), None).unwrap();
     assert!(byte_count < options.capacity_bytes / 8, "byte_count is {byte_count}");
 }
 
@@ -212,7 +212,7 @@ fn the_image_of_a_small_full_server_with_hundreds_of_leases_fits_its_capacity() 
         fill_words(Region::Scratch, offset + (66 << 10), 8);
     }
     assert!(
-        memory.save_image(&tempfile::tempfile().unwrap(), 1).unwrap() <= options.capacity_bytes
+        memory.save_image(&tempfile::tempfile().unwrap(), None).unwrap() <= options.capacity_bytes
     );
 }
 
@@ -235,7 +235,7 @@ fn the_largest_image_is_within_its_bound() {
         let words = memory.get_words(Address { region, offset: 0 }, byte_count).unwrap();
         words.iter().for_each(|word| word.store(u64::MAX, Relaxed));
     }
-    let byte_count = memory.save_image(&tempfile::tempfile().unwrap(), 1).unwrap();
+    let byte_count = memory.save_image(&tempfile::tempfile().unwrap(), None).unwrap();
     let max_bytes = options.get_max_image_bytes();
     assert!(
         (max_bytes / 100 * 99..=max_bytes).contains(&byte_count),
@@ -298,4 +298,8 @@ fn a_copy_of_an_image_that_has_been_used_in_the_directory_is_an_error_and_stays(
     assert!(error.contains("a server has resumed from it before"), "{error}");
     fs::remove_dir_all(path.join("resumed")).unwrap();
     assert_eq!(Server::start(options).unwrap().get_memory().get_info().incarnation, INCARNATION);
+}
+
+fn create_threads() -> rayon_core::ThreadPool {
+    rayon_core::ThreadPoolBuilder::new().num_threads(3).build().unwrap()
 }

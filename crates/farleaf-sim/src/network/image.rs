@@ -33,7 +33,7 @@ impl Network {
             }
         }
         let file = tempfile::tempfile().expect("a temporary file can be created");
-        memory.save_image(&file, 1).expect("the image can be written");
+        memory.save_image(&file, None).expect("the image can be written");
         Some(Image { file, options: *memory.get_options(), was_used: Cell::new(false) })
     }
 
@@ -45,7 +45,7 @@ impl Network {
         self.kill_server(server);
         let memory = Memory::new(image.options, Incarnation(self.random.u64(1..)));
         let memory = memory.expect("the regions of a server can be mapped");
-        memory.load_image(&image.file, 1).expect("the image is intact");
+        memory.load_image(&image.file, None).expect("the image is intact");
         if image.was_used.replace(true) {
             self.fencing.forget_revocations(memory.get_info().incarnation);
         }

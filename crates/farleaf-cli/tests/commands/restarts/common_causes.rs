@@ -52,21 +52,67 @@ fn send_incomplete_frame(address: &str) -> io::Result<TcpStream> {
     stream.write_all(&vec![0; MAX_BODY_BYTES - 1]).map(|()| stream)
 }
 
+/// Sets `RLIMIT_AS` to `deficit_bytes` less than `process` has mapped.
+fn limit_address_space(process: &Process, deficit_bytes: u64) {
+    let status = procfs::process::Process::new(process.get_id().cast_signed()).unwrap();
+    let byte_count = Some(status.stat().unwrap().vsize - deficit_bytes);
+    let limit = Rlimit { current: byte_count, maximum: byte_count };
+    prlimit(Some(get_pid(process)), Resource::As, limit).unwrap();
+}
+
 #[test]
 fn servers_that_all_run_out_of_memory_save_it() {
     let mut pool = SavingPool::start(3);
     // By default the allocator maps 1 GiB ahead of need.
     let processes = pool.restart_with(|it| _ = it.env("MIMALLOC_ARENA_RESERVE", "32MiB"));
     for (process, node) in processes.iter().zip(&pool.pool.nodes) {
-        let status = procfs::process::Process::new(process.get_id().cast_signed()).unwrap();
-        let mapped_bytes = Some(status.stat().unwrap().vsize);
-        let limit = Rlimit { current: mapped_bytes, maximum: mapped_bytes };
-        prlimit(Some(get_pid(process)), Resource::As, limit).unwrap();
+        limit_address_space(process, 0);
         let streams: Vec<_> =
             (0..500).map_while(|_| send_incomplete_frame(node.get_address()).ok()).collect();
         assert!(streams.len() < 500, "no allocation has failed");
     }
     pool.assert_saved(processes, 1);
+}
+
+#[test]
+fn servers_that_can_map_no_more_memory_save_theirs() {
+    let mut pool = SavingPool::start(3);
+    // An event loop that ends unmaps its signal stack, and leaves its stack to the next thread.
+    let mut processes = pool.restart_with(|it| _ = it.arg("--threads=1"));
+    for process in &mut processes {
+        limit_address_space(process, 1 << 20);
+        process.terminate();
+    }
+    pool.assert_saved(processes, 0);
+}
+
+/// Each thread maps a stack, so one of these limits fails each thread of a start.
+#[test]
+fn a_start_that_cannot_create_a_thread_keeps_its_image() {
+    const STACK_BYTES: u64 = 1 << 30;
+    let mut pool = SavingPool::start(3);
+    pool.stop_servers(&[0, 1, 2]);
+    let address = pool.pool.nodes[0].get_address();
+    let try_start = |half_stack_count: &u64| {
+        let limit_kib = (half_stack_count * STACK_BYTES / 2) >> 10;
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("ulimit -v {limit_kib} && exec \"$@\""), "sh"]);
+        command.arg(create_command(&[]).get_program());
+        command.args(["memory", "--capacity=64MiB", "--threads=1", "--listen", address]);
+        command.env("FARLEAF_DATA_DIR", pool.directory.path());
+        command.env("RUST_MIN_STACK", STACK_BYTES.to_string()).env("RUST_BACKTRACE", "0");
+        let mut process = Process::spawn(command).unwrap();
+        wait_until("the server listens or exits", || {
+            process.get_exit_status().is_some() || TcpStream::connect(address).is_ok()
+        });
+        process.terminate();
+        let status = process.wait_for_exit().unwrap();
+        assert!(pool.locate_image(0).exists(), "no image after {status} at {limit_kib} KiB");
+        status.success()
+    };
+    assert!((2..40).find(try_start).is_some_and(|half_stack_count| half_stack_count > 4));
+    pool.start_servers(&[0, 1, 2]);
+    pool.assert_entries("first");
 }
 
 #[test]
