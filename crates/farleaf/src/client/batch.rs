@@ -4,14 +4,11 @@ use std::collections::VecDeque;
 
 use farleaf_tree::{Bytes, Cause, Condition, Error, Request, Write};
 
-use super::throughput::Throughput;
 use super::{Client, copy_bytes, unwrap_value, validate_entry};
 
 /// A larger batch runs as consecutive messages, so that it neither overloads a worker nor times out
-/// in its queue.
-const MAX_MESSAGE_REQUESTS: usize = 4096;
-/// Each write can need a leaf of its own, so the first message has about that many bytes of leaves.
-const FIRST_MESSAGE_WRITES: usize = 256;
+/// in its queue. Each request can move a leaf of its own, and this many are about [`MAX_MESSAGE_BYTES`].
+const MAX_MESSAGE_REQUESTS: usize = 256;
 /// A message of writes ends once it has this many bytes, like a chunk of a load.
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
@@ -63,14 +60,9 @@ impl Client {
     ) -> Result<(), Error> {
         let mut writes = create_writes(entries)?.into_iter();
         let (call, mut may_have_applied) = (self.start_call()?, false);
-        let mut throughput = Throughput::new(self.0.threads.options.get_timeout());
-        let mut write_limit = FIRST_MESSAGE_WRITES;
         while writes.len() > 0 {
-            let max_request_count = write_limit.min(self.get_max_message_requests());
-            let requests = take_message(&mut writes, max_request_count);
-            let request_count = requests.len();
+            let requests = take_message(&mut writes, self.get_max_message_requests());
             let outcomes = call.submit_batch(self.assign_thread(), requests).await;
-            write_limit = throughput.record_completion(request_count).max(FIRST_MESSAGE_WRITES);
             let outcomes = outcomes.unwrap_or_else(|error| vec![Err(error)]);
             may_have_applied |= outcomes
                 .iter()

@@ -21,7 +21,7 @@ pub(super) struct StartedCalls {
 #[derive(Default)]
 struct State {
     call_count: usize,
-    /// When a worker of the closing client last had a request.
+    /// When a worker of the closing client last had a request, or a scan returned an entry.
     active_at: Option<Instant>,
 }
 
@@ -43,6 +43,14 @@ impl StartedCalls {
         let active_at = &mut self.lock_state().active_at;
         active_at.take_if(|_| has_request);
         active_at.get_or_insert_with(Instant::now).elapsed()
+    }
+
+    /// Restarts the idle time for a call that makes progress without a request.
+    #[inline]
+    pub(super) fn record_activity(&self) {
+        if self.is_closing() {
+            self.measure_idle_time(true);
+        }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {

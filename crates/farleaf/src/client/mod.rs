@@ -237,8 +237,8 @@ impl Client {
     /// Finishes the operations that have started, releases all locks and leaves the pool. Later
     /// operations of every handle fail as not applied.
     ///
-    /// A scan, a batch, a bulk load or a bulk delete needs to be polled or dropped meanwhile. Once the client
-    /// has had no request for its timeout, the rest of such a call fails.
+    /// A scan, a batch, a bulk load or a bulk delete needs to be polled or dropped meanwhile. Once none
+    /// has made progress for the timeout, the rest of such a call fails.
     pub async fn close(&self) {
         self.0.threads.close();
         self.0.exit.clone().await.ok();

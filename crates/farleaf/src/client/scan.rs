@@ -154,6 +154,9 @@ impl Scan {
     pub(crate) fn pop_entry(&mut self) -> Option<(Bytes, Bytes)> {
         let index = Some(self.next_index).filter(|&index| index < self.page.len())?;
         self.next_index += 1;
+        if self.call.is_some() {
+            self.client.0.threads.calls.record_activity();
+        }
         Some((
             Bytes::from_slice(self.page.get_key(index)),
             Bytes::from_slice(self.page.get_value(index)),

@@ -139,6 +139,24 @@ fn close_finishes_a_started_scan_and_refuses_a_later_one() {
 }
 
 #[test]
+fn close_finishes_a_scan_whose_consumer_takes_longer_than_the_timeout_for_one_page() {
+    let cluster = start_cluster(64);
+    connect_client(&cluster.get_options()).bulk_load(create_entries(10_000)).unwrap();
+    let timeout = Duration::from_secs(2);
+    let client = connect_client(&cluster.get_options().with_timeout(timeout));
+    let mut scan = client.scan(..);
+    scan.next().unwrap().unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| client.close());
+        for _ in 0..30 {
+            std::thread::sleep(timeout / 20);
+            scan.next().unwrap().unwrap();
+        }
+        assert_eq!(scan.map(Result::unwrap).count(), 10_000 - 31);
+    });
+}
+
+#[test]
 fn close_returns_although_a_started_scan_is_idle_and_the_rest_of_the_scan_fails() {
     let cluster = start_cluster(64);
     let client = connect_client(&cluster.get_options());

@@ -99,6 +99,33 @@ fn a_put_many_of_keys_in_as_many_leaves_ends_on_a_slow_link() {
 }
 
 #[test]
+fn a_put_many_of_adjacent_keys_and_then_keys_in_many_leaves_ends_on_a_slow_link() {
+    let create_keys = |step| (0..4096 * 8_u32).step_by(step).map(u32::to_be_bytes);
+    run_on_slow_link(
+        |client| _ = client.bulk_load(create_keys(1).map(|key| (key, [0; 480]))).unwrap(),
+        |client| {
+            let adjacent_keys = (0..=255).map(|byte| vec![0, 0, 0, 0, byte]);
+            let keys = adjacent_keys.chain(create_keys(8).map(Vec::from));
+            client.put_many(keys.map(|key| (key, [1; 8]))).unwrap();
+            assert_eq!(client.get(8_u32.to_be_bytes()).unwrap().as_deref(), Some(&[1; 8][..]));
+        },
+    );
+}
+
+/// Each lookup reads a block with a long value, and returns none.
+#[test]
+fn a_get_many_that_returns_few_bytes_ends_on_a_slow_link() {
+    let create_keys = |step| (0..4096 * 4_u32).step_by(step).map(u32::to_be_bytes);
+    run_on_slow_link(
+        |client| _ = client.bulk_load(create_keys(1).map(|key| (key, [0; 1000]))).unwrap(),
+        |client| {
+            let values = client.get_many(create_keys(4).map(|key| [&key[..], b"+"].concat()));
+            assert_eq!(values.map(|it| it.iter().filter(|it| it.is_none()).count()), Ok(4096));
+        },
+    );
+}
+
+#[test]
 fn a_get_many_of_large_values_ends_on_a_slow_link() {
     run_on_slow_link(load_entries, |client| {
         let values = client.get_many(create_entries().map(|(key, _)| key)).unwrap();
