@@ -23,11 +23,11 @@ looks like one whose commit reached only the backup. Now each session logs its u
 one word to every member that certifies the old locks.
 
 A holder that dies together with the primary leaves no certificate. Covering that needs a record of each commit on a third server, or reads that wait for the copy of
-their group. Neither was built, but [the entries of those leaves stay](bug-second-loss-just-after-eviction.md).
+their group. The second was [built later](bug-second-loss-just-after-eviction.md), and certificates now matter only for shards without a backup.
 
 **Cost.** After an eviction, the rollback of a lock waits for the copy of 1 MiB if the lost server was its backup. Writes to that node waited for it anyway.
 Each commit adds one entry to a local queue, and no verb.
 
 **Tests.** `scenarios/salvage/former_members.rs`: `a_recovery_takes_the_uncopied_groups_from_the_image_of_an_evicted_member`,
 `a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image`, `the_locks_of_an_idle_holder_on_an_evicted_member_lose_no_key`, `commits_in_flight_at_the_eviction_change_no_answer`,
-`random_stops_and_a_crash_change_only_the_listed_ranges`. Expected failure: `commits_of_a_killed_worker_at_the_eviction_lose_no_key`.
+`random_stops_and_a_crash_change_only_the_listed_ranges`.

@@ -113,7 +113,7 @@ impl Session {
             read.poll_fallback(context).map_or(Poll::Pending, |_| Poll::Ready(()))
         }));
         let confirmation = self.get_member_link(witness.into()).ping();
-        Some(PendingRead { data, confirmation, backup_read })
+        Some(PendingRead { data, confirmation, backup_read, mark_check: None })
     }
 
     /// Posts the write that ends the reads of the backup of the group of `node`.

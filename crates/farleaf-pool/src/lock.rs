@@ -1,10 +1,12 @@
-//! Node locks. A lock word is on the primary only, and holds 0 or the id of a lease.
+//! Node locks. A lock word on the primary holds 0, the id of a lease, or a [mark](crate::commit_marks) from
+//! the time before a promotion.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use farleaf_fabric::{Address, LeaseId, Purpose, ReplyData, SeededBug, Ticket};
 
+use crate::commit_marks::{MARK_BITS, is_commit_mark};
 use crate::layout::{NODE_BYTES, NodeId};
 use crate::lock_list::{ListedRecord, Record};
 use crate::session::{Patch, Session, wait_for_reply};
@@ -16,12 +18,12 @@ pub(crate) const CACHED_BIT: u64 = 1 << 62;
 
 /// Returns whether the holder that a lock word names has called [`Lock::mark_cached`].
 pub fn is_lock_cached(word: u64) -> bool {
-    word & CACHED_BIT != 0
+    word & MARK_BITS == CACHED_BIT
 }
 
 /// Returns the lease that a lock word names.
 pub fn get_lock_holder(word: u64) -> Option<LeaseId> {
-    (word != 0).then_some(LeaseId(word & !(ROLLBACK_BIT | CACHED_BIT)))
+    (word != 0 && !is_commit_mark(word)).then_some(LeaseId(word & !MARK_BITS))
 }
 
 /// The lock of a node, whose replicas are equal. Dropping it unlocks the node.
@@ -124,18 +126,22 @@ impl Session {
         let own_word = self.lease.id.0;
         let mut expected_word = 0;
         loop {
-            let (new_word, length) = match expected_word {
-                0 => (own_word, read_length),
-                _ => (own_word | ROLLBACK_BIT, NODE_BYTES),
+            let is_takeover = get_lock_holder(expected_word).is_some();
+            let (new_word, length) = match is_takeover {
+                false => (own_word, read_length),
+                true => (own_word | ROLLBACK_BIT, NODE_BYTES),
             };
             let swap = self.swap_lock_word(node, expected_word, new_word);
             let image = wait_for_reply(self.read_primary(node, 0, length)).await;
             let previous_word = wait_for_reply(swap).await.get_word(0);
             if previous_word == expected_word {
-                if expected_word != 0 {
+                if is_takeover {
                     self.roll_back(node, &image).await;
                 }
                 return LockAttempt { lock: Ok(Lock::new(node, record)), image };
+            }
+            if is_commit_mark(previous_word) {
+                self.wait_for_second_copy(node).await;
             }
             if let Some(holder) = get_lock_holder(previous_word) {
                 if self.directory.check_live(holder).await {

@@ -16,6 +16,7 @@ use farleaf_fabric::{
 use crate::ChecksumKey;
 use crate::backup_reads::{BackupRead, GroupChecks};
 use crate::cluster::{Avoidance, Lease, Replica, Shard, Supervisor, wait_for_tick_within};
+use crate::commit_marks::MarkCheck;
 use crate::directory::Directory;
 use crate::layout::{NODE_BYTES, NodeId};
 use crate::lock::Lock;
@@ -80,6 +81,8 @@ pub struct PendingRead {
     pub(crate) confirmation: Ticket,
     /// Set if `data` is from the backup.
     pub(crate) backup_read: Option<Rc<BackupRead>>,
+    /// Set if `data` is from a promoted backup, in a group that may have no second copy.
+    pub(crate) mark_check: Option<Box<MarkCheck>>,
 }
 
 impl PendingRead {
@@ -95,7 +98,10 @@ impl PendingRead {
 
     #[inline]
     fn poll_own_data(&self, context: &mut Context<'_>) -> Option<&[u8]> {
-        if !self.data.poll_completion(context) || !self.confirmation.poll_completion(context) {
+        if !self.data.poll_completion(context)
+            || !self.confirmation.poll_completion(context)
+            || self.mark_check.as_ref().is_some_and(|check| !check.poll_completion(context))
+        {
             return None;
         }
         self.confirmation.get_data().and(self.data.get_data())
@@ -109,10 +115,11 @@ impl PendingRead {
         read.map(|read| read.get_backup_index())
     }
 
-    /// Returns whether this read of a backup is being repeated on the primary.
+    /// Returns whether this read of a backup is being repeated on the primary, or waits for the copy of its group.
     #[inline]
     pub fn is_repeated(&self) -> bool {
         self.backup_read.as_ref().is_some_and(|read| read.get_fallback().is_some())
+            || self.mark_check.as_ref().is_some_and(|check| check.has_found_mark())
     }
 
     /// Starts loading the bytes into the processor's cache, if they have arrived.
@@ -263,7 +270,15 @@ impl Session {
         } else {
             self.get_link(shard.backup).ping()
         };
-        PendingRead { data, confirmation, backup_read: None }
+        let mark_check =
+            if self.is_promoted_and_uncopied(node) { self.post_mark_check(node) } else { None };
+        PendingRead { data, confirmation, backup_read: None, mark_check }
+    }
+
+    /// Returns whether a recovery could take the group of `node` from a former primary, and would trust it.
+    #[inline(always)]
+    pub(crate) fn is_promoted_and_uncopied(&self, node: NodeId) -> bool {
+        !self.is_fully_writable() && self.supervisor.is_promoted_and_uncopied(node)
     }
 
     /// Proves that `lock` was still held, on the current primary, at some moment after this call.
@@ -377,7 +392,7 @@ impl Session {
     ) -> Ticket {
         let shard = self.get_shard(lock.get_node());
         let log = self.supervisor.get_commit_log();
-        lock.commit_sequence.set(log.add_commit(shard.primary.member.into(), lock.get_node()));
+        lock.commit_sequence.set(log.add_commit(shard, lock.get_node()));
         if !lock.has_written.replace(true) {
             self.zero_clean_word(lock.get_node());
         }

@@ -181,6 +181,9 @@ pub(super) struct FormerReplica {
     /// Whether it is a backup that may hold a commit which the shard has rolled back. That happens only
     /// once the shard has been without a new backup, and each such rollback is recorded.
     pub(super) may_be_ahead: bool,
+    /// Whether it is a primary that may lack a commit which readers have seen. That too happens only once
+    /// the shard has been without a new backup, since reads otherwise wait for the copy of such a commit.
+    pub(super) may_be_behind: bool,
 }
 
 /// A removed member, with its replicas of the shards that may not have two complete copies again.

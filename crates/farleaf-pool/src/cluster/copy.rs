@@ -19,6 +19,7 @@ use super::error::JoinError;
 use super::lease::Lease;
 use super::lease_tables::LeaseTables;
 use super::metadata::{read_word, wait_for_verb};
+use crate::commit_marks::is_commit_mark;
 use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 use crate::table::{NodeState, Table, TableEntry};
 
@@ -173,23 +174,47 @@ pub(super) async fn list_incomplete_groups(
 /// The locks of a shard vanish with its old primary, and with them the record of which nodes may differ
 /// between the replicas. So each locked node is rolled back before a move. No write may start meanwhile.
 pub(super) async fn roll_back_locked_nodes(lease: &Lease, shard: usize) -> Result<(), JoinError> {
-    let (geometry, replicas) = (lease.configuration.geometry, lease.configuration.shards[shard]);
-    let (first, link) = (geometry.get_first_node(shard).0, get_link(lease, replicas.primary));
-    let node_count = geometry.get_shard_nodes().min((CHUNK_NODES * NODE_BYTES / WORD_BYTES) as u32);
-    for start in (first..first + geometry.get_shard_nodes()).step_by(node_count as usize) {
-        let address = geometry.locate_lock(replicas.primary.extent, NodeId(start));
-        let words =
-            wait_for_verb(link, link.read(address, node_count as usize * WORD_BYTES)).await?;
-        let indexes = (0..node_count).filter(|&index| words.get_word(index as usize) != 0);
-        let locked: Vec<_> = indexes.map(|index| NodeId(start + index)).collect();
-        if !locked.is_empty() {
-            lease.fabric.count_event("move_rolled_back_locks");
-            post_copies(lease, replicas.backup, &locked).await?;
-            let link = get_link(lease, replicas.backup);
-            wait_for_verb(link, link.ping()).await?;
-        }
+    let locked: Vec<_> = list_lock_words(lease, shard).await?.iter().map(|it| it.0).collect();
+    if !locked.is_empty() {
+        lease.fabric.count_event("move_rolled_back_locks");
+        let backup = lease.configuration.shards[shard].backup;
+        post_copies(lease, backup, &locked).await?;
+        let link = get_link(lease, backup);
+        wait_for_verb(link, link.ping()).await?;
     }
     Ok(())
+}
+
+/// Removes the marks that the primary of `shard` has from its time as a backup. Every group must be copied.
+pub(super) async fn remove_commit_marks(lease: &Lease, shard: usize) -> Result<(), JoinError> {
+    let (geometry, primary) =
+        (lease.configuration.geometry, lease.configuration.shards[shard].primary);
+    let link = get_link(lease, primary);
+    let marks = list_lock_words(lease, shard).await?.into_iter().filter(|it| is_commit_mark(it.1));
+    let remove_mark = |(node, mark)| {
+        wait_for_verb(
+            link,
+            link.compare_and_swap(geometry.locate_lock(primary.extent, node), mark, 0),
+        )
+    };
+    try_join_all(marks.map(remove_mark)).await.map(drop)
+}
+
+/// Returns the lock words on the primary of `shard` that are not 0, in the order of their nodes.
+async fn list_lock_words(lease: &Lease, shard: usize) -> Result<Vec<(NodeId, u64)>, JoinError> {
+    let (geometry, primary) =
+        (lease.configuration.geometry, lease.configuration.shards[shard].primary);
+    let (first, link) = (geometry.get_first_node(shard).0, get_link(lease, primary));
+    let node_count = geometry.get_shard_nodes().min((CHUNK_NODES * NODE_BYTES / WORD_BYTES) as u32);
+    let mut lock_words = Vec::new();
+    for start in (first..first + geometry.get_shard_nodes()).step_by(node_count as usize) {
+        let address = geometry.locate_lock(primary.extent, NodeId(start));
+        let words =
+            wait_for_verb(link, link.read(address, node_count as usize * WORD_BYTES)).await?;
+        let get_word = |index: u32| (NodeId(start + index), words.get_word(index as usize));
+        lock_words.extend((0..node_count).map(get_word).filter(|it| it.1 != 0));
+    }
+    Ok(lock_words)
 }
 
 /// Reads `nodes`, which ascend, from their primary and posts their writes to `replica`.

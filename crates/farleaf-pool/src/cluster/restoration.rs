@@ -5,8 +5,9 @@
 //!
 //! - A former backup can be ahead. No rollback discards such a commit before its group is copied, so it
 //!   may still take effect. If the shard has no new backup, the rollback is recorded, and its node is uncertain.
-//! - A former primary can be behind in the nodes that are locked on it, and readers may have seen the
-//!   later version. Such a node is [uncertain](NodeState::UNCERTAIN), unless its holder has left a certificate.
+//! - A former primary can be behind in the nodes that are locked on it. [Nobody sees](crate::commit_marks) the
+//!   later version before its group is copied. If the shard has no new backup, readers may see it, and the node
+//!   is [uncertain](NodeState::UNCERTAIN) unless its holder has left a certificate.
 
 mod rollback_log;
 
@@ -251,7 +252,7 @@ async fn restore_group(
     };
     try_join_all(split_chunks(&nodes).map(copy_chunk)).await?;
     let checks_locks =
-        source.role == Role::Primary && !lease.fabric.has_bug(SeededBug("restore-locked-nodes"));
+        source.may_be_behind && !lease.fabric.has_bug(SeededBug("restore-locked-nodes"));
     let may_differ = |node: &&NodeId| {
         let lock_word = locks.get_word((node.0 - table.0) as usize);
         checks_locks && certificates.may_be_behind(lock_word, incarnation)

@@ -5,7 +5,8 @@ use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 
-use futures::future::select;
+use futures::FutureExt;
+use futures::future::{join, select};
 
 use super::avoidance::Avoidance;
 use super::commit_log::CommitLog;
@@ -42,7 +43,9 @@ impl Supervisor {
             }
             pending().await
         };
-        select(pin!(self.upkeep.run(&self.joiner)), pin!(certification)).await.factor_first().0
+        let log_upkeep =
+            join(certification, self.commit_log.remove_marks_periodically()).map(|it| it.0);
+        select(pin!(self.upkeep.run(&self.joiner)), pin!(log_upkeep)).await.factor_first().0
     }
 
     #[inline]
@@ -58,6 +61,10 @@ impl Supervisor {
     #[inline]
     pub fn is_writable(&self, node: NodeId) -> bool {
         self.upkeep.transfers.is_writable(node)
+    }
+
+    pub(crate) fn is_promoted_and_uncopied(&self, node: NodeId) -> bool {
+        self.upkeep.transfers.is_promoted_and_uncopied(node)
     }
 
     /// Returns whether [`Supervisor::is_writable`] holds for every node.

@@ -19,7 +19,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use self::preemption::preempt_slow_movers;
 use super::configuration::{Purpose, Role, Transfer};
-use super::copy::{GroupCopy, GroupState, list_incomplete_groups, roll_back_locked_nodes};
+use super::copy::{
+    GroupCopy, GroupState, list_incomplete_groups, remove_commit_marks, roll_back_locked_nodes,
+};
 use super::error::JoinError;
 use super::lease::{Lease, PartialLease};
 use super::lease_tables::LeaseTables;
@@ -93,6 +95,8 @@ pub(super) struct Transfers {
     /// By shard: whether all of its groups are writable.
     is_writable: Vec<Cell<bool>>,
     unwritable_count: Cell<usize>,
+    /// By shard: whether its [marked](crate::commit_marks) nodes are used only once they are copied.
+    is_promoted: Vec<bool>,
     /// The transfer that fills a replica of each shard.
     by_shard: BTreeMap<usize, usize>,
     incomplete: RefCell<BTreeSet<usize>>,
@@ -113,7 +117,12 @@ impl Transfers {
             transfers.iter().enumerate().map(|(index, transfer)| (transfer.shard, index)).collect();
         let is_writable =
             |shard: usize| shards[shard].has_backup() && !by_shard.contains_key(&shard);
+        let mut is_promoted = vec![false; shards.len()];
+        for replica in lease.configuration.former_members.iter().flat_map(|it| &it.replicas) {
+            is_promoted[replica.shard] |= replica.role == Role::Primary && !replica.may_be_behind;
+        }
         Self {
+            is_promoted,
             lease_tables: LeaseTables::new(lease.clone()),
             is_writable: (0..shards.len()).map(is_writable).map(Cell::new).collect(),
             unwritable_count: Cell::new((0..shards.len()).filter(|&it| !is_writable(it)).count()),
@@ -132,6 +141,11 @@ impl Transfers {
     pub(super) fn is_writable(&self, node: NodeId) -> bool {
         self.is_writable[self.lease.configuration.geometry.get_shard(node)].get()
             || self.requested_groups.borrow().get(&node.get_table()) == Some(&true)
+    }
+
+    pub(super) fn is_promoted_and_uncopied(&self, node: NodeId) -> bool {
+        self.is_promoted[self.lease.configuration.geometry.get_shard(node)]
+            && !self.is_writable(node)
     }
 
     #[inline]
@@ -349,6 +363,9 @@ impl Transfers {
         let tables = stream::iter(tables).then(wait_for_interval);
         let copy = tables.try_for_each_concurrent(GROUP_CONCURRENCY, complete_group);
         farleaf_fabric::Purpose::Copy.instrument(copy).await?;
+        if transfer.purpose == Purpose::Replicate {
+            remove_commit_marks(lease, transfer.shard).await?;
+        }
         link.write_word(locate_marker(extent), transfer.get_marker());
         wait_for_verb(link, link.compare_and_swap(locate_copy_lock(extent), lease.id.0, 0)).await?;
         fabric.count_event(match transfer.purpose {

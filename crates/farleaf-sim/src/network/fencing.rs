@@ -7,6 +7,7 @@ use farleaf_fabric::control::Call;
 use farleaf_fabric::wire::{RequestHeader, Verb, WORD_BYTES};
 use farleaf_fabric::{Address, Incarnation, LeaseId, Region};
 use farleaf_memory::Memory;
+use farleaf_pool::is_commit_mark;
 use rustc_hash::FxHashSet;
 
 use super::{Network, ServerId};
@@ -89,7 +90,11 @@ impl Network {
         let read_word = |&(server, offset): &(ServerId, u64)| {
             let address = Address { region: Region::Data, offset };
             let word = self.get_memory(server)?.get_words(address, WORD_BYTES)?[0].load(Relaxed);
-            (word != 0).then_some(LockWord { server, offset, holder: LeaseId(word & LEASE_MASK) })
+            (word != 0 && !is_commit_mark(word)).then_some(LockWord {
+                server,
+                offset,
+                holder: LeaseId(word & LEASE_MASK),
+            })
         };
         self.fencing.lock_words.iter().filter_map(read_word).collect()
     }
@@ -107,7 +112,7 @@ impl Network {
         }
         self.fencing.lock_words.insert((server, address.offset));
         let holder = LeaseId(expected & LEASE_MASK);
-        if holder.0 == 0 || holder == lease {
+        if holder.0 == 0 || holder == lease || is_commit_mark(expected) {
             return;
         }
         // A server of an older epoch is either evicted or about to end all of its leases.

@@ -54,8 +54,14 @@ impl Checker<'_> {
         }
         if let Some((backup_image, backup_locks)) = backup_reads {
             self.compare_backup(&work, node, &image, backup_image, |_| false).await;
-            if wait_for_reply(backup_locks).await.iter().any(|&byte| byte != 0) {
-                let description = "the backup of this group has a lock word that is not 0";
+            let words = wait_for_reply(backup_locks).await;
+            if words
+                .as_chunks()
+                .0
+                .iter()
+                .any(|it| get_lock_holder(u64::from_le_bytes(*it)).is_some())
+            {
+                let description = "the backup of this group has a lock";
                 self.add_finding(
                     &work,
                     Problem::new(ProblemKind::BackupLock, node, description),

@@ -6,7 +6,7 @@ use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{Replica, Shard};
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use farleaf_pool::table::{ENTRY_BYTES, TableEntry, get_entry_offset};
-use farleaf_pool::wait_for_reply;
+use farleaf_pool::{get_lock_holder, wait_for_reply};
 
 use super::{Checker, Problem, ProblemKind, Work};
 use crate::format::image::Image;
@@ -61,7 +61,8 @@ impl Checker<'_> {
     /// in progress since `image` was read.
     pub(super) async fn is_at_rest(&self, node: NodeId, image: &[u8]) -> bool {
         let lock_word = self.read_lock_words(self.get_shard(node).primary, node, 1);
-        *self.read_primary(node).await == *image && wait_for_reply(lock_word).await.get_word(0) == 0
+        *self.read_primary(node).await == *image
+            && get_lock_holder(wait_for_reply(lock_word).await.get_word(0)).is_none()
     }
 
     /// Reads the primary of `node` until `decode` accepts it or it stops changing.

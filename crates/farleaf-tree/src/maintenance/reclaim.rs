@@ -10,7 +10,7 @@ use farleaf_pool::cluster::Supervisor;
 use farleaf_pool::layout::Pointer;
 
 use crate::admission::MIN_CONTENDING_WORKERS;
-use crate::locks::{HotRange, LockClass, LockOutcome, LockTable};
+use crate::locks::{COMMIT_ROUND_TRIPS, HotRange, LockClass, LockOutcome, LockTable};
 use crate::options::WriteMode;
 
 /// Each reclaimed tail costs a read of the whole leaf.
@@ -52,7 +52,7 @@ pub(crate) async fn wait_for_rejoins(locks: &LockTable) {
     }
 }
 
-/// Tries once to lock each of the recorded tails.
+/// Tries to lock each of the recorded tails, unless another worker keeps it.
 pub(crate) fn reclaim_tails(locks: &Rc<LockTable>) {
     for &tail in locks.worker.held_tails.borrow().iter() {
         // A sender whose shard has been copied would be declined until this worker has noticed that.
@@ -65,9 +65,17 @@ pub(crate) fn reclaim_tails(locks: &Rc<LockTable>) {
 }
 
 async fn reclaim_tail(locks: Rc<LockTable>, tail: Pointer) {
-    if let LockOutcome::Locked(guard) = locks.try_lock(tail, LockClass::Limited).await {
-        locks.fabric.count_event("tail_reclaimed");
-        locks.cache_lock(guard.get_state(), REJOIN_TIME);
-        guard.get_state().hot_range.borrow_mut().get_or_insert_with(|| HotRange::new(tail));
+    // A recoverer takes the lock of the previous session, and has it for about as long as a commit.
+    for _ in 0..=COMMIT_ROUND_TRIPS {
+        match locks.try_lock(tail, LockClass::Limited).await {
+            LockOutcome::Locked(guard) => {
+                locks.fabric.count_event("tail_reclaimed");
+                locks.cache_lock(guard.get_state(), REJOIN_TIME);
+                guard.get_state().hot_range.borrow_mut().get_or_insert_with(|| HotRange::new(tail));
+                return;
+            }
+            LockOutcome::Busy { .. } => {}
+            _ => return,
+        }
     }
 }

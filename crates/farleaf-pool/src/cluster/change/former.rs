@@ -23,7 +23,14 @@ impl Configuration {
         let describe_replica = |(shard, transfer_epoch): (usize, _)| {
             let role = self.shards[shard].get_role(member)?;
             let extent = self.shards[shard].get_replica(role).extent;
-            Some(FormerReplica { shard, extent, role, transfer_epoch, may_be_ahead: false })
+            Some(FormerReplica {
+                shard,
+                extent,
+                role,
+                transfer_epoch,
+                may_be_ahead: false,
+                may_be_behind: false,
+            })
         };
         let replicas = transfer_epochs.into_iter().enumerate().filter_map(describe_replica);
         let (member, replicas) = (self.members[member].clone(), replicas.collect());
@@ -61,8 +68,9 @@ impl Configuration {
             self.shards.iter().map(|it| !it.has_backup() && !self.needs_salvage()).collect();
         self.forget_former_replicas(|shard| !filled.contains(&shard) && !is_read_only[shard]);
         for replica in self.former_members.iter_mut().flat_map(|former| &mut former.replicas) {
-            replica.may_be_ahead |=
-                replica.role == Role::Backup && !filled.contains(&replica.shard);
+            let lacks_backup = !filled.contains(&replica.shard);
+            replica.may_be_ahead |= replica.role == Role::Backup && lacks_backup;
+            replica.may_be_behind |= replica.role == Role::Primary && lacks_backup;
         }
         while !self.former_members.is_empty()
             && (self.former_members.len() > MAX_EVICTED_ADDRESSES

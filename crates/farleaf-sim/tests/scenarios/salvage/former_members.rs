@@ -394,15 +394,10 @@ fn commits_in_flight_at_the_eviction_change_no_answer() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: a holder that dies with the primary loses its locked leaves"
-)]
 fn commits_of_a_killed_worker_at_the_eviction_lose_no_key() {
-    let is_complete = (0..12).all(|seed| interrupt_commits(seed, true, true, None) == 0);
-    assert!(
-        is_complete,
-        "known issue: a holder that dies with the primary loses its locked leaves"
-    );
+    (0..12)
+        .for_each(|seed| assert_eq!(interrupt_commits(seed, true, true, None), 0, "seed {seed}"));
+    expect_caught_bug(true, true, SeededBug("read-marked-node"));
 }
 
 #[test]
