@@ -33,6 +33,7 @@ const BLOCK: u8 = 4;
 const NO_WRITABLE_NODE: u8 = 5;
 const DECLINED: u8 = 6;
 const TICK: u8 = 7;
+const PEAK_DELAY: u8 = TICK | 1 << 5;
 const NAMES_HOLDER: u8 = 8;
 const NODES_CLAIMED: u8 = 8;
 /// The top bits of the tag of an answer hold its step, or this if a varint does.
@@ -76,6 +77,8 @@ pub(crate) enum AnswerMessage {
         /// The total lateness of the writes that were applied since the previous tick.
         lateness_ms: u64,
     },
+    /// The peak delay of the holder, in answer to the status of a sender that may be late.
+    PeakDelay(Duration),
 }
 
 #[inline]
@@ -218,7 +221,7 @@ impl AnswerMessage {
                 Redirect::LockBelow(key) => key.len() <= MAX_FENCE_BYTES,
                 Redirect::Lock | Redirect::Retry => true,
             },
-            Self::Result { .. } => true,
+            Self::Result { .. } | Self::PeakDelay(_) => true,
         }
     }
 
@@ -226,6 +229,9 @@ impl AnswerMessage {
     pub(crate) fn encode(&self, stream: &mut Vec<u8>) {
         let (step, result) = match *self {
             Self::Result { sequence_step, ref result } => (sequence_step, result),
+            Self::PeakDelay(delay) => {
+                return push_numbers(stream, PEAK_DELAY, &[delay.as_micros() as u64]);
+            }
             Self::Tick { step, needs_echo, lateness_ms } => {
                 let tag = TICK | u8::from(needs_echo) << 3 | u8::from(lateness_ms > 0) << 4;
                 return push_numbers(
@@ -269,6 +275,9 @@ impl AnswerMessage {
         let tag = *stream.split_off_first()?;
         let has_bit = |bit: u8| tag >> bit & 1 == 1;
         if tag & KIND_MASK == TICK {
+            if tag == PEAK_DELAY {
+                return Some(Self::PeakDelay(Duration::from_micros(take_number(stream)?)));
+            }
             let step = take_number(stream)?;
             let lateness_ms = if has_bit(4) { take_number(stream)? } else { 0 };
             return Some(Self::Tick { step, needs_echo: has_bit(3), lateness_ms });

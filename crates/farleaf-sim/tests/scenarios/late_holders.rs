@@ -90,6 +90,17 @@ fn a_slow_majority_of_the_workers_gives_up_its_leaves() {
 }
 
 #[test]
+fn a_slow_worker_that_has_never_held_a_leaf_finds_that_it_is_slow() {
+    let (mut cluster, workers) = create_holders(1, None);
+    let newcomer = cluster.connect_worker();
+    cluster.network.set_host_delay(newcomer, DELAY);
+    measure_inserts(&mut cluster, &[newcomer, workers[1]], 4 * SECOND, |_, _| {});
+    assert_eq!(cluster.network.get_event_count("worker_slow"), 1);
+    cluster.network.set_host_delay(newcomer, Duration::ZERO);
+    cluster.finish();
+}
+
+#[test]
 fn a_holder_that_is_paused_again_and_again_frees_its_locks_within_2_s() {
     let mut event = RequiredEvent::new("paused_holder_requested_expiry");
     for period in [400, 650, 800, 850, 900].map(Duration::from_millis) {

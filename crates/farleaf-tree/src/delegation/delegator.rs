@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, SeededBug, Timestamp};
 use farleaf_pool::{Outbox, PeerEnd};
@@ -63,6 +64,13 @@ impl Delegator {
         self.hints.borrow_mut().find_holder(probe, self.fabric.get_time()).or_else(|| {
             Some(Destination { holder: self.worker.peak_delay.proxy.get()?, is_redirected: true })
         })
+    }
+
+    /// Returns the holders that have reported their peak delay within `window`, with it and its time of arrival.
+    pub(super) fn list_peak_delays(&self, window: Duration) -> Vec<(LeaseId, Duration, Timestamp)> {
+        let peers = self.peers.borrow();
+        let reports = peers.iter().map(|(&lease, it)| (lease, it.peak_delay.0, it.peak_delay.1));
+        reports.filter(|it| it.2 + window > self.fabric.get_time()).collect()
     }
 
     fn remove_proxy(&self, lease: LeaseId) {
@@ -192,6 +200,9 @@ impl Delegator {
                     self.lockstep.record_lateness(lateness_ms);
                     peer.unechoed_count = peer.unechoed_count.saturating_add(step);
                     is_echo_requested |= needs_echo;
+                }
+                Some(AnswerMessage::PeakDelay(delay)) => {
+                    peer.peak_delay = (delay, self.fabric.get_time());
                 }
                 Some(AnswerMessage::Result { sequence_step, result })
                     if let Some(sent) =

@@ -140,9 +140,10 @@ impl Balancer {
             let senders = self.responder.list_senders(DELAY_WINDOW);
             peak.record_sample(
                 (round_trips.iter().copied().max().unwrap_or_default(), lateness),
-                senders
-                    .iter()
-                    .map(|&(lease, status, active_at)| (lease, status.peak_delay, active_at)),
+                // The status of a sender can be as old as its backlog, so a holder is the better proxy.
+                self.delegator.list_peak_delays(DELAY_WINDOW).into_iter().chain(
+                    senders.iter().map(|&(lease, status, time)| (lease, status.peak_delay, time)),
+                ),
                 now,
             );
             let sample = find_median(round_trips).max(lateness);

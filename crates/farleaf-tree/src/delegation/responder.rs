@@ -9,6 +9,7 @@ use farleaf_pool::Inbox;
 use farleaf_pool::layout::Pointer;
 
 use super::delegator::{MAX_BACKLOG_BYTES, MAX_EXPECTED_BYTES};
+use super::slowness::MAX_HOLDER_DELAY;
 use crate::context::{Context, deref_to_context};
 use crate::message::{AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus};
 use crate::operation::{Operation, OperationResult, Origin, Redirect, RemoteOrigin, Sender};
@@ -108,6 +109,9 @@ impl Responder {
                     client.status = status;
                     let slow_delay = Some(status.delay).filter(|&it| it > self.max_delay.get());
                     client.sender.slow_delay.set(slow_delay);
+                    if status.peak_delay > MAX_HOLDER_DELAY {
+                        self.report_peak_delay(&client.sender);
+                    }
                 }
             }
         }
@@ -190,6 +194,17 @@ impl Responder {
     /// Returns a remote operation to its sender.
     pub(crate) fn decline_operation(&self, operation: Operation, redirect: Redirect) {
         self.deliver_result(operation.origin, OperationResult::Declined(redirect));
+    }
+
+    /// Lets `sender` find that it is late before it has locked a leaf.
+    #[cold]
+    fn report_peak_delay(&self, sender: &Sender) {
+        self.send_answer(sender, |stream| {
+            if stream.is_empty() {
+                self.encode_tick(sender, stream, false);
+            }
+            AnswerMessage::PeakDelay(self.worker.peak_delay.get_delay()).encode(stream);
+        });
     }
 
     /// Has `sender` echo a tick that is later than `stamp`, unless it has been asked to.
