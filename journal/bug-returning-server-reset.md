@@ -16,8 +16,8 @@ A rollback in a shard without a backup first records its node on every member, s
 
 | Danger | Treatment |
 | --- | --- |
-| A delayed `Reset` of another worker reaches the readmitted member. | A replica that is not needed never becomes needed again. |
-| The new transfer overwrites the copy words that hid the replica of an earlier former member. | `Readmit` forgets that replica. |
+| A delayed `Reset` of another worker reaches the readmitted member. | A replica that is not needed never became needed again. That [lost data](bug-second-stop-during-admission.md), and was replaced. |
+| The new transfer overwrites the copy words that hid the replica of an earlier former member. | `Readmit` forgot that replica. The same holds. |
 | The readmitted member has missed rollback records. | Its start records of other former members are erased, so it is no witness for them. |
 
 **Cost.** A new change and 28 KiB of metadata, within pool format 3. Such a rollback takes two more round trips.

@@ -46,8 +46,8 @@ pub enum Call {
     /// [`Answer::Done`] arrives, no verb of an older epoch is running. It is refused if
     /// `incarnation` differs.
     RaiseEpoch { incarnation: Incarnation, epoch: Epoch },
-    /// Makes this a new, empty server at epoch 0. It is refused if `incarnation` differs.
-    Reset { incarnation: Incarnation },
+    /// Makes this a new, empty server at epoch 0. It is refused if `incarnation` or `epoch` differs.
+    Reset { incarnation: Incarnation, epoch: Epoch },
     /// Sets a flag of the connection's lease. The server is ready while a live lease has the flag.
     /// Answers [`Answer::Done`].
     SetReady,

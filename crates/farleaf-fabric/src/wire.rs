@@ -17,6 +17,8 @@ pub const MAX_BODY_BYTES: usize = 2 << 20;
 pub const MAX_VERB_BYTES: usize = 1 << 20;
 /// Size of [`Region::Metadata`] on every server.
 pub const METADATA_REGION_BYTES: u64 = 2 << 20;
+/// A server at epoch 0 saves an image only if this word is not 0.
+pub const SAVE_REQUEST_WORD: Address = Address { region: Region::Metadata, offset: 8 };
 /// An image keeps only this many bytes from the start of a scratch slot. The rest is zero after a restart.
 pub const SAVED_SCRATCH_BYTES: u64 = (64 << 10) + 64;
 

@@ -8,7 +8,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, LeaseTable, Refusal, ServerInfo};
-use farleaf_fabric::wire::{METADATA_REGION_BYTES, SAVED_SCRATCH_BYTES, Verb, WORD_BYTES};
+use farleaf_fabric::wire::{
+    METADATA_REGION_BYTES, SAVE_REQUEST_WORD, SAVED_SCRATCH_BYTES, Verb, WORD_BYTES,
+};
 use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, StartId, Timestamp};
 use rayon_core::ThreadPool;
 
@@ -170,9 +172,11 @@ impl Memory {
         &self.options
     }
 
-    /// Returns whether the server has ever joined a pool. Otherwise it needs no image.
+    /// Returns whether the server has joined a pool, or is being admitted to one. Otherwise it needs no image.
     pub fn is_formatted(&self) -> bool {
-        self.lock_control().epoch > Epoch(0)
+        let request =
+            self.get_words(SAVE_REQUEST_WORD, WORD_BYTES).expect("the region has the word");
+        self.lock_control().epoch > Epoch(0) || request[0].load(Relaxed) != 0
     }
 
     /// Returns what `Describe` answers.
@@ -308,8 +312,12 @@ impl Memory {
                     self.release_provisional_leases(&mut control.leases);
                 }
             }
-            Call::Reset { incarnation } => {
-                self.reset(&mut *self.lock_incarnation(incarnation)?, now)
+            Call::Reset { incarnation, epoch } => {
+                let mut control = self.lock_incarnation(incarnation)?;
+                if control.epoch != epoch {
+                    return Err(Refusal::WrongEpoch);
+                }
+                self.reset(&mut control, now)
             }
         }
         Ok(Answer::Done)

@@ -14,7 +14,7 @@ fn no_verb_runs_after_the_call_that_ends_its_lease() {
     let calls = [
         Call::Revoke { lease: LeaseId(1) },
         Call::RaiseEpoch { incarnation: INCARNATION, epoch: Epoch(1) },
-        Call::Reset { incarnation: INCARNATION },
+        Call::Reset { incarnation: INCARNATION, epoch: Epoch(0) },
     ];
     let frame = encode_verbs(&[Verb::FetchAndAdd { address: locate_data(0), addend: 1 }; 20_000]);
     for call in calls.iter().cycle().take(60) {

@@ -113,7 +113,9 @@ fn reset_makes_a_new_empty_server_once() {
         .map(|region| Address { region, offset: 32_000 });
     addresses.iter().for_each(|&address| old.write_bytes(address, &[1; 8]));
 
-    let reset = Call::Reset { incarnation: INCARNATION };
+    let delayed_reset = Call::Reset { incarnation: INCARNATION, epoch: Epoch(0) };
+    assert_eq!(old.run_call(delayed_reset), Answer::Refused(Refusal::WrongEpoch));
+    let reset = Call::Reset { incarnation: INCARNATION, epoch: memory.get_info().epoch };
     assert_eq!(old.run_call(reset.clone()), Answer::Done);
     assert_eq!(old.run_call(reset), Answer::Refused(Refusal::WrongIncarnation));
     assert!(!old.has_live_lease());

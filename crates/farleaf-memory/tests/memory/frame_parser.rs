@@ -135,7 +135,7 @@ fn any_sequence_of_control_calls_is_answered() {
                 if random.u8(..4) > 0 { info.epoch } else { Epoch(generate_number(&mut random)) };
             let (call, client) = (random.u8(..22), &mut clients[random.usize(..5)]);
             let call = match call {
-                0 => Call::Reset { incarnation },
+                0 => Call::Reset { incarnation, epoch },
                 1..=2 => Call::RaiseEpoch { incarnation, epoch },
                 3..=8 => Call::Open { incarnation, epoch, lease },
                 9..=10 => Call::Revoke { lease },

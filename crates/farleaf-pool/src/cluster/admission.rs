@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::control::Call;
+use farleaf_fabric::wire::SAVE_REQUEST_WORD;
 use farleaf_fabric::{Epoch, SeededBug};
 use futures::future::{try_join, try_join_all};
 
@@ -96,25 +97,30 @@ async fn prepare_admission_at(
         }
         fabric.count_event("former_member_reset");
         tracing::info!(address, "resetting a former member");
-        let reset =
-            send_call(&contact.link, &Call::Reset { incarnation: contact.info.incarnation });
+        // If this call is delayed beyond a readmission of the server, its epoch has risen.
+        let (incarnation, epoch) = (contact.info.incarnation, contact.info.epoch);
+        let reset = send_call(&contact.link, &Call::Reset { incarnation, epoch });
         limit_request(fabric, location, reset).await?;
         contact = Contact::connect(fabric, location).await?;
     }
     let change = Change::Admit { address: address.to_owned(), info: contact.info, adds_shards };
-    configuration.apply(&change)?;
+    let next = configuration.apply(&change)?;
     if contact.info.epoch > Epoch(0) {
         return Err(JoinError::Reconfiguring.into());
     }
-    match contact.run_with_lease(fabric, claim_server(&contact.link, configuration.pool_id)).await?
-    {
-        true => Ok(change),
-        false => Err(JoinError::OtherPool { address: address.to_owned() }.into()),
+    // The server is a member once the change is chosen, which can be long before its epoch rises.
+    let claim = async {
+        contact.link.write_word(SAVE_REQUEST_WORD, 1);
+        claim_server(&contact.link, configuration.pool_id).await
+    };
+    if !contact.run_with_lease(fabric, claim).await? {
+        return Err(JoinError::OtherPool { address: address.to_owned() }.into());
     }
+    lease.record_unused_member(next.members.last().expect("the change adds a member")).await?;
+    Ok(change)
 }
 
-/// Returns the former member that runs at `contact`, if a recovery could need one of its replicas. If this
-/// returns `None`, so does every later call, and a delayed reset thus never reaches a member.
+/// Returns the former member that runs at `contact`, if a recovery could need one of its replicas.
 async fn find_needed_member<'a>(
     lease: &'a Lease,
     contact: &Contact,

@@ -6,7 +6,9 @@
 //! marks the group as dirty, which makes the move copy it again.
 //!
 //! The target extent has a *copy word* for each group. It holds the lease of the copier, and then the
-//! group marker of the transfer. Any other value is left from an earlier transfer.
+//! group marker of the transfer. Any other value is left from an earlier transfer. A recovery may still need
+//! the earlier marker of a readmitted member, so the copier saves it in the clean word, which is unused until
+//! the group is complete.
 
 use farleaf_fabric::control::Call;
 use farleaf_fabric::wire::WORD_BYTES;
@@ -80,7 +82,13 @@ impl GroupCopy<'_> {
                 GroupState::Locked => return Ok(false),
                 _ => expected_word = word,
             }
-            if let Some(holder) = decode_holder(word) {
+            if word & MARKER_BIT != 0 && self.transfer.purpose == Purpose::Replicate {
+                let geometry = lease.configuration.geometry;
+                link.write_word(
+                    geometry.locate_clean_word(self.transfer.target.extent, self.table),
+                    word,
+                );
+            } else if let Some(holder) = decode_holder(word) {
                 lease.fabric.count_event("copy_lock_stolen");
                 let revoke = Call::Revoke { lease: holder };
                 try_join_all(lease.links.iter().map(|link| send_call(link, &revoke))).await?;

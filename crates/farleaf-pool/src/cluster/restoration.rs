@@ -41,6 +41,8 @@ const GROUP_CONCURRENCY: usize = 8;
 pub(super) struct FormerCopies {
     /// By former member: its connection, if it still has the contents with which it was removed.
     contacts: Vec<Option<Contact>>,
+    /// The indexes of those that were removed before any session with them, and so hide no earlier replica.
+    unused_members: BTreeSet<usize>,
     /// The address of one that does not answer.
     pub(super) unreachable_address: Option<String>,
 }
@@ -55,12 +57,15 @@ impl FormerCopies {
     ) -> Result<Self, JoinError> {
         let former_members = &lease.configuration.former_members;
         let (contacts, replies) = find_former_members(joiner, lease, lost_shards).await?;
-        let mut copies =
-            Self { contacts: vec![None; former_members.len()], unreachable_address: None };
+        let mut copies = Self { contacts: vec![None; former_members.len()], ..Self::default() };
         // The shards for which an earlier former member can still be of use.
         let mut open_shards = lost_shards.clone();
         for (index, former) in former_members.iter().enumerate().rev() {
             let FormerMember { member, is_abandoned, replicas, .. } = former;
+            if lease.check_unused_member(member).await? {
+                copies.unused_members.insert(index);
+                continue;
+            }
             let is_needed = |it: &FormerReplica| open_shards.contains(&it.shard);
             if !is_abandoned && replicas.iter().any(is_needed) {
                 copies.contacts[index] = contacts.get(&member.incarnation).cloned();
@@ -115,7 +120,9 @@ impl FormerCopies {
         let members =
             (0..links.len()).map(|it| links[self.find_first_contact(it)].clone()).collect();
         let sources = PartialLease { id, members, ..lease.to_partial() };
-        let result = sources.run_with_heartbeats(restore_shards(lease, &sources)).await;
+        let result = sources
+            .run_with_heartbeats(restore_shards(lease, &sources, &self.unused_members))
+            .await;
         sources.release().await;
         result?
     }
@@ -173,10 +180,14 @@ struct Source<'a> {
     link: Option<&'a Rc<Link>>,
 }
 
-async fn restore_shards(lease: &Lease, sources: &PartialLease) -> Result<(), JoinError> {
+async fn restore_shards(
+    lease: &Lease,
+    sources: &PartialLease,
+    unused_members: &BTreeSet<usize>,
+) -> Result<(), JoinError> {
     let mut by_shard = BTreeMap::<usize, Vec<Source>>::new();
     for (index, former) in lease.configuration.former_members.iter().enumerate().rev() {
-        for &replica in &former.replicas {
+        for &replica in former.replicas.iter().filter(|_| !unused_members.contains(&index)) {
             let link = sources.get_link(index);
             let (candidates, incarnation) =
                 (by_shard.entry(replica.shard).or_default(), former.member.incarnation);
@@ -220,8 +231,15 @@ async fn find_source<'a>(
             (None, Some(_)) => break,
             (None, None) => continue,
         };
-        let address = lease.configuration.geometry.locate_copy_word(replica.extent, table);
-        if read_word(link, address).await? == get_group_marker(&Transfer { epoch, ..*transfer }) {
+        let geometry = lease.configuration.geometry;
+        let (copy_word, saved_word) = futures::try_join!(
+            read_word(link, geometry.locate_copy_word(replica.extent, table)),
+            read_word(link, geometry.locate_clean_word(replica.extent, table))
+        )?;
+        let marker = get_group_marker(&Transfer { epoch, ..*transfer });
+        if copy_word == marker
+            || saved_word == marker && !lease.fabric.has_bug(SeededBug("ignore-saved-marker"))
+        {
             return Ok(Some(source));
         }
     }

@@ -15,6 +15,7 @@ use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Address, Incarnation, Link, ReplyData, SeededBug, StartId};
 use futures::future::try_join_all;
 
+use super::configuration::Member;
 use super::contact::{Contact, describe_server};
 use super::error::JoinError;
 use super::lease::{Lease, PartialLease};
@@ -25,14 +26,23 @@ use super::pool_identity::PoolIdentity;
 /// member with the same slot.
 const INCARNATION_MASK: u64 = 0xffff << 48;
 
+/// The top bit is set, so an unwritten word is the record of no incarnation.
+fn encode_tag(incarnation: Incarnation) -> u64 {
+    (incarnation.0 | 1 << 63) & INCARNATION_MASK
+}
+
+/// Returns the record of a server that no worker has used. It has no tag.
+fn encode_unused_record(incarnation: Incarnation) -> u64 {
+    (incarnation.0 | 1 << 63) >> 1
+}
+
 /// The starts of one server as record words, oldest first. It is never empty.
 #[derive(Clone)]
 pub(super) struct Starts(Rc<[u64]>);
 
 impl Starts {
     pub(super) fn new(incarnation: Incarnation, starts: &[StartId]) -> Self {
-        // The top bit is set, so an unwritten word is the record of no incarnation.
-        let tag = (incarnation.0 | 1 << 63) & INCARNATION_MASK;
+        let tag = encode_tag(incarnation);
         let encode = |start: &StartId| tag | start.0 & !INCARNATION_MASK;
         Self(starts.iter().map(encode).collect())
     }
@@ -59,9 +69,7 @@ impl Starts {
         lease: &PartialLease,
         start_slot: u8,
     ) -> Result<bool, JoinError> {
-        let address = locate_start_record(start_slot);
-        let records =
-            try_join_all(lease.list_links().map(|(_, it)| read_word(it, address))).await?;
+        let records = lease.read_records_of_slot(start_slot).await?;
         Ok(records.iter().any(|it| self.0.contains(it))
             && !records.iter().any(|&it| self.lacks(it)))
     }
@@ -180,7 +188,31 @@ impl KnownStarts {
     }
 }
 
+impl Lease {
+    /// Records on every member that no worker has used `candidate`. Its first start record replaces that.
+    pub(super) async fn record_unused_member(&self, candidate: &Member) -> Result<(), JoinError> {
+        let (address, word) = (
+            locate_start_record(candidate.start_slot),
+            encode_unused_record(candidate.incarnation),
+        );
+        let writes = self.links.iter().map(|it| wait_for_verb(it, it.write_word(address, word)));
+        try_join_all(writes).await.map(drop)
+    }
+}
+
 impl PartialLease {
+    /// Returns whether the open members prove that `member` has taken no write since its admission.
+    pub(super) async fn check_unused_member(&self, member: &Member) -> Result<bool, JoinError> {
+        let records = self.read_records_of_slot(member.start_slot).await?;
+        Ok(records.contains(&encode_unused_record(member.incarnation))
+            && records.iter().all(|it| it & INCARNATION_MASK != encode_tag(member.incarnation)))
+    }
+
+    async fn read_records_of_slot(&self, start_slot: u8) -> Result<Vec<u64>, JoinError> {
+        let address = locate_start_record(start_slot);
+        try_join_all(self.list_links().map(|(_, link)| read_word(link, address))).await
+    }
+
     /// Posts to each member that the records on all members agree with its `starts`.
     pub(super) fn mark_starts_verified(&self, starts: &[Option<Starts>]) {
         for ((_, link), starts) in self.list_links().zip(starts.iter().flatten()) {

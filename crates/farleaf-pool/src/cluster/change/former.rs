@@ -96,18 +96,19 @@ impl Configuration {
         self.former_members.iter().rposition(|it| it.member.incarnation == incarnation)
     }
 
-    /// Returns whether the former member at `index` had the last second replica of a shard without a backup.
-    /// Once this is false, it stays so until that server is removed again.
+    /// Returns whether the former member at `index` may have the last second copy of a group whose shard has no
+    /// backup. A later replica that was being filled may lack that group.
     pub(in crate::cluster) fn has_needed_replica(&self, index: usize) -> bool {
         let later_replicas = self.former_members[index + 1..].iter().flat_map(|it| &it.replicas);
-        let replaced: BTreeSet<_> = later_replicas.map(|replica| replica.shard).collect();
+        let replaced: BTreeSet<_> =
+            later_replicas.filter(|it| it.transfer_epoch.is_none()).map(|it| it.shard).collect();
         (self.former_members[index].replicas.iter())
             .any(|it| !self.shards[it.shard].has_backup() && !replaced.contains(&it.shard))
     }
 
     /// Makes a former member a member again. No transfer is left, so it has only replicas of shards without
     /// a backup. Each becomes the incomplete backup of its shard, and stays a source for a recovery: the copy
-    /// changes only the nodes whose commit was in flight at the removal.
+    /// changes only the nodes whose commit was in flight at the removal, and the groups that a later replica has.
     pub(super) fn readmit_member(
         &mut self,
         address: &str,
@@ -124,23 +125,11 @@ impl Configuration {
             self.shards[shard].backup = target;
             self.transfers.push(Transfer { shard, purpose, target, epoch, is_dirty: true });
         }
-        // The new transfers overwrite the copy words, which told where an earlier replica is out of date.
-        // Only a complete one of the same server stays valid, since it is the same extent.
-        let mut shards: BTreeSet<_> = replicas.iter().map(|replica| replica.shard).collect();
-        if !has_complete_replicas {
-            let invalid = self.former_members[..index].iter().flat_map(|earlier| {
-                let is_other_server = earlier.member.incarnation != incarnation;
-                earlier
-                    .replicas
-                    .iter()
-                    .filter(move |it| is_other_server || it.transfer_epoch.is_some())
-            });
-            shards = &shards & &invalid.map(|replica| replica.shard).collect();
-        }
-        for earlier in &mut self.former_members[..index] {
-            earlier.replicas.retain(|replica| !shards.contains(&replica.shard));
-        }
         if has_complete_replicas {
+            let shards: BTreeSet<_> = replicas.iter().map(|replica| replica.shard).collect();
+            for earlier in &mut self.former_members[..index] {
+                earlier.replicas.retain(|replica| !shards.contains(&replica.shard));
+            }
             self.former_members[index].replicas.iter_mut().for_each(|it| it.transfer_epoch = None);
         }
         Ok(())

@@ -226,14 +226,16 @@ fn evict_two_members() -> Configuration {
 }
 
 #[test]
-fn only_the_last_former_replica_of_a_shard_without_a_backup_is_needed() {
-    let pool = evict_two_members();
+fn a_former_replica_of_a_shard_without_a_backup_is_needed_unless_a_later_one_is_complete() {
+    let mut pool = evict_two_members();
     assert!(pool.former_members[0].replicas.iter().any(|it| !pool.shards[it.shard].has_backup()));
+    assert_eq!([0, 1].map(|index| pool.has_needed_replica(index)), [true, true]);
+    pool.former_members[1].replicas.iter_mut().for_each(|it| it.transfer_epoch = None);
     assert_eq!([0, 1].map(|index| pool.has_needed_replica(index)), [false, true]);
 }
 
 #[test]
-fn a_readmission_forgets_the_earlier_replicas_of_its_shards() {
+fn a_readmission_forgets_the_earlier_replicas_of_its_shards_only_if_its_own_are_complete() {
     let pool = evict_two_members();
     let Member { address, incarnation, .. } = pool.former_members[1].member.clone();
     for has_complete_replicas in [false, true] {
@@ -241,7 +243,9 @@ fn a_readmission_forgets_the_earlier_replicas_of_its_shards() {
         let change = Change::Readmit { address, incarnation, adds_shards, has_complete_replicas };
         let next = pool.apply(&change).unwrap();
         let earlier = next.former_members.iter().filter(|it| it.member.incarnation != incarnation);
-        assert!(earlier.flat_map(|it| &it.replicas).all(|it| pool.shards[it.shard].has_backup()));
+        let is_forgotten =
+            earlier.flat_map(|it| &it.replicas).all(|it| pool.shards[it.shard].has_backup());
+        assert_eq!(is_forgotten, has_complete_replicas);
     }
 }
 

@@ -1,5 +1,6 @@
 //! The copies on an evicted member, when another member is lost before they are replaced.
 
+mod repeated_stops;
 mod uncertain_leaves;
 
 use std::panic::catch_unwind;

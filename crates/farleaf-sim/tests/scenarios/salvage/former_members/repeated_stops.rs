@@ -1,0 +1,131 @@
+//! Graceful stops during admissions and their copies, and then one crash.
+
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+use farleaf_fabric::SeededBug;
+use farleaf_sim::requests::create_put;
+use farleaf_sim::{Cluster, ServerId};
+use farleaf_tree::RecoveryOptions;
+use fastrand::Rng;
+
+use super::{ENTRY_COUNT, EVICTED, LOST, create_pool, read_all_keys};
+use crate::salvage::run_recovery;
+use crate::support::*;
+
+fn wait_for_admission(cluster: &mut Cluster) {
+    let initial_count = cluster.network.get_event_count("admission_chosen");
+    cluster.wait_until(|it| it.network.get_event_count("admission_chosen") > initial_count);
+}
+
+/// Stops the first two of four members. Each server of `returns` then starts in turn, takes some writes, and
+/// stops after `delay`. In place of the last stop, a third member crashes. Checks the history after a
+/// recovery, and returns how many keys are lost.
+fn count_lost_keys(seed: u64, returns: &[usize], delay: Duration, bug: Option<SeededBug>) -> usize {
+    let (mut cluster, worker) = create_pool(seed, 4, bug);
+    let mut random = Rng::with_seed(seed);
+    let stop_server = |cluster: &mut Cluster, index| {
+        let image = cluster.network.stop_server(ServerId(index));
+        cluster.run_for(Duration::from_secs(5));
+        image
+    };
+    let mut images = [0, 1].map(|index| stop_server(&mut cluster, index));
+    for (position, &index) in returns.iter().enumerate() {
+        cluster.network.resume_server(ServerId(index), images[index].as_ref());
+        wait_for_admission(&mut cluster);
+        cluster.run_for(delay);
+        let keys = (0..8).map(|_| create_key(random.u64(..ENTRY_COUNT)));
+        execute_all(&mut cluster, worker, keys.map(|key| create_put(&key, &[position as u8])));
+        cluster.run_for(Duration::from_micros(random.u64(5000..10_000)));
+        if position + 1 < returns.len() {
+            images[index] = stop_server(&mut cluster, index);
+        }
+    }
+    // These writes have further groups copied, so that the crash interrupts some copies.
+    for index in (0..ENTRY_COUNT).step_by(20) {
+        cluster.submit(worker, create_put(&create_key(index), b"last"));
+    }
+    cluster.run_for(Duration::from_micros(random.u64(..10_000)));
+    cluster.network.restart_server(ServerId(random.usize(2..4)));
+    for index in (0..2).filter(|index| returns.last() != Some(index)) {
+        cluster.network.resume_server(ServerId(index), images[index].as_ref());
+    }
+    assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, None);
+    let lost_count = read_all_keys(&mut cluster, worker);
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    cluster.check_history();
+    lost_count
+}
+
+#[track_caller]
+fn assert_no_loss(returns: &[usize]) {
+    for seed in 0..8 {
+        let delay = Duration::from_millis(10 + seed * 20);
+        assert_eq!(count_lost_keys(seed, returns, delay, None), 0, "seed {seed}, {returns:?}");
+    }
+}
+
+#[test]
+fn a_server_is_not_reset_for_the_incomplete_replicas_of_a_later_former_member() {
+    assert_no_loss(&[0, 1]);
+}
+
+#[test]
+fn a_readmission_with_incomplete_replicas_keeps_those_of_an_earlier_former_member() {
+    assert_no_loss(&[0, 0]);
+}
+
+#[test]
+fn servers_that_return_in_turn_lose_no_write() {
+    for returns in [[0, 1, 0], [1, 0, 1], [1, 1, 0], [0, 0, 1]] {
+        assert_no_loss(&returns);
+    }
+}
+
+#[test]
+fn a_group_that_is_being_copied_again_keeps_its_writes() {
+    let is_complete = |seed, bug| {
+        catch_unwind(|| count_lost_keys(seed, &[0, 0], Duration::from_millis(10), bug))
+            .is_ok_and(|lost_count| lost_count == 0)
+    };
+    let bug = Some(SeededBug("ignore-saved-marker"));
+    let seed = (0..200).find(|&seed| !is_complete(seed, bug)).expect("no seed catches the bug");
+    assert!(is_complete(seed, None), "seed {seed}");
+}
+
+#[test]
+fn a_member_that_no_session_has_used_hides_no_earlier_replica() {
+    for seed in 0..4 {
+        let (mut cluster, worker) = create_pool(seed, 4, None);
+        cluster.network.kill_server(LOST);
+        cluster.run_for(Duration::from_secs(5));
+        let image = cluster.network.stop_server(EVICTED);
+        cluster.run_for(Duration::from_secs(5));
+        cluster.network.restart_server(LOST);
+        wait_for_admission(&mut cluster);
+        let unused_image = cluster.network.stop_server(LOST);
+        cluster.run_for(Duration::from_secs(5));
+        cluster.network.restart_server(ServerId(2 + seed as usize % 2));
+        cluster.network.resume_server(EVICTED, image.as_ref());
+        cluster.network.resume_server(LOST, unused_image.as_ref().filter(|_| seed < 2));
+        let report = run_recovery(&mut cluster, RecoveryOptions::default());
+        assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()), "seed {seed}");
+        assert_eq!(read_all_keys(&mut cluster, worker), 0);
+        assert_eq!(cluster.finish().entries, ENTRY_COUNT);
+    }
+}
+
+#[test]
+fn a_pool_resumes_if_one_server_is_killed_and_the_others_save_during_an_admission() {
+    let (mut cluster, worker) = create_pool(1, 4, None);
+    cluster.network.restart_server(EVICTED);
+    wait_for_admission(&mut cluster);
+    let servers = cluster.get_servers();
+    let images: Vec<_> = servers.iter().map(|&it| cluster.network.stop_server(it)).collect();
+    for (server, image) in servers.into_iter().zip(images) {
+        cluster.network.resume_server(server, image.as_ref().filter(|_| server != LOST));
+    }
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(read_all_keys(&mut cluster, worker), 0);
+    assert_eq!(cluster.finish().entries, ENTRY_COUNT);
+}

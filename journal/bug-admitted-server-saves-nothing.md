@@ -1,0 +1,13 @@
+# A server that stopped between its admission and its first epoch saved no image
+
+**Found by** a model-run test of the former members on real processes.
+
+**How it showed.** All servers stopped just after an admission was chosen, and one of them was killed. The pool stayed stopped until `recover`, although that is a single loss. No key was lost.
+
+**Cause.** A server saved an image only above epoch 0. It is a member once its admission is chosen, and its epoch rises up to 1 s later, or when the next worker joins. It returned with a new incarnation, so two members were lost.
+
+**Fix.** The proposer sets a metadata word on the server before it proposes, and a server with that word saves at epoch 0 too. The claim word was not used, since `init` sets it too, and a restart clears an interrupted `init`.
+
+**Cost.** None beyond that image.
+
+**Test.** `a_pool_resumes_if_one_server_is_killed_and_the_others_save_during_an_admission`.

@@ -1,0 +1,22 @@
+# A second graceful stop made the pool give up an intact copy
+
+**Found by** a model-run test of the former members on real processes.
+
+**How it showed.** In a pool of four, A and then B stopped gracefully, so a third of the shards had their second copy only in the image of B. A returned and stopped again before its copies were complete.
+One crash then lost 24 to 36% of the keys, in 9 of 9 runs.
+
+| Second stop of A | Cause | Fix |
+| --- | --- | --- |
+| During its copies, and B returns | The mostly empty replicas of A counted as replacements, so B was reset. | Only a replica that is known to be complete replaces an earlier one. A replica can now become needed again, so `Reset` names the epoch of the server, and a delayed one cannot reach a readmitted member. |
+| During its copies, and A returns | A new copy overwrites the markers that tell which groups have changed since B left, so `Readmit` forgot the replicas of B. | The copier first saves the old marker in the clean word of the group. A recovery reads both. |
+| Before its first epoch | A had no image and no start record. A recovery could not tell which groups had changed on it, and so used no earlier replica. | The proposer of an admission records on every member that the server is unused, and its first start record replaces that. A recovery skips such a member, even if it has crashed. |
+
+| Rejected | Reason |
+| --- | --- |
+| Resume the old transfer with its markers. | A copied group may hold a commit that was rolled back since. |
+| A flag in the copy lock instead of a saved marker | It names no shard, so one from an earlier use of the extent could not be told apart. |
+| Take a missing start record for an unused member. | A member that joined later has no record either. |
+
+**Cost.** One more round trip per admission, and one word per copied group of a used extent. `Reset` has one more field, within wire protocol 3. While shards have no backup, a returning server is reset less often.
+
+**Tests.** `scenarios/salvage/former_members/repeated_stops.rs`, with the seeded bug `ignore-saved-marker`, and the test of `Reset` in `control_calls.rs`.
