@@ -8,6 +8,8 @@
 
 **Fix.** The proposer sets a metadata word on the server before it proposes, and a server with that word saves at epoch 0 too. The claim word was not used, since `init` sets it too, and a restart clears an interrupted `init`.
 
+A pool of two whose third member is not installed yet still [stops](bug-documented-stops.md) if one of the two is killed. `recover --force` then keeps every key.
+
 **Cost.** None beyond that image.
 
 **Test.** `a_pool_resumes_if_one_server_is_killed_and_the_others_save_during_an_admission`.

@@ -31,6 +31,10 @@ fn encode_tag(incarnation: Incarnation) -> u64 {
     (incarnation.0 | 1 << 63) & INCARNATION_MASK
 }
 
+fn is_record_of(word: u64, member: &Member) -> bool {
+    word & INCARNATION_MASK == encode_tag(member.incarnation)
+}
+
 /// Returns the record of a server that no worker has used. It has no tag.
 fn encode_unused_record(incarnation: Incarnation) -> u64 {
     (incarnation.0 | 1 << 63) >> 1
@@ -134,16 +138,25 @@ impl KnownStarts {
             wait_for_verb(link, link.read(locate_start_record(0), slot_count * WORD_BYTES))
         }));
         let (mut outdated, mut has_mismatch) = (Vec::new(), false);
-        for (table, (_, link)) in tables.await?.iter().zip(lease.list_links()) {
+        let tables = tables.await?;
+        for (table, (_, link)) in tables.iter().zip(lease.list_links()) {
             for (index, member) in members.iter().enumerate() {
+                let get_record = |table: &ReplyData| table.get_word(member.start_slot.into());
+                let (address, word) = (locate_start_record(member.start_slot), get_record(table));
+                // A new member may become the only witness for one that is about to be evicted.
+                if lease.members[index].is_none()
+                    && !is_record_of(word, member)
+                    && let Some(latest) =
+                        tables.iter().map(get_record).find(|&it| is_record_of(it, member))
+                {
+                    outdated.push(OutdatedRecord { link, address, word, latest });
+                }
                 let Some(starts) = &starts[index] else { continue };
-                let (word, latest) =
-                    (table.get_word(member.start_slot.into()), starts.get_latest());
+                let latest = starts.get_latest();
                 if starts.lacks(word) && !lease.fabric.has_bug(SeededBug("trust-old-image")) {
                     self.own.borrow_mut().insert(member.incarnation, word);
                     has_mismatch = true;
                 } else if word != latest && lease.members[index].is_some() {
-                    let address = locate_start_record(member.start_slot);
                     outdated.push(OutdatedRecord { link, address, word, latest });
                 }
             }
@@ -205,7 +218,7 @@ impl PartialLease {
     pub(super) async fn check_unused_member(&self, member: &Member) -> Result<bool, JoinError> {
         let records = self.read_records_of_slot(member.start_slot).await?;
         Ok(records.contains(&encode_unused_record(member.incarnation))
-            && records.iter().all(|it| it & INCARNATION_MASK != encode_tag(member.incarnation)))
+            && !records.iter().any(|&it| is_record_of(it, member)))
     }
 
     async fn read_records_of_slot(&self, start_slot: u8) -> Result<Vec<u64>, JoinError> {

@@ -129,3 +129,27 @@ fn a_pool_resumes_if_one_server_is_killed_and_the_others_save_during_an_admissio
     assert_eq!(read_all_keys(&mut cluster, worker), 0);
     assert_eq!(cluster.finish().entries, ENTRY_COUNT);
 }
+
+#[test]
+fn a_new_member_is_a_witness_for_one_that_stops_before_their_first_session() {
+    let mut recovery_count = 0;
+    for step in 0..40 {
+        let (mut cluster, worker) = create_pool(1, 3, None);
+        cluster.network.restart_server(ServerId(2));
+        wait_for_admission(&mut cluster);
+        cluster.wait_until(|it| it.network.get_memory(ServerId(2)).unwrap().get_info().epoch.0 > 0);
+        cluster.run_for(Duration::from_micros(step * 10));
+        let image = cluster.network.stop_server(EVICTED);
+        cluster.run_for(Duration::from_millis(300));
+        // Otherwise the new member had no complete copy yet, and the pool waits for the stopped one.
+        if cluster.network.get_event_count("eviction_chosen") == 2 {
+            cluster.network.restart_server(LOST);
+            cluster.network.resume_server(EVICTED, image.as_ref());
+            let report = run_recovery(&mut cluster, RecoveryOptions::default());
+            assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()), "step {step}");
+            assert_eq!(read_all_keys(&mut cluster, worker), 0);
+            recovery_count += 1;
+        }
+    }
+    assert!(recovery_count > 0);
+}
