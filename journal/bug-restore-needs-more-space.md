@@ -25,4 +25,10 @@ creates them earlier, and its last leaves found no node.
 | A complete packing may use half of the reserve | 2 of 15 full pools still failed. With long separators the restored tree had up to 22 more inner nodes than its source. With all of the reserve, a dump that is too large would leave no node for deletes. |
 | Also pack the inner nodes completely | The first version chose more than 16 slots, which the cache cannot record, and panicked. With that limit all 15 fit, and so did 132 random shapes of keys and values. |
 
-**Tests.** `restore_space.rs` restores full pools of short runs, decimal keys, long keys, large entries and late inserts. `a_load_of_runs_of_any_length_wastes_at_most_an_eighth` covers runs of 100 to 1,200 keys.
+**Repetition.** A model-run test found that a second restore of large values into the full pool failed with "the pool is full", since a value is written before its predecessor is freed.
+A complete packing now compares the two under the lock of the leaf, and keeps an unchanged value. That costs one read per replaced value of equal length. A changed value still needs room.
+
+**Periodic data.** A model's reading found that the samples had a fixed stride, which could match a period of the data. Each is now a pseudorandom block of its part of the dump.
+No failed restore was seen, so only `samples_include_both_halves_of_any_period` tests it.
+
+**Tests.** `restore_space.rs` restores, twice each, full pools of short runs, decimal keys, long keys, large entries and late inserts. `a_load_of_runs_of_any_length_wastes_at_most_an_eighth` covers runs of 100 to 1,200 keys.

@@ -13,7 +13,9 @@ use futures::future::join_all;
 
 use crate::entries::{Entries, StoredValue};
 use crate::format::node::Node;
-use crate::format::overflow::{MAX_INLINE_BYTES, encode_reference, get_chunk_capacity};
+use crate::format::overflow::{
+    MAX_INLINE_BYTES, decode_reference, encode_reference, get_chunk_capacity,
+};
 use crate::format::split::{SplitHint, split_node};
 use crate::key::{Probe, compare_keys};
 use crate::locks::Guard;
@@ -41,7 +43,8 @@ struct Load {
 struct Merge {
     entries: Entries,
     hint: SplitHint,
-    changes: OverflowChanges,
+    /// The indexes in the leaf of the large values that the load replaces.
+    replaced_indexes: Vec<usize>,
 }
 
 /// Runs the load request `id`.
@@ -196,11 +199,41 @@ impl Load {
         Ok((end, end == leaf_end))
     }
 
+    /// Returns the changes that unlink the large values of `old` at `indexes`. A dense load instead keeps
+    /// those in `entries` that are unchanged, since a repeated restore may have no room for a second copy.
+    async fn unlink_values(
+        &self,
+        old: &Entries,
+        indexes: Vec<usize>,
+        entries: &mut Entries,
+    ) -> OverflowChanges {
+        let find_unchanged = async |&old_index: &usize| {
+            let (key, reference) = (old.get_key(old_index), old.get_stored(old_index).bytes);
+            let index = entries.search_key(key).ok().filter(|&index| {
+                self.structure.worker.options.loads_densely
+                    && entries.get_value(index).len() == decode_reference(reference).0
+            })?;
+            let old_value = self.structure.routes.read_overflow(key, reference).await?;
+            (old_value == entries.get_value(index)).then_some(index)
+        };
+        let unchanged_indexes = join_all(indexes.iter().map(find_unchanged)).await;
+        let mut changes = OverflowChanges::default();
+        for (old_index, unchanged_index) in indexes.into_iter().zip(unchanged_indexes) {
+            match unchanged_index {
+                Some(index) => entries.replace_value(index, old.get_stored(old_index)),
+                None => changes.unlink_value(Some(old.get_stored(old_index))),
+            }
+        }
+        changes
+    }
+
     async fn commit_merge(&self, guard: &mut Guard, merge: Merge) -> Result<(), Interruption> {
-        let (Merge { mut entries, mut hint, mut changes }, store) =
+        let (Merge { mut entries, mut hint, replaced_indexes }, store) =
             (merge, &self.structure.overflow);
         hint.is_dense = self.structure.worker.options.loads_densely;
         let priority = if hint.is_dense { Priority::Restore } else { Priority::Growth };
+        let mut changes =
+            self.unlink_values(&guard.node.entries, replaced_indexes, &mut entries).await;
         let values = entries.iterate_stored(0..entries.len()).enumerate();
         let writes = values.filter(|(_, (_, value))| value.bytes.len() > MAX_INLINE_BYTES).map(
             async |(index, (key, value))| {
@@ -225,7 +258,7 @@ impl Load {
 impl Merge {
     /// Merges the entries of `input` at `indexes`, which `leaf` covers, with those of `leaf`.
     fn new(leaf: &Node, input: &Entries, indexes: Range<usize>) -> Self {
-        let (old, mut changes) = (&leaf.entries, OverflowChanges::default());
+        let (old, mut replaced_indexes) = (&leaf.entries, Vec::new());
         let byte_count = input.get_byte_count().div_ceil(input.len()) * indexes.len();
         let mut entries =
             Entries::with_capacity(old.len() + indexes.len(), old.get_byte_count() + byte_count);
@@ -242,7 +275,8 @@ impl Merge {
             }
             entries.extend_from(old, kept_start..old_index);
             if ordering.is_eq() {
-                changes.unlink_value(Some(old.get_stored(old_index)));
+                replaced_indexes
+                    .extend(old.get_stored(old_index).is_reference.then_some(old_index));
                 old_index += 1;
             }
             (kept_start, new_index) = (old_index, new_index + 1);
@@ -254,6 +288,6 @@ impl Merge {
             .map(|index| entries.search_key(input.get_key(index)).expect("the key was copied"));
         let hint =
             SplitHint { inserted: Some(first..=last), is_load: true, ..SplitHint::default() };
-        Self { entries, hint, changes }
+        Self { entries, hint, replaced_indexes }
     }
 }

@@ -16,7 +16,7 @@ use serde::Serialize;
 
 use super::dump_format::{DumpFileError, DumpReader, DumpVersion, DumpWriter, Position};
 use super::dump_target::DumpTarget;
-use super::restore_plan::{MAX_SAMPLE_COUNT, RestorePlan};
+use super::restore_plan::{RestorePlan, select_samples};
 use super::{AdminError, estimate_status};
 use crate::client::ChunkLoader;
 use crate::{Options, blocking};
@@ -242,15 +242,15 @@ fn read_block(file: &File, path: &Path, block: &Range<Position>) -> Result<Entri
     }
 }
 
-/// Compares evenly spread samples of `blocks` with their share of the free space.
+/// Compares samples of `blocks` with their share of the free space.
 fn plan_restore(
     options: &Options,
     file: &File,
     path: &Path,
     blocks: &[Range<Position>],
 ) -> Result<RestorePlan, AdminError> {
-    let sampled = blocks.iter().step_by(blocks.len().div_ceil(MAX_SAMPLE_COUNT).max(1));
-    let samples: Vec<_> = sampled.map(|it| read_block(file, path, it)).collect::<Result<_, _>>()?;
+    let samples: Vec<_> =
+        select_samples(blocks).map(|it| read_block(file, path, it)).collect::<Result<_, _>>()?;
     let status = estimate_status(options)?;
     let free_bytes = status.capacity_bytes.saturating_sub(status.used_bytes) as f64 / 2.0;
     let sample_share = samples.len() as f64 / blocks.len().max(1) as f64;

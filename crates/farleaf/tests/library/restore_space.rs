@@ -46,10 +46,33 @@ fn check_full_pool(create_entry: impl Fn(u64) -> Entry) {
     let result = admin::restore(&target.get_options().with_threads(4), &path, |_| {});
     eprintln!("usage: {source_usage:.3} in the source, {:.3} restored", get_usage(&target));
     assert_eq!(result.unwrap().entry_count, expected.len() as u64);
+    let result = admin::restore(&target.get_options().with_threads(4), &path, |_| {});
+    assert_eq!(result.expect("the repetition has failed").entry_count, expected.len() as u64);
     assert!(collect_entries(connect_client(&target.get_options()).scan(..)) == expected);
     assert_pool_is_clean(&target, expected.len());
     connect_client(&target.get_options()).delete_range(..).unwrap();
     assert_pool_is_clean(&target, 0);
+}
+
+#[test]
+fn a_restore_into_a_nearly_full_pool_replaces_the_large_values_that_have_changed() {
+    let (cluster, directory) = (start_cluster(8), tempfile::tempdir().unwrap());
+    let (client, path) =
+        (connect_client(&cluster.get_options()), directory.path().join("index.dump"));
+    let mut expected: Vec<Entry> = Vec::new();
+    while get_usage(&cluster) < 0.7 {
+        let start = expected.len();
+        expected.extend((start..start + 30).map(|it| (it.to_be_bytes().into(), vec![1; 9000])));
+        client.put_many(expected[start..].iter().cloned()).unwrap();
+    }
+    admin::dump(&cluster.get_options(), &path, |_| {}).unwrap();
+    for (index, (key, value)) in expected.iter().enumerate().step_by(7) {
+        client.put(key, [&value[..8999 + index % 2], &[2]].concat()).unwrap();
+    }
+    drop(client);
+    admin::restore(&cluster.get_options(), &path, |_| {}).unwrap();
+    assert!(collect_entries(connect_client(&cluster.get_options()).scan(..)) == expected);
+    assert_pool_is_clean(&cluster, expected.len());
 }
 
 fn get_usage(cluster: &TestCluster) -> f64 {
@@ -100,7 +123,9 @@ fn a_full_pool_with_late_inserts_fits() {
 /// Both pools have the same leaves, and the source has taken its last inner nodes from the reserve.
 #[test]
 fn a_full_pool_of_large_entries_fits() {
-    for (key_length, value_length) in [(10, 500), (10, 700), (10, 1024), (256, 1024), (10, 3000)] {
+    for (key_length, value_length) in
+        [(10, 500), (10, 700), (10, 1024), (256, 1024), (10, 3000), (10, 65536)]
+    {
         check_full_pool(|index| (format!("{index:0key_length$}").into(), vec![1; value_length]));
     }
     for run_length in 14..24 {
