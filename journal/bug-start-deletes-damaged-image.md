@@ -13,4 +13,6 @@ volume may have room for only one image. Refusing to start was rejected: the poo
 A model-run review of that fix found two gaps. A second damaged image replaced the first, and is now an error at start. And `image.damaged` turned off the
 check of the free space, to which it now adds its length.
 
-**Test.** `an_image_that_is_still_being_copied_survives_a_start`
+Another review found that `up` formatted a new pool if every image was damaged, and that its save then removed them all. `up` now fails instead.
+
+**Tests.** `up_formats_no_pool_over_damaged_images` and `an_image_that_is_still_being_copied_survives_a_start`

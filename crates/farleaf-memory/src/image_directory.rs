@@ -16,7 +16,7 @@ pub const IMAGE_FILE_NAME: &str = "image";
 /// The name of the image until it is complete and synced, and while it is removed. It is never loaded.
 const PARTIAL_FILE_NAME: &str = "image.partial";
 /// The name of an image that could not be loaded, until the next save.
-const DAMAGED_FILE_NAME: &str = "image.damaged";
+pub const DAMAGED_FILE_NAME: &str = "image.damaged";
 /// It has an empty file for each image from which a server has resumed here. Unlike one list, these
 /// stay if a backup of the directory is copied over it.
 const RESUMED_DIRECTORY_NAME: &str = "resumed";

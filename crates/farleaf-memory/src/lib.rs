@@ -28,6 +28,6 @@ mod words;
 pub use connection::{Connection, Request};
 pub use execution::{Execution, Step};
 pub use image::ImageError;
-pub use image_directory::IMAGE_FILE_NAME;
+pub use image_directory::{DAMAGED_FILE_NAME, IMAGE_FILE_NAME};
 pub use memory::{Memory, MemoryOptions};
 pub use server::{Server, ServerOptions};

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +10,7 @@ use clap::{Args, value_parser};
 use farleaf::admin::{AdminError, FormatError};
 use farleaf::{MEMORY_VARIABLE, Options, TOKEN_VARIABLE, admin};
 use farleaf_launcher::{Launcher, MemorySettings, Node, StopMode, list_addresses};
+use farleaf_memory::DAMAGED_FILE_NAME;
 
 use crate::arguments::{UsageError, parse_capacity};
 use crate::data_directory::DataDirectoryArguments;
@@ -66,7 +67,12 @@ impl Arguments {
         )?;
         let addresses = list_addresses(&memory_nodes);
         let options = Options::new(&addresses).with_token(secret);
-        let mut is_stopped = format_or_resume(&options)?;
+        let data_directory = settings.data_directory.as_deref();
+        let damaged_path = (0..self.memory_servers)
+            .filter_map(|offset| Some(data_directory?.join(get_port(offset)?.to_string())))
+            .map(|directory| directory.join(DAMAGED_FILE_NAME))
+            .find(|path| path.exists());
+        let mut is_stopped = format_or_resume(&options, damaged_path)?;
         let mut signals = StopSignals::register()?;
         // `farleaf recover` needs the memory servers, and a RESP server cannot join before it.
         while is_stopped {
@@ -82,7 +88,6 @@ impl Arguments {
             get_port(self.memory_servers),
         )?;
 
-        let data_directory = settings.data_directory.as_deref();
         STANDARD_OUTPUT.push_line(describe_cluster(&memory_nodes, &compute_nodes, data_directory));
         signals.wait_for_signal();
         // The RESP servers need the memory servers to finish their operations.
@@ -92,12 +97,20 @@ impl Arguments {
 }
 
 /// Formats the servers of `options`, unless they have resumed a pool. Returns whether that is stopped.
-fn format_or_resume(options: &Options) -> Result<bool> {
-    match admin::format_pool(options) {
-        Err(AdminError::Format(FormatError::AlreadyFormatted { .. })) => {}
-        result => return Ok(result.map(|()| false)?),
-    }
-    let status = admin::get_status(options).context("cannot resume the saved pool")?;
+/// It formats nothing while an image at `damaged_path` exists, which the save of a new pool would remove.
+fn format_or_resume(options: &Options, damaged_path: Option<PathBuf>) -> Result<bool> {
+    let advice = match damaged_path {
+        Some(path) => format!(
+            " ({} could not be loaded; remove all such files to start a new pool)",
+            path.display()
+        ),
+        None => match admin::format_pool(options) {
+            Err(AdminError::Format(FormatError::AlreadyFormatted { .. })) => String::new(),
+            result => return Ok(result.map(|()| false)?),
+        },
+    };
+    let status =
+        admin::get_status(options).context(format!("cannot resume the saved pool{advice}"))?;
     if status.is_stopped {
         tracing::warn!(
             status.lost_shards,

@@ -288,6 +288,32 @@ fn up_keeps_its_data_in_the_working_directory() {
 }
 
 #[test]
+fn up_formats_no_pool_over_damaged_images() {
+    let mut pool = SavingPool::start(3);
+    pool.stop_servers(&[0, 1, 2]);
+    let paths = [0, 1, 2].map(|index| pool.locate_image(index));
+    let images = paths.each_ref().map(|path| fs::read(path).unwrap());
+    for (path, image) in paths.iter().zip(&images) {
+        fs::write(path, &image[..image.len() / 2]).unwrap();
+    }
+    // The second start finds only the renamed files.
+    for _ in 0..2 {
+        let mut command = create_command(&["up", "--memory-servers=3", "--compute-servers=0"]);
+        command.args(["--capacity=64MiB", &format!("--base-port={}", pool.base_port)]);
+        command.env("FARLEAF_DATA_DIR", pool.directory.path());
+        let mut process = Process::spawn(command).unwrap();
+        wait_until("up exits", || process.get_exit_status().is_some());
+        assert_eq!(process.wait_for_exit().unwrap().code(), Some(1));
+    }
+    for (path, image) in paths.iter().zip(images) {
+        assert!(path.with_extension("damaged").exists() && !path.exists());
+        fs::write(path, image).unwrap();
+    }
+    pool.start_servers(&[0, 1, 2]);
+    pool.assert_entries("first");
+}
+
+#[test]
 fn up_keeps_the_memory_servers_of_a_stopped_pool_until_it_is_recovered() {
     let mut pool = SavingPool::start(4);
     pool.stop_servers(&[0, 1, 2, 3]);
