@@ -1,4 +1,4 @@
-# Open: the layout of leaves with very long common prefixes can outlast a lease
+# The layout of many leaves in one poll could outlast a lease
 
 **Found by.** A model-run test of restores with random shapes of keys.
 
@@ -8,9 +8,15 @@ batch ended with "this compute server lost its lease". Nothing acknowledged was 
 **Cause.** Such a leaf has about 700 entries, all in one cell of its grid. For each slot, the search for the end of its block tried every remaining entry, and compared
 long keys for each. The leaves of all runs overflow in the same poll, which sends no heartbeat.
 
-**Attempt.** The search now tries only as many entries as a slot has bytes, which gives the same layouts and examines a fifth as many entries with 36 slots. In one run side by side, the old
+**First fix.** The search now tries only as many entries as a slot has bytes, which gives the same layouts and examines a fifth as many entries with 36 slots. In one run side by side, the old
 code lost its lease, and the new one took 0.83 s for the same batch.
 
-**What remains.** That margin is small. A bound would need a poll that ends after some time of computation, which the tasks have no clock for. No test shows the rest, since the simulator does not charge for this computation.
+**It showed again** in a model-run test of full pools, with keys of 10 bytes. Each of hundreds of leaves planned a split for an insert that was then refused. Polls took up to 550 ms, the workers
+took themselves for paused and ended their sessions, and hundreds of writes had an unknown outcome without any fault.
 
-**Test.** `the_search_for_the_end_of_a_block_tries_no_more_entries_than_it_has_bytes`
+**Second fix.** Nothing limited the computation of one poll. The driver now gives the tasks a running clock, and they return to it after a *time slice* of 40 ms (`time_slice.rs` of `farleaf-fabric`).
+The engine then sends a heartbeat on each link itself, since the task that does so waits behind the others. The simulator already ends polls between any two tasks.
+
+**Cost.** One read of the clock per four polls of a task. A single task is never interrupted.
+
+**Tests.** `the_search_for_the_end_of_a_block_tries_no_more_entries_than_it_has_bytes`, and `long_computations.rs` of the library, whose polls exceed 250 ms of CPU time without the second fix.

@@ -15,7 +15,7 @@ fit.
 **Second fix.** The task kept the lock through all refusals of its batch, which are 5 s for those 2,000 inserts. A delete, a read and another
 worker's request for the lock waited behind them. They now pass the remaining inserts, and a request for the lock ends the batch.
 
-**Cost.** A worker refuses one insert per poll.
+**Cost.** After the first of a leaf, a worker refuses one insert per poll. A [time slice](bug-packing-outlasts-lease.md) limits the first ones.
 
 **Test.** `a_worker_returns_to_its_driver_between_refused_inserts`: 1,999 refusals in one poll before the fix.
 `a_delete_does_not_wait_for_the_refusals_of_earlier_inserts` covers the second fix.

@@ -14,6 +14,7 @@ use crate::pace::PaceSuspension;
 use crate::purpose::{Purpose, PurposeTraffic};
 use crate::queueing::PathDelay;
 use crate::time::{Clock, Sleep, Timestamp};
+use crate::time_slice::TimeSlice;
 
 /// A deliberate violation of one protocol rule, which the simulator must detect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +46,7 @@ pub struct Fabric {
     events: RefCell<BTreeMap<&'static str, u64>>,
     enabled_bug: Cell<Option<SeededBug>>,
     task_interruption_permille: Cell<u32>,
+    pub(crate) time_slice: TimeSlice,
 }
 
 impl Fabric {
@@ -60,6 +62,7 @@ impl Fabric {
             events: RefCell::default(),
             enabled_bug: Cell::new(None),
             task_interruption_permille: Cell::new(0),
+            time_slice: TimeSlice::default(),
         })
     }
 
@@ -213,13 +216,9 @@ impl Fabric {
 
     /// It is constant `false` without the `seeded-bugs` feature.
     #[inline]
-    pub(crate) fn interrupts_tasks(&self) -> bool {
-        cfg!(feature = "seeded-bugs") && self.task_interruption_permille.get() > 0
-    }
-
-    #[inline]
     pub(crate) fn draw_task_interruption(&self) -> bool {
-        self.interrupts_tasks()
+        cfg!(feature = "seeded-bugs")
+            && self.task_interruption_permille.get() > 0
             && self.random.borrow_mut().u32(..1000) < self.task_interruption_permille.get()
     }
 
@@ -239,6 +238,19 @@ impl Fabric {
     /// before each run of the tasks.
     pub fn start_turn(&self) {
         self.shared.pacer.start_turn(self.get_time());
+        self.time_slice.is_expired.set(false);
+    }
+
+    /// For the driver: limits the time for which a [`TaskSet`](crate::TaskSet) runs tasks in one turn.
+    /// `read_clock` must be monotonic, and advance while tasks run.
+    pub fn enable_time_slices(&self, read_clock: impl Fn() -> Duration + 'static) {
+        self.time_slice.read_clock.get_or_init(|| Box::new(read_clock));
+    }
+
+    /// Returns whether the tasks have used up the time of this turn. Those that are ready wait for the next.
+    #[inline]
+    pub fn is_time_slice_expired(&self) -> bool {
+        self.time_slice.is_expired.get()
     }
 
     /// For the driver: returns the links that were created since the last call.

@@ -21,6 +21,7 @@ mod spin;
 mod tasks;
 mod ticket;
 mod time;
+mod time_slice;
 pub mod wire;
 
 pub use control::{Epoch, Incarnation, LeaseId, StartId};

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
+use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
@@ -14,7 +15,7 @@ use crate::Fabric;
 /// A set of tasks. Dropping the set cancels them all.
 pub struct TaskSet {
     fabric: Rc<Fabric>,
-    running: FuturesUnordered<LocalBoxFuture<'static, ()>>,
+    running: FuturesUnordered<Task>,
     spawner: Spawner,
 }
 
@@ -45,41 +46,45 @@ impl TaskSet {
 
     /// Runs tasks that are ready. The waker of `context` is woken when more are.
     ///
-    /// It returns early after two tasks that have woken themselves. Frames can therefore leave, and
-    /// replies arrive, before a task that is ready or has just been spawned runs.
+    /// It returns early after two tasks that have woken themselves, and when the time slice expires. Frames can
+    /// therefore leave, and replies arrive, before a task that is ready or has just been spawned runs.
     pub fn poll_tasks(&mut self, context: &mut Context<'_>) {
+        let fabric = &self.fabric;
+        fabric.time_slice.restart_measurement();
         loop {
-            let mut spawned = self.spawner.0.borrow_mut();
-            match self.fabric.interrupts_tasks() {
-                true => {
-                    self.running.extend(spawned.drain(..).map(|it| add_yields(it, &self.fabric)))
-                }
-                false => self.running.extend(spawned.drain(..)),
-            }
-            drop(spawned);
-            if self.fabric.draw_task_interruption() {
+            let create_task = |future| Task { future, fabric: fabric.clone() };
+            self.running.extend(self.spawner.0.borrow_mut().drain(..).map(create_task));
+            if fabric.draw_task_interruption() {
                 return context.waker().wake_by_ref();
             }
-            while let Poll::Ready(Some(())) = self.running.poll_next_unpin(context) {}
-            if self.spawner.0.borrow().is_empty() {
+            while !fabric.is_time_slice_expired()
+                && let Poll::Ready(Some(())) = self.running.poll_next_unpin(context)
+            {}
+            if fabric.is_time_slice_expired() {
+                return context.waker().wake_by_ref();
+            } else if self.spawner.0.borrow().is_empty() {
                 return;
             }
         }
     }
 }
 
-/// Makes `task` wake itself at random, which ends [`TaskSet::poll_tasks`] between any two tasks.
-fn add_yields(
-    mut task: LocalBoxFuture<'static, ()>,
-    fabric: &Rc<Fabric>,
-) -> LocalBoxFuture<'static, ()> {
-    let fabric = fabric.clone();
-    Box::pin(poll_fn(move |context| {
-        if fabric.draw_task_interruption() {
+/// A task that wakes itself to end [`TaskSet::poll_tasks`]: after the time slice, and in tests at random.
+struct Task {
+    future: LocalBoxFuture<'static, ()>,
+    fabric: Rc<Fabric>,
+}
+
+impl Future for Task {
+    type Output = ();
+
+    #[inline]
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        if self.fabric.time_slice.record_poll() || self.fabric.draw_task_interruption() {
             context.waker().wake_by_ref();
         }
-        task.as_mut().poll(context)
-    }))
+        self.future.as_mut().poll(context)
+    }
 }
 
 impl Drop for TaskSet {

@@ -278,6 +278,10 @@ impl Engine {
                 session.tasks.poll_tasks(context);
                 pending.flush_results();
                 layers.flush_messages(context);
+                if self.fabric.is_time_slice_expired() {
+                    // The task that sends the heartbeats may wait behind many more slices.
+                    session.lease.links.iter().for_each(|link| _ = link.ping());
+                }
                 ready!(end);
                 self.phase = start_joining(&self.joiner, &self.worker);
                 self.waiting.replace_requests(self.worker.pending.reset_running());

@@ -64,6 +64,8 @@ impl Driver {
         static PROCESS_ID: OnceLock<u64> = OnceLock::new();
         let fabric = Fabric::new(getrandom::u64()?);
         fabric.set_process_id(*PROCESS_ID.get_or_init(|| fabric.generate_random()));
+        let origin = Instant::now();
+        fabric.enable_time_slices(move || origin.elapsed());
         Ok(Self {
             token: token.and_then(Token::new),
             task_waker: poller.signal.clone().into(),

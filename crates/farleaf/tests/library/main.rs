@@ -6,6 +6,7 @@ mod concurrency;
 mod connecting;
 mod dns;
 mod lifecycle;
+mod long_computations;
 mod model;
 mod restore_space;
 mod slow_links;
