@@ -38,7 +38,7 @@ With a new timeout for each 8 MiB and each 4,096 keys, a reply took up to 10 s. 
 | --- | --- |
 | One deadline for all keys | |
 | A command that has timed out skips its other keys. | Failing 250,000 keys, 128 per turn, took another 1.9 s. |
-| Reads above 8 MiB or 32,000 keys run one at a time. Four keys of each show its size. | They shared the links, and most timed out together. |
+| Reads above 8 MiB or 32,000 keys run one at a time. A sample of each shows its size. | They shared the links, and most timed out together. |
 | When one times out, so do the waiting ones that have used a fifth of their timeout. | Each got its turn too late. With five clients and a command of half a timeout, none succeeded. |
 
 16 clients repeated an `MGET` of 62 MiB for 8 s, with 6 ms of latency.
@@ -48,6 +48,11 @@ With a new timeout for each 8 MiB and each 4,096 keys, a reply took up to 10 s. 
 | Before | 18 | 54 | 4.94 s |
 | The first two changes | 7 | 82 | 1.84 s |
 | All four | 23 | 88 | 1.54 s |
+
+The sample first had four keys. A model-run test then showed that an `MGET` of 70 KB waited in the queue if its first value had 64 KiB. The sample now doubles until it has 256 KiB
+(`a_small_multi_get_whose_first_value_is_large_waits_for_no_large_read`).
+
+One test failed on a busy host, because the `MGET` of its slow reader no longer had more than one timeout. It now uses latency instead, and the other tests repeat that step of their setup.
 
 **Cost.** A read that takes longer than `--timeout` alone now always fails, such as 250,000 keys at 50 ms of latency. So do those beyond the capacity of a thread, which a model-run test
 reported for 32 concurrent `EXISTS` of 150,000 keys. Four clients with `MGET`s of 10 MiB got 20% fewer replies on loopback, and 30% fewer at 6 ms, in one run each.

@@ -8,8 +8,15 @@ use std::time::Instant;
 
 /// A read is large if the reservations of all of its keys add up to this, as those of 8 MiB of values do.
 pub(crate) const MIN_LARGE_READ_BYTES: usize = 16 << 20;
-/// A read starts this many keys out of turn. Their results tell whether it is large.
-pub(crate) const SAMPLE_KEY_COUNT: usize = 4;
+const MIN_SAMPLE_KEY_COUNT: usize = 4;
+/// The reservations of 256 KiB of values.
+const MAX_SAMPLE_BYTES: usize = 512 << 10;
+
+/// Returns how many keys a read may start out of turn, if `result_count` of them have needed `measured_bytes`.
+/// The sample doubles, so that one large value among its first keys does not make a read count as large.
+pub(crate) fn get_sample_key_count(result_count: usize, measured_bytes: usize) -> usize {
+    if measured_bytes < MAX_SAMPLE_BYTES { MIN_SAMPLE_KEY_COUNT.max(2 * result_count) } else { 0 }
+}
 
 /// For each connection whose oldest command is a large read, its index and the start of that command's timeout.
 #[derive(Default)]

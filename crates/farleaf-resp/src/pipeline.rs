@@ -8,7 +8,7 @@ use crate::admission::{Grant, MAX_WINDOW};
 use crate::commands::{Command, KeysCommand, LocalCommand, Refusal};
 use crate::deadline::ReadTimer;
 use crate::encoder::Encoder;
-use crate::large_reads::{MIN_LARGE_READ_BYTES, SAMPLE_KEY_COUNT};
+use crate::large_reads::{MIN_LARGE_READ_BYTES, get_sample_key_count};
 use crate::parser::Parser;
 use crate::replies::{Replies, Source};
 use crate::requests::{
@@ -186,7 +186,9 @@ impl Pipeline {
     /// Returns whether the next key belongs to that read, and can start only when the read is first in its queue.
     #[inline]
     pub(crate) fn is_next_key_queued(&self) -> bool {
-        self.remaining_keys.is_some_and(|(_, index)| index > SAMPLE_KEY_COUNT)
+        let (result_count, measured_bytes) = self.replies.measure_oldest_results();
+        self.remaining_keys
+            .is_some_and(|(_, index)| index > get_sample_key_count(result_count, measured_bytes))
             && !self.awaits_reply()
             && !self.has_expired_input()
             && self.is_oldest_large_read()

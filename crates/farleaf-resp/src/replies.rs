@@ -70,11 +70,17 @@ impl Replies {
         self.literals.len()
     }
 
+    /// Returns the number of results of the oldest command, if it has several keys, and the memory that they have needed.
+    #[inline]
+    pub(crate) fn measure_oldest_results(&self) -> (usize, usize) {
+        (self.aggregate.result_count, self.aggregate.measured_bytes)
+    }
+
     /// Returns the memory that the operations of the oldest command need together, if it has several keys.
     /// Before its first result, each counts as `default_bytes`.
     pub(crate) fn estimate_oldest_bytes(&self, default_bytes: usize) -> usize {
         let Some((Source::Keys(_, key_count), _)) = self.queue.front() else { return 0 };
-        let Aggregate { measured_bytes, result_count, .. } = self.aggregate;
+        let (result_count, measured_bytes) = self.measure_oldest_results();
         key_count * measured_bytes.checked_div(result_count).unwrap_or(default_bytes)
     }
 

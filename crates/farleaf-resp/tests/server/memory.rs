@@ -1,6 +1,6 @@
 //! Clients that hold memory for long block no other, and no command waits for it beyond its timeout.
 
-use std::io::Read;
+use std::io::{BufRead, Read};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -16,27 +16,21 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Starts a server whose budget is 10 MiB, on a pool with a value of 64 KiB at the key `large`.
 fn start_with_large_value() -> Fixture {
-    start_with_memory_bound(16 << 20)
-}
-
-fn start_with_memory_bound(max_bytes: usize) -> Fixture {
-    let fixture = Fixture::start_with(|options| {
-        options.max_buffered_bytes_per_thread = max_bytes;
-        options.client = options.client.clone().with_timeout(TIMEOUT);
-    });
-    let command = format!("SET large {}", "v".repeat(farleaf::MAX_VALUE_BYTES));
-    fixture.connect().check_script(&[(&command, "+OK")]);
-    fixture
+    start_with_memory_bound(16 << 20, Duration::ZERO, TIMEOUT)
 }
 
 /// As [`start_with_large_value`], with `timeout` and a latency of 5 ms.
 fn start_with_slow_large_value(timeout: Duration) -> Fixture {
-    let cluster = TestCluster::start_with(3, |server| server.latency = Duration::from_millis(5));
+    start_with_memory_bound(16 << 20, Duration::from_millis(5), timeout)
+}
+
+fn start_with_memory_bound(max_bytes: usize, latency: Duration, timeout: Duration) -> Fixture {
+    let cluster = TestCluster::start_with(3, |server| server.latency = latency);
     let client = Client::connect(&cluster.get_options().with_timeout(TEST_TIMEOUT)).unwrap();
-    client.put("large", [b'v'; farleaf::MAX_VALUE_BYTES]).unwrap();
+    client.put_many(["large", "l"].map(|key| (key, [b'v'; farleaf::MAX_VALUE_BYTES]))).unwrap();
     let mut options = ServerOptions::new("127.0.0.1:0", cluster.get_options());
     options.client = options.client.with_timeout(timeout);
-    options.max_buffered_bytes_per_thread = 16 << 20;
+    options.max_buffered_bytes_per_thread = max_bytes;
     Fixture { server: Server::start(options).unwrap(), cluster }
 }
 
@@ -44,11 +38,23 @@ fn create_multi_get(key_count: usize) -> String {
     format!("MGET{}\r\n", " large".repeat(key_count))
 }
 
+/// Returns a client that has read only the first line of a reply of 64 MiB. On a busy host that `MGET` can
+/// time out, and is then repeated.
+fn start_large_reply(fixture: &Fixture) -> RawClient {
+    let mut client = fixture.connect();
+    wait_until(|| {
+        let mut line = String::new();
+        client.send(create_multi_get(1000));
+        client.0.read_line(&mut line).unwrap();
+        assert!(line == "*1000\r\n" || line.starts_with("-TRYAGAIN "), "{line}");
+        line.starts_with('*')
+    });
+    client
+}
+
 /// Runs `check` while a client reads a reply of 64 MiB, which takes it 25 s.
 fn run_during_slow_read(fixture: &Fixture, check: impl FnOnce() + Send) {
-    let (mut reader, mut buffer) = (fixture.connect(), vec![0; 128 << 10]);
-    reader.send(create_multi_get(1000));
-    reader.0.read_exact(&mut buffer).unwrap();
+    let (mut reader, mut buffer) = (start_large_reply(fixture), vec![0; 128 << 10]);
     thread::scope(|scope| {
         let checker = scope.spawn(check);
         while !checker.is_finished() {
@@ -198,6 +204,20 @@ fn large_reads_finish_one_after_the_other() {
     assert!(durations[0] < durations[7] / 2, "{durations:?}");
 }
 
+#[test]
+fn a_small_multi_get_whose_first_value_is_large_waits_for_no_large_read() {
+    let fixture = start_with_memory_bound(256 << 20, Duration::from_millis(50), TEST_TIMEOUT);
+    let mut large_reader = fixture.connect();
+    large_reader.send(format!("EXISTS{}\r\n", " k".repeat(400_000)));
+    // The first may overtake the large read. A new connection has no estimate of its values.
+    for _ in 0..2 {
+        let reply = fixture.connect().run_command(&format!("MGET large{}", " k".repeat(600)));
+        assert!(reply.starts_with("*["), "{reply:.80}");
+    }
+    large_reader.0.get_ref().set_nonblocking(true).unwrap();
+    assert!(large_reader.0.fill_buf().is_err(), "the large read has finished first");
+}
+
 /// One alone takes half of the timeout, so none finishes if they share the links or take equal turns.
 #[test]
 fn large_multi_gets_keep_succeeding_while_their_clients_overload_the_links() {
@@ -240,9 +260,7 @@ fn large_multi_gets_keep_succeeding_while_their_clients_overload_the_links() {
 #[test]
 fn a_client_that_leaves_a_large_reply_unread_is_closed_when_another_needs_its_memory() {
     let fixture = start_with_large_value();
-    let [mut stalled, mut client] = [0; 2].map(|_| fixture.connect());
-    stalled.send(create_multi_get(1000));
-    stalled.0.read_exact(&mut [0]).unwrap();
+    let (mut client, _stalled) = (fixture.connect(), start_large_reply(&fixture));
     thread::sleep(Duration::from_secs(2));
     client.send(create_multi_get(400));
     assert!(client.receive_reply().len() > 400 * farleaf::MAX_VALUE_BYTES);
@@ -252,19 +270,20 @@ fn a_client_that_leaves_a_large_reply_unread_is_closed_when_another_needs_its_me
 #[test]
 #[should_panic(expected = "known issue: a short pipeline that a proxy has divided")]
 fn a_pipeline_that_stalls_within_its_first_512_bytes_runs_its_write_once() {
-    let fixture = start_with_memory_bound(2 << 20);
+    // With room for two lookups at a time, the latency alone makes the `MGET` time out.
+    let fixture = start_with_memory_bound(1 << 20, Duration::from_millis(50), TIMEOUT);
     let (mut client, mut insert_reply) = (fixture.connect(), String::new());
     client.run_command("HELLO 3");
-    let multi_get = redis::cmd("MGET").arg(&["large"; 40]).get_packed_command();
+    let multi_get = redis::cmd("MGET").arg(&["l"; 70]).get_packed_command();
+    assert!(multi_get.len() < 512);
     let mut run_pipeline = || {
         client.send(&multi_get);
         let first_reply = client.receive_reply();
         insert_reply = client.run_command("SETNX k v");
         first_reply
     };
-    let mut first_reply = String::new();
-    run_during_slow_read(&fixture, || first_reply = run_pipeline());
-    assert!(first_reply.starts_with('-'), "the MGET did not wait for memory");
+    let first_reply = run_pipeline();
+    assert!(first_reply.starts_with('-'), "the MGET did not time out");
     if first_reply.starts_with("-TRYAGAIN ") {
         run_pipeline();
     }
