@@ -29,6 +29,13 @@ static ALLOCATOR: RetryingAllocator<std::alloc::System> = RetryingAllocator(std:
 /// Makes the first failed allocation free a reserve and raise `SIGTERM`, which the caller handles.
 /// An allocation then waits until it succeeds, since an abort would discard the memory.
 pub(crate) fn terminate_on_failed_allocation() -> io::Result<()> {
+    // glibc aborts if it cannot allocate the record of a thread-local destructor. A thread that got no arena
+    // maps memory for each record, whereas the main arena has room for them.
+    #[cfg(all(feature = "mimalloc", target_env = "gnu"))]
+    // SAFETY: The call only sets a parameter, under the lock of the main arena.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1)
+    };
     let (access, flags) =
         (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
     // SAFETY: A new anonymous mapping overlaps no other.

@@ -6,6 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use farleaf_socket::start_thread;
 use rayon_core::{ThreadBuilder, ThreadPool, ThreadPoolBuilder};
 
 use crate::image::ImageError;
@@ -145,10 +146,16 @@ impl ImageDirectory {
     /// Starts the threads of the save now, since a thread that starts without free memory aborts the
     /// process. At a limit on threads, the caller of the save does its work.
     pub(crate) fn start_save_threads(&mut self) {
-        let builder = ThreadPoolBuilder::new().thread_name(|index| format!("save-{index}"));
-        let threads = builder.num_threads(SAVE_THREAD_COUNT).build().ok();
-        // A broadcast returns once every thread runs.
-        self.save_threads = threads.inspect(|threads| _ = threads.broadcast(|_| ()));
+        let mut handles = Vec::new();
+        let builder = ThreadPoolBuilder::new().spawn_handler(|thread| {
+            start_thread("save", || thread.run()).map(|handle| handles.push(handle))
+        });
+        self.save_threads = builder.num_threads(SAVE_THREAD_COUNT).build().ok();
+        // Each thread must have finished its set-up, or have ended.
+        match &self.save_threads {
+            Some(threads) => _ = threads.broadcast(|_| ()),
+            None => handles.into_iter().for_each(|handle| _ = handle.join()),
+        }
     }
 
     /// Removes the image durably. After the first write it is old, and a crash must not bring it back.

@@ -93,13 +93,13 @@ fn a_start_that_cannot_create_a_thread_keeps_its_image() {
     let mut pool = SavingPool::start(3);
     pool.stop_servers(&[0, 1, 2]);
     let address = pool.pool.nodes[0].get_address();
-    let try_start = |half_stack_count: &u64| {
-        let limit_kib = (half_stack_count * STACK_BYTES / 2) >> 10;
+    let try_start = |limit_kib: u64| {
         let mut command = Command::new("sh");
         command.args(["-c", &format!("ulimit -v {limit_kib} && exec \"$@\""), "sh"]);
         command.arg(create_command(&[]).get_program());
         command.args(["memory", "--capacity=64MiB", "--threads=1", "--listen", address]);
-        command.env("FARLEAF_DATA_DIR", pool.directory.path());
+        // The arenas of glibc would shift the limits by varying amounts.
+        command.env("FARLEAF_DATA_DIR", pool.directory.path()).env("MALLOC_ARENA_MAX", "1");
         command.env("RUST_MIN_STACK", STACK_BYTES.to_string()).env("RUST_BACKTRACE", "0");
         let mut process = Process::spawn(command).unwrap();
         wait_until("the server listens or exits", || {
@@ -110,7 +110,15 @@ fn a_start_that_cannot_create_a_thread_keeps_its_image() {
         assert!(pool.locate_image(0).exists(), "no image after {status} at {limit_kib} KiB");
         status.success()
     };
-    assert!((2..40).find(try_start).is_some_and(|half_stack_count| half_stack_count > 4));
+    let stack_kib = STACK_BYTES >> 10;
+    let upper_kib = (2..40).map(|step| step * stack_kib / 2).find(|&it| try_start(it)).unwrap();
+    assert!(upper_kib > 2 * stack_kib);
+    let limits: Vec<_> = (upper_kib - stack_kib / 2..=upper_kib).step_by(4).collect();
+    let lowest_kib = limits[limits.partition_point(|&it| it < upper_kib && !try_start(it))];
+    // Here a thread of the save gets its stack, and perhaps no signal stack.
+    for base_kib in [lowest_kib + stack_kib, lowest_kib + 2 * stack_kib] {
+        (base_kib - 32..base_kib + 64).step_by(4).for_each(|it| _ = try_start(it));
+    }
     pool.start_servers(&[0, 1, 2]);
     pool.assert_entries("first");
 }
