@@ -303,6 +303,27 @@ fn a_write_to_a_holder_that_has_already_ended_has_a_known_outcome() {
     }
 }
 
+/// The requests exceed the ring, so the holder stops reading in the middle of one.
+#[test]
+fn large_writes_to_a_holder_that_closes_are_applied_once() {
+    for round_trip_count in 0..12 {
+        let (mut cluster, holder, sender) = create_hot_leaf(1, |_| {});
+        let submit_write =
+            |index| cluster.submit(sender, create_put(&[0xff, index], &[index; 30_000]));
+        let tags: Vec<_> = (0..24).map(submit_write).collect();
+        cluster.run_for(cluster.network.options.round_trip * round_trip_count);
+        cluster.close_worker(holder);
+        for tag in tags {
+            let result = cluster.wait_for_completion(tag).result;
+            assert!(
+                matches!(result, Ok(Response::Written { existed: false, .. })),
+                "round_trip_count is {round_trip_count}: {result:?}"
+            );
+        }
+        cluster.finish();
+    }
+}
+
 /// The lease of a holder ends on one server. It does not notice that, and can still commit on the others.
 #[test]
 fn a_holder_is_fenced_before_its_unread_writes_run_elsewhere() {

@@ -286,10 +286,11 @@ impl Delegator {
         self.handle_answers(holder, &mut peer, &answers, &mut retries);
         self.hints.borrow_mut().remove_holder(holder);
         self.remove_proxy(holder);
-        for (sent, stream_offset) in peer.take_unanswered() {
+        for (sent, end_offset) in peer.take_unanswered() {
             let Some(operation) = self.restore_operation(sent) else { continue };
             match operation.origin {
-                Origin::Request(id) if stream_offset < consumed_offset => {
+                // A request that was consumed only in part has had no visible effect.
+                Origin::Request(id) if end_offset <= consumed_offset => {
                     self.fabric.count_event("holder_failed_after_reading");
                     self.worker.pending.fail(id, Cause::HolderFailed);
                 }

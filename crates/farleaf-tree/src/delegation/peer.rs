@@ -43,7 +43,7 @@ impl Sent {
 
 struct SentOperation {
     sent: Sent,
-    stream_offset: u64,
+    end_offset: u64,
     byte_count: u32,
     sent_at: Timestamp,
 }
@@ -89,10 +89,10 @@ impl Peer {
     /// Adds an operation whose request is at `offsets` of the stream to the peer.
     #[inline]
     pub(super) fn add_sent(&mut self, sent: Sent, offsets: Range<u64>, sent_at: Timestamp) {
-        let (stream_offset, byte_count) = (offsets.start, (offsets.end - offsets.start) as u32);
+        let (end_offset, byte_count) = (offsets.end, (offsets.end - offsets.start) as u32);
         self.unanswered_bytes += byte_count as usize;
         self.unanswered_count += 1;
-        self.sent.push_back(Some(SentOperation { sent, stream_offset, byte_count, sent_at }));
+        self.sent.push_back(Some(SentOperation { sent, end_offset, byte_count, sent_at }));
     }
 
     /// Removes the operation that is `sequence_step` after the previously answered one. Returns `None`
@@ -159,9 +159,9 @@ impl Peer {
         })
     }
 
-    /// Removes the operations that have no answer, and returns them with their stream offsets.
+    /// Removes the operations that have no answer, and returns them with the stream offsets of their ends.
     pub(super) fn take_unanswered(&mut self) -> impl Iterator<Item = (Sent, u64)> {
-        self.sent.drain(..).flatten().map(|operation| (operation.sent, operation.stream_offset))
+        self.sent.drain(..).flatten().map(|operation| (operation.sent, operation.end_offset))
     }
 
     /// Returns whether the answer to the oldest operation is overdue. A holder that is only slow
