@@ -239,8 +239,13 @@ impl PendingTable {
 
     /// Restarts the timeout of a request of several steps.
     pub(crate) fn record_progress(&self, id: RequestId) {
+        self.restart_timeout_after(id, Duration::ZERO);
+    }
+
+    /// As [`PendingTable::record_progress`], before a deliberate `wait` that does not count.
+    pub(crate) fn restart_timeout_after(&self, id: RequestId, wait: Duration) {
         if let Some(pending) = self.state.borrow_mut().find_mut(id) {
-            pending.started_at = self.fabric.get_time();
+            pending.started_at = self.fabric.get_time() + wait;
         }
     }
 

@@ -142,3 +142,28 @@ fn concurrent_range_deletes_do_not_time_out_while_they_merge() {
     assert_eq!(results, [const { Ok(Response::Deleted(RANGE_LENGTH)) }; RANGE_COUNT as usize]);
     assert_eq!(cluster.finish().entries, 0);
 }
+
+/// The first deletes finish long before the merges of the others, and wait half of their timeout for those.
+#[test]
+fn finished_range_deletes_do_not_time_out_in_a_pause_below_their_timeout() {
+    let mut options = create_options(Some(4), 128);
+    options.engine.timeout = Duration::from_secs(60);
+    let mut cluster = Cluster::new(1, options);
+    let loader = cluster.connect_worker();
+    load_entries(&mut cluster, loader, 0..40_000);
+    cluster.close_worker(loader);
+    cluster.wait_for_exit(&[loader]);
+    cluster.network.options.round_trip = Duration::from_millis(10);
+    cluster.engine_options.timeout = Duration::from_secs(1);
+    let worker = cluster.connect_worker();
+    let deletes = (0..40).map(|it| Request::DeleteRange(create_range(it * 1000..(it + 1) * 1000)));
+    let tags: Vec<_> = deletes.map(|request| cluster.submit(worker, request)).collect();
+    let has_completion = |cluster: &Cluster| tags.iter().any(|&tag| !cluster.is_pending(tag));
+    assert!(cluster.run_until(Duration::from_secs(60), has_completion));
+    cluster.network.set_host_paused(worker, true);
+    cluster.run_for(Duration::from_millis(700));
+    cluster.network.set_host_paused(worker, false);
+    for tag in tags {
+        assert_eq!(cluster.wait_for_completion(tag).result, Ok(Response::Deleted(1000)));
+    }
+}

@@ -185,8 +185,8 @@ impl RangeDeleter {
         while let Some(requests) = queue.take_group() {
             self.start_pass(requests);
         }
-        pass.requests.iter().for_each(|request| pending.record_progress(request.id));
         let timeout = COMPACTION_TIMEOUT.min(self.worker.options.timeout / 2);
+        pass.requests.iter().for_each(|request| pending.restart_timeout_after(request.id, timeout));
         self.fabric
             .run_with_timeout(timeout, self.structure.locks.compactions.wait_until_idle())
             .await;
