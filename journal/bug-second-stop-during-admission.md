@@ -11,6 +11,9 @@ One crash then lost 24 to 36% of the keys, in 9 of 9 runs.
 | During its copies, and A returns | A new copy overwrites the markers that tell which groups have changed since B left, so `Readmit` forgot the replicas of B. | The copier first saves the old marker in the clean word of the group. A recovery reads both. |
 | Before its first epoch | A had no image and no start record. A recovery could not tell which groups had changed on it, and so used no earlier replica. | The proposer of an admission records on every member that the server is unused, and its first start record replaces that. A recovery skips such a member, even if it has crashed. |
 
+The same happened if the crashed server crashed again while `recover` was restoring groups to it: its incomplete replicas hid those of B. No session runs during a recovery, so they are no longer recorded.
+After such a second loss, [uncertain leaves](bug-second-loss-just-after-eviction.md) do not keep their entries.
+
 | Rejected | Reason |
 | --- | --- |
 | Resume the old transfer with its markers. | A copied group may hold a commit that was rolled back since. |

@@ -221,6 +221,9 @@ pub(super) struct RecoveryState {
     pub(super) needs_salvage: bool,
     /// The last epoch that can have had a session, before this recovery and the interrupted ones that it resumes.
     pub(super) last_session_epoch: Epoch,
+    /// Whether a member was lost during an interrupted one. A group may then be restored again, with leaves that
+    /// were discarded because of nodes that are erased by now.
+    pub(super) has_repeated_loss: bool,
 }
 
 /// The nodes in which a recovery has listed the data that has no copy.
@@ -305,9 +308,11 @@ impl Configuration {
         })
     }
 
-    /// Returns whether the unfinished recovery, or one that it resumes, has found no copy of the group of `table`.
+    /// Returns whether the unfinished recovery, or one that it resumes, may have lost nodes of the group of `table`.
     pub fn is_group_lost(&self, table: &Table) -> bool {
-        self.recovery.is_some_and(|state| table.get_reset_epoch() > state.last_session_epoch)
+        self.recovery.is_some_and(|state| {
+            state.has_repeated_loss || table.get_reset_epoch() > state.last_session_epoch
+        })
     }
 
     pub(super) fn find_member(&self, incarnation: Incarnation) -> Option<usize> {

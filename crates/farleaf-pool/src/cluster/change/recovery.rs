@@ -41,6 +41,12 @@ impl Configuration {
                 self.forget_replaced_replicas(member);
             }
             self.record_former_member(member, !has_all_shards);
+            // The target of an interrupted restoration has taken no write, so it must not hide its source.
+            if !has_all_shards && let Some(former) = self.former_members.last_mut() {
+                former
+                    .replicas
+                    .retain(|it| it.transfer_epoch.is_none_or(|epoch| epoch <= last_session_epoch));
+            }
         }
         self.is_growing |= !std::mem::take(&mut self.staged_shards).is_empty();
         self.transfers.retain_mut(|transfer| {
@@ -99,7 +105,11 @@ impl Configuration {
         // An interrupted recovery may have left any state behind.
         let needs_salvage = self.recovery.is_some()
             || self.transfers.iter().any(|transfer| transfer.purpose == Purpose::Reset);
-        self.recovery = Some(RecoveryState { owner, needs_salvage, last_session_epoch });
+        let has_repeated_loss = self
+            .recovery
+            .is_some_and(|it| it.has_repeated_loss || missing_mask != 0 && !has_all_shards);
+        self.recovery =
+            Some(RecoveryState { owner, needs_salvage, last_session_epoch, has_repeated_loss });
         Ok(())
     }
 

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, ServerId};
+use farleaf_sim::{Cluster, Crash, ServerId};
 use farleaf_tree::RecoveryOptions;
 use fastrand::Rng;
 
 use super::{ENTRY_COUNT, EVICTED, LOST, create_pool, read_all_keys};
-use crate::salvage::run_recovery;
+use crate::salvage::{run_recovery, start_recovery};
 use crate::support::*;
 
 fn wait_for_admission(cluster: &mut Cluster) {
@@ -152,4 +152,26 @@ fn a_new_member_is_a_witness_for_one_that_stops_before_their_first_session() {
         }
     }
     assert!(recovery_count > 0);
+}
+
+#[test]
+fn a_server_that_crashes_again_during_its_restoration_hides_no_earlier_replica() {
+    for group_count in [1, 5, 20] {
+        let (mut cluster, worker) = create_pool(group_count, 4, None);
+        cluster.network.kill_server(LOST);
+        cluster.run_for(Duration::from_secs(5));
+        let image = cluster.network.stop_server(EVICTED);
+        cluster.run_for(Duration::from_secs(5));
+        let crashed = ServerId(2);
+        cluster.network.restart_server(LOST);
+        cluster.network.restart_server(crashed);
+        cluster.network.resume_server(EVICTED, image.as_ref());
+        let host = start_recovery(&mut cluster, RecoveryOptions::default(), 0);
+        cluster.wait_until(|it| it.network.get_event_count("group_restored") >= group_count);
+        cluster.network.kill_host(host, Crash::Immediate);
+        cluster.network.restart_server(crashed);
+        let report = run_recovery(&mut cluster, RecoveryOptions::default());
+        assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
+        assert_eq!(read_all_keys(&mut cluster, worker), 0);
+    }
 }

@@ -105,8 +105,14 @@ fn a_second_loss_just_after_an_eviction_loses_no_key_of_a_shard_with_a_new_backu
 
 #[test]
 fn a_leaf_whose_split_was_in_flight_serves_no_old_value() {
-    for seed in 0..24 {
-        run_scenario(Scenario { seed, is_killed: true, has_splits: true, ..Scenario::default() });
+    for seed in 0..48 {
+        run_scenario(Scenario {
+            seed,
+            has_reserve: seed < 24,
+            is_killed: true,
+            has_splits: true,
+            ..Scenario::default()
+        });
     }
 }
 
