@@ -4,8 +4,10 @@
 //! merge leaves frozen ones whose entries have changed since. A leaf is current if
 //!
 //! - it is not frozen, and its table, any inner node or any frozen leaf says that it was linked,
+//! - it is frozen and has entries, and its table says that it is linked, so its absorption has not begun,
 //! - it is the left sibling of a current leaf, or
-//! - it is not frozen, the lease that claimed it has lost no lock, and no other current leaf overlaps it.
+//! - it is not both frozen and empty, the lease that claimed it has lost no lock, and no other current leaf
+//!   overlaps it. If it was absorbed, its right sibling has stayed locked.
 //!   If its split was not committed, the node that it was split off has stayed locked. The leaf then has
 //!   the entries of that node, with writes whose outcome is unknown.
 //!
@@ -45,6 +47,13 @@ pub(super) struct Leaf {
     pub(super) references: Vec<(Bytes, Vec<Pointer>)>,
     entry_count: u32,
     pub(super) state: NodeState,
+}
+
+impl Leaf {
+    /// Returns whether its absorption would have changed its `state` first.
+    fn has_reliable_state(&self) -> bool {
+        !self.is_frozen || self.entry_count > 0
+    }
 }
 
 /// The allocated nodes of one group that have a valid image.
@@ -230,10 +239,9 @@ impl ValidNodes {
         let trusts_frozen = fabric.has_bug(SeededBug("salvage-frozen-leaves"));
         let trusts_claimed = fabric.has_bug(SeededBug("salvage-claimed-leaves"));
         let is_current = |(pointer, leaf): &(&Pointer, &Leaf)| {
-            (!leaf.is_frozen || trusts_frozen)
-                && (leaf.state == NodeState::InUse
-                    || trusts_claimed
-                    || self.posted_leaves.contains(pointer))
+            leaf.state == NodeState::InUse && (leaf.has_reliable_state() || trusts_frozen)
+                || (!leaf.is_frozen || trusts_frozen)
+                    && (trusts_claimed || self.posted_leaves.contains(pointer))
         };
         let mut pending: Vec<_> = self.leaves.iter().filter(is_current).map(|it| *it.0).collect();
         let mut leaves = Vec::new();
@@ -256,7 +264,7 @@ impl ValidNodes {
         unrevoked_leases: &BTreeSet<LeaseId>,
     ) -> Vec<Leaf> {
         let is_candidate = |leaf: &&Leaf| {
-            !leaf.is_frozen
+            leaf.has_reliable_state()
                 && matches!(leaf.state, NodeState::Claimed(id) if unrevoked_leases.contains(&id))
         };
         let get_sort_key =

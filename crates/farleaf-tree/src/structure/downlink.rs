@@ -195,7 +195,12 @@ impl Structure {
     /// Ends the claims and the pins of `downlinks`.
     fn finish_downlinks(&self, downlinks: Vec<Downlink>) {
         for downlink in downlinks.into_iter().filter(|downlink| downlink.is_claimed) {
-            self.allocator.finalize_claim(downlink.child.pointer, NodeState::InUse);
+            // A frozen leaf may have been claimed again for its absorption. Its merge frees it.
+            let state = match downlink.pin.state.is_frozen.get() {
+                true => NodeState::Claimed(self.session.get_lease_id()),
+                false => NodeState::InUse,
+            };
+            self.allocator.finalize_claim(downlink.child.pointer, state);
         }
         self.downlinks.finished.notify_all();
     }

@@ -6,6 +6,10 @@
 //! 4. Free it.
 //! 5. Remove it from the parent.
 //!
+//! A leaf with entries is claimed before step 3, and its sibling stays locked until it is free. So its entries are
+//! current until the lease that has claimed it loses a lock, which a recovery relies on. An empty leaf has nothing
+//! to recover, and is absorbed without those two commits.
+//!
 //! Each step checks whether it is still needed, so any number of workers can run a merge.
 //!
 //! The merger records an intent on the parent, so that its recoverer finds the marks. A worker that
@@ -15,13 +19,16 @@ use std::rc::Rc;
 
 use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::Pointer;
-use farleaf_pool::{Intent, NoWritableNode};
+use farleaf_pool::table::NodeState;
+use farleaf_pool::{Intent, NoWritableNode, Priority, wait_for_reply};
 use futures::future::join_all;
 
 use crate::entries::Entries;
 use crate::format::node::{Child, Node, ROOT};
+use crate::format::split::SplitHint;
 use crate::locks::Guard;
 
+use super::commit::Change;
 use super::{BlockedMerge, Structure};
 use crate::key::Probe;
 use crate::request::Bytes;
@@ -117,6 +124,45 @@ impl Structure {
         Ok(())
     }
 
+    /// Commits `right`, which has taken the entries of `leaves`, and frees those before any other write can
+    /// reach their keys.
+    async fn commit_absorbed_leaves(
+        self: &Rc<Self>,
+        right: &mut Guard,
+        leaves: &[Pointer],
+    ) -> Result<(), NoWritableNode> {
+        let mut pointers = leaves.iter().copied().chain([right.get_state().pointer]);
+        if !pointers.all(|pointer| self.session.has_backup(pointer.node)) {
+            right.restore_node();
+            return Err(NoWritableNode);
+        }
+        self.allocator.claim_linked(leaves).await;
+        right.get_state().history.set(self.locks.order.start_history());
+        let change = Change {
+            hint: &SplitHint::default(),
+            priority: Priority::Structure,
+            has_overwrite: false,
+            overflow: Default::default(),
+            keys: None,
+            prerequisite: None,
+            should_cancel: &|| false,
+        };
+        let result = Box::pin(self.post_commit(right, change)).await;
+        let state = if result.is_ok() { NodeState::Free } else { NodeState::InUse };
+        let finalize_claims =
+            || leaves.iter().for_each(|&it| self.allocator.finalize_claim(it, state));
+        let mut commit = result.inspect_err(|_| finalize_claims())?.expect("nothing cancels it");
+        if let Some(publication) = commit.publication.take() {
+            wait_for_reply(publication).await;
+        }
+        // The commit keeps its new nodes locked too.
+        self.allocator.free_nodes(leaves).await;
+        finalize_claims();
+        self.finish_commit(commit).await;
+        self.merge_commit_count.update(|count| count + 1);
+        Ok(())
+    }
+
     /// Freezes a marked node and returns it, unless it has been reused.
     async fn freeze_node(
         self: &Rc<Self>,
@@ -197,11 +243,12 @@ impl Structure {
                 frozen.pop();
                 continue;
             }
-            let mut absorbed = Vec::new();
-            while let Some((_, node)) = frozen
+            let (mut absorbed, mut leaves) = (Vec::new(), Vec::new());
+            while let Some((pointer, node)) = frozen
                 .pop_if(|(pointer, _)| right.node.left.is_some_and(|left| left.pointer == *pointer))
             {
                 (right.node.low, right.node.left) = (node.low.clone(), node.left);
+                leaves.extend((node.level == 0 && !node.entries.is_empty()).then_some(pointer));
                 absorbed.push(node);
             }
             let mut entries = Entries::default();
@@ -210,7 +257,10 @@ impl Structure {
             }
             right.node.entries = entries;
             let adoption = self.adopt_merges(&right).await;
-            self.commit_merge_step(&mut right).await?;
+            match leaves.is_empty() {
+                true => self.commit_merge_step(&mut right).await?,
+                false => self.commit_absorbed_leaves(&mut right, &leaves).await?,
+            }
             adoption.into_iter().for_each(|adoption| self.start_adopted_merges(adoption));
             right.update_index();
             self.update_statistics(|statistics| statistics.merges += absorbed.len() as u64);

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::ops::RangeBounds;
+use std::panic::catch_unwind;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
@@ -34,6 +35,13 @@ fn submit_inserts(cluster: &mut Cluster, worker: HostId) {
     }
 }
 
+/// Deletes three in four of the even keys, and returns once a merge has begun.
+fn start_merges(cluster: &mut Cluster, worker: HostId) {
+    let indexes = (0..KEY_COUNT).step_by(2).filter(|index| index % 8 > 0);
+    indexes.for_each(|index| _ = cluster.submit(worker, create_delete(&create_key(index))));
+    cluster.wait_until(|cluster| cluster.network.get_event_count("merge_marked") > 0);
+}
+
 /// Returns whether a recovery lists one of the keys at `indexes` as lost for two pairs of servers. A
 /// leaf is on one pair, so that key had a copy in one case.
 pub(super) fn check_discarded_key(
@@ -64,14 +72,19 @@ fn a_crash_at_any_point_of_a_split_discards_no_leaf_with_a_copy() {
     }
 }
 
-/// Kills a worker during splits, overwrites keys on another one before it has freed the leaves of
+/// Kills a worker during the splits or merges of `start_changes`, overwrites keys on another one before it has freed the leaves of
 /// those, and loses two servers. Returns whether an overwritten value is read after the recovery.
-fn check_stale_read(seed: u64, changes_epoch: bool, seeded_bug: Option<SeededBug>) -> bool {
+fn check_stale_read(
+    seed: u64,
+    start_changes: fn(&mut Cluster, HostId),
+    changes_epoch: bool,
+    seeded_bug: Option<SeededBug>,
+) -> bool {
     let (mut cluster, victim) = create_pool(seed, 4 + usize::from(changes_epoch));
     cluster.network.options.seeded_bug = seeded_bug;
     // The first of them settles the victim, and the others wait for their turn.
     let workers = cluster.connect_workers(4);
-    submit_inserts(&mut cluster, victim);
+    start_changes(&mut cluster, victim);
     cluster.run_verbs(victim, seed * 37 % 300);
     cluster.kill_host(victim, Crash::Immediate);
     if changes_epoch {
@@ -106,10 +119,13 @@ fn the_leaf_of_an_uncommitted_split_is_discarded_once_its_lease_can_have_lost_a_
         (false, SeededBug("salvage-ignores-revocation")),
         (true, SeededBug("salvage-ignores-epoch")),
     ] {
-        let seeds: Vec<_> =
-            (0..60).filter(|&seed| check_stale_read(seed, changes_epoch, Some(bug))).collect();
+        let seeds: Vec<_> = (0..60)
+            .filter(|&seed| check_stale_read(seed, submit_inserts, changes_epoch, Some(bug)))
+            .collect();
         assert!(!seeds.is_empty(), "no seed catches {bug:?}");
-        seeds.into_iter().for_each(|seed| assert!(!check_stale_read(seed, changes_epoch, None)));
+        seeds
+            .into_iter()
+            .for_each(|seed| assert!(!check_stale_read(seed, submit_inserts, changes_epoch, None)));
     }
 }
 
@@ -157,22 +173,31 @@ fn an_eviction_without_a_session_discards_no_claimed_leaf() {
     assert!(kept > kept_with_bug, "{kept} entries are kept, and {kept_with_bug} with the bug");
 }
 
-/// journal/bug-recovery-discards-unproven-leaves.md
 #[test]
-#[should_panic(expected = "known issue: a recovery discards a frozen leaf")]
 fn a_crash_at_any_point_of_a_merge_discards_no_leaf_with_a_copy() {
-    for verb_count in 0..100 {
+    for verb_count in (0..100).chain((100..400).step_by(7)) {
         let (mut cluster, worker) = create_pool(verb_count, 4);
-        let indexes = (0..KEY_COUNT).step_by(2).filter(|index| index % 8 > 0);
-        indexes.for_each(|index| _ = cluster.submit(worker, create_delete(&create_key(index))));
-        cluster.wait_until(|cluster| cluster.network.get_event_count("merge_marked") > 0);
+        start_merges(&mut cluster, worker);
         cluster.run_verbs(worker, verb_count);
         cluster.kill_host(worker, Crash::Immediate);
-        assert!(
-            !check_discarded_key(&mut cluster, (0..KEY_COUNT).step_by(8)),
-            "known issue: a recovery discards a frozen leaf whose right sibling is lost"
-        );
+        let is_discarded = check_discarded_key(&mut cluster, (0..KEY_COUNT).step_by(8));
+        assert!(!is_discarded, "after {verb_count} verbs");
     }
+}
+
+#[test]
+fn an_absorbed_leaf_is_discarded_once_its_lease_can_have_lost_a_lock() {
+    let bug = Some(SeededBug("salvage-frozen-leaves"));
+    // The recovery fails if the leaf that has absorbed the old one survives too.
+    let is_caught = |&seed: &u64| {
+        catch_unwind(|| check_stale_read(seed, start_merges, false, bug)).unwrap_or(true)
+    };
+    let seeds: Vec<_> = (0..300).filter(is_caught).take(3).collect();
+    assert!(!seeds.is_empty(), "no seed catches {bug:?}");
+    seeds
+        .into_iter()
+        .chain(0..60)
+        .for_each(|seed| assert!(!check_stale_read(seed, start_merges, false, None)));
 }
 
 /// journal/bug-recovery-discards-unproven-leaves.md
