@@ -24,7 +24,7 @@ use super::pool_identity::PoolIdentity;
 
 /// The bits of a record that come from the incarnation. They tell it from the record of an earlier
 /// member with the same slot.
-const INCARNATION_MASK: u64 = 0xffff << 48;
+const INCARNATION_MASK: u64 = 0xffff_ffff << 32;
 
 /// The top bit is set, so an unwritten word is the record of no incarnation.
 fn encode_tag(incarnation: Incarnation) -> u64 {
@@ -283,4 +283,16 @@ pub(super) async fn check_newer_records(
         .iter()
         .zip(descriptions)
         .any(|(member, (_, starts))| starts.lacks(records.get_word(member.start_slot.into()))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_record_of_a_similar_incarnation_proves_no_old_image() {
+        let earlier = Starts::new(Incarnation(0x775c_3983_b0bf_af7f), &[StartId(1)]);
+        let successor = Starts::new(Incarnation(0x775c_df5c_b56f_b81f), &[StartId(2)]);
+        assert!(!successor.lacks(earlier.get_latest()));
+    }
 }
