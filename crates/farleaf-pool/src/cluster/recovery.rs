@@ -265,6 +265,15 @@ impl Recovery {
                 return Err(errors[0].clone().expect("every member has an error"));
             }
             let find_copies = async {
+                // The pool seems intact, but the change may be that of an interrupted recovery, which stops it.
+                if lease.list_missing().is_empty()
+                    && !lease.configuration.is_recovering()
+                    && lease.has_accepted_change().await?
+                {
+                    lease.report_drained();
+                    lease.install_accepted_change(&self.joiner, None).await?;
+                    return Err(JoinError::Reconfiguring);
+                }
                 let progress = lease.read_progress(&lease.configuration.transfers).await?;
                 let sources =
                     lease.configuration.find_sources(&progress, |it| errors[it].is_some());

@@ -79,3 +79,9 @@ fn a_recovery_that_cannot_reach_two_members_of_a_busy_pool_refuses() {
     assert!(uncounted_count > 0, "no survey has met a split");
     cluster.finish();
 }
+
+/// In these seeds, a recovery is killed between the acceptance of its first change and the installation.
+#[test]
+fn a_recovery_finishes_one_whose_first_change_is_only_accepted() {
+    [177, 1187].into_iter().for_each(|seed| run_random_loss(seed, None));
+}
