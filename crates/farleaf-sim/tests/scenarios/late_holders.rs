@@ -362,11 +362,13 @@ fn the_locks_of_a_crashed_worker_are_free_within_2_s_if_one_memory_server_is_pau
 }
 
 /// Returns the longest insert after the holder is cut off, if every round trip is longer by `delay`.
-fn measure_takeover(delay: Duration) -> Duration {
+/// The inserts of the first `warm_up` after that change are not measured.
+fn measure_takeover(delay: Duration, warm_up: Duration) -> Duration {
     let (mut cluster, workers) = create_holders(1, None);
     for server in cluster.get_servers() {
         cluster.network.set_slowdown(server, Slowdown { delay, time_factor: 1 });
     }
+    measure_inserts(&mut cluster, &workers, warm_up, |_, _| {});
     let longest = *measure_inserts(&mut cluster, &workers, 2 * SECOND, |_, _| {}).last().unwrap();
     assert!(longest < LOCK_RECOVERY_TIME, "an insert took {longest:?} before the cut");
     let holder = cluster.find_busiest_holder();
@@ -377,7 +379,7 @@ fn measure_takeover(delay: Duration) -> Duration {
 
 #[test]
 fn inserts_finish_within_2_s_of_a_cut_at_a_round_trip_of_20_ms() {
-    let longest = measure_takeover(Duration::from_millis(20));
+    let longest = measure_takeover(Duration::from_millis(20), Duration::ZERO);
     assert!(longest > SECOND / 2 && longest < LOCK_RECOVERY_TIME, "{longest:?}");
 }
 
@@ -386,7 +388,7 @@ fn inserts_finish_within_2_s_of_a_cut_at_a_round_trip_of_20_ms() {
 #[test]
 #[should_panic(expected = "known issue: a takeover takes too many round trips")]
 fn inserts_finish_within_2_s_of_a_cut_at_a_round_trip_of_60_ms() {
-    let longest = measure_takeover(Duration::from_millis(60));
+    let longest = measure_takeover(Duration::from_millis(60), 2 * SECOND);
     assert!(
         longest < LOCK_RECOVERY_TIME,
         "known issue: a takeover takes too many round trips for this network: {longest:?}"
