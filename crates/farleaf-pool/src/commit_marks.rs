@@ -72,6 +72,7 @@ impl Session {
     pub(crate) async fn wait_for_second_copy(self: &Rc<Self>, node: NodeId) {
         if self.is_promoted_and_uncopied(node) {
             self.fabric.count_event("marked_node_awaited");
+            self.supervisor.prioritize_copy(node);
             self.wait_until_writable(node).await;
         }
     }

@@ -387,6 +387,7 @@ impl Session {
         self.lock_lists.close().await;
         // Every unlock must have been executed before any member carries a flag.
         join_all(self.lease.links.iter().map(|link| wait_for_reply(link.ping()))).await;
+        self.supervisor.get_commit_log().remove_all_marks();
         let id = self.lease.id;
         let slots: Vec<_> = self.lease.slots.iter().copied().enumerate().collect();
         self.write_flags(id, &slots, RecoveryStage::RolledBack);

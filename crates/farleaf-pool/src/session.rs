@@ -50,7 +50,7 @@ pub struct Session {
     pub(crate) table_updates: TableUpdates,
     /// By member.
     shared_reads: Vec<SharedReads>,
-    supervisor: Rc<Supervisor>,
+    pub(crate) supervisor: Rc<Supervisor>,
 }
 
 /// One `WRITE` of a commit.

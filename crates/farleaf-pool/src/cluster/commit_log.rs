@@ -91,7 +91,8 @@ impl CommitLog {
         join(failure, ticks).await.1
     }
 
-    fn remove_all_marks(&self) {
+    /// Posts the removal of the marks of all acknowledged commits.
+    pub(crate) fn remove_all_marks(&self) {
         let _purpose = Purpose::Commit.enter();
         (0..self.members.len()).for_each(|member| self.forget_acknowledged_commits(member));
         (0..self.members.len()).for_each(|member| self.remove_obsolete_marks(member));

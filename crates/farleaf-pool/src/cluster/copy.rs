@@ -10,10 +10,12 @@
 //! the earlier marker of a readmitted member, so the copier saves it in the clean word, which is unused until
 //! the group is complete.
 
+use std::ops::Range;
+
 use farleaf_fabric::control::Call;
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Address, LeaseId, Link, ReplyData, SeededBug};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 
 use super::configuration::{Purpose, Replica, Transfer};
 use super::contact::send_call;
@@ -94,11 +96,17 @@ impl GroupCopy<'_> {
                 try_join_all(lease.links.iter().map(|link| send_call(link, &revoke))).await?;
             }
         };
-        self.post_content(table).await?;
+        // Each waiting writer would otherwise lose a round trip to a mark.
+        let nodes = self.table.0..self.table.0 + GROUP_NODES;
+        let marked_nodes = if self.transfer.purpose == Purpose::Replicate { nodes } else { 0..0 };
+        let (lock_words, ()) =
+            try_join(list_lock_words(lease, marked_nodes), self.post_content(table)).await?;
         // The swap fails if a writer has marked the group meanwhile.
         let marker = get_group_marker(self.transfer);
         let swap = link.compare_and_swap(self.locate_copy_word(), lease.id.0, marker);
-        wait_for_verb(link, swap).await.map(|_| true)
+        wait_for_verb(link, swap).await?;
+        post_mark_removals(lease, lock_words);
+        Ok(true)
     }
 
     async fn decode_state(&self, word: u64) -> Result<GroupState, JoinError> {
@@ -182,7 +190,11 @@ pub(super) async fn list_incomplete_groups(
 /// The locks of a shard vanish with its old primary, and with them the record of which nodes may differ
 /// between the replicas. So each locked node is rolled back before a move. No write may start meanwhile.
 pub(super) async fn roll_back_locked_nodes(lease: &Lease, shard: usize) -> Result<(), JoinError> {
-    let locked: Vec<_> = list_lock_words(lease, shard).await?.iter().map(|it| it.0).collect();
+    let locked: Vec<_> = list_lock_words(lease, get_shard_range(lease, shard))
+        .await?
+        .iter()
+        .map(|it| it.0)
+        .collect();
     if !locked.is_empty() {
         lease.fabric.count_event("move_rolled_back_locks");
         let backup = lease.configuration.shards[shard].backup;
@@ -193,29 +205,45 @@ pub(super) async fn roll_back_locked_nodes(lease: &Lease, shard: usize) -> Resul
     Ok(())
 }
 
-/// Removes the marks that the primary of `shard` has from its time as a backup. Every group must be copied.
+/// Removes the marks that failed copiers have left on the primary of `shard`. Every group must be copied.
 pub(super) async fn remove_commit_marks(lease: &Lease, shard: usize) -> Result<(), JoinError> {
-    let (geometry, primary) =
-        (lease.configuration.geometry, lease.configuration.shards[shard].primary);
-    let link = get_link(lease, primary);
-    let marks = list_lock_words(lease, shard).await?.into_iter().filter(|it| is_commit_mark(it.1));
-    let remove_mark = |(node, mark)| {
-        wait_for_verb(
-            link,
-            link.compare_and_swap(geometry.locate_lock(primary.extent, node), mark, 0),
-        )
-    };
-    try_join_all(marks.map(remove_mark)).await.map(drop)
+    post_mark_removals(lease, list_lock_words(lease, get_shard_range(lease, shard)).await?);
+    Ok(())
 }
 
-/// Returns the lock words on the primary of `shard` that are not 0, in the order of their nodes.
-async fn list_lock_words(lease: &Lease, shard: usize) -> Result<Vec<(NodeId, u64)>, JoinError> {
+/// Posts the removal of the marks among `lock_words`, which are on primaries. Their groups must be copied.
+fn post_mark_removals(lease: &Lease, lock_words: Vec<(NodeId, u64)>) {
+    for (node, mark) in lock_words.into_iter().filter(|it| is_commit_mark(it.1)) {
+        let primary = get_primary(lease, node);
+        let (link, address) = (
+            get_link(lease, primary),
+            lease.configuration.geometry.locate_lock(primary.extent, node),
+        );
+        link.compare_and_swap(address, mark, 0);
+        link.expedite();
+    }
+}
+
+fn get_primary(lease: &Lease, node: NodeId) -> Replica {
+    lease.configuration.shards[lease.configuration.geometry.get_shard(node)].primary
+}
+
+fn get_shard_range(lease: &Lease, shard: usize) -> Range<u32> {
+    let geometry = lease.configuration.geometry;
+    geometry.get_first_node(shard).0..geometry.get_first_node(shard + 1).0
+}
+
+/// Returns the lock words on the primary that are not 0, in the order of `nodes`, which are a group or a shard.
+async fn list_lock_words(
+    lease: &Lease,
+    nodes: Range<u32>,
+) -> Result<Vec<(NodeId, u64)>, JoinError> {
     let (geometry, primary) =
-        (lease.configuration.geometry, lease.configuration.shards[shard].primary);
-    let (first, link) = (geometry.get_first_node(shard).0, get_link(lease, primary));
-    let node_count = geometry.get_shard_nodes().min((CHUNK_NODES * NODE_BYTES / WORD_BYTES) as u32);
+        (lease.configuration.geometry, get_primary(lease, NodeId(nodes.start)));
+    let link = get_link(lease, primary);
+    let node_count = nodes.len().clamp(1, CHUNK_NODES * NODE_BYTES / WORD_BYTES) as u32;
     let mut lock_words = Vec::new();
-    for start in (first..first + geometry.get_shard_nodes()).step_by(node_count as usize) {
+    for start in nodes.step_by(node_count as usize) {
         let address = geometry.locate_lock(primary.extent, NodeId(start));
         let words =
             wait_for_verb(link, link.read(address, node_count as usize * WORD_BYTES)).await?;
@@ -252,7 +280,7 @@ async fn read_nodes(
     node_count: usize,
 ) -> Result<ReplyData, JoinError> {
     let geometry = lease.configuration.geometry;
-    let primary = lease.configuration.shards[geometry.get_shard(first)].primary;
+    let primary = get_primary(lease, first);
     let (link, address) = (get_link(lease, primary), geometry.locate_image(primary.extent, first));
     wait_for_verb(link, link.read(address, node_count * NODE_BYTES)).await
 }

@@ -63,6 +63,10 @@ impl Supervisor {
         self.upkeep.transfers.is_writable(node)
     }
 
+    pub(crate) fn prioritize_copy(&self, node: NodeId) {
+        self.upkeep.transfers.prioritize_copy(node);
+    }
+
     pub(crate) fn is_promoted_and_uncopied(&self, node: NodeId) -> bool {
         self.upkeep.transfers.is_promoted_and_uncopied(node)
     }

@@ -177,6 +177,16 @@ impl Transfers {
         self.completed.wait_until(|| self.is_writable(node)).await;
     }
 
+    /// Queues the group of `node`, which is promoted and uncopied, ahead of those that only writers wait for.
+    pub(super) fn prioritize_copy(&self, node: NodeId) {
+        let table = node.get_table();
+        self.requested_groups.borrow_mut().entry(table).or_insert(false);
+        let mut urgent = self.urgent.borrow_mut();
+        urgent.retain(|&other| other != table);
+        urgent.insert(0, table);
+        self.work_added.notify_all();
+    }
+
     fn get_transfer(&self, index: usize) -> &Transfer {
         &self.lease.configuration.transfers[index]
     }

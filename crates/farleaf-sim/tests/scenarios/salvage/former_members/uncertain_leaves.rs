@@ -8,8 +8,8 @@ use farleaf_tree::{KeyRange, RecoveryOptions};
 use fastrand::Rng;
 
 use super::{
-    ENTRY_COUNT, EVICTED, LOST, create_four_members, create_pool, lose_server, remove_reserve,
-    wait_for_eviction,
+    ENTRY_COUNT, EVICTED, LOST, create_four_members, create_pool, lose_server, read_all_keys,
+    remove_reserve, wait_for_eviction,
 };
 use crate::salvage::{accept_loss, run_recovery, scan_around, start_recovery};
 use crate::support::*;
@@ -154,4 +154,17 @@ fn the_unused_groups_of_an_earlier_loss_discard_no_locked_leaf() {
     let (ranges, absent_counts): (Vec<_>, Vec<_>) = (0..12).map(run_after_loss).unzip();
     assert!(!ranges.concat().is_empty());
     assert_eq!(absent_counts, [0; 12]);
+}
+
+#[test]
+fn no_read_waits_for_the_commits_of_a_worker_that_has_closed() {
+    let (mut cluster, reader) = create_four_members(1, true, None);
+    for index in (0..ENTRY_COUNT).step_by(50) {
+        let writer = cluster.connect_worker();
+        cluster.execute(writer, create_put(&create_key(index), b"new")).unwrap();
+        cluster.close_worker(writer);
+    }
+    cluster.network.kill_server(EVICTED);
+    assert_eq!(read_all_keys(&mut cluster, reader), 0);
+    assert_eq!(cluster.network.get_event_count("marked_node_awaited"), 0);
 }
