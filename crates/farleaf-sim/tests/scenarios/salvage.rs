@@ -454,7 +454,7 @@ fn read_images(
 
 /// Returns how many nodes that a recovery has removed from the tree are not erased. The eviction and the
 /// readmission of a server have left images in the free extents before.
-fn count_remaining_images(seeded_bug: Option<SeededBug>) -> usize {
+fn count_remaining_images(options: RecoveryOptions, seeded_bug: Option<SeededBug>) -> usize {
     let (mut cluster, _) = create_loaded_pool(6);
     cluster.network.options.seeded_bug = seeded_bug;
     cluster.network.kill_server(ServerId(0));
@@ -466,17 +466,21 @@ fn count_remaining_images(seeded_bug: Option<SeededBug>) -> usize {
         list_allocated_nodes(&mut cluster).iter().map(|it| it.node).collect();
     // Without empty successors, the lost shards go to free extents of the survivors.
     (0..2).for_each(|index| cluster.network.kill_server(ServerId(index)));
-    run_recovery(&mut cluster, FORCE);
+    assert_eq!(run_recovery(&mut cluster, options).refusal, None);
     let mut images = read_images(&mut cluster, |state| state == NodeState::Free);
     images
         .retain(|(pointer, image)| old_nodes.contains(&pointer.node) && *image != [0; NODE_BYTES]);
+    // An acceptance frees its own loss record, whose nodes have a key length of 8 after their checksum.
+    images.retain(|(_, image)| !options.accept_loss || image[8..10] != 8_u16.to_le_bytes());
     images.len()
 }
 
 #[test]
 fn a_lost_shard_has_no_old_image_in_a_used_extent() {
-    assert_eq!(count_remaining_images(None), 0);
-    assert!(count_remaining_images(Some(SeededBug("keep-reset-images"))) > 0);
+    for options in [FORCE, ACCEPT_LOSS] {
+        assert_eq!(count_remaining_images(options, None), 0, "{options:?}");
+        assert!(count_remaining_images(options, Some(SeededBug("keep-reset-images"))) > 0);
+    }
 }
 
 #[test]
