@@ -165,29 +165,41 @@ fn multi_gets_of_the_largest_size_are_answered_at_their_timeout() {
 #[test]
 fn the_command_behind_a_multi_get_whose_discarded_lookups_time_out_gets_a_reply() {
     let fixture = start_with_slow_large_value(TIMEOUT);
-    let mut client = fixture.connect();
-    client.run_command(&format!("EXISTS{}", " absent".repeat(100)));
-    client.send(create_multi_get(1020));
-    // The next command must arrive after the first result has been discarded.
-    thread::sleep(TIMEOUT / 2);
-    client.send("PING\r\n");
-    assert!(client.receive_reply().starts_with('-'));
-    assert_eq!(client.receive_reply(), "+PONG");
+    // The `PING` starts with the `MGET`, or arrives after the first result has been discarded.
+    for (early_command, late_command) in [("PING\r\n", ""), ("", "PING\r\n")] {
+        let mut client = fixture.connect();
+        client.run_command(&format!("EXISTS{}", " absent".repeat(100)));
+        client.send(create_multi_get(1020) + early_command);
+        thread::sleep(TIMEOUT / 2);
+        client.send(late_command);
+        assert!(client.receive_reply().starts_with('-'));
+        assert_eq!(client.receive_reply(), "+PONG");
+    }
 }
 
 /// The latency alone makes its 62 windows take longer than the timeout.
 #[test]
 fn a_read_of_many_windows_of_keys_has_one_timeout() {
-    let (fixture, _) = Fixture::start_with_latency(Duration::from_millis(50), TIMEOUT);
+    let timeout = Duration::from_secs(6);
+    let (fixture, _) = Fixture::start_with_latency(Duration::from_millis(100), timeout);
     for command in ["MGET", "EXISTS"] {
+        let (mut client, command) =
+            (fixture.connect(), format!("{command}{}", " k".repeat(250_000)));
         let sent_at = Instant::now();
-        let reply = fixture.connect().run_command(&format!("{command}{}", " k".repeat(250_000)));
-        let duration = sent_at.elapsed();
+        let (reply, duration) = (client.run_command(&command), sent_at.elapsed());
         assert!(
-            reply.starts_with("-TRYAGAIN ") && duration < 2 * TIMEOUT,
+            reply.starts_with("-TRYAGAIN ") && duration < timeout * 6 / 5,
             "{duration:?}: {reply:.80}"
         );
     }
+}
+
+#[test]
+fn a_multi_get_of_many_windows_of_keys_succeeds_if_its_timeout_suffices() {
+    let (fixture, client) = Fixture::start_with_latency(Duration::from_millis(50), TEST_TIMEOUT);
+    client.put("last", "v").unwrap();
+    let reply = fixture.connect().run_command(&format!("MGET{} last", " k".repeat(250_000)));
+    assert!(reply == format!(r#"*[{}"v"]"#, "$-1 ".repeat(250_000)), "{reply:.80}");
 }
 
 #[test]
