@@ -33,5 +33,27 @@ A later model-run test sent pipelines of `DEL`s of 15,000 keys of 256 bytes. A t
 
 **Test.** `pipelines_of_large_deletes_stay_within_the_memory_bound`.
 
-**Still unexplained.** With 16 clients that repeat an `MGET` of 62 MiB for 10 s, 2 of 23 runs added 278 and 284 MiB, and the others at most 220. Before the [deadline of `MGET`](bug-large-mget-exceeds-timeout.md),
-16 runs added at most 244. The 19 runs whose counted memory was sampled stayed at 193 MiB or less, but neither outlier was among them.
+## Freed memory
+
+With 16 clients that repeat an `MGET` of 62 MiB, 2 of 23 runs still added 278 and 284 MiB. Since such reads [run one at a time](bug-large-mget-exceeds-timeout.md#large-reads) they add 98 to 146 MiB.
+But 1,000 clients that read their replies slowly still exceeded the bound, while the thread counted at most 222 MiB. The rest was freed memory that mimalloc kept and did not reuse.
+
+| Change, each by itself | Added MiB |
+| --- | --- |
+| None | 257 to 303 |
+| The C library's allocator, in one run | 238 |
+| Chunks of 56 KiB, on the wrong guess that a page of mimalloc holds only seven of 64 KiB | 277 to 313 |
+| One size for all large frame buffers | 260 to 285 |
+| A budget of 128 MiB instead of 160 | 243 to 279 |
+| Freed memory returns to the kernel after 1 s, in units of 2 MiB | 253 to 304 |
+| The same after 100 ms | 252 to 259 |
+| After 100 ms, in any unit. Chosen, for `serve` only. | 241 to 271 |
+
+A sequence of large `MGET`s, pages, `DEL`s and `GET`s added 276 to 310 MiB before, and 239 to 246 after.
+
+**What remains.** Memory that was freed within the last 100 ms is not counted. Of 16 runs with 1,000 clients, two added 270 and 271 MiB, where the bound with those connections is 267 without the cache.
+
+**Cost.** Half of the heap is no longer on huge pages. In four alternating pairs of runs on a busy host, the CPU time of `serve` changed by -18, +5, 0 and +12% for `GET`, by -7, +8, +9 and +21% for `SET`, and
+by -15, +41, +6 and +13% for `RANGE`. The RESP figures of the benchmarks are from before this change.
+
+**Test.** `the_memory_of_a_large_reply_returns_to_the_kernel`. The peak with 1,000 clients varies too much for a test, also for an expected failure.

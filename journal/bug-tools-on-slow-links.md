@@ -20,6 +20,8 @@ boundaries only, so a failure leaves no new kind of state. The counts of frames 
 
 On loopback with a token bucket, all six commands finished at 20 Mbit/s with 4 and with 12 servers, and at 5 Mbit/s with 4.
 
+A later report that `check` had become slower at 20 Mbit/s did not reproduce. All 18 runs finished at the rate of the link, in 7 to 15 s, with 4 and 12 servers, 1 to 32 threads, and queues of 50 ms to 2 s.
+
 **Cost.** A few round trips per lease, and a copy of each frame that is cut. `add` took 6.4 s instead of 5.1 s at 20 Mbit/s. Compute servers do not use it.
 One packet per member and thread must still pass within the silence timeout. At 2 Mbit/s with 12 servers, `recover`, `add`, `drain` and `dump` finished, but `check` with 20 threads
 lost a member, and `restore` exceeded its `--timeout`. A link that suddenly gets five times slower can still end a command, which is safe to repeat.

@@ -36,9 +36,9 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    #[cfg(feature = "mimalloc")]
-    allocator::keep_huge_pages();
     let Arguments { command, log } = Arguments::parse();
+    #[cfg(feature = "mimalloc")]
+    allocator::set_purge_delay(&command);
     panics::abort_on_panic();
     log.install_subscriber(command.get_default_log_level());
     let exit_code = match command.run() {

@@ -102,6 +102,30 @@ fn pages_and_multi_gets_of_large_values_stay_within_the_memory_bound() {
     }
 }
 
+/// Otherwise the peaks of blocks of different sizes would add up beyond the memory bound.
+#[test]
+fn the_memory_of_a_large_reply_returns_to_the_kernel() {
+    let pool = Pool::start(3);
+    pool.connect_client().put("k", [b'v'; farleaf::MAX_VALUE_BYTES]).unwrap();
+    let server = start_server(&create_launcher(), &pool, &["--timeout=10min"]);
+    let process = procfs::process::Process::new(server.get_id().cast_signed()).unwrap();
+    let mut connection = Connection::open(&server);
+    let mut run_multi_get = |key_count| {
+        assert_eq!(
+            connection.run_command(&format!("MGET{}", " k".repeat(key_count))),
+            format!("*{key_count}")
+        );
+        (0..2 * key_count).for_each(|_| drop(connection.read_line()));
+    };
+    run_multi_get(1000);
+    wait_until("the resident memory is 32 MiB below its peak", || {
+        // The allocator returns memory only while it is in use.
+        run_multi_get(30);
+        let status = process.status().unwrap();
+        status.vmrss.unwrap() + (32 << 10) < status.vmhwm.unwrap()
+    });
+}
+
 #[test]
 fn pipelines_of_large_deletes_stay_within_the_memory_bound() {
     let mut settings = MemorySettings::new(64 << 20);
