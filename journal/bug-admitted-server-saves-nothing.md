@@ -6,7 +6,7 @@
 
 **Cause.** A server saved an image only above epoch 0. It is a member once its admission is chosen, and its epoch rises up to 1 s later, or when the next worker joins. It returned with a new incarnation, so two members were lost.
 
-**Fix.** The proposer sets a metadata word on the server before it proposes, and a server with that word saves at epoch 0 too. The claim word was not used, since `init` sets it too, and a restart clears an interrupted `init`.
+**Fix.** The proposer sets a metadata word on the server between its claim and its proposal, and a server with that word saves at epoch 0 too. The claim word was not used, since `init` sets it too, and a restart clears an interrupted `init`.
 
 A pool of two whose third member is not installed yet still [stops](bug-documented-stops.md) if one of the two is killed. `recover --force` then keeps every key.
 

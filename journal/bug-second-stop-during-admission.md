@@ -22,4 +22,5 @@ After such a second loss, [uncertain leaves](bug-second-loss-just-after-eviction
 
 **Cost.** One more round trip per admission, and one word per copied group of a used extent. `Reset` has one more field, within wire protocol 3. While shards have no backup, a returning server is reset less often.
 
-**Tests.** `scenarios/salvage/former_members/repeated_stops.rs`, with the seeded bug `ignore-saved-marker`, and the test of `Reset` in `control_calls.rs`.
+**Tests.** `scenarios/salvage/former_members/repeated_stops.rs`, with the seeded bug `ignore-saved-marker`, and the test of `Reset` in `control_calls.rs`. The stops wait until nothing is locked. Without that, 2 of 24 seeds listed one
+uncertain leaf, which kept its entries.

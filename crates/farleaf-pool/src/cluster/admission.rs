@@ -110,8 +110,11 @@ async fn prepare_admission_at(
     }
     // The server is a member once the change is chosen, which can be long before its epoch rises.
     let claim = async {
-        contact.link.write_word(SAVE_REQUEST_WORD, 1);
-        claim_server(&contact.link, configuration.pool_id).await
+        let is_claimed = claim_server(&contact.link, configuration.pool_id).await?;
+        if is_claimed {
+            wait_for_verb(&contact.link, contact.link.write_word(SAVE_REQUEST_WORD, 1)).await?;
+        }
+        Ok(is_claimed)
     };
     if !contact.run_with_lease(fabric, claim).await? {
         return Err(JoinError::OtherPool { address: address.to_owned() }.into());

@@ -1,9 +1,11 @@
 //! Graceful stops during admissions and their copies, and then one crash.
 
 use std::panic::catch_unwind;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use farleaf_fabric::SeededBug;
+use farleaf_fabric::{Address, Region, SeededBug};
+use farleaf_pool::cluster::add_server;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, Crash, ServerId};
 use farleaf_tree::RecoveryOptions;
@@ -25,6 +27,10 @@ fn count_lost_keys(seed: u64, returns: &[usize], delay: Duration, bug: Option<Se
     let (mut cluster, worker) = create_pool(seed, 4, bug);
     let mut random = Rng::with_seed(seed);
     let stop_server = |cluster: &mut Cluster, index| {
+        // A locked leaf would be uncertain (journal/bug-second-loss-just-after-eviction.md).
+        while !cluster.list_lock_holders().is_empty() {
+            cluster.run_for(Duration::from_millis(1));
+        }
         let image = cluster.network.stop_server(ServerId(index));
         cluster.run_for(Duration::from_secs(5));
         image
@@ -174,4 +180,17 @@ fn a_server_that_crashes_again_during_its_restoration_hides_no_earlier_replica()
         assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
         assert_eq!(read_all_keys(&mut cluster, worker), 0);
     }
+}
+
+#[test]
+fn a_refused_admission_does_not_make_a_server_save_the_claim_of_another_pool() {
+    let (mut cluster, _) = create_pool(1, 3, None);
+    let server = cluster.network.add_server();
+    let claim_word = Address { region: Region::Metadata, offset: 0 };
+    cluster.network.get_memory(server).unwrap().get_words(claim_word, 8).unwrap()[0]
+        .store(7, Relaxed);
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let add = async move |fabric| add_server(&fabric, &addresses, &server.get_address()).await;
+    cluster.run_task(add).unwrap_err();
+    assert!(cluster.network.stop_server(server).is_none());
 }
