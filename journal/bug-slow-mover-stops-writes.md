@@ -12,7 +12,7 @@
 | A slow process takes no move | Not built. It learns its speed only by copying, and some process must copy if all are slow. |
 | A faster lease revokes the copier | Chosen |
 
-**Fix.** During a batch, the leases take turns to watch the moves. After 200 ms without the end of one, the watcher times two reads of its own, and revokes the copier if it
+**Fix.** During a batch, the leases take turns to watch the moves. After 200 ms without the end of one, the watcher times [a read and a write](bug-moves-to-slow-server.md) of its own, and revokes the copier if it
 would have been twice as fast. The usual takeover follows. No write runs in that epoch, and its end ends every lease anyway.
 
 **Cost.** A few small reads per 50 ms of a batch. The revoked process joins once more. In the simulator the stall fell from 2.0 s to 0.26 to 0.40 s.

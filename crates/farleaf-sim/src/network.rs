@@ -298,6 +298,9 @@ impl Network {
         {
             delay += Duration::from_hours(24);
         }
+        if direction == Direction::Requests {
+            delay += self.occupy_inbound_link(pipe, byte_count);
+        }
         let sent_at = self.occupy_link(server, byte_count);
         let arrival = sent_at + self.options.round_trip / 2 + delay;
 

@@ -147,11 +147,16 @@ async fn plan_addition(
         }
         return Ok(wait_for_plan(lease));
     }
+    // The link may still be busy with the copies of the last admission, so that no connection opens in time.
+    let fails_probe = async || match check_usable_link(lease, address).await {
+        Ok(is_usable) => !is_usable,
+        Err(error) => error.is_silence(),
+    };
     // Each admission of a server that is evicted again at once stops the pool for seconds. One probe can
     // also fail because a worker resets the server.
     if configuration.find_evicted(address).is_some_and(|it| it.epoch > first_epoch)
-        && check_usable_link(lease, address).await == Ok(false)
-        && check_usable_link(lease, address).await == Ok(false)
+        && fails_probe().await
+        && fails_probe().await
     {
         return Err(ChangeError::TooSlow { address: address.to_owned() }.into());
     }

@@ -80,6 +80,8 @@ pub struct Joiner {
     last_error: RefCell<Option<JoinError>>,
     /// When a planned change stopped the writes, until a session takes them again.
     stalled_since: Cell<Option<Timestamp>>,
+    /// The epochs of the previous lease and of the latest one.
+    joined_epochs: Cell<[Option<Epoch>; 2]>,
     last_write_stall: Cell<Duration>,
 }
 
@@ -116,6 +118,7 @@ impl Joiner {
             has_seen_damage: Cell::new(false),
             last_error: RefCell::default(),
             stalled_since: Cell::default(),
+            joined_epochs: Cell::default(),
             last_write_stall: Cell::default(),
         }
     }
@@ -148,6 +151,8 @@ impl Joiner {
                     tracing::debug!(epoch = lease.configuration.epoch.0, "joined the pool");
                     self.last_error.take();
                     self.suspect.take();
+                    self.joined_epochs
+                        .update(|[_, latest]| [latest, Some(lease.configuration.epoch)]);
                     match lease.configuration.has_moves() {
                         true => self.stalled_since.set(Some(started_at)),
                         false => self.last_write_stall.set(self.fabric.get_time() - started_at),
@@ -189,6 +194,11 @@ impl Joiner {
     /// Records that a planned change stops the writes of this worker.
     pub(super) fn record_write_stop(&self) {
         self.stalled_since.set(self.stalled_since.get().or(Some(self.fabric.get_time())));
+    }
+
+    /// Returns whether an earlier lease of this worker has ended in `epoch`, which is that of its latest one.
+    pub(super) fn has_rejoined(&self, epoch: Epoch) -> bool {
+        self.joined_epochs.get()[0] == Some(epoch)
     }
 
     /// Returns for how long the writes were stopped before this session.

@@ -4,7 +4,9 @@
 //! at once. In the background, a worker takes the copy lock of a whole transfer, completes each of its
 //! groups, and sets its marker. That lock only divides the work: each group has its own.
 
+mod batch_size;
 mod preemption;
+mod speed;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,10 +15,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{LeaseId, Notify, SeededBug};
+use farleaf_fabric::{LeaseId, Notify, SeededBug, Timestamp};
 use futures::future::{select_all, try_join_all, try_join3};
 use futures::{StreamExt, TryStreamExt, stream};
 
+pub(super) use self::batch_size::choose_move_count;
 use self::preemption::preempt_slow_movers;
 use super::configuration::{Purpose, Role, Transfer};
 use super::copy::{
@@ -44,10 +47,10 @@ const GROUP_INTERVAL: Duration = Duration::from_millis(16);
 const MAX_COPY_DURATION: Duration = Duration::from_secs(30);
 /// Precopies share one target or one source, so the pool runs only this many.
 const PRECOPY_COUNT: usize = 4;
-/// A batch of moves stops all writes, so it has at most this many shards, and this many dirty groups
-/// unless its first shard has more.
-const MAX_BATCH_MOVES: usize = 64;
-const MAX_BATCH_GROUPS: usize = 64;
+/// The pool runs this many moves, and as many more as it completes in [`MOVE_WINDOW`] and [`MOVE_ROUND_TRIPS`].
+const MIN_MOVE_COUNT: usize = 2;
+const MOVE_WINDOW: Duration = Duration::from_millis(100);
+const MOVE_ROUND_TRIPS: u32 = 16;
 
 /// The marker and the copy lock of a transfer.
 #[derive(Clone, Copy, Default)]
@@ -107,6 +110,7 @@ pub(super) struct Transfers {
     /// The urgent groups that had no copier at the last look.
     unclaimed: RefCell<VecDeque<NodeId>>,
     work_added: Notify,
+    started_at: Timestamp,
     pub(super) completed: Notify,
 }
 
@@ -132,6 +136,7 @@ impl Transfers {
             urgent: RefCell::default(),
             unclaimed: RefCell::default(),
             work_added: Notify::default(),
+            started_at: lease.fabric.get_time(),
             completed: Notify::default(),
             lease,
         }
@@ -284,10 +289,27 @@ impl Transfers {
 
     /// Learns which transfers are complete, and runs one more unless the pool runs enough of them.
     /// Returns whether it completed one.
-    pub(super) async fn run_background_step(&self) -> Result<bool, JoinError> {
-        let (unlocked, locked_count) = self.update_progress().await?;
+    ///
+    /// Copiers that overload a link lose their leases, and with them their groups in flight. So a worker that
+    /// `has_rejoined` this epoch starts a precopy or a move only if none runs.
+    pub(super) async fn run_background_step(&self, has_rejoined: bool) -> Result<bool, JoinError> {
+        let read_at = self.lease.fabric.get_time();
+        let (mut unlocked, locked_count) = self.update_progress().await?;
+        let move_limit = self.get_move_limit(self.lease.fabric.get_time() - read_at);
         let (member_count, live_count) =
             (self.lease.links.len(), self.lease_tables.count_live().await?);
+        // All workers choose among the same transfers, so the limit also holds if they choose at the same time.
+        let mut candidate_count = locked_count;
+        unlocked.retain(|&(index, _)| {
+            let limit = match self.get_transfer(index).purpose {
+                Purpose::Precopy(_) | Purpose::Move(_) if has_rejoined => 1,
+                Purpose::Precopy(_) => PRECOPY_COUNT,
+                Purpose::Move(_) => move_limit,
+                _ => return true,
+            };
+            candidate_count += 1;
+            candidate_count <= limit
+        });
         if unlocked.is_empty() {
             return Ok(false);
         }
@@ -295,7 +317,6 @@ impl Transfers {
         let interval = match self.get_transfer(index).purpose {
             // A batch of moves stops all writes until all of it is complete.
             Purpose::Move(_) => Duration::ZERO,
-            Purpose::Precopy(_) if locked_count >= PRECOPY_COUNT => return Ok(false),
             Purpose::Precopy(_) => {
                 GROUP_INTERVAL / PRECOPY_COUNT as u32 * live_count.min(PRECOPY_COUNT) as u32
             }
@@ -305,17 +326,20 @@ impl Transfers {
         self.run_transfer(index, lock_word, interval).await
     }
 
-    /// Returns how many of the precopies, which are all complete, form the next batch of moves.
-    pub(super) async fn choose_move_count(&self) -> Result<usize, JoinError> {
-        let moves = self.lease.configuration.transfers.iter().filter_map(|it| it.to_move());
-        let list_dirty = async |transfer| list_incomplete_groups(&self.lease, &transfer).await;
-        let mut group_count = 0;
-        let is_within_limit = |dirty_groups: &Vec<NodeId>| {
-            group_count += dirty_groups.len();
-            group_count <= MAX_BATCH_GROUPS
+    /// Returns how many moves may run at once. On a slow link, more would only delay each other's frames until
+    /// their copiers take the server for silent. `read_time` bounds the round trip, whose average copies inflate.
+    fn get_move_limit(&self, read_time: Duration) -> usize {
+        let (fabric, incomplete) = (&self.lease.fabric, self.incomplete.borrow());
+        let window = MOVE_WINDOW + MOVE_ROUND_TRIPS * fabric.get_round_trip().min(read_time);
+        let indexes = 0..self.lease.configuration.transfers.len();
+        let is_moved = |index: &usize| {
+            matches!(self.get_transfer(*index).purpose, Purpose::Move(_))
+                && !incomplete.contains(index)
         };
-        let dirty_groups = try_join_all(moves.take(MAX_BATCH_MOVES).map(list_dirty)).await?;
-        Ok(dirty_groups.into_iter().take_while(is_within_limit).count().max(1))
+        let total_time = window * indexes.filter(is_moved).count() as u32;
+        MIN_MOVE_COUNT.saturating_add(
+            total_time.div_duration_f64(fabric.get_time() - self.started_at) as usize,
+        )
     }
 
     /// Returns the time between two groups of all background copiers together.

@@ -26,7 +26,7 @@ use super::readiness::tolerates_loss;
 use super::report::{Report, read_reports};
 use super::slowness::{check_slow_candidate, watch_for_slow_members};
 use super::suspicion::monitor_members;
-use super::transfers::Transfers;
+use super::transfers::{Transfers, choose_move_count};
 use super::veto::check_vetoed;
 
 /// The mean time between two looks at the transfers, by any workers.
@@ -235,7 +235,10 @@ impl Upkeep {
         let skips_moves =
             fabric.has_bug(SeededBug("move-lowers-copy-count")) && configuration.has_moves();
         while !self.transfers.are_complete() && !skips_moves {
-            if !self.transfers.run_background_step().await? && !self.transfers.are_complete() {
+            let has_rejoined = joiner.has_rejoined(configuration.epoch);
+            if !self.transfers.run_background_step(has_rejoined).await?
+                && !self.transfers.are_complete()
+            {
                 let interval = TRANSFER_POLL_INTERVAL + fabric.get_round_trip();
                 self.wait_for_turn(interval, MAX_TRANSFER_POLL_INTERVAL).await?;
             }
@@ -247,7 +250,12 @@ impl Upkeep {
             }
             self.propose_unless_proposing(match starts_moves {
                 true => {
-                    Change::StartMoves { move_count: self.transfers.choose_move_count().await? }
+                    // The probes of every worker would delay the drain.
+                    let change = pin!(self.wait_for_accepted_change());
+                    match select(change, pin!(choose_move_count(&self.lease))).await {
+                        Either::Left(_) => return Ok(()),
+                        Either::Right((count, _)) => Change::StartMoves { move_count: count? },
+                    }
                 }
                 false => Change::Advance,
             });

@@ -1,5 +1,6 @@
 //! The queue in front of each memory server.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farleaf_fabric::Timestamp;
@@ -51,6 +52,13 @@ impl Default for Slowdown {
     }
 }
 
+/// A rate that the requests of all connections to one server share fairly.
+pub(super) struct InboundLimit {
+    bytes_per_second: u64,
+    /// By pipe: when its queued requests will have passed.
+    busy_until: BTreeMap<usize, Timestamp>,
+}
+
 impl Network {
     /// Applies `slowdown` to the address of `server`, also after a restart.
     pub fn set_slowdown(&mut self, server: ServerId, slowdown: Slowdown) {
@@ -70,6 +78,28 @@ impl Network {
             speed.bytes_per_second = (speed.bytes_per_second as f64 * fraction).ceil() as u64;
         }
         Some(speed)
+    }
+
+    /// Limits the rate of the requests to `server`, but not of its replies.
+    pub fn set_inbound_rate(&mut self, server: ServerId, bytes_per_second: Option<u64>) {
+        self.servers[server.0].inbound_limit = bytes_per_second
+            .map(|bytes_per_second| InboundLimit { bytes_per_second, busy_until: BTreeMap::new() });
+    }
+
+    /// Queues a request of `pipe` under the inbound rate of its server, and returns its delay. Each other
+    /// busy pipe sends as much meanwhile. That is approximate, since no later request delays it.
+    pub(super) fn occupy_inbound_link(&mut self, pipe: usize, byte_count: usize) -> Duration {
+        let (now, server) = (self.now, &mut self.servers[self.pipes[pipe].server.0]);
+        let Some(InboundLimit { bytes_per_second, busy_until }) = &mut server.inbound_limit else {
+            return Duration::ZERO;
+        };
+        busy_until.retain(|_, end| *end > now);
+        let start = busy_until.remove(&pipe).unwrap_or(now);
+        let own_time = Duration::from_nanos(byte_count as u64 * 1_000_000_000 / *bytes_per_second);
+        let other_times = busy_until.values().map(|&end| own_time.min(end - now));
+        let end = start + own_time + other_times.sum::<Duration>();
+        busy_until.insert(pipe, end);
+        end - now
     }
 
     /// Queues a message for the link of `server`, and returns when it will have passed.

@@ -9,6 +9,7 @@ use farleaf_memory::{Connection, Execution, Memory, Step};
 
 use super::clock::Clock;
 use super::fencing::Access;
+use super::link_speed::InboundLimit;
 use super::{Direction, Event, Network, Pipe, ServerId, Slowdown};
 
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -25,6 +26,7 @@ pub(super) struct Server {
     pub(super) frame_limit: Option<(Direction, usize)>,
     /// When the messages that are queued for its link will have passed.
     pub(super) link_free_at: Timestamp,
+    pub(super) inbound_limit: Option<InboundLimit>,
 }
 
 impl Network {
@@ -37,6 +39,7 @@ impl Network {
             slowdown: Slowdown::default(),
             frame_limit: None,
             link_free_at: self.now,
+            inbound_limit: None,
         });
         let server = ServerId(self.servers.len() - 1);
         self.restart_server(server);

@@ -9,6 +9,7 @@ use farleaf_fabric::LeaseId;
 use farleaf_fabric::control::Call;
 use futures::future::try_join_all;
 
+use super::speed::CopyLink;
 use super::{GROUP_CONCURRENCY, Progress};
 use crate::cluster::configuration::{Purpose, Transfer};
 use crate::cluster::contact::{send_call, sleep_randomly};
@@ -16,8 +17,6 @@ use crate::cluster::copy::{CHUNK_NODES, list_incomplete_groups};
 use crate::cluster::error::JoinError;
 use crate::cluster::lease::Lease;
 use crate::cluster::lease_tables::LeaseTables;
-use crate::cluster::metadata::wait_for_verb;
-use crate::layout::{GROUP_NODES, NODE_BYTES};
 
 /// The mean time between the starts of two observations, by any workers.
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
@@ -96,15 +95,10 @@ async fn list_foreign_moves(
     Ok(moves.into_iter().flatten().collect())
 }
 
-/// Returns how long this lease would take for one group of `transfer`. It reads a part from the source
-/// and from the target, so a slow server counts against this lease as it does against the copier.
+/// Returns how long this lease would take for one group of `transfer`. It reads from the source and writes to
+/// the target, so a slow or shared link of a server counts against this lease as it does against the copier.
 async fn estimate_group_time(lease: &Lease, transfer: &Transfer) -> Result<Duration, JoinError> {
-    let (geometry, started_at) = (lease.configuration.geometry, lease.fabric.get_time());
-    for replica in [lease.configuration.shards[transfer.shard].primary, transfer.target] {
-        let link = &lease.links[replica.get_member_index()];
-        let address =
-            geometry.locate_image(replica.extent, geometry.get_first_node(transfer.shard));
-        wait_for_verb(link, link.read(address, CHUNK_NODES * NODE_BYTES)).await?;
-    }
-    Ok((lease.fabric.get_time() - started_at) * (GROUP_NODES / CHUNK_NODES as u32))
+    let links = CopyLink::list_for_transfer(lease, transfer);
+    let estimates = links.map(|link| link.estimate_group_time(lease, CHUNK_NODES, Duration::ZERO));
+    Ok(try_join_all(estimates).await?.into_iter().sum())
 }
