@@ -27,6 +27,7 @@ const RELEASE: u8 = 2;
 const ECHO: u8 = 3;
 const WITHDRAWAL: u8 = 4;
 const STATUS: u8 = 5;
+const READ_VALUE: u8 = 6;
 
 /// The kinds of an answer. The four before these are the flags of a write.
 const BLOCK: u8 = 4;
@@ -110,6 +111,10 @@ pub(crate) fn encode_action(stream: &mut Vec<u8>, action: &Action, is_redirected
             stream.push(READ | u8::from(*is_below) << 3 | u8::from(*is_barrier) << 4);
             push_string(stream, key);
         }
+        Action::ReadValue(key) => {
+            stream.push(READ_VALUE);
+            push_string(stream, key);
+        }
     }
 }
 
@@ -140,9 +145,9 @@ impl RequestMessage {
                 write.key.len() <= MAX_KEY_BYTES
                     && value_length.max(expected_length) <= MAX_VALUE_BYTES
             }
-            Self::Operation { action: Action::Read { key, .. }, .. } => {
-                key.len() <= MAX_FENCE_BYTES
-            }
+            Self::Operation {
+                action: Action::Read { key, .. } | Action::ReadValue(key), ..
+            } => key.len() <= MAX_FENCE_BYTES,
             Self::Release(_) | Self::Echo(_) | Self::Withdrawal(_) | Self::Status(_) => true,
         }
     }
@@ -196,6 +201,10 @@ impl RequestMessage {
                     is_redirected: true,
                 }
             }
+            READ_VALUE => Self::Operation {
+                action: Action::ReadValue(copy_bytes(take_string(stream)?)),
+                is_redirected: true,
+            },
             RELEASE => Self::Release(Pointer::from_word(take_word(stream)?)),
             ECHO => Self::Echo(take_number(stream)?),
             WITHDRAWAL => Self::Withdrawal(take_number(stream)?),

@@ -23,6 +23,9 @@ pub(crate) enum Action {
         /// A write to the leaf that has returned before this read began must not follow it.
         is_barrier: bool,
     },
+    /// Returns the value of this key as the `previous` of a write that was not applied. A block would have
+    /// only the reference to a large value.
+    ReadValue(Bytes),
 }
 
 /// What the operations of another worker need to know about it.
@@ -62,6 +65,7 @@ pub(crate) struct RemoteOrigin {
 pub(crate) enum Origin {
     Request(RequestId),
     Reader(oneshot::Sender<Vec<u8>>),
+    ValueReader(oneshot::Sender<Option<Bytes>>),
     Remote(RemoteOrigin),
 }
 
@@ -118,6 +122,7 @@ impl Action {
         match self {
             Self::Write(write) => Probe::at(&write.key),
             Self::Read { key, is_below, .. } => Probe { key, is_below: *is_below },
+            Self::ReadValue(key) => Probe::at(key),
         }
     }
 }
@@ -191,6 +196,7 @@ impl Operation {
                 context.fabric.count_event("abandoned_read_dropped");
                 false
             }
+            Origin::ValueReader(ref reader) => !reader.is_canceled(),
             Origin::Reader(_) | Origin::Remote(_) => true,
         }
     }
@@ -218,6 +224,9 @@ impl Origin {
                 }
             }
             (Self::Reader(reader), OperationResult::Block(block)) => _ = reader.send(block),
+            (Self::ValueReader(reader), OperationResult::Written { previous, .. }) => {
+                _ = reader.send(previous)
+            }
             (_, result) => debug_assert!(false, "{result:?} does not complete this operation"),
         }
     }

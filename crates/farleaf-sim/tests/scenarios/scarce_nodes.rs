@@ -1,10 +1,11 @@
 //! A pool is not full while its workers have claims that they can return.
 
+use std::ops::Bound;
 use std::time::Duration;
 
-use farleaf_sim::requests::{create_delete, create_put};
+use farleaf_sim::requests::{ALL_KEYS, create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, HostId, RequiredEvent};
-use farleaf_tree::{Entries, Error, MAX_VALUE_BYTES, Request, WriteMode};
+use farleaf_tree::{Entries, Error, KeyRange, MAX_VALUE_BYTES, Request, WriteMode};
 
 use crate::support::{create_options, execute_all};
 
@@ -146,4 +147,40 @@ fn a_write_that_waits_for_nodes_delays_no_other_write_to_its_leaf() {
     assert!(completions[0].round_trips < 10 && cluster.is_pending(tag), "{completions:?}");
     cluster.network.set_host_paused(other, false);
     cluster.finish();
+}
+
+/// The history checks the values that the reads return.
+#[test]
+fn a_distant_reader_gets_a_large_value_whose_nodes_are_reused_at_once() {
+    let mut event = RequiredEvent::new("value_read_sent_to_holder");
+    for (writer_count, has_deletes) in [(1, false), (2, false), (2, true)] {
+        let (mut cluster, _) = create_nearly_full_pool(5);
+        let (writers, reader) = (cluster.connect_workers(writer_count), cluster.connect_worker());
+        cluster.network.set_host_delay(reader, Duration::from_millis(40));
+        let create_scan = |reverse| {
+            let range = KeyRange { start: Bound::Included(b"key"[..].into()), ..ALL_KEYS };
+            Request::Scan { range, reverse, limit: 10 }
+        };
+        let mut writes = (0_u32..).map(|index| match index % 16 {
+            15 if has_deletes => create_delete(b"key"),
+            _ => create_put(b"key", &index.to_le_bytes().repeat(MAX_VALUE_BYTES / 4)),
+        });
+        let requests = [create_get(b"key"), create_scan(false), create_scan(true)];
+        for request in requests.iter().cycle().take(6) {
+            let tag = cluster.submit(reader, request.clone());
+            while cluster.is_pending(tag) {
+                for &writer in &writers {
+                    if cluster.get_pending_count(Some(writer)) == 0 {
+                        cluster.submit(writer, writes.next().unwrap());
+                    }
+                }
+                cluster.run_for(Duration::from_millis(1));
+            }
+            let error = cluster.wait_for_completion(tag).result.err();
+            assert_eq!(error, None, "{request:?} with {writer_count} writers");
+        }
+        cluster.network.set_host_delay(reader, Duration::ZERO);
+        cluster.finish();
+        event.observe_network(&cluster.network);
+    }
 }

@@ -9,7 +9,7 @@ use farleaf_pool::Session;
 
 use crate::format::block::Block;
 use crate::message::{RequestMessage, WorkerStatus};
-use crate::operation::{Operation, OperationResult, Origin};
+use crate::operation::{Action, Operation, OperationResult, Origin};
 use crate::pending::RequestId;
 
 /// An operation that awaits its answer.
@@ -29,10 +29,10 @@ impl Sent {
         };
         match result {
             OperationResult::Declined(_) => true,
-            OperationResult::Written { .. }
-            | OperationResult::NoWritableNode
-            | OperationResult::NodesClaimed => read.is_none(),
+            OperationResult::Written { .. } => !matches!(read, Some(Action::Read { .. })),
+            OperationResult::NoWritableNode | OperationResult::NodesClaimed => read.is_none(),
             OperationResult::Block(bytes) => {
+                let read = read.filter(|it| matches!(it, Action::Read { .. }));
                 read.zip(Block::parse(bytes)).is_some_and(|(action, block)| {
                     block.is_excerpt_for(action.get_probe(), |node| session.has_node(node))
                 })

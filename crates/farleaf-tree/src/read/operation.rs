@@ -6,6 +6,7 @@
 use farleaf_fabric::{Purpose, SeededBug, Timestamp};
 use farleaf_pool::PendingRead;
 use farleaf_pool::layout::Pointer;
+use futures::channel::oneshot;
 use smallvec::SmallVec;
 
 use super::correction::{Miss, Progress};
@@ -81,6 +82,13 @@ pub(super) struct ReadOperation {
     pub(super) link_high: Option<Box<Bytes>>,
     /// What the parent named when it was read along with the leaf.
     pub(super) fresh_route: Option<Box<Route>>,
+    pub(super) value_request: Option<Box<ValueRequest>>,
+}
+
+/// A request to the holder of a leaf for the large value of `key`.
+pub(super) struct ValueRequest {
+    pub(super) key: Bytes,
+    pub(super) answer: oneshot::Receiver<Option<Bytes>>,
 }
 
 pub(super) enum Job {
@@ -115,7 +123,7 @@ impl ReadOperation {
     #[inline]
     pub(super) fn new(job: Job) -> Box<Self> {
         let (progress, reads, miss, link_high, fresh_route) = Default::default();
-        Box::new(Self { job, progress, reads, miss, link_high, fresh_route })
+        Box::new(Self { job, progress, reads, miss, link_high, fresh_route, value_request: None })
     }
 
     /// Returns `false` if the request has timed out.

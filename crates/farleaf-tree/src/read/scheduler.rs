@@ -37,8 +37,8 @@ pub(super) struct Scheduler {
 impl Scheduler {
     pub(super) fn new(locator: Rc<Locator>, routes: Rc<Routes>, writer: Rc<Writer>) -> Rc<Self> {
         Rc::new(Self {
-            holder_reader: HolderReader::new(locator.clone(), routes.clone(), writer),
-            overflow_reader: OverflowReader::new(locator.clone(), routes.clone()),
+            holder_reader: HolderReader::new(locator.clone(), routes.clone(), writer.clone()),
+            overflow_reader: OverflowReader::new(locator.clone(), routes.clone(), writer),
             staged_operations: RefCell::default(),
             queues: (0..locator.session.get_member_count()).map(|_| RefCell::default()).collect(),
             locator,

@@ -17,7 +17,7 @@ use crate::entries::StoredValue;
 use crate::format::block::encode_excerpt;
 use crate::format::node::Node;
 use crate::format::overflow::MAX_INLINE_BYTES;
-use crate::key::{compare_keys, count_common_bytes, get_coordinate};
+use crate::key::{compare_keys, copy_bytes, count_common_bytes, get_coordinate};
 use crate::locks::{Guard, HotRange};
 use crate::operation::{Action, Operation, OperationResult, Redirect, Sender};
 use crate::request::Write;
@@ -198,7 +198,7 @@ impl BatchCommitter {
             references = Box::pin(self.write_large_values(operations)).await;
         }
         let mut large_values = LargeValues::new();
-        if operations.iter().filter_map(Operation::get_write).any(needs_value) {
+        if operations.iter().any(reads_value) {
             large_values =
                 Box::pin(self.read_large_values(&guard.node, operations, &references)).await;
         }
@@ -214,6 +214,11 @@ impl BatchCommitter {
         for (_, index) in order_by_key(operations) {
             let operation = &operations[index];
             let Action::Write(write) = &operation.action else {
+                if let Action::ReadValue(key) = &operation.action {
+                    results[index] =
+                        self.read_value(&guard.node, (operation, key), &large_values, changes);
+                    continue;
+                }
                 if matches!(operation.action, Action::Read { is_barrier: true, .. }) {
                     guard.get_state().history.set(self.structure.locks.order.start_history());
                 }
@@ -255,6 +260,30 @@ impl BatchCommitter {
             self.park_operations(operations, &mut results, parked, stamp);
         }
         results
+    }
+
+    /// Returns the result of an [`Action::ReadValue`].
+    #[cold]
+    fn read_value(
+        &self,
+        node: &Node,
+        (operation, key): (&Operation, &[u8]),
+        large_values: &LargeValues<'_>,
+        changes: &mut LeafChanges,
+    ) -> OperationResult {
+        let stored = node.entries.search_key(key).ok().map(|index| node.entries.get_stored(index));
+        let value =
+            stored.map(|it| if it.is_reference { &large_values[it.bytes][..] } else { it.bytes });
+        match operation.get_remote().zip(value) {
+            Some((remote, value)) if !self.admit_answer(&remote.sender, value, changes) => {
+                OperationResult::Declined(Redirect::Retry)
+            }
+            _ => OperationResult::Written {
+                applied: false,
+                existed: value.is_some(),
+                previous: value.map(copy_bytes),
+            },
+        }
     }
 
     /// `values` has the current value if it is large and needed, and the reference to a large new one.
@@ -392,7 +421,7 @@ impl BatchCommitter {
         join_all(operations.iter().map(write_value)).await
     }
 
-    /// Returns every large value that a write of `operations` may need: those of `node`, which are each
+    /// Returns every large value that one of `operations` may need: those of `node`, which are each
     /// read once and all at once, and the new ones of `references`.
     async fn read_large_values<'a>(
         &self,
@@ -400,9 +429,9 @@ impl BatchCommitter {
         operations: &'a [Operation],
         references: &[Reference],
     ) -> LargeValues<'a> {
-        let writes =
-            operations.iter().filter_map(Operation::get_write).filter(|it| needs_value(it));
-        let positions = writes.filter_map(|write| node.entries.search_key(&write.key).ok());
+        let keys =
+            operations.iter().filter(|it| reads_value(it)).map(|it| it.action.get_probe().key);
+        let positions = keys.filter_map(|key| node.entries.search_key(key).ok());
         let positions: BTreeSet<_> =
             positions.filter(|&position| node.entries.get_stored(position).is_reference).collect();
         let read_value = async |position| {
@@ -425,6 +454,13 @@ impl BatchCommitter {
             None => std::future::pending().await,
         }
     }
+}
+
+/// Returns whether the result of `operation` depends on the whole current value of its key.
+#[inline]
+fn reads_value(operation: &Operation) -> bool {
+    matches!(operation.action, Action::ReadValue(_))
+        || operation.get_write().is_some_and(needs_value)
 }
 
 /// Returns the key and the value of a write whose value belongs in overflow nodes.

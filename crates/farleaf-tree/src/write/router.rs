@@ -20,6 +20,7 @@ use crate::key::{Probe, copy_bytes};
 use crate::locks::{LockTable, NodeLockState};
 use crate::operation::{Action, Operation, OperationResult, Origin, Redirect};
 use crate::pending::RequestId;
+use crate::request::Bytes;
 use crate::routes::LeftLink;
 use crate::structure::Structure;
 
@@ -146,6 +147,14 @@ impl Writer {
         probe: Probe<'_>,
     ) -> impl Future<Output = Vec<u8>> + use<> {
         self.request_block(probe, !self.fabric.has_bug(SeededBug("skip-range-without-barrier")))
+    }
+
+    /// As [`Writer::read_from_holder`], for the whole value of `key`. Dropping the receiver withdraws the request.
+    pub(crate) fn request_value(self: &Rc<Self>, key: &[u8]) -> oneshot::Receiver<Option<Bytes>> {
+        let (sender, receiver) = oneshot::channel();
+        let action = Action::ReadValue(copy_bytes(key));
+        self.route_operation(Operation::new(action, Origin::ValueReader(sender), 0));
+        receiver
     }
 
     fn request_block(
