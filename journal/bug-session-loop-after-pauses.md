@@ -15,3 +15,6 @@ A memory server ignores the call if one of its last eight lease checks was late 
 
 **Tests.** `two_long_pauses_of_the_whole_machine_end_no_session`, whose three workers lost up to 21 sessions before, `short_pauses_of_the_whole_machine_end_no_session`, and
 `a_lease_expires_on_request_unless_the_server_has_recently_been_paused`. On real processes, sessions ended in 8 of 14 series of pauses before, and in none of 14 now. The loop did not recur in those runs of the old code.
+
+**A second attempt.** The mark of a slow round trip at first lasted for the whole session. A model-run test paused one memory server for 0.35 s, after which pauses of the machine ended sessions again in 7 of 8 runs.
+It now expires with the peak delay: `pauses_of_the_whole_machine_end_no_session_after_an_earlier_slow_round_trip`.

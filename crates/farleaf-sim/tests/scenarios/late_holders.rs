@@ -273,7 +273,13 @@ fn one_pause_of_a_holder_or_of_the_whole_machine_ends_no_session() {
 /// Pauses all workers and servers for each of `pauses_ms`, with two round trips in between, and runs the load for
 /// 5 s more. Returns the number of sessions that have ended.
 fn count_ended_sessions(pauses_ms: &[u64]) -> u64 {
-    let (mut cluster, workers) = create_holders(2, None);
+    count_ended_sessions_in(create_holders(2, None), pauses_ms)
+}
+
+fn count_ended_sessions_in(
+    (mut cluster, workers): (Cluster, Vec<HostId>),
+    pauses_ms: &[u64],
+) -> u64 {
     // Each worker locks other tails, so each has senders.
     cluster.run_for(SECOND);
     for index in 0..4 * u64::from(TAIL_COUNT) {
@@ -304,6 +310,67 @@ fn two_long_pauses_of_the_whole_machine_end_no_session() {
 #[test]
 fn short_pauses_of_the_whole_machine_end_no_session() {
     assert_eq!([&[950, 150, 150, 150][..], &[200; 8]].map(count_ended_sessions), [0, 0]);
+}
+
+#[test]
+fn pauses_of_the_whole_machine_end_no_session_after_an_earlier_slow_round_trip() {
+    let (mut cluster, workers) = create_holders(2, None);
+    measure_inserts(&mut cluster, &workers, 3 * SECOND, |cluster, elapsed| {
+        cluster.network.set_server_paused(ServerId(0), elapsed < Duration::from_millis(450));
+    });
+    assert_eq!(count_ended_sessions_in((cluster, workers), &[400; 4]), 0);
+}
+
+/// The scheduler of an overloaded machine prefers the memory servers, which mostly sleep.
+#[test]
+fn workers_that_are_all_starved_keep_their_sessions() {
+    let (mut cluster, workers) = create_holders(1, Some(4));
+    let mut pauses_ms = [40; 10].into_iter().chain([120; 20]).chain([200; 10]);
+    measure_inserts(&mut cluster, &workers, 5 * SECOND, |cluster, _| {
+        for pause_ms in pauses_ms.by_ref().take(10) {
+            workers.iter().for_each(|&worker| cluster.network.set_host_paused(worker, true));
+            cluster.run_for(Duration::from_millis(pause_ms));
+            workers.iter().for_each(|&worker| cluster.network.set_host_paused(worker, false));
+            cluster.run_for(Duration::from_micros(100));
+        }
+    });
+    assert!(workers.iter().all(|&it| cluster.get_statistics(it).sessions_lost == 0));
+}
+
+/// The servers take the pause of the holder for their own (journal/bug-pauses-below-lease-time.md).
+#[test]
+#[should_panic(expected = "known issue: paused memory servers end no lease of a paused holder")]
+fn a_paused_holder_frees_its_locks_within_2_s_while_all_memory_servers_have_shorter_pauses() {
+    let (mut cluster, workers) = create_holders(1, Some(4));
+    let mut step_indexes = (0..190).cycle();
+    let latencies = measure_inserts(&mut cluster, &workers, SECOND, |cluster, _| {
+        let step_index = step_indexes.next().unwrap();
+        if step_index == 189 {
+            cluster.network.set_host_paused(workers[1], false);
+            cluster.run_for(Duration::from_micros(100));
+        }
+        cluster.network.set_host_paused(workers[1], true);
+        for server in cluster.get_servers() {
+            cluster.network.set_server_paused(server, step_index < 100);
+        }
+    });
+    let longest = *latencies.last().unwrap();
+    assert!(
+        longest < LOCK_RECOVERY_TIME,
+        "known issue: paused memory servers end no lease of a paused holder: {longest:?}"
+    );
+}
+
+/// Each compares itself with the median of its senders (journal/bug-slow-majority-below-threshold.md).
+#[test]
+#[should_panic(expected = "known issue: a slow majority keeps its leaves")]
+fn a_majority_of_the_workers_with_100_ms_of_delay_gives_up_its_leaves() {
+    let (delay, (mut cluster, workers)) = (Duration::from_millis(100), create_holders(4, None));
+    workers[1..].iter().for_each(|&worker| cluster.network.set_host_delay(worker, delay));
+    measure_inserts(&mut cluster, &workers, 6 * SECOND, |_, _| {});
+    let latencies = measure_inserts(&mut cluster, &workers, 2 * SECOND, |_, _| {});
+    let p90 = latencies[latencies.len() * 9 / 10];
+    assert!(p90 < delay, "known issue: a slow majority keeps its leaves: the p90 is {p90:?}");
 }
 
 /// Pauses or resumes the holder, or all workers and servers if `is_machine`.

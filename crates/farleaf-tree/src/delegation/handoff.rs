@@ -179,9 +179,9 @@ impl Balancer {
                 return;
             }
             // A worker that `was_slow` has had a whole interval to unlock its leaves.
-            if (is_late_holder && pause > MAX_HOLDER_DELAY)
-                || (was_slow && is_lock_overdue && pause > min_pause)
-            {
+            let is_paused_holder = (is_late_holder && pause > MAX_HOLDER_DELAY)
+                || (was_slow && is_lock_overdue && pause > min_pause);
+            if is_paused_holder && self.has_faster_sender(pause) {
                 request_expiry(&self.session, pause);
             }
             let senders = self.responder.list_senders(now - start);
@@ -206,11 +206,22 @@ impl Balancer {
         !self.responder.list_senders(DELAY_WINDOW).is_empty()
     }
 
-    /// Returns whether pauses have kept a leaf locked for too long while this worker has senders.
+    /// An overload delays the timers of the senders too, while the memory servers may run on time.
+    fn has_faster_sender(&self, pause: Duration) -> bool {
+        let senders = self.responder.list_senders(DELAY_WINDOW);
+        senders.iter().any(|(_, status, _)| status.delay * SLOW_FACTOR < pause)
+    }
+
+    /// Returns whether pauses have kept a leaf locked for too long while this worker has a faster sender.
     fn update_lease_timeout(&self, pauses: &mut PauseSeries) -> bool {
+        let pause = pauses.longest_pause;
         pauses.update_lease_timeout(&self.session, || {
             let leaves = self.locks.list_held_leaves();
-            leaves.iter().map(|it| it.locked_at.get()).min().filter(|_| self.has_senders())
+            leaves
+                .iter()
+                .map(|it| it.locked_at.get())
+                .min()
+                .filter(|_| self.has_faster_sender(pause))
         })
     }
 

@@ -28,6 +28,7 @@ const ANSWER_ROUND_TRIPS: u64 = 16;
 pub(super) struct PauseSeries {
     /// The start of the first pause, and the number of replies of the home at its end.
     start: Option<(Timestamp, u64)>,
+    pub(super) longest_pause: Duration,
     is_lease_short: bool,
 }
 
@@ -38,6 +39,7 @@ impl PauseSeries {
         let reply_count = session.get_member_link(home).get_reply_count();
         if let Some(pause) = pause.filter(|&pause| pause <= MAX_COUNTED_PAUSE) {
             let paused_at = Timestamp(now.0.saturating_sub(pause.as_nanos() as u64));
+            self.longest_pause = self.start.map_or(pause, |_| pause.max(self.longest_pause));
             self.start.get_or_insert((paused_at, reply_count));
         } else {
             self.start.take_if(|(_, count)| reply_count >= *count + ANSWER_ROUND_TRIPS);

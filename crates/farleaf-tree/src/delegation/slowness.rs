@@ -42,7 +42,7 @@ impl PeakDelay {
         self.is_late.get()
     }
 
-    /// Returns whether a round trip of this session has exceeded [`MAX_HOLDER_DELAY`], and no pause explains that.
+    /// Returns whether a round trip of this session has exceeded [`MAX_HOLDER_DELAY`], no pause explains that, and the peak has not fallen since.
     /// An earlier peak expires only within a session, so it must not end one.
     pub(super) fn has_slow_link(&self) -> bool {
         self.has_slow_link.get()
@@ -89,6 +89,7 @@ impl PeakDelay {
         let delay = self.get_delay();
         if delay <= MAX_HOLDER_DELAY {
             (_, _) = (self.exceeded_at.take(), self.proxy.take());
+            self.has_slow_link.set(false);
             return self.is_late.set(false);
         }
         let exceeded_at = self.exceeded_at.get().unwrap_or(now);
