@@ -325,15 +325,17 @@ fn pauses_of_the_whole_machine_end_no_session_after_an_earlier_slow_round_trip()
 #[test]
 fn workers_that_are_all_starved_keep_their_sessions() {
     let (mut cluster, workers) = create_holders(1, Some(4));
-    let mut pauses_ms = [40; 10].into_iter().chain([120; 20]).chain([200; 10]);
-    measure_inserts(&mut cluster, &workers, 5 * SECOND, |cluster, _| {
-        for pause_ms in pauses_ms.by_ref().take(10) {
-            workers.iter().for_each(|&worker| cluster.network.set_host_paused(worker, true));
-            cluster.run_for(Duration::from_millis(pause_ms));
-            workers.iter().for_each(|&worker| cluster.network.set_host_paused(worker, false));
-            cluster.run_for(Duration::from_micros(100));
+    for pause_ms in [100; 40].into_iter().chain([240, 240, 240, 480, 480]) {
+        for (index, &worker) in (cluster.network.get_time().0..).zip(&workers.repeat(8)) {
+            let key = [&[(index / 2) as u8 % TAIL_COUNT][..], &index.to_be_bytes()].concat();
+            cluster.submit(worker, create_put(&key, b""));
         }
-    });
+        cluster.run_for(Duration::from_micros(100));
+        workers.iter().for_each(|&worker| cluster.network.set_host_paused(worker, true));
+        cluster.run_for(Duration::from_millis(pause_ms));
+        workers.iter().for_each(|&worker| cluster.network.set_host_paused(worker, false));
+    }
+    cluster.run_for(SECOND);
     assert!(workers.iter().all(|&it| cluster.get_statistics(it).sessions_lost == 0));
 }
 
