@@ -16,6 +16,10 @@ That recovery releases its scratch slots, and so all that is in them.
 | Pages of mailbox rings | 7,295 per slot | When the peer ends or the ring shrinks | [Oversized rings shrink](bug-answer-rings-exhausted.md), which needs no page. Then at most 6,144 are used. | `mailbox_rings.rs` |
 | Doorbells | One per possible sender | With the slot | They cannot. | `mailbox_rings.rs` |
 | Unanswered requests and unsent answers | [2 MiB, and 128 KiB plus two rings](bug-unbounded-request-backlog.md), per peer | By the answer, or when the peer ends | Writes wait in their sender, and time out as not applied. | `mailbox_rings.rs` |
+| Expected answers | 512 KiB per holder | By the answer, or when the peer ends | As the requests | Not checked |
+| Large values that are being read | 8 MiB | By the read, or the end of the session | Further such reads wait. | Not checked |
+| Passes of range deletes | 32 | When the pass or the session ends | [Further ones wait](bug-queued-range-deletes-time-out.md). | See there |
+| Computation without a heartbeat | [40 ms, plus a few tasks](bug-packing-outlasts-lease.md) | With the next turn | Ready tasks wait for that turn. | `long_computations.rs` |
 | Running reads and writes | 4,096 and 3,072 | By the result, the timeout or the end of the session | Requests wait, and are refused beyond `max_pending`. | `limits.rs` |
 
 ## Of a memory server

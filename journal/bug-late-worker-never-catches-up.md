@@ -9,7 +9,7 @@ takes 0.35 s longer with each second. Only the pause itself failed operations in
 for its few inserts into each leaf, instead of one message each. That is less than its offered rate, so it stays late. [Lockstep](lockstep.md) ignores a single late worker on purpose,
 since one faulty machine would otherwise slow all others.
 
-## Attempt
+## First attempt
 
 Holders locked every leaf that a sender asked for, as they do for a slow sender. That spreads the cost over the workers that have time to spare.
 
@@ -22,5 +22,20 @@ Holders locked every leaf that a sender asked for, as they do for a slow sender.
 
 It was not kept. It does not restore the latency soon after the longer pause, and a holder that takes every lock for its senders can collect all ranges. A fix needs a late
 sender to find the holder of each run, and a rule that limits this help to such senders.
+
+## Second attempt
+
+A worker that had not run for 500 ms and had more than 4,096 requests sent its writes to cold leaves to the holders that were hardly late, chosen by the address of the leaf. It stopped
+while two thirds of all workers were late. Without that rule, the throughput of all fell from 1.09M to 0.62M.
+
+In the simulator, the p99 was normal 3 s after a pause of 2 s at 0.72M, and after about 10 s at 1.0M. Real processes did not confirm that. `bench` ran four compute servers and three memory
+servers on eight cores of a busy host, with `--fault compute-pause@1s+2s`:
+
+| Rate | p99 in the sixth second after the pause | With the attempt |
+| --- | --- | --- |
+| 500k | 53 ms | 74 ms |
+| 800k, two runs | 2.8 and 1.4 s | 3.1 and 3.9 s |
+
+It was not kept. Those runs are few and noisy, and the control lacked a few other commits, but none shows a gain. A review also found that a slow or closing worker counts as not late, and would be chosen for every retry.
 
 **Test.** `a_worker_catches_up_after_a_pause_of_2_s`, which is expected to fail. Its run without a pause must pass.
