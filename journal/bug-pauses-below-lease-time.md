@@ -33,9 +33,12 @@ Over 18 patterns in the simulator, the longest insert takes 1.1 to 1.7 s. With p
   and with two and 400 ms for 2.2 s. A lower threshold would end sessions under an ordinary CPU quota. A model-run test once measured 2.5 s with long pauses, which 22 further rounds did not repeat.
 - **Shorter pauses of all memory servers** within each pause of the holder make them ignore its request. A model-run test measured 2.2 to 8.4 s, against 1 s while holders ended their sessions themselves.
   A stricter comparison would take two shared pauses that a starved worker sees as one for its own, and give healthy writes an unknown outcome again.
+- **A sender that was paused just before, or is distant,** looks starved to the holder, which then keeps its lease as in an overload. A model-run test measured 2.1 to 5 s, against 1.2 to 1.6 s before 8d0e0ec.
+  That rule stays, since an overload ended healthy sessions without it. Not tried: senders report their lateness apart from their round trip, and refresh it while they wait.
 
 ## Tests
 
 `late_holders.rs` has the 18 patterns, random ones that begin with a long pause, a first sender, and one and several pauses of the whole machine. Its expected failures are
 `a_holder_that_runs_for_less_than_a_round_trip_frees_its_locks_for_a_first_sender_within_2_s`,
+`a_paused_holder_frees_its_locks_within_2_s_for_a_sender_that_was_paused_before`,
 `a_paused_holder_frees_its_locks_within_2_s_while_all_memory_servers_have_shorter_pauses` and `four_workers_with_short_pauses_delay_no_insert_of_another_for_2_s`.

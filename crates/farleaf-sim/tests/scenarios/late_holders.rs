@@ -228,6 +228,28 @@ fn four_workers_with_short_pauses_delay_no_insert_of_another_for_2_s() {
     );
 }
 
+/// The delay of a sender travels only with its requests (journal/bug-pauses-below-lease-time.md).
+#[test]
+#[should_panic(expected = "known issue: the holder takes its sender for starved")]
+fn a_paused_holder_frees_its_locks_within_2_s_for_a_sender_that_was_paused_before() {
+    let measure = |sender_pause_count| {
+        let (mut cluster, workers) = create_holders(1, Some(4));
+        for _ in 0..sender_pause_count {
+            cluster.network.set_host_paused(workers[0], true);
+            cluster.run_for(SECOND / 5);
+            cluster.network.set_host_paused(workers[0], false);
+            measure_inserts(&mut cluster, &workers, 5 * STEP, |_, _| {});
+        }
+        measure_paused_holder((cluster, workers), &[700], Duration::from_micros(100))
+    };
+    assert!(measure(0) < LOCK_RECOVERY_TIME);
+    let longest = measure(3);
+    assert!(
+        longest < LOCK_RECOVERY_TIME,
+        "known issue: the holder takes its sender for starved: {longest:?}"
+    );
+}
+
 /// The timers of a holder miss some of the short pauses after the long one.
 #[test]
 fn a_holder_frees_its_locks_within_2_s_under_random_series_of_short_and_long_pauses() {
