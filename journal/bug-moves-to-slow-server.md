@@ -28,6 +28,9 @@
 
 The new order of the precopies made `an_addition_does_not_admit_a_very_slow_server_twice` fail: `add` took a probe whose connection timed out for a passed one. It now counts as failed.
 
+`a_killed_memory_server_costs_seconds_and_is_readmitted_under_load` then missed its deadline by 1.9 s. The probes took 0.3 s, but the pause before the batch began only after
+the precopies, although writes run during those. It now counts their time, and the test ends 2.6 s before its deadline.
+
 **Not chosen.**
 
 - Always four moves at a time: by calculation, a batch of 64 shards would take over 100 round trips on any link.

@@ -232,6 +232,7 @@ impl Upkeep {
     /// Completes the transfers, and then proposes the next step of a drain, a rebalancing or a growth.
     async fn advance_plan(&self, joiner: &Joiner) -> Result<(), JoinError> {
         let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
+        let started_at = fabric.get_time();
         let skips_moves =
             fabric.has_bug(SeededBug("move-lowers-copy-count")) && configuration.has_moves();
         while !self.transfers.are_complete() && !skips_moves {
@@ -246,7 +247,8 @@ impl Upkeep {
         if configuration.has_unfinished_plan() {
             let starts_moves = configuration.transfers.first().is_some_and(Transfer::is_precopy);
             if !configuration.has_moves() {
-                self.wait_between_batches(joiner, starts_moves).await?;
+                self.wait_between_batches(joiner, starts_moves, fabric.get_time() - started_at)
+                    .await?;
             }
             self.propose_unless_proposing(match starts_moves {
                 true => {
@@ -331,18 +333,22 @@ impl Upkeep {
         }
     }
 
-    /// Leaves the sessions most of the time, if the next change stops them.
+    /// Leaves the sessions most of the time, if the next change stops them. They have already run
+    /// for `copy_time`, during the precopies.
     async fn wait_between_batches(
         &self,
         joiner: &Joiner,
         starts_moves: bool,
+        copy_time: Duration,
     ) -> Result<(), JoinError> {
         let fabric = &self.lease.fabric;
         let stall = joiner.get_last_write_stall().min(MAX_COUNTED_STALL);
         if starts_moves {
             fabric.sleep(stall).await;
             if self.is_session || self.count_live_leases().await? > 1 {
-                fabric.sleep(stall * (SESSION_TO_STALL_RATIO - 1)).await;
+                fabric
+                    .sleep((stall * (SESSION_TO_STALL_RATIO - 1)).saturating_sub(copy_time))
+                    .await;
             }
         }
         self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
