@@ -20,4 +20,7 @@ A page that is answered this way has one entry.
 
 **Cost.** One more kind of mailbox request. Reads that succeed at once send nothing new.
 
-**Test.** `a_distant_reader_gets_a_large_value_whose_nodes_are_reused_at_once`
+**Open.** A reader that takes the free lock holds it for several of its round trips. In a model-run test, writes then took 0.8 s at 150 ms of delay. At 400 ms and a reader's timeout of 10 s
+they took up to 1.8 s, and one or two per run had an unknown outcome. The fix stays, since without it `dump` fails at 20 ms. From 200 ms, such reads still miss the default timeout.
+
+**Tests.** `a_distant_reader_gets_a_large_value_whose_nodes_are_reused_at_once`, and the expected failure `a_distant_reader_of_a_large_value_delays_no_write`.

@@ -23,6 +23,7 @@ A second model-run test showed that the first fix was incomplete. A scan judged 
 bytes, although each small write can move a whole leaf. Sizing each message by the speed of the previous ones failed too: adjacent keys are cheap, and the next may not be.
 
 **Cost.** A batch takes one round per 256 keys instead of 4,096. A `put_many` of 500,000 ascending keys took 2.1 to 3.2 s instead of 1.7 to 1.8, in a test build on a busy host.
+Eight callers of `get_many` also no longer reliably saturate a worker, so a client may not add a thread for them.
 A `get_many` of large values that includes an unavailable key fails after two timeouts.
 A link must still carry 1 MiB to both copies within the timeout, besides its other traffic. With 8 workers on 1 MiB/s, 256 lookups of absent keys took 1 to over 3 s.
 

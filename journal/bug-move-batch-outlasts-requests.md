@@ -4,6 +4,7 @@
 
 **How it shows.** At 50 to 100 Mbit/s, each batch stops the writes for about 2 s. With four RESP clients, 40 to 60 `SET`s failed in 40 s. Reads continue.
 A batch takes longer if its first shard alone does, or if a link becomes slow after the probes: 25 s at 24 Mbit/s in the simulator.
+The probes also overestimate a rate limiter whose burst holds them: at 20 Mbit/s with a burst of 64 KB, a model-run test measured 7 s.
 
 **Cause.** All writes wait until the dirty groups of a batch are copied, and a batch that has started is never cut short.
 

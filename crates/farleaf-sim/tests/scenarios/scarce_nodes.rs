@@ -184,3 +184,31 @@ fn a_distant_reader_gets_a_large_value_whose_nodes_are_reused_at_once() {
         event.observe_network(&cluster.network);
     }
 }
+
+/// journal/bug-hot-large-value-starves-reader.md
+#[test]
+#[should_panic(expected = "known issue: a distant reader holds the lock")]
+fn a_distant_reader_of_a_large_value_delays_no_write() {
+    const READER_DELAY: Duration = Duration::from_millis(150);
+    let measure_longest_write = |has_reads: bool| {
+        let (mut cluster, _) = create_nearly_full_pool(5);
+        let (writer, reader) = (cluster.connect_worker(), cluster.connect_worker());
+        cluster.network.set_host_delay(reader, READER_DELAY);
+        let measure_write = |index: u32| {
+            if has_reads && cluster.get_pending_count(Some(reader)) == 0 {
+                cluster.submit(reader, create_get(b"key"));
+            }
+            cluster.run_for(Duration::from_millis(60));
+            let value = index.to_le_bytes().repeat(MAX_VALUE_BYTES / 4);
+            let started_at = cluster.network.get_time();
+            let tag = cluster.submit(writer, create_put(b"key", &value));
+            cluster.wait_for_completion(tag);
+            cluster.network.get_time() - started_at
+        };
+        // The first writes wait for free nodes.
+        (0..400).map(measure_write).collect::<Vec<_>>().split_off(10).into_iter().max().unwrap()
+    };
+    assert!(measure_longest_write(false) < READER_DELAY);
+    let longest = measure_longest_write(true);
+    assert!(longest < READER_DELAY, "known issue: a distant reader holds the lock: {longest:?}");
+}

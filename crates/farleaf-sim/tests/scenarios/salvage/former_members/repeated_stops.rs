@@ -28,7 +28,9 @@ fn count_lost_keys(seed: u64, returns: &[usize], delay: Duration, bug: Option<Se
     let mut random = Rng::with_seed(seed);
     let stop_server = |cluster: &mut Cluster, index| {
         // A locked leaf would be uncertain (journal/bug-second-loss-just-after-eviction.md).
+        let deadline = cluster.network.get_time() + Duration::from_secs(60);
         while !cluster.list_lock_holders().is_empty() {
+            assert!(cluster.network.get_time() < deadline, "a lock is never released");
             cluster.run_for(Duration::from_millis(1));
         }
         let image = cluster.network.stop_server(ServerId(index));
