@@ -1,6 +1,8 @@
 //! A worker whose ready tasks together compute for longer than its lease.
 
+use std::process::Command;
 use std::time::Duration;
+use std::{env, thread};
 
 use farleaf::{Condition, Error, Request, Worker, Write};
 use rustix::time::{ClockId, clock_gettime};
@@ -12,6 +14,21 @@ const MAX_POLL_TIME: Duration = Duration::from_millis(250);
 
 fn read_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
+/// Runs the calling test in a process of its own, and requires that it passes. Returns false in that process.
+/// The other tests of one process can block a poll for longer than a lease (journal/bug-test-process-blocks-poll.md).
+fn run_test_in_child_process() -> bool {
+    const CHILD_VARIABLE: &str = "FARLEAF_TEST_IS_CHILD";
+    if env::var_os(CHILD_VARIABLE).is_some() {
+        return false;
+    }
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.args(["--exact", thread::current().name().unwrap()]).env(CHILD_VARIABLE, "1");
+    let output = command.output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && report.contains(" 1 passed;"), "{report}");
+    true
 }
 
 fn connect_worker(cluster: &TestCluster) -> Worker {
@@ -43,6 +60,9 @@ fn put_entries(worker: &mut Worker, entries: impl Iterator<Item = Entry>) -> usi
 
 #[test]
 fn polls_stay_short_while_many_leaves_with_long_common_prefixes_overflow() {
+    if run_test_in_child_process() {
+        return;
+    }
     // The keys of a run descend and share 248 bytes, so its leaf has hundreds of entries in one cell of its grid.
     let create_entry = |run: u16, index: u16| {
         ([&run.to_be_bytes()[..], &[7; 246], &(!index).to_be_bytes()].concat(), Vec::new())
@@ -59,6 +79,9 @@ fn polls_stay_short_while_many_leaves_with_long_common_prefixes_overflow() {
 
 #[test]
 fn polls_stay_short_while_a_full_pool_refuses_inserts_into_many_leaves() {
+    if run_test_in_child_process() {
+        return;
+    }
     let cluster = start_cluster(32);
     let client = connect_client(&cluster.get_options());
     client.bulk_load((0..500_000_u64).map(|index| ((2 * index).to_be_bytes(), [0; 16]))).unwrap();

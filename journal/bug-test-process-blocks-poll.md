@@ -1,0 +1,8 @@
+# A test of long computations lost its lease beside the other library tests
+
+**Found by** a CI run. `polls_stay_short_while_a_full_pool_refuses_inserts_into_many_leaves` failed in 5 of 12 runs of the suite on 32 cores.
+
+**Cause.** In both timed failures, one poll took 1.1 and 1.7 s, of which under 0.2 s was CPU time. A lease must end after such a pause. Alone in its process, the test passed 32 of 32 runs on a busy host.
+The thread most probably waited for the lock of the address space, while other tests mapped and prefaulted their memory servers. We did not trace the kernel.
+
+**Fix.** Both tests of `long_computations.rs` run in a process of their own. Their workloads, limits and assertions are unchanged.
