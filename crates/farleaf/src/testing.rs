@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use farleaf_memory::Server;
 pub use farleaf_memory::ServerOptions;
+use farleaf_socket::BoundSocket;
 
 use crate::{Options, admin};
 
@@ -28,6 +29,8 @@ pub struct TestCluster {
     server_options: ServerOptions,
     addresses: Vec<String>,
     servers: Vec<Option<Server>>,
+    /// The ports of the stopped servers, which the kernel would otherwise assign to the servers of other tests.
+    reserved_ports: Vec<BoundSocket>,
 }
 
 impl TestCluster {
@@ -51,7 +54,12 @@ impl TestCluster {
         let mut server_options = ServerOptions::new("127.0.0.1:0", 16 << 20);
         server_options.thread_count = 1;
         configure(&mut server_options);
-        let mut cluster = Self { server_options, addresses: Vec::new(), servers: Vec::new() };
+        let mut cluster = Self {
+            server_options,
+            addresses: Vec::new(),
+            servers: Vec::new(),
+            reserved_ports: Vec::new(),
+        };
         for _ in 0..server_count {
             cluster.start_server();
         }
@@ -90,8 +98,9 @@ impl TestCluster {
         memories.map(|memory| memory.get_lease_table(Default::default()).leases.len()).sum()
     }
 
-    /// Stops the server at `index`, as in a crash.
+    /// Stops the server at `index`, as in a crash. Its address refuses connections until the cluster is dropped.
     pub fn stop_server(&mut self, index: usize) {
         self.servers[index] = None;
+        self.reserved_ports.extend(BoundSocket::bind(&self.addresses[index], None));
     }
 }
