@@ -64,7 +64,7 @@ impl GroupCopy<'_> {
         self.decode_state(read_word(link, self.locate_copy_word()).await?).await
     }
 
-    /// Fills the group unless it is complete. Returns `false` if a live lease is doing that.
+    /// Fills the group unless it is complete. Returns `false` if another copier has its copy word.
     pub(super) async fn complete_group(&self) -> Result<bool, JoinError> {
         let (lease, link) = (self.lease, get_link(self.lease, self.transfer.target));
         let mut expected_word = 0;
@@ -101,10 +101,13 @@ impl GroupCopy<'_> {
         let marked_nodes = if self.transfer.purpose == Purpose::Replicate { nodes } else { 0..0 };
         let (lock_words, ()) =
             try_join(list_lock_words(lease, marked_nodes), self.post_content(table)).await?;
-        // The swap fails if a writer has marked the group meanwhile.
         let marker = get_group_marker(self.transfer);
         let swap = link.compare_and_swap(self.locate_copy_word(), lease.id.0, marker);
-        wait_for_verb(link, swap).await?;
+        let word = wait_for_verb(link, swap).await?.get_word(0);
+        // A writer may have marked a precopy as dirty. Another copier revokes this lease before it takes the word.
+        if word != lease.id.0 && !is_complete(self.transfer, word) {
+            return Ok(false);
+        }
         post_mark_removals(lease, lock_words);
         Ok(true)
     }

@@ -123,7 +123,9 @@ impl Transfers {
             |shard: usize| shards[shard].has_backup() && !by_shard.contains_key(&shard);
         let mut is_promoted = vec![false; shards.len()];
         for replica in lease.configuration.former_members.iter().flat_map(|it| &it.replicas) {
-            is_promoted[replica.shard] |= replica.role == Role::Primary && !replica.may_be_behind;
+            is_promoted[replica.shard] |= replica.role == Role::Primary
+                && !replica.may_be_behind
+                && by_shard.contains_key(&replica.shard);
         }
         Self {
             is_promoted,

@@ -292,7 +292,7 @@ impl Pool {
         assert_eq!(self.count_lost_writes(), 0);
     }
 
-    fn get_word(
+    pub fn get_word(
         &self,
         configuration: &Configuration,
         replica: Replica,

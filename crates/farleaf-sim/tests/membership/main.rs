@@ -1,6 +1,7 @@
 //! Scenarios of the membership protocol, on a pool without a tree. Durations are virtual time.
 
 mod addresses;
+mod copy_words;
 mod failures;
 mod formatting;
 mod growth;

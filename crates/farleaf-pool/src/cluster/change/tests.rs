@@ -57,6 +57,12 @@ fn apply_checked(old: &Configuration, change: &Change) -> Result<Configuration, 
         assert!(assigned.insert(identify(&new, transfer.target)));
         assert_eq!(new.shards[transfer.shard].get_role(transfer.target.get_member_index()), None);
     }
+    let filled: BTreeSet<_> =
+        new.transfers.iter().filter(|it| it.fills_replica()).map(|it| it.shard).collect();
+    for replica in new.former_members.iter().flat_map(|former| &former.replicas) {
+        let awaits_copies = replica.role == Role::Primary && !replica.may_be_behind;
+        assert!(!awaits_copies || filled.contains(&replica.shard), "{replica:?} has no transfer");
+    }
     let is_planned = !matches!(change, Change::Evict { .. });
     for (index, (before, after)) in old.shards.iter().zip(&new.shards).enumerate() {
         let moved = old.transfers.iter().find(|it| it.shard == index && is_planned && is_move(it));
@@ -276,6 +282,26 @@ fn a_group_is_lost_only_for_the_recovery_that_has_reset_it_and_those_that_resume
     for (change, is_lost) in [(&start, true), (&finish, false), (&start, false)] {
         pool = pool.apply(change).unwrap();
         assert_eq!(pool.is_group_lost(&table), is_lost, "{change:?}");
+    }
+}
+
+#[test]
+fn every_group_counts_as_lost_once_an_interrupted_recovery_has_lost_another_shard() {
+    let create_recovery = |missing_mask, has_all_shards| Change::Recover {
+        owner: 1,
+        missing_mask,
+        successors: Vec::new(),
+        has_all_shards,
+        is_epoch_unused: false,
+    };
+    let mut pool = create_pool(&[64 << 20; 6]);
+    pool.shards.truncate(6);
+    for (missing_mask, has_all_shards, is_lost) in
+        [(1, false, false), (0, false, false), (1, true, false), (1, false, true), (0, true, true)]
+    {
+        let change = create_recovery(missing_mask, has_all_shards);
+        pool = pool.apply(&change).unwrap();
+        assert_eq!(pool.is_group_lost(&Table::default()), is_lost, "{change:?}");
     }
 }
 
