@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use farleaf_sim::Cluster;
-use farleaf_sim::requests::{ALL_KEYS, create_put};
-use farleaf_tree::{Cause, Error, Request, Response};
+use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};
+use farleaf_tree::{Cause, Error, MAX_VALUE_BYTES, Request, Response};
 
-use crate::support::{create_key, create_options, execute_all, load_entries};
+use crate::support::{create_key, create_options, create_range, execute_all, load_entries};
 
 #[test]
 fn the_largest_scan_limit_timeout_and_node_size_act_as_no_limit() {
@@ -43,4 +43,65 @@ fn requests_for_fences_count_toward_max_pending() {
     receivers.retain_mut(|receiver| matches!(receiver.try_recv(), Ok(Some(_))));
     assert_eq!(receivers.len(), 4);
     execute_all(&mut cluster, worker, [store]);
+}
+
+/// Runs the pending requests, and returns the largest increase of `get_counter` within less than a round trip.
+fn measure_peak(mut cluster: Cluster, get_counter: impl Fn(&Cluster) -> u64) -> u64 {
+    let (step, mut samples) =
+        (cluster.network.options.round_trip / 10, vec![get_counter(&cluster)]);
+    while cluster.get_pending_count(None) > 0 {
+        cluster.run_for(step);
+        samples.push(get_counter(&cluster));
+    }
+    assert_eq!(cluster.take_completions().find_map(|it| it.result.err()), None);
+    cluster.finish();
+    samples.windows(10).map(|it| it[9] - it[0]).max().unwrap()
+}
+
+/// Submits `create_request` of 10,000 indexes at once, and returns the most that have run together.
+fn count_running_requests(create_request: fn(u64) -> Request) -> u64 {
+    let mut options = create_options(None, 16);
+    options.network.memory.scratch_slot_bytes = 2 << 20;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    (0..10_000).for_each(|index| _ = cluster.submit(worker, create_request(index)));
+    measure_peak(cluster, |it| it.get_counts().acknowledged)
+}
+
+#[test]
+fn at_most_4096_reads_and_3072_writes_run_at_a_time() {
+    let read_count = count_running_requests(|index| create_get(&create_key(index)));
+    let write_count = count_running_requests(|index| create_put(&create_key(index), b""));
+    assert_eq!((read_count, write_count), (4096, 3072));
+}
+
+/// Reads 32 MiB of large values at once, each with `create_read` of its index. Returns the most bytes that the
+/// worker receives within less than a round trip, which were all in flight together.
+fn measure_bytes_in_flight(create_read: fn(u64) -> Request) -> u64 {
+    const VALUE_COUNT: u64 = 512;
+    let mut cluster = Cluster::new(1, create_options(None, 64));
+    let worker = cluster.connect_worker();
+    for index in 0..VALUE_COUNT {
+        execute_all(&mut cluster, worker, [create_put(&create_key(index), &[1; MAX_VALUE_BYTES])]);
+    }
+    cluster.run_for(Duration::from_secs(1));
+    (0..VALUE_COUNT).for_each(|index| _ = cluster.submit(worker, create_read(index)));
+    measure_peak(cluster, |it| it.network.get_fabric(worker).get_traffic().received_bytes)
+}
+
+/// A value of 64 KiB takes 17 nodes, so the replies for 8 MiB are a sixteenth longer.
+#[test]
+fn lookups_read_at_most_8_mib_of_large_values_at_a_time() {
+    let byte_count = measure_bytes_in_flight(|index| create_get(&create_key(index)));
+    assert!((8 << 20..9 << 20).contains(&byte_count), "byte_count is {byte_count}");
+}
+
+#[test]
+fn scans_read_at_most_8_mib_of_large_values_at_a_time() {
+    let byte_count = measure_bytes_in_flight(|index| Request::Scan {
+        range: create_range(index..index + 1),
+        reverse: false,
+        limit: 1,
+    });
+    assert!((8 << 20..9 << 20).contains(&byte_count), "byte_count is {byte_count}");
 }

@@ -205,9 +205,9 @@ fn large_overwrites_of_one_key_are_not_declined_while_their_stream_advances() {
     assert!((20..30).contains(&sent_count), "{sent_count} requests were sent");
 }
 
-#[test]
-fn large_answers_beyond_the_rate_of_a_ring_do_not_pile_up_in_their_holder() {
-    let mut event = RequiredEvent::new("answer_backlog_declined");
+/// Returns a cluster, a sender, and a function that runs `step_count` steps in which that sends `insert_count` inserts
+/// each. Their holder answers each with a previous value of 16 KiB.
+fn start_large_answers() -> (Cluster, HostId, impl Fn(&mut Cluster, usize, usize)) {
     let mut options = create_options(None, 8);
     options.engine.timeout = Duration::from_millis(200);
     options.network.round_trip = Duration::from_millis(1);
@@ -216,7 +216,7 @@ fn large_answers_beyond_the_rate_of_a_ring_do_not_pile_up_in_their_holder() {
     cluster.execute(holder, create_put(b"large", &[1; 16 << 10])).unwrap();
     let (key, value, condition) = (b"large"[..].into(), Some(b""[..].into()), Condition::Absent);
     let insert = Request::Write(Write { key, value, condition, return_previous: true });
-    let run_steps = |cluster: &mut Cluster, step_count: usize, insert_count: usize| {
+    let run_steps = move |cluster: &mut Cluster, step_count: usize, insert_count: usize| {
         for _ in 0..step_count {
             (0..40).for_each(|key| _ = cluster.submit(holder, create_put(&[key], b"")));
             (0..insert_count).for_each(|_| _ = cluster.submit(sender, insert.clone()));
@@ -224,6 +224,30 @@ fn large_answers_beyond_the_rate_of_a_ring_do_not_pile_up_in_their_holder() {
         }
     };
     run_steps(&mut cluster, 50, 0);
+    (cluster, sender, run_steps)
+}
+
+#[test]
+fn a_sender_awaits_at_most_512_kib_of_answers_from_a_holder() {
+    let (mut cluster, sender, run_steps) = start_large_answers();
+    // The sender learns the length of the answers.
+    for _ in 0..20 {
+        run_steps(&mut cluster, 1, 1);
+        run_steps(&mut cluster, 9, 0);
+    }
+    let initial_count = cluster.get_statistics(sender).delegated_sent;
+    run_steps(&mut cluster, 1, 50);
+    let sent_count = cluster.get_statistics(sender).delegated_sent - initial_count;
+    assert!((16..=32).contains(&sent_count), "sent_count is {sent_count}");
+    run_steps(&mut cluster, 300, 0);
+    assert!(cluster.get_statistics(sender).delegated_sent >= initial_count + 50);
+    cluster.finish();
+}
+
+#[test]
+fn large_answers_beyond_the_rate_of_a_ring_do_not_pile_up_in_their_holder() {
+    let mut event = RequiredEvent::new("answer_backlog_declined");
+    let (mut cluster, sender, run_steps) = start_large_answers();
     run_steps(&mut cluster, 500, 8);
     run_steps(&mut cluster, 500, 0);
     assert!(cluster.get_statistics(sender).delegated_sent > 100);
