@@ -74,7 +74,8 @@ fn a_slow_reader_of_a_large_reply_blocks_no_other_connection() {
 
 #[test]
 fn a_multi_get_that_waits_for_memory_fails_at_its_timeout_and_succeeds_later() {
-    let fixture = start_with_large_value();
+    let timeout = Duration::from_secs(6);
+    let fixture = start_with_memory_bound(16 << 20, Duration::ZERO, timeout);
     let mut clients = [0; 2].map(|_| fixture.connect());
     // After small results all lookups start at once, and the results without room are discarded.
     clients[0].run_command(&format!("EXISTS{}", " absent".repeat(100)));
@@ -84,7 +85,7 @@ fn a_multi_get_that_waits_for_memory_fails_at_its_timeout_and_succeeds_later() {
         for client in &mut clients {
             let (reply, duration) = (client.receive_reply(), sent_at.elapsed());
             assert!(reply.starts_with("-TRYAGAIN "), "after {duration:?}: {reply:.80}");
-            assert!(duration < 2 * TIMEOUT, "the reply took {duration:?}");
+            assert!(duration < timeout * 6 / 5, "the reply took {duration:?}");
         }
     });
     for client in &mut clients {
@@ -114,9 +115,8 @@ fn replies_behind_a_range_delete_block_no_other_connection() {
 fn run_concurrent_multi_gets(
     client_count: usize,
     key_count: usize,
-    timeout: Duration,
+    fixture: &Fixture,
 ) -> Vec<(String, Duration)> {
-    let fixture = start_with_slow_large_value(timeout);
     let run_client = || {
         let (mut client, mut start) = (fixture.connect(), [0; 4]);
         client.send(create_multi_get(key_count));
@@ -136,29 +136,41 @@ fn run_concurrent_multi_gets(
 
 #[test]
 fn multi_gets_that_wait_for_each_other_all_succeed_if_their_timeout_suffices() {
-    let replies = run_concurrent_multi_gets(20, 100, TEST_TIMEOUT);
+    let replies = run_concurrent_multi_gets(20, 100, &start_with_slow_large_value(TEST_TIMEOUT));
     assert!(replies.iter().all(|(start, _)| start == "*100"), "{replies:?}");
+}
+
+/// Returns the time within which an `MGET` that has waited for memory is answered. It fails after 1.2 times
+/// `timeout`, and with the default of 1.5 s its reply must precede the 2 s of Jedis.
+fn get_max_reply_time(timeout: Duration) -> Duration {
+    timeout * 4 / 3
 }
 
 /// The latency alone makes the whole queue take more than five timeouts.
 #[test]
 fn multi_gets_that_wait_for_each_other_are_answered_at_their_timeout() {
-    let replies = run_concurrent_multi_gets(80, 100, TIMEOUT);
+    let timeout = Duration::from_secs(4);
+    let fixture = start_with_memory_bound(16 << 20, Duration::from_millis(10), timeout);
+    let replies = run_concurrent_multi_gets(80, 100, &fixture);
     assert!(replies.iter().any(|(start, _)| start == "*100"), "{replies:?}");
     for (start, duration) in replies {
         assert!(start == "*100" || start == "-TRY", "{start}");
-        assert!(duration < 2 * TIMEOUT, "the reply {start} took {duration:?}");
+        assert!(duration < get_max_reply_time(timeout), "the reply {start} took {duration:?}");
     }
 }
 
 /// The latency alone makes each take longer than the timeout.
 #[test]
 fn multi_gets_of_the_largest_size_are_answered_at_their_timeout() {
-    let timeout = Duration::from_millis(1500);
-    for (start, duration) in run_concurrent_multi_gets(3, 1000, timeout) {
-        assert!(start == "-TRY" && duration < 2 * timeout, "the reply {start} took {duration:?}");
+    let timeout = Duration::from_secs(3);
+    let fixture = start_with_memory_bound(16 << 20, Duration::from_millis(10), timeout);
+    for (start, duration) in run_concurrent_multi_gets(3, 1000, &fixture) {
+        assert!(
+            start == "-TRY" && duration < get_max_reply_time(timeout),
+            "the reply {start} took {duration:?}"
+        );
     }
-    let replies = run_concurrent_multi_gets(3, 1000, TEST_TIMEOUT);
+    let replies = run_concurrent_multi_gets(3, 1000, &start_with_slow_large_value(TEST_TIMEOUT));
     assert!(replies.iter().all(|(start, _)| start == "*100"), "{replies:?}");
 }
 

@@ -10,8 +10,9 @@ use crate::support::{create_key, create_options, execute_all};
 
 const STEP: Duration = Duration::from_millis(5);
 const TIMEOUT: Duration = Duration::from_millis(500);
-/// The timeout of an empty page restarts until it passes a key that it has seen ahead.
-const MAX_RESTART_TIME: Duration = Duration::from_millis(400);
+/// The timeout of an empty page restarts until it passes a key that it has seen ahead. Over 100 seeds, that added
+/// up to 175 ms.
+const MAX_RESTART_TIME: Duration = Duration::from_millis(250);
 const QUEUE_LENGTH: u64 = 2000;
 const MAX_INDEX: u64 = 900_000;
 const VALUE: [u8; 1000] = [7; 1000];

@@ -77,6 +77,7 @@ fn unequal_workers_that_do_not_stay_in_step_miss_those_limits() {
         std::thread::spawn(move || run_overload(MANY_DEPOTS, seeded_bug, [300, 18], 4 * SECOND))
     });
     let [in_step, costs] = runs.map(|run| run.join().unwrap());
+    assert!(is_level(&in_step, MANY_DEPOTS.peak_rate), "{}\n{}", in_step[0], in_step[1]);
     assert!(!is_level(&costs, MANY_DEPOTS.peak_rate), "{}\n{}", costs[0], costs[1]);
     let [in_step_bytes, bytes] = [in_step, costs].map(|it| it[1].get_wire_bytes(&Purpose::ALL));
     assert!(bytes > 1.05 * in_step_bytes, "{bytes:.0} bytes, and {in_step_bytes:.0} in step");

@@ -33,18 +33,21 @@ fn get_lookup_round_trips(report: &BenchmarkReport) -> f64 {
     report.step.summary.operations["lookup"].round_trips
 }
 
-/// Asserts that a delegated insert depends on about 6 frames on average, splits and retries included.
-/// Only two of them wait for a pace, as the frame of a lookup does, so it takes less than 4.5 lookups.
-#[track_caller]
-fn assert_insert_frames(report: &BenchmarkReport) {
+/// Returns the frames on which a delegated insert depends on average, splits and retries included.
+fn count_insert_frames(report: &BenchmarkReport) -> f64 {
     let Counters { statistics, events, .. } = &report.step.counters;
     let served_count = statistics["delegated_served"];
     let insert_count = served_count - events.get("operation_retried").unwrap_or(&0);
-    let frame_count =
-        (2 * served_count + statistics["delegated_frames"]) as f64 / insert_count as f64;
+    (2 * served_count + statistics["delegated_frames"]) as f64 / insert_count as f64
+}
+
+/// Only two frames of an insert wait for a pace, as the frame of a lookup does, so it takes less than 4.5 lookups.
+#[track_caller]
+fn assert_insert_frames(report: &BenchmarkReport, max_count: f64) {
+    let frame_count = count_insert_frames(report);
     let [insert, lookup] =
         ["insert", "lookup"].map(|it| report.step.summary.operations[it].latencies[0]);
-    assert!(frame_count <= 6.1, "{frame_count} frames: {report}");
+    assert!(frame_count <= max_count, "{frame_count} frames: {report}");
     assert!(2 * insert < 9 * lookup, "{report}");
 }
 
@@ -56,7 +59,7 @@ fn an_operation_moves_at_most_400_bytes_and_an_entry_takes_at_most_70() {
     assert!(get_lookup_round_trips(&report) <= 1.02, "{report}");
     assert!(report.pool_bytes_per_entry <= 70.0, "{report}");
     assert!(report.pool_bytes_per_added_entry.unwrap() <= 70.0, "{report}");
-    assert_insert_frames(&report);
+    assert_insert_frames(&report, 6.0);
 }
 
 /// The goal is 450 bytes.
@@ -69,19 +72,32 @@ fn an_operation_on_poisson_timestamps_moves_at_most_505_bytes() {
 }
 
 /// Each of 200 workers makes about one lookup per new leaf.
-#[test]
-fn a_lookup_on_the_slow_network_takes_at_most_1_05_round_trips() {
+fn run_slow(seed: u64) -> BenchmarkReport {
     let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Slow);
     reduce_load(&mut options, 10);
-    options.server_count = 3;
+    (options.server_count, options.seed) = (3, seed);
     (options.warmup, options.duration) = (Duration::from_millis(2500), Duration::from_millis(400));
-    let report = run_benchmark(&options).unwrap();
+    run_benchmark(&options).unwrap()
+}
+
+#[test]
+fn a_lookup_on_the_slow_network_takes_at_most_1_05_round_trips() {
+    let report = run_slow(0);
 
     assert!(get_lookup_round_trips(&report) <= 1.05, "{report}");
     assert!(report.step.get_wire_bytes(&READ_PURPOSES) <= 430.0, "{report}");
     // The goal is 400 bytes. Mailboxes take more here than on the whole network.
     assert!(report.step.get_wire_bytes(&Purpose::ALL) <= 600.0, "{report}");
-    assert_insert_frames(&report);
+    assert_insert_frames(&report, 6.1);
+}
+
+/// Single seeds take from 5.84 to 6.03.
+#[test]
+fn an_insert_on_the_slow_network_depends_on_at_most_6_frames() {
+    let runs =
+        [0, 1, 2, 3].map(|seed| std::thread::spawn(move || count_insert_frames(&run_slow(seed))));
+    let counts = runs.map(|run| run.join().unwrap());
+    assert!(counts.iter().sum::<f64>() / counts.len() as f64 <= 6.0, "{counts:?}");
 }
 
 /// The entries and the rate of each worker are 1/250 of 3 billion and of 15M ops/s on 200 workers, so
