@@ -5,7 +5,7 @@
 **Cause.** The scheduler prefers the memory servers, which mostly sleep. So they ran on time while the timers of every busy worker were late, and the
 [rules for paused holders](bug-pauses-below-lease-time.md) shortened or ended leases, although no other worker was any faster.
 
-**Fix.** Both rules now need a sender whose delay is below an eighth of the pause.
+**Fix.** Only a waiter whose own timers and reads are punctual ends a lease. The first fix, which that has replaced, required a sender whose delay was below an eighth of the pause:
 
 | The command of that test, with about 5% of one core | Runs that lost a session |
 | --- | --- |

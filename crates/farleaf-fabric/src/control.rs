@@ -54,12 +54,6 @@ pub enum Call {
     /// Makes the connection's lease keep its slot after it has ended, until `Release`. Answers
     /// [`Answer::Done`]. It is refused if the lease has ended, and changes no table version.
     Retain,
-    /// Shortens the lease timeout of this connection to `limit_ms`, or restores it for `None`. It
-    /// never exceeds the server's own. Answers [`Answer::Done`].
-    LimitTimeout { limit_ms: Option<u32> },
-    /// Makes the connection's lease expire at the next check, unless the server has recently been
-    /// paused for `min_pause_ms` itself. Answers [`Answer::Done`].
-    ExpireUnlessPaused { min_pause_ms: u32 },
 }
 
 /// The reply to a [`Call`].

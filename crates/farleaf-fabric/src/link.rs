@@ -308,6 +308,13 @@ impl Link {
         self.is_expedited.set(true);
     }
 
+    /// Lets the posted verbs leave without a wait for the frame in flight. It costs one more frame.
+    pub fn finish_frame(&self) {
+        if self.get_unsent_count() == 1 {
+            self.unsent.borrow_mut().push_back(self.create_frame(Some(0)));
+        }
+    }
+
     /// Returns the moving average of the time that frames take beyond the shortest round trip.
     #[inline]
     pub fn get_queueing_delay(&self) -> Duration {

@@ -67,11 +67,8 @@ fn control_messages_have_fixed_encodings() {
         Call::Reset { incarnation, epoch },
         Call::SetReady,
         Call::Retain,
-        Call::LimitTimeout { limit_ms: Some(5) },
-        Call::ExpireUnlessPaused { min_pause_ms: 6 },
     ];
-    let expected =
-        [0, 1, 0xac, 2, 2, 9, 2, 9, 3, 9, 4, 5, 0xac, 2, 2, 6, 0xac, 2, 2, 7, 8, 9, 1, 5, 10, 6];
+    let expected = [0, 1, 0xac, 2, 2, 9, 2, 9, 3, 9, 4, 5, 0xac, 2, 2, 6, 0xac, 2, 2, 7, 8];
     assert_eq!(postcard::to_stdvec(&calls).unwrap(), expected);
     let answers = [Answer::Opened { slot: 7 }, Answer::Done, Answer::Refused(Refusal::NoFreeSlot)];
     assert_eq!(postcard::to_stdvec(&answers).unwrap(), [1, 7, 3, 4, 3]);

@@ -1,6 +1,5 @@
 //! The state of one authenticated connection, and the validation and execution of its frames.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +10,6 @@ use farleaf_fabric::{LeaseId, Region, Timestamp};
 use crate::leases::Lease;
 use crate::memory::Memory;
 use crate::words::prefetch_words;
-
-pub(crate) const CHECKS_PER_LEASE_TIMEOUT: u32 = 16;
-/// A pause of the server is recent for this many checks.
-const RECENT_CHECK_COUNT: usize = 8;
 
 /// A validated request frame. The caller keeps its bytes.
 #[derive(Clone, Debug)]
@@ -78,26 +73,12 @@ pub struct Connection {
     /// The time since the last frame during which the server was running, as of `checked_at`.
     idle_time: Duration,
     checked_at: Timestamp,
-    /// The argument of the last `LimitTimeout`.
-    limit_ms: Option<u32>,
-    /// Whether an `ExpireUnlessPaused` has taken effect.
-    is_expiring: bool,
-    /// The times of the recent checks, oldest first.
-    check_times: VecDeque<Timestamp>,
 }
 
 impl Connection {
     /// Creates a connection without a lease.
     pub fn new(memory: Arc<Memory>) -> Self {
-        Self {
-            memory,
-            lease: None,
-            idle_time: Duration::ZERO,
-            checked_at: Timestamp(0),
-            limit_ms: None,
-            is_expiring: false,
-            check_times: VecDeque::new(),
-        }
+        Self { memory, lease: None, idle_time: Duration::ZERO, checked_at: Timestamp(0) }
     }
 
     /// Returns the lease that was opened on this connection, even if it has ended.
@@ -129,13 +110,6 @@ impl Connection {
         output.extend_from_slice(&[0; ReplyHeader::BYTES]);
         let mut is_rejected = false;
         if let Some(call) = &request.call {
-            match *call {
-                Call::LimitTimeout { limit_ms } => self.limit_ms = limit_ms,
-                Call::ExpireUnlessPaused { min_pause_ms } => {
-                    self.is_expiring |= self.get_recent_pause(now).as_millis() < min_pause_ms.into()
-                }
-                _ => {}
-            }
             let answer = self.memory.execute_call(call, &mut self.lease, now);
             postcard::to_io(&answer.unwrap_or_else(Answer::Refused), &mut *output)
                 .expect("a Vec accepts every write");
@@ -155,8 +129,7 @@ impl Connection {
     /// Returns whether [`Connection::check_lease`] would end the lease. A driver then first
     /// executes the frames that have arrived.
     pub fn is_lease_overdue(&self, now: Timestamp) -> bool {
-        self.lease.is_some()
-            && (self.is_expiring || self.get_idle_time(now) >= self.get_lease_timeout())
+        self.lease.is_some() && self.get_idle_time(now) >= self.memory.get_options().lease_timeout
     }
 
     /// Ends the lease if no frame came for the lease timeout, and returns whether it did.
@@ -164,9 +137,7 @@ impl Connection {
     /// While the server runs, the driver calls this at least four times per lease timeout. A longer
     /// interval means that the server was paused or starved, and counts as a quarter of the timeout.
     pub fn check_lease(&mut self, now: Timestamp) -> bool {
-        self.record_check(now);
         if self.is_lease_overdue(now) {
-            self.is_expiring = false;
             self.renew_lease(now);
             return self.close(now);
         }
@@ -177,22 +148,6 @@ impl Connection {
     /// Ends the lease, after it completes a packet that has started. Returns whether it was live.
     pub fn close(&mut self, now: Timestamp) -> bool {
         self.lease.as_ref().is_some_and(|lease| self.memory.end_lease(lease, now))
-    }
-
-    /// Records that the server was running at `now`, when a check was due.
-    pub(crate) fn record_check(&mut self, now: Timestamp) {
-        if self.check_times.len() > RECENT_CHECK_COUNT {
-            self.check_times.pop_front();
-        }
-        self.check_times.push_back(now);
-    }
-
-    /// Returns the longest lateness of a recent check, or of the next one.
-    fn get_recent_pause(&self, now: Timestamp) -> Duration {
-        let ends = self.check_times.iter().skip(1).chain([&now]);
-        let longest = self.check_times.iter().zip(ends).map(|(&start, &end)| end - start).max();
-        let interval = self.memory.get_options().lease_timeout / CHECKS_PER_LEASE_TIMEOUT;
-        longest.unwrap_or_default().saturating_sub(interval)
     }
 
     pub(crate) fn renew_lease(&mut self, now: Timestamp) {
@@ -208,12 +163,6 @@ impl Connection {
     }
 
     fn get_idle_time(&self, now: Timestamp) -> Duration {
-        self.idle_time + (now - self.checked_at).min(self.get_lease_timeout() / 4)
-    }
-
-    fn get_lease_timeout(&self) -> Duration {
-        let timeout = self.memory.get_options().lease_timeout;
-        self.limit_ms
-            .map_or(timeout, |limit_ms| timeout.min(Duration::from_millis(limit_ms.into())))
+        self.idle_time + (now - self.checked_at).min(self.memory.get_options().lease_timeout / 4)
     }
 }

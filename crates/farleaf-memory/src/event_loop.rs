@@ -17,7 +17,6 @@ use rustix::time::{
 };
 use slab::Slab;
 
-use crate::connection::CHECKS_PER_LEASE_TIMEOUT;
 use crate::peer::{Peer, PeerResult};
 use crate::server::{Shared, get_core_count};
 
@@ -33,6 +32,7 @@ const MAX_BUSY_POLL: Duration = Duration::from_micros(100);
 /// The longest busy poll after a verb on the data region. A client that spreads sequential requests
 /// over a dozen servers returns within this time. Idle clients send no such verbs.
 const MAX_DATA_BUSY_POLL: Duration = Duration::from_millis(1);
+const CHECKS_PER_LEASE_TIMEOUT: u32 = 16;
 
 pub(crate) struct EventLoop {
     shared: Arc<Shared>,

@@ -288,8 +288,6 @@ impl Memory {
                     _ => row.is_retained = true,
                 }
             }
-            // The connection keeps the state of its timeout.
-            Call::LimitTimeout { .. } | Call::ExpireUnlessPaused { .. } => {}
             Call::Open { .. } if own_lease.is_some() => return Err(Refusal::LeaseUnavailable),
             Call::Open { incarnation, epoch, lease } => {
                 let lease = own_lease.insert(self.open_lease(incarnation, epoch, lease)?);

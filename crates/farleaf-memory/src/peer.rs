@@ -170,9 +170,7 @@ impl Peer {
             return Err("the handshake timed out".into());
         }
         let has_work = self.can_receive() || self.get_due_time().is_some();
-        if has_work {
-            self.connection.record_check(now);
-        } else if self.connection.check_lease(now) {
+        if !has_work && self.connection.check_lease(now) {
             let lease = self.connection.get_lease().map(|lease| lease.0);
             tracing::warn!(peer = %self.socket.get_peer_address(), lease, "a lease expired");
         }

@@ -42,6 +42,7 @@ pub struct Directory {
     lease: Rc<Lease>,
     tables: Vec<MemberTable>,
     revoked: RefCell<BTreeSet<LeaseId>>,
+    blocking_holders: RefCell<BTreeSet<LeaseId>>,
     /// Notified after each listing.
     pub updated: Notify,
 }
@@ -49,7 +50,8 @@ pub struct Directory {
 impl Directory {
     pub(crate) fn new(lease: Rc<Lease>) -> Self {
         let tables = lease.links.iter().map(|_| MemberTable::default()).collect();
-        Self { lease, tables, revoked: RefCell::default(), updated: Notify::default() }
+        let (revoked, blocking_holders, updated) = Default::default();
+        Self { lease, tables, revoked, blocking_holders, updated }
     }
 
     /// Returns the member that has the mailbox of this lease.
@@ -144,8 +146,20 @@ impl Directory {
         ended
     }
 
+    /// Records that an attempt on a lock has found it held by `id`.
+    pub(crate) fn add_blocking_holder(&self, id: LeaseId) {
+        if id != self.lease.id {
+            self.blocking_holders.borrow_mut().insert(id);
+        }
+    }
+
+    /// Returns the other leases whose locks this worker has tried to take since the last call.
+    pub fn take_blocking_holders(&self) -> BTreeSet<LeaseId> {
+        self.blocking_holders.take()
+    }
+
     /// Fences `id`: when this returns, none of its verbs runs on any member, now or later.
-    pub(crate) async fn revoke_everywhere(&self, id: LeaseId) {
+    pub async fn revoke_everywhere(&self, id: LeaseId) {
         if !self.revoked.borrow().contains(&id) && !self.is_of_earlier_epoch(id) {
             self.call_everywhere(&Call::Revoke { lease: id }).await;
             join_all((0..self.tables.len()).map(|member| self.mark_revoked(member, id))).await;

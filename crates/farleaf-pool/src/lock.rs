@@ -145,6 +145,7 @@ impl Session {
             }
             if let Some(holder) = get_lock_holder(previous_word) {
                 if self.directory.check_live(holder).await {
+                    self.directory.add_blocking_holder(holder);
                     return LockAttempt { lock: Err(holder), image };
                 }
                 if !self.fabric.has_bug(SeededBug("steal-without-revoke")) {

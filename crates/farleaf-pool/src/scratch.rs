@@ -5,6 +5,7 @@
 //! | Flags | recoverers | How far the recovery of this lease has come |
 //! | Unlisted claims | the owner | Its lease id, while it has claims in tables that its lock lists omit |
 //! | Revocation mark | peers | Nonzero before any of them takes a lock from this lease in its epoch |
+//! | Pause report | the owner | Its progress since a pause, on its home |
 //! | Lock list | the owner | The nodes that it may have locked, and its unfinished work |
 //! | Doorbells | peers | One word per channel and slot: how far that peer has written |
 //! | Consumed offsets | the owner | One word per channel and slot: how far it has read from that peer |
@@ -24,6 +25,7 @@ pub(crate) const PAGE_BYTES: u64 = 256;
 pub(crate) const MAX_PAGES: u64 = 1 << 13;
 const UNLISTED_CLAIMS_OFFSET: u64 = 16;
 const REVOCATION_MARK_OFFSET: u64 = 24;
+const PAUSE_REPORT_OFFSET: u64 = 32;
 const LOCK_LIST_OFFSET: u64 = 64;
 const MAX_LOCK_LIST_ENTRIES: u64 = 8192;
 
@@ -82,6 +84,10 @@ impl ScratchLayout {
 
     pub(crate) fn locate_unlisted_claims(self, slot: u32) -> Address {
         self.locate(slot, UNLISTED_CLAIMS_OFFSET)
+    }
+
+    pub(crate) fn locate_pause_report(self, slot: u32) -> Address {
+        self.locate(slot, PAUSE_REPORT_OFFSET)
     }
 
     pub(crate) fn get_lock_list_capacity(self) -> usize {

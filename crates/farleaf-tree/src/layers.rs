@@ -24,7 +24,7 @@ use futures::future::select;
 
 use crate::admission::{Admission, MIN_CONTENDING_WORKERS};
 use crate::context::{Context, WorkerState, deref_to_context};
-use crate::delegation::{Balancer, Delegator, Responder};
+use crate::delegation::{Balancer, Delegator, HolderMonitor, PauseReporter, Responder};
 use crate::locks::{LockTable, LockWaiter};
 use crate::maintenance::{Compactor, RangeDeleter, TreeRepairer, load_entries, relocate_leaves};
 use crate::pending::RequestId;
@@ -95,8 +95,10 @@ impl Layers {
             locks: locks.clone(),
             delegator: delegator.clone(),
             responder: responder.clone(),
+            pause_reporter: PauseReporter::new(context.clone(), locks.clone()),
             loads: Default::default(),
         };
+        HolderMonitor::start(context.clone(), delegator.clone());
         let writer = Writer::start(
             context.clone(),
             structure.clone(),

@@ -158,45 +158,6 @@ fn a_lease_expires_one_timeout_after_its_last_frame() {
 }
 
 #[test]
-fn a_limit_shortens_the_lease_timeout_and_never_lengthens_it() {
-    for (limits_ms, expected_step) in
-        [([None, Some(400)], 4), ([Some(400), None], 10), ([None, Some(5000)], 10)]
-    {
-        let mut client = connect(&create_memory()).with_lease(1);
-        for limit_ms in limits_ms {
-            assert_eq!(client.run_call(Call::LimitTimeout { limit_ms }), Answer::Done);
-        }
-        let expiry_step = (1..30).find(|step| client.check_lease(convert_millis(100 * step)));
-        assert_eq!(expiry_step, Some(expected_step), "limits_ms is {limits_ms:?}");
-    }
-}
-
-#[test]
-fn a_lease_expires_on_request_unless_the_server_has_recently_been_paused() {
-    // The call follows the last interval, and a check each other one.
-    let cases: [(&[u64], bool); 5] = [
-        (&[60, 60, 60], true),
-        (&[60, 150, 60], true),
-        (&[60, 170, 60, 60], false),
-        (&[60, 60, 170], false),
-        (&[60, 170, 60, 60, 60, 60, 60, 60, 60, 60, 60], true),
-    ];
-    for (intervals_ms, expects_expiry) in cases {
-        let mut client = connect(&create_memory()).with_lease(1);
-        let mut now_ms = intervals_ms[0];
-        for interval_ms in &intervals_ms[1..] {
-            assert!(!client.check_lease(convert_millis(now_ms)));
-            now_ms += interval_ms;
-        }
-        let frame = encode_call(&Call::ExpireUnlessPaused { min_pause_ms: 100 });
-        client.handle_frame(&frame, convert_millis(now_ms)).unwrap();
-        client.handle_frame(&encode_call(&Call::Describe), convert_millis(now_ms)).unwrap();
-        assert_eq!(client.check_lease(convert_millis(now_ms)), expects_expiry, "{intervals_ms:?}");
-        assert_eq!(client.has_live_lease(), !expects_expiry);
-    }
-}
-
-#[test]
 fn a_pause_of_the_server_expires_no_lease() {
     let mut client = connect(&create_memory()).with_lease(1);
     assert!(![100, 60_000, 60_100].into_iter().any(|now| client.check_lease(convert_millis(now))));

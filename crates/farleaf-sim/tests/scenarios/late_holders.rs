@@ -102,7 +102,7 @@ fn a_slow_worker_that_has_never_held_a_leaf_finds_that_it_is_slow() {
 
 #[test]
 fn a_holder_that_is_paused_again_and_again_frees_its_locks_within_2_s() {
-    let mut event = RequiredEvent::new("paused_holder_requested_expiry");
+    let mut event = RequiredEvent::new("paused_holder_revoked");
     for period in [400, 650, 800, 850, 900].map(Duration::from_millis) {
         // Small nodes make most commits split, which takes several steps.
         let (mut cluster, workers) = create_holders(1, Some(4));
@@ -202,15 +202,11 @@ fn a_first_sender_waits_no_longer_for_a_paused_holder_than_a_known_one() {
     assert!(longest < LOCK_RECOVERY_TIME * 7 / 8, "{longest:?}");
 }
 
-/// The holder needs two round trips to see the request (journal/bug-pauses-below-lease-time.md).
+/// The holder would need two round trips to see the request.
 #[test]
-#[should_panic(expected = "known issue: the holder sees a first sender too late")]
 fn a_holder_that_runs_for_less_than_a_round_trip_frees_its_locks_for_a_first_sender_within_2_s() {
     let longest = measure_first_sender(950, 100);
-    assert!(
-        longest < LOCK_RECOVERY_TIME,
-        "known issue: the holder sees a first sender too late: {longest:?}"
-    );
+    assert!(longest < LOCK_RECOVERY_TIME, "{longest:?}");
 }
 
 /// Pauses of 200 ms make no worker late, so each goes on locking leaves (journal/bug-pauses-below-lease-time.md).
@@ -221,16 +217,14 @@ fn four_workers_with_short_pauses_delay_no_insert_of_another_for_2_s() {
         measure_paused_holder(create_holders(4, Some(4)), &[pause_ms], Duration::from_micros(1100))
     };
     assert!(measure(950) < LOCK_RECOVERY_TIME);
-    let longest = measure(200);
+    let longest = dbg!([100, 150, 200, 240, 400].map(measure)).into_iter().max().unwrap();
     assert!(
         longest < LOCK_RECOVERY_TIME,
         "known issue: paused workers take turns on a leaf: {longest:?}"
     );
 }
 
-/// The delay of a sender travels only with its requests (journal/bug-pauses-below-lease-time.md).
 #[test]
-#[should_panic(expected = "known issue: the holder takes its sender for starved")]
 fn a_paused_holder_frees_its_locks_within_2_s_for_a_sender_that_was_paused_before() {
     let measure = |sender_pause_count| {
         let (mut cluster, workers) = create_holders(1, Some(4));
@@ -244,10 +238,50 @@ fn a_paused_holder_frees_its_locks_within_2_s_for_a_sender_that_was_paused_befor
     };
     assert!(measure(0) < LOCK_RECOVERY_TIME);
     let longest = measure(3);
-    assert!(
-        longest < LOCK_RECOVERY_TIME,
-        "known issue: the holder takes its sender for starved: {longest:?}"
-    );
+    assert!(longest < LOCK_RECOVERY_TIME, "{longest:?}");
+}
+
+#[test]
+fn a_paused_holder_frees_its_locks_within_2_s_for_a_distant_sender() {
+    let (mut cluster, workers) = create_holders(1, Some(4));
+    cluster.network.set_host_delay(workers[0], Duration::from_millis(50));
+    measure_inserts(&mut cluster, &workers, SECOND, |_, _| {});
+    let (lease, mut freed_after) = (cluster.get_lease(workers[1]).unwrap(), None);
+    measure_inserts(&mut cluster, &workers, 2 * SECOND, |cluster, elapsed| {
+        if elapsed.as_millis() % 380 < STEP.as_millis() {
+            cluster.network.set_host_paused(workers[1], false);
+            cluster.run_for(Duration::from_micros(100));
+            cluster.network.set_host_paused(workers[1], true);
+            if !cluster.list_lock_holders().contains(&lease) {
+                freed_after.get_or_insert(elapsed);
+            }
+        }
+    });
+    assert!(freed_after.is_some_and(|it| it < LOCK_RECOVERY_TIME), "{freed_after:?}");
+}
+
+/// Returns the lost sessions of four holders that are paused repeatedly, with the memory servers if `is_shared`.
+fn count_lost_holder_sessions(pause_ms: u128, run_ms: u128, is_shared: bool) -> u64 {
+    let (mut cluster, workers) = create_holders(4, None);
+    let duration = 4 * SECOND;
+    measure_inserts(&mut cluster, &workers, duration + SECOND, |cluster, elapsed| {
+        let is_paused = elapsed < duration && elapsed.as_millis() % (pause_ms + run_ms) < pause_ms;
+        workers[1..].iter().for_each(|&worker| cluster.network.set_host_paused(worker, is_paused));
+        for server in cluster.get_servers() {
+            cluster.network.set_server_paused(server, is_paused && is_shared);
+        }
+    });
+    workers.iter().map(|&it| cluster.get_statistics(it).sessions_lost).sum()
+}
+
+#[test]
+fn a_cpu_quota_ends_no_session() {
+    assert_eq!(count_lost_holder_sessions(80, 20, false), 0);
+}
+
+#[test]
+fn pauses_that_the_holders_share_with_the_memory_servers_end_no_session() {
+    assert_eq!(count_lost_holder_sessions(300, 2, true), 0);
 }
 
 /// The timers of a holder miss some of the short pauses after the long one.
@@ -269,7 +303,7 @@ fn a_holder_frees_its_locks_within_2_s_under_random_series_of_short_and_long_pau
 
 #[test]
 fn one_pause_of_a_holder_or_of_the_whole_machine_ends_no_session() {
-    let mut event = RequiredEvent::new("lease_timeout_changed");
+    let mut event = RequiredEvent::new("pause_reported");
     let machine_pauses = [650, 750, 950, 3000].map(|pause_ms| (pause_ms, true));
     for (pause_ms, is_machine) in machine_pauses.into_iter().chain([(650, false), (750, false)]) {
         let (mut cluster, workers) = create_holders(1, Some(4));
@@ -361,9 +395,7 @@ fn workers_that_are_all_starved_keep_their_sessions() {
     assert!(workers.iter().all(|&it| cluster.get_statistics(it).sessions_lost == 0));
 }
 
-/// The servers take the pause of the holder for their own (journal/bug-pauses-below-lease-time.md).
 #[test]
-#[should_panic(expected = "known issue: paused memory servers end no lease of a paused holder")]
 fn a_paused_holder_frees_its_locks_within_2_s_while_all_memory_servers_have_shorter_pauses() {
     let (mut cluster, workers) = create_holders(1, Some(4));
     let mut step_indexes = (0..190).cycle();
@@ -379,10 +411,7 @@ fn a_paused_holder_frees_its_locks_within_2_s_while_all_memory_servers_have_shor
         }
     });
     let longest = *latencies.last().unwrap();
-    assert!(
-        longest < LOCK_RECOVERY_TIME,
-        "known issue: paused memory servers end no lease of a paused holder: {longest:?}"
-    );
+    assert!(longest < LOCK_RECOVERY_TIME, "{longest:?}");
 }
 
 /// Each compares itself with the median of its senders (journal/bug-slow-majority-below-threshold.md).

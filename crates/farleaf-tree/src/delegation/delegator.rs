@@ -73,6 +73,17 @@ impl Delegator {
         reports.filter(|it| it.2 + window > self.fabric.get_time()).collect()
     }
 
+    /// Returns the age of the oldest operation that `holder` has not answered.
+    pub(super) fn get_wait_time(&self, holder: LeaseId) -> Option<Duration> {
+        Some(self.fabric.get_time() - self.peers.borrow().get(&holder)?.get_oldest_send_time()?)
+    }
+
+    /// Returns the holders that have left an operation unanswered for more than `min_wait_time`.
+    pub(super) fn list_awaited_holders(&self, min_wait_time: Duration) -> Vec<LeaseId> {
+        let is_awaited = |&holder: &LeaseId| self.get_wait_time(holder) > Some(min_wait_time);
+        self.peers.borrow().keys().copied().filter(is_awaited).collect()
+    }
+
     fn remove_proxy(&self, lease: LeaseId) {
         self.worker.peak_delay.proxy.update(|proxy| proxy.filter(|&proxy| proxy != lease));
     }

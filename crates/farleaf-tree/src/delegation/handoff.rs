@@ -7,18 +7,15 @@
 //! take the locks. A holder in turn locks leaves for a slow sender (journal/slow-workers.md).
 
 use std::cell::RefCell;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Link};
 use farleaf_pool::layout::Pointer;
-use futures::future::select;
 use rustc_hash::FxHashMap;
 
-use super::pauses::{PauseSeries, request_expiry};
 use super::slowness::{MAX_HOLDER_DELAY, SLOW_FACTOR};
-use super::{Delegator, Responder};
+use super::{Delegator, PauseReporter, Responder};
 use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};
 
@@ -103,6 +100,7 @@ pub(crate) struct Balancer {
     pub(crate) locks: Rc<LockTable>,
     pub(crate) delegator: Rc<Delegator>,
     pub(crate) responder: Rc<Responder>,
+    pub(crate) pause_reporter: Rc<PauseReporter>,
     /// By tail: its load, and the intervals since its first sample.
     pub(crate) loads: RefCell<FxHashMap<Pointer, (f32, u32)>>,
 }
@@ -114,7 +112,6 @@ impl Balancer {
     pub(crate) async fn balance_periodically(&self) {
         let mut previous_sample = Duration::ZERO;
         let mut previous_lateness = Duration::ZERO;
-        let mut pauses = PauseSeries::default();
         let peak = &self.worker.peak_delay;
         peak.start_session(self.fabric.get_time());
         if peak.is_late() {
@@ -124,15 +121,10 @@ impl Balancer {
         loop {
             let (start, cache_time) =
                 (self.fabric.get_time(), self.admission.get_lock_cache_time());
-            let mut timer = pin!(match previous_sample > self.responder.max_delay.get() {
+            let timer = match previous_sample > self.responder.max_delay.get() {
                 true => self.fabric.sleep(SLOW_INTERVAL),
                 false => self.session.sleep_coarsely(INTERVAL.max(self.fabric.get_pace() * 8)),
-            });
-            // The request of a first sender may have arrived during the pause, and the next one may precede the timer.
-            if pauses.is_active() && !self.has_senders() {
-                select(pin!(self.responder.operation_received.wait()), timer.as_mut()).await;
-                self.update_lease_timeout(&mut pauses);
-            }
+            };
             timer.await;
             // On a fast network most links are idle when a worker is descheduled, so only its timers show that.
             let (now, lateness) = (self.fabric.get_time(), self.fabric.take_longest_lateness());
@@ -149,7 +141,7 @@ impl Balancer {
             let sample = find_median(round_trips).max(lateness);
             // A single pause does not count.
             let delay = sample.min(std::mem::replace(&mut previous_sample, sample));
-            let pause = lateness;
+            self.pause_reporter.record_lateness(lateness);
             let lateness = lateness.min(std::mem::replace(&mut previous_lateness, lateness));
             self.delegator.hints.borrow_mut().remove_unused(now, cache_time * HINT_LIFETIME_FACTOR);
             let delay = if peak.is_late() { peak.get_delay() } else { delay };
@@ -163,8 +155,6 @@ impl Balancer {
                 self.fabric.count_event("worker_slow");
                 self.locks.release_unused_nodes();
             }
-            pauses.record_sample(&self.session, Some(pause).filter(|&it| it > min_pause));
-            let is_lock_overdue = self.update_lease_timeout(&mut pauses);
             let is_late_holder = self.is_slow.get()
                 && (was_slow || peak.is_paused_repeatedly())
                 && delay > MAX_HOLDER_DELAY
@@ -177,12 +167,6 @@ impl Balancer {
                     "ending the session, since other workers wait for its locks"
                 );
                 return;
-            }
-            // A worker that `was_slow` has had a whole interval to unlock its leaves.
-            let is_paused_holder = (is_late_holder && pause > MAX_HOLDER_DELAY)
-                || (was_slow && is_lock_overdue && pause > min_pause);
-            if is_paused_holder && self.has_faster_sender(pause) {
-                request_expiry(&self.session, pause);
             }
             let senders = self.responder.list_senders(now - start);
             let mut senders: Vec<_> =
@@ -200,29 +184,6 @@ impl Balancer {
                 peak_delay: peak.get_delay(),
             });
         }
-    }
-
-    fn has_senders(&self) -> bool {
-        !self.responder.list_senders(DELAY_WINDOW).is_empty()
-    }
-
-    /// An overload delays the timers of the senders too, while the memory servers may run on time.
-    fn has_faster_sender(&self, pause: Duration) -> bool {
-        let senders = self.responder.list_senders(DELAY_WINDOW);
-        senders.iter().any(|(_, status, _)| status.delay * SLOW_FACTOR < pause)
-    }
-
-    /// Returns whether pauses have kept a leaf locked for too long while this worker has a faster sender.
-    fn update_lease_timeout(&self, pauses: &mut PauseSeries) -> bool {
-        let pause = pauses.longest_pause;
-        pauses.update_lease_timeout(&self.session, || {
-            let leaves = self.locks.list_held_leaves();
-            leaves
-                .iter()
-                .map(|it| it.locked_at.get())
-                .min()
-                .filter(|_| self.has_faster_sender(pause))
-        })
     }
 
     fn sample_round_trips(&self) -> Vec<Duration> {

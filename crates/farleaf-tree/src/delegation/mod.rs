@@ -24,6 +24,7 @@ pub(crate) use self::delegator::Delegator;
 pub(crate) use self::handoff::Balancer;
 pub(crate) use self::hints::Destination;
 pub(crate) use self::parking::ParkedWrites;
+pub(crate) use self::pauses::{HolderMonitor, PauseReporter};
 pub(crate) use self::responder::{RemoteRequest, Responder};
 pub(crate) use self::slowness::PeakDelay;
 pub(crate) use self::superseding::is_overwrite;

@@ -125,6 +125,11 @@ impl Peer {
         self.unanswered_count
     }
 
+    /// Returns when the oldest operation without an answer was sent.
+    pub(super) fn get_oldest_send_time(&self) -> Option<Timestamp> {
+        Some(self.sent.front()?.as_ref()?.sent_at)
+    }
+
     /// Records that `byte_count` bytes have brought `answer_count` answers.
     pub(super) fn record_answers(&mut self, byte_count: usize, answer_count: u64) {
         if answer_count > 0 {
@@ -171,6 +176,6 @@ impl Peer {
     pub(super) fn is_stalled(&self, session: &Session) -> bool {
         session.is_overdue(self.answered_at)
             && session.fabric.get_time() > self.answered_at + self.latency
-            && matches!(self.sent.front(), Some(Some(oldest)) if session.is_overdue(oldest.sent_at))
+            && self.get_oldest_send_time().is_some_and(|sent_at| session.is_overdue(sent_at))
     }
 }

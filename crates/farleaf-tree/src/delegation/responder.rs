@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Notify, Timestamp};
+use farleaf_fabric::{LeaseId, Timestamp};
 use farleaf_pool::Inbox;
 use farleaf_pool::layout::Pointer;
 
@@ -37,24 +37,16 @@ pub(crate) struct Responder {
     unanswered_count: Cell<usize>,
     /// A sender with a longer delay is slow.
     pub(super) max_delay: Cell<Duration>,
-    pub(super) operation_received: Notify,
 }
 
 deref_to_context!(Responder);
 
 impl Responder {
     pub(crate) fn start(context: Rc<Context>, inbox: Rc<Inbox>, order: Rc<WriteOrder>) -> Rc<Self> {
-        let (clients, unanswered_count, operation_received) = Default::default();
+        let (clients, unanswered_count) = Default::default();
         let max_delay = Cell::new(Duration::MAX);
-        let responder = Rc::new(Self {
-            context,
-            inbox,
-            order,
-            clients,
-            unanswered_count,
-            max_delay,
-            operation_received,
-        });
+        let responder =
+            Rc::new(Self { context, inbox, order, clients, unanswered_count, max_delay });
         responder.spawner.spawn(responder.clone().watch_senders());
         responder
     }
@@ -120,7 +112,6 @@ impl Responder {
         }
         if client.request_count > initial_count {
             client.active_at = received_at;
-            self.operation_received.notify_all();
             self.update_statistics(|it| {
                 it.delegated_served += client.request_count - initial_count
             });
