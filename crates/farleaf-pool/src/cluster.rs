@@ -61,3 +61,4 @@ pub use recovery::{Damage, Recovery, Survivors};
 pub use risk::RecoveryRisk;
 pub use status::{MemberState, MemberStatus, Status, estimate_status, get_status};
 pub use supervisor::Supervisor;
+pub use unrevoked::UnrevokedLeases;

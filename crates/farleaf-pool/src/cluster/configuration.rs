@@ -221,6 +221,8 @@ pub(super) struct RecoveryState {
     pub(super) needs_salvage: bool,
     /// The last epoch that can have had a session, before this recovery and the interrupted ones that it resumes.
     pub(super) last_session_epoch: Epoch,
+    /// The last epoch in which a session can have written to a group that no member has.
+    pub(super) last_lost_write_epoch: Epoch,
     /// Whether a member was lost during an interrupted one. A group may then be restored again, with leaves that
     /// were discarded because of nodes that are erased by now.
     pub(super) has_repeated_loss: bool,

@@ -5,12 +5,11 @@
 //! without locks. Another recovery replaces the owner in a new epoch, which fences the first.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Fabric, LeaseId, Link, ReplyData, SeededBug};
+use farleaf_fabric::{Fabric, Link, ReplyData, SeededBug};
 use futures::future::try_join_all;
 
 use super::attempt::{Attempt, Mode};
@@ -25,6 +24,7 @@ use super::metadata::wait_for_verb;
 use super::restoration::FormerCopies;
 use super::risk::RecoveryRisk;
 use super::transfers::Transfers;
+use super::unrevoked::UnrevokedLeases;
 use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId};
 
 /// A step fails when it has not obtained a lease or a ballot for this long.
@@ -338,7 +338,7 @@ impl Survivors {
     }
 
     /// Returns the leases from which no worker has taken a lock.
-    pub async fn list_unrevoked_leases(&self) -> Result<BTreeSet<LeaseId>, JoinError> {
+    pub async fn list_unrevoked_leases(&self) -> Result<UnrevokedLeases, JoinError> {
         self.lease.list_unrevoked_leases().await
     }
 

@@ -15,6 +15,7 @@ mod inner_levels;
 mod rebuild;
 mod survey;
 mod tables;
+mod uncertain;
 
 use std::ops::Bound;
 use std::rc::Rc;
@@ -179,6 +180,7 @@ async fn repair_pool(
     tables.collect_free_nodes(&configuration);
     let mut builder = Builder::new(&configuration.checksum_key, &mut tables, 2 * leaves.len() + 1);
     run_step(fabric, recovery, async |it| builder.link_leaves(it, &leaves).await).await?;
+    let entry_count = entry_count + builder.unsurveyed_entry_count;
     let mut children = builder.level;
     drop(leaves);
     for plan in plan_inner_levels(&children, tables.collect_free_nodes(&configuration)) {

@@ -1,5 +1,5 @@
 //! Links the current leaves into a tree. A leaf is rewritten only if it is next to a lost range, is
-//! frozen, or has lost a value.
+//! frozen, or has lost a value or a part of its range.
 
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{RecoveryError, Survivors};
@@ -24,6 +24,8 @@ pub(super) struct Builder<'a> {
     tables: &'a mut Tables,
     /// The nodes that are added so far.
     pub(super) level: Level,
+    /// The entries that stay and that the survey has not counted.
+    pub(super) unsurveyed_entry_count: u64,
     new_images: Vec<(Pointer, Vec<u8>)>,
     /// The nodes that are replaced in place, which links the new ones.
     replaced_images: Vec<(Pointer, Vec<u8>)>,
@@ -37,7 +39,14 @@ impl<'a> Builder<'a> {
         max_node_count: usize,
     ) -> Self {
         let level = Level::with_capacity(max_node_count);
-        Self { checksum_key, tables, level, new_images: Vec::new(), replaced_images: Vec::new() }
+        Self {
+            checksum_key,
+            tables,
+            level,
+            unsurveyed_entry_count: 0,
+            new_images: Vec::new(),
+            replaced_images: Vec::new(),
+        }
     }
 
     /// Writes the parents of `children`. A level of one node is the root.
@@ -67,18 +76,23 @@ impl<'a> Builder<'a> {
         for start in (0..leaves.len()).step_by(CONCURRENCY) {
             let indexes = start..leaves.len().min(start + CONCURRENCY);
             let reads = indexes.clone().map(|index| read_if_changing(survivors, leaves, index));
-            for (index, content) in indexes.zip(try_join_all(reads).await?) {
+            for (index, content) in indexes.clone().zip(try_join_all(reads).await?) {
                 self.append_gap(find_gap(leaves, index))?;
-                let Leaf { child, span, state, .. } = &leaves[index];
-                if *state == NodeState::UNCERTAIN {
-                    self.tables.mark_linked(child.pointer);
-                }
+                let Leaf { child, span, .. } = &leaves[index];
                 match content {
-                    Some((node, layout)) => self.append_node(node, layout, Some(child.pointer))?,
+                    Some((node, layout)) => {
+                        self.unsurveyed_entry_count +=
+                            node.entries.len() as u64 - leaves[index].count_kept_entries();
+                        self.append_node(node, layout, Some(child.pointer))?;
+                    }
                     None => self.level.push((span.low.clone(), *child)),
                 }
             }
             self.write_nodes(survivors).await?;
+            // Until its image was replaced, such a leaf could overlap another.
+            for leaf in leaves[indexes].iter().filter(|it| it.state == NodeState::UNCERTAIN) {
+                self.tables.mark_linked(leaf.child.pointer);
+            }
         }
         self.append_gap(find_gap(leaves, leaves.len()))?;
         self.write_nodes(survivors).await
@@ -156,6 +170,10 @@ async fn read_if_changing(
     let content =
         image.and_then(|image| Image::decode_locked(checksum_key, leaf.child.pointer, &image));
     let (mut node, image) = content.expect("the leaf has not changed since the survey");
+    if node.low != leaf.span.low {
+        let indexes = node.entries.count_below_fence(&leaf.span.low)..node.entries.len();
+        node = node.copy_part(indexes, &leaf.span.low, &leaf.span.high);
+    }
     node.is_frozen = false;
     for (key, _) in &leaf.references {
         let position = node.entries.search_key(key).expect("the survey found the key here");

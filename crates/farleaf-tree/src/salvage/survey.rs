@@ -11,14 +11,13 @@
 //!   If its split was not committed, the node that it was split off has stayed locked. The leaf then has
 //!   the entries of that node, with writes whose outcome is unknown.
 //!
-//! An [uncertain](NodeState::UNCERTAIN) leaf is never current, so its range is lost. It still keeps its
-//! entries if no other leaf can have taken a write to that range.
+//! An [uncertain](super::uncertain) leaf is not current, so its range is lost. It still keeps its entries.
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use farleaf_fabric::{Fabric, LeaseId, SeededBug};
 use farleaf_pool::ChecksumKey;
-use farleaf_pool::cluster::{RecoveryError, Survivors};
+use farleaf_pool::cluster::{RecoveryError, Survivors, UnrevokedLeases};
 use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 use farleaf_pool::table::{NodeState, Table, TableEntry};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -26,6 +25,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::read_loss_record;
 use super::tables::Tables;
+use super::uncertain::list_uncertain_leaves;
 use crate::format::image::Image;
 use crate::format::node::{Child, ROOT};
 use crate::format::overflow;
@@ -45,6 +45,7 @@ pub(super) struct Leaf {
     pub(super) is_frozen: bool,
     /// The key and the nodes of each overflow value. In a [`Survey`], only those that are lost.
     pub(super) references: Vec<(Bytes, Vec<Pointer>)>,
+    /// It is 0 once the low fence has been raised.
     entry_count: u32,
     pub(super) state: NodeState,
 }
@@ -53,6 +54,16 @@ impl Leaf {
     /// Returns whether its absorption would have changed its `state` first.
     fn has_reliable_state(&self) -> bool {
         !self.is_frozen || self.entry_count > 0
+    }
+
+    /// Returns its share of [`Survey::entry_count`].
+    pub(super) fn count_kept_entries(&self) -> u64 {
+        u64::from(self.entry_count).saturating_sub(self.references.len() as u64)
+    }
+
+    pub(super) fn is_claimed_by(&self, leases: &BTreeSet<LeaseId>) -> bool {
+        self.has_reliable_state()
+            && matches!(self.state, NodeState::Claimed(id) if leases.contains(&id))
     }
 }
 
@@ -78,7 +89,7 @@ pub(super) struct PoolContents {
     tables: BTreeMap<NodeId, Table>,
     groups: BTreeMap<NodeId, GroupNodes>,
     old_record: StoredRecord,
-    unrevoked_leases: BTreeSet<LeaseId>,
+    unrevoked_leases: UnrevokedLeases,
     /// Whether every allocation group had a copy.
     has_all_groups: bool,
 }
@@ -92,6 +103,7 @@ pub(super) struct Survey {
     pub(super) unlinked: Vec<Pointer>,
     pub(super) old_record: Vec<Pointer>,
     pub(super) lost_ranges: LostRanges,
+    /// It omits the leaves whose low fence has been raised.
     pub(super) entry_count: u64,
 }
 
@@ -207,37 +219,45 @@ impl ValidNodes {
         nodes
     }
 
-    /// Removes all uncertain leaves. With `has_all_groups`, it returns those that are not frozen and overlap
-    /// no other leaf, current or not.
-    fn take_uncertain_leaves(&mut self, has_all_groups: bool) -> Vec<Leaf> {
-        let uncertain = self.leaves.extract_if(|_, leaf| leaf.state == NodeState::UNCERTAIN);
-        let mut leaves: Vec<_> = uncertain.map(|(_, leaf)| leaf).collect();
-        leaves.sort_unstable_by(|a, b| a.span.low.cmp(&b.span.low));
-        let (mut disjoint, mut rejected) = (Vec::<Leaf>::new(), Vec::new());
-        for leaf in leaves {
-            match leaf.is_frozen || disjoint.last().is_some_and(|it| it.span.overlaps(&leaf.span)) {
-                true => rejected.push(leaf),
-                false => disjoint.push(leaf),
-            }
-        }
-        let mut is_kept = vec![has_all_groups; disjoint.len()];
-        for Leaf { span, .. } in self.leaves.values().chain(&rejected) {
-            let start =
-                disjoint.partition_point(|it| !it.span.high.is_empty() && it.span.high <= span.low);
-            let count = disjoint[start..].iter().take_while(|it| it.span.overlaps(span)).count();
-            is_kept[start..start + count].fill(false);
-        }
-        disjoint
-            .into_iter()
-            .zip(is_kept)
-            .filter_map(|(leaf, is_kept)| is_kept.then_some(leaf))
-            .collect()
+    /// Removes the leaves that stay, and returns them. The uncertain ones get that state.
+    fn take_kept_leaves(
+        &mut self,
+        has_bug: impl Fn(SeededBug) -> bool,
+        leases: &UnrevokedLeases,
+        has_all_groups: bool,
+    ) -> Vec<Leaf> {
+        let uncertain =
+            list_uncertain_leaves(self.leaves.values(), &leases.earlier, has_all_groups);
+        let restored: Vec<_> =
+            self.leaves.extract_if(|_, leaf| leaf.state == NodeState::UNCERTAIN).collect();
+        let mut leaves = self.take_linked_leaves(has_bug);
+        leaves.extend(self.take_claimed_leaves(&leaves, &leases.latest));
+        self.leaves.extend(restored);
+        let mut take_uncertain =
+            |pointer| Some(Leaf { state: NodeState::UNCERTAIN, ..self.leaves.remove(&pointer)? });
+        let (whole, overlapped): (Vec<_>, Vec<_>) =
+            uncertain.into_iter().partition(|it| it.overlapping.is_none());
+        leaves.extend(whole.iter().filter_map(|it| take_uncertain(it.pointer)));
+        // Another run finds the same overlap only if the overlapping leaf stays.
+        let overlapping: FxHashSet<_> = overlapped.iter().filter_map(|it| it.overlapping).collect();
+        let high_fences: FxHashMap<_, _> = (leaves.iter())
+            .filter(|leaf| overlapping.contains(&leaf.child.pointer))
+            .map(|leaf| (leaf.child.pointer, leaf.span.high.clone()))
+            .collect();
+        leaves.extend(overlapped.iter().filter_map(|it| {
+            let low = high_fences.get(&it.overlapping?)?;
+            let mut leaf = take_uncertain(it.pointer)?;
+            leaf.references.retain(|(key, _)| key >= low);
+            (leaf.span.low, leaf.left, leaf.entry_count) = (low.clone(), None, 0);
+            Some(leaf)
+        }));
+        leaves
     }
 
     /// Removes the leaves that are proven to be linked, and returns them in key order.
-    fn take_linked_leaves(&mut self, fabric: &Fabric) -> Vec<Leaf> {
-        let trusts_frozen = fabric.has_bug(SeededBug("salvage-frozen-leaves"));
-        let trusts_claimed = fabric.has_bug(SeededBug("salvage-claimed-leaves"));
+    fn take_linked_leaves(&mut self, has_bug: impl Fn(SeededBug) -> bool) -> Vec<Leaf> {
+        let trusts_frozen = has_bug(SeededBug("salvage-frozen-leaves"));
+        let trusts_claimed = has_bug(SeededBug("salvage-claimed-leaves"));
         let is_current = |(pointer, leaf): &(&Pointer, &Leaf)| {
             leaf.state == NodeState::InUse && (leaf.has_reliable_state() || trusts_frozen)
                 || (!leaf.is_frozen || trusts_frozen)
@@ -263,10 +283,7 @@ impl ValidNodes {
         linked: &[Leaf],
         unrevoked_leases: &BTreeSet<LeaseId>,
     ) -> Vec<Leaf> {
-        let is_candidate = |leaf: &&Leaf| {
-            leaf.has_reliable_state()
-                && matches!(leaf.state, NodeState::Claimed(id) if unrevoked_leases.contains(&id))
-        };
+        let is_candidate = |leaf: &&Leaf| leaf.is_claimed_by(unrevoked_leases);
         let get_sort_key =
             |leaf: &Leaf| (leaf.span.high.is_empty(), leaf.span.high.clone(), leaf.child.pointer);
         let mut pending: BinaryHeap<_> =
@@ -291,13 +308,19 @@ impl PoolContents {
         let (mut tables, mut nodes) =
             (Tables::new(self.tables), ValidNodes::from_groups(self.groups));
         let (old_ranges, old_record) = (self.old_record.decode_ranges(), self.old_record.pointers);
-        let uncertain = nodes.take_uncertain_leaves(self.has_all_groups);
-        let mut leaves = nodes.take_linked_leaves(fabric);
-        leaves.extend(nodes.take_claimed_leaves(&leaves, &self.unrevoked_leases));
+        let has_bug = |bug| fabric.has_bug(bug);
+        let mut leaves =
+            nodes.take_kept_leaves(has_bug, &self.unrevoked_leases, self.has_all_groups);
+        // Another run would keep these once the leaves that overlap them are erased.
+        for leaf in
+            nodes.leaves.values().filter(|it| it.is_claimed_by(&self.unrevoked_leases.earlier))
+        {
+            tables.take_over_claim(leaf.child.pointer);
+        }
+        let uncertain = leaves.iter().filter(|leaf| leaf.state == NodeState::UNCERTAIN);
         let mut lost_spans = old_ranges.get_spans().to_vec();
-        lost_spans.extend(uncertain.iter().map(|leaf| leaf.span.clone()));
-        let uncertain_pointers: Vec<_> = uncertain.iter().map(|leaf| leaf.child.pointer).collect();
-        leaves.extend(uncertain);
+        lost_spans.extend(uncertain.clone().map(|leaf| leaf.span.clone()));
+        let uncertain_pointers: Vec<_> = uncertain.map(|leaf| leaf.child.pointer).collect();
         leaves.sort_unstable_by(|a, b| a.span.low.cmp(&b.span.low));
         if let Some([a, b]) = leaves.array_windows().find(|[a, b]| a.span.overlaps(&b.span)) {
             let [first, second] = [a, b].map(|leaf| leaf.child.pointer.node.0);
@@ -316,7 +339,7 @@ impl PoolContents {
                 }
                 is_lost
             });
-            entry_count += u64::from(leaf.entry_count) - leaf.references.len() as u64;
+            entry_count += leaf.count_kept_entries();
         }
         let unlinked = tables.list_allocated().filter(|it| !kept.contains(it)).collect();
         // Until the loss is recorded, only their state tells another run that their ranges are lost.
@@ -355,16 +378,29 @@ mod tests {
         group.add_node(&checksum_key, node_id, TableEntry { generation: 1, state }, &bytes);
     }
 
-    /// Returns the low fences of the uncertain leaves that stay. Each of `leaves` has its fences and its state.
+    const EARLIER_LEASE: LeaseId = LeaseId(8);
+
+    /// Returns the low fences of the uncertain leaves of `group` that stay.
+    fn list_uncertain_fences(group: GroupNodes, has_all_groups: bool) -> Vec<String> {
+        let leases = UnrevokedLeases { earlier: [EARLIER_LEASE].into(), ..Default::default() };
+        let mut kept = ValidNodes::from_groups([(NodeId(0), group)].into()).take_kept_leaves(
+            |_| false,
+            &leases,
+            has_all_groups,
+        );
+        kept.retain(|leaf| leaf.state == NodeState::UNCERTAIN);
+        kept.sort_unstable_by(|a, b| a.span.low.cmp(&b.span.low));
+        kept.iter().map(|leaf| String::from_utf8_lossy(&leaf.span.low).into()).collect()
+    }
+
+    /// As [`list_uncertain_fences`]. Each of `leaves` has its fences and its state.
     fn list_kept_fences(leaves: &[(&str, &str, NodeState)], has_all_groups: bool) -> Vec<String> {
         let mut group = GroupNodes::default();
         for (node_id, &(low, high, state)) in (1..).map(NodeId).zip(leaves) {
             let [low, high] = [low, high].map(|fence| Bytes::from_slice(fence.as_bytes()));
             add_node(&mut group, node_id, &Node { low, high, ..Node::default() }, state);
         }
-        let kept = ValidNodes::from_groups([(NodeId(0), group)].into())
-            .take_uncertain_leaves(has_all_groups);
-        kept.iter().map(|leaf| String::from_utf8_lossy(&leaf.span.low).into()).collect()
+        list_uncertain_fences(group, has_all_groups)
     }
 
     #[test]
@@ -384,13 +420,41 @@ mod tests {
     }
 
     #[test]
-    fn an_uncertain_leaf_that_is_frozen_does_not_stay() {
-        for is_frozen in [false, true] {
-            let (mut group, leaf) = (GroupNodes::default(), Node { is_frozen, ..Node::default() });
+    fn an_uncertain_leaf_keeps_its_range_above_an_overlapping_leaf_that_stays() {
+        let leaves = [
+            ("", "b", NodeState::InUse),
+            ("", "c", NodeState::UNCERTAIN),
+            ("c", "d", NodeState::Claimed(EARLIER_LEASE)),
+            ("c", "", NodeState::UNCERTAIN),
+        ];
+        assert_eq!(list_kept_fences(&leaves, true), ["b", "c", "d"]);
+        assert_eq!(list_kept_fences(&leaves, false), ["c"]);
+    }
+
+    #[test]
+    fn a_leaf_of_an_earlier_lease_stays_only_if_no_leaf_can_have_a_later_write() {
+        let claimed = NodeState::Claimed(EARLIER_LEASE);
+        let leaves = [
+            ("", "b", claimed),
+            ("b", "c", claimed),
+            ("b", "d", NodeState::Claimed(LeaseId(9))),
+            ("d", "f", claimed),
+            ("d", "e", NodeState::InUse),
+            ("f", "g", NodeState::Claimed(LeaseId(9))),
+        ];
+        assert_eq!(list_kept_fences(&leaves, false), [""]);
+    }
+
+    #[test]
+    fn an_uncertain_leaf_that_is_frozen_stays_only_until_its_absorption() {
+        for (sibling_low, expected_count) in [("b", 1), ("", 0)] {
+            let (mut group, high) = (GroupNodes::default(), Bytes::from_slice(b"b"));
+            let leaf = Node { is_frozen: true, high, ..Node::default() };
+            let sibling =
+                Node { low: Bytes::from_slice(sibling_low.as_bytes()), ..Node::default() };
             add_node(&mut group, NodeId(1), &leaf, NodeState::UNCERTAIN);
-            let kept =
-                ValidNodes::from_groups([(NodeId(0), group)].into()).take_uncertain_leaves(true);
-            assert_eq!(kept.is_empty(), is_frozen);
+            add_node(&mut group, NodeId(2), &sibling, NodeState::Claimed(LeaseId(9)));
+            assert_eq!(list_uncertain_fences(group, true).len(), expected_count);
         }
     }
 

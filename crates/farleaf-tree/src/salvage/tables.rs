@@ -80,6 +80,10 @@ impl Tables {
         self.set_state(pointer, NodeState::InUse);
     }
 
+    pub(super) fn take_over_claim(&mut self, pointer: Pointer) {
+        self.set_state(pointer, NodeState::Claimed(CLAIMANT));
+    }
+
     pub(super) fn claim_node(&mut self) -> Result<Pointer, RecoveryError> {
         let queue = self.candidates.iter_mut().find(|queue| !queue.is_empty());
         let queue = queue.ok_or(RecoveryError::PoolFull)?;
@@ -92,7 +96,7 @@ impl Tables {
         let node =
             Table::list_nodes(table_node).find(is_free).expect("a candidate has a free node");
         let pointer = Pointer { node, generation: table.get_entry(node).get_next_generation() };
-        self.set_state(pointer, NodeState::Claimed(CLAIMANT));
+        self.take_over_claim(pointer);
         Ok(pointer)
     }
 

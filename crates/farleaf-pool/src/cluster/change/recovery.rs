@@ -1,5 +1,7 @@
 //! The configurations of a recovery.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use farleaf_fabric::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +38,7 @@ impl Configuration {
         let member_count = self.members.len();
         let is_missing = |member: usize| member < member_count && missing_mask >> member & 1 == 1;
         let lacks = |shard: &Shard, role| is_missing(shard.get_replica(role).get_member_index());
+        let last_lost_write_epoch = self.find_last_lost_write_epoch(is_missing, last_session_epoch);
         for member in (0..member_count).filter(|&member| is_missing(member)) {
             if has_all_shards {
                 self.forget_replaced_replicas(member);
@@ -108,8 +111,13 @@ impl Configuration {
         let has_repeated_loss = self
             .recovery
             .is_some_and(|it| it.has_repeated_loss || missing_mask != 0 && !has_all_shards);
-        self.recovery =
-            Some(RecoveryState { owner, needs_salvage, last_session_epoch, has_repeated_loss });
+        self.recovery = Some(RecoveryState {
+            owner,
+            needs_salvage,
+            last_session_epoch,
+            last_lost_write_epoch,
+            has_repeated_loss,
+        });
         Ok(())
     }
 
@@ -117,6 +125,35 @@ impl Configuration {
     pub(in crate::cluster) fn get_last_session_epoch(&self, is_epoch_unused: bool) -> Epoch {
         let epoch = Epoch(self.epoch.0 - if is_epoch_unused { 1 } else { 0 });
         self.recovery.map_or(epoch, |state| state.last_session_epoch)
+    }
+
+    /// Returns the last epoch in which a session can have written to a group that only missing and former members have.
+    /// Once a replica is removed, a group takes no write until it is on the new backup.
+    pub(in crate::cluster) fn find_last_lost_write_epoch(
+        &self,
+        is_missing: impl Fn(usize) -> bool,
+        last_session_epoch: Epoch,
+    ) -> Epoch {
+        if let Some(state) = self.recovery {
+            let has_new_loss = (0..self.members.len()).any(is_missing);
+            return if has_new_loss { last_session_epoch } else { state.last_lost_write_epoch };
+        }
+        let filled: BTreeSet<_> =
+            self.transfers.iter().filter(|it| it.fills_replica()).map(|it| it.shard).collect();
+        let mut removal_epochs = BTreeMap::new();
+        for former in &self.former_members {
+            removal_epochs.extend(former.replicas.iter().map(|it| (it.shard, former.epoch)));
+        }
+        let find_write_epoch = |(index, shard): (usize, &Shard)| {
+            let has_lost_backup = shard.has_backup() && is_missing(shard.backup.get_member_index());
+            let has_complete_backup =
+                shard.has_backup() && !has_lost_backup && !filled.contains(&index);
+            let removal_epoch = removal_epochs.get(&index).filter(|_| !has_lost_backup);
+            (is_missing(shard.primary.get_member_index()) && !has_complete_backup)
+                .then(|| removal_epoch.map_or(last_session_epoch, |it| Epoch(it.0 - 1)))
+        };
+        let epochs = self.shards.iter().enumerate().filter_map(find_write_epoch);
+        epochs.max().unwrap_or(last_session_epoch)
     }
 
     pub(super) fn continue_recovery(&mut self, loss_record: Option<LossRecord>, is_finished: bool) {

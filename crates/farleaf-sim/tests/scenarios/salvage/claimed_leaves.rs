@@ -6,11 +6,12 @@ use std::panic::catch_unwind;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
+use farleaf_pool::table::NodeState;
 use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, ServerId};
 use farleaf_tree::{Error, KeyRange, RecoveryOptions, Response};
 
-use super::{FORCE, run_recovery};
+use super::{FORCE, accept_loss, read_images, run_recovery, scan_around};
 use crate::support::*;
 
 const SERVER_PAIRS: [[usize; 2]; 6] = [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]];
@@ -73,7 +74,7 @@ fn a_crash_at_any_point_of_a_split_discards_no_leaf_with_a_copy() {
 }
 
 /// Kills a worker during the splits or merges of `start_changes`, overwrites keys on another one before it has freed the leaves of
-/// those, and loses two servers. Returns whether an overwritten value is read after the recovery.
+/// those, and loses two servers. Returns whether an overwritten value is read after the recovery, or once its loss is accepted.
 fn check_stale_read(
     seed: u64,
     start_changes: fn(&mut Cluster, HostId),
@@ -106,11 +107,14 @@ fn check_stale_read(
     }
     run_recovery(&mut cluster, FORCE);
     let reader = cluster.connect_worker();
-    written.iter().any(|(key, _)| match cluster.execute(reader, create_get(key)) {
+    let is_stale = written.iter().any(|(key, _)| match cluster.execute(reader, create_get(key)) {
         Ok(Response::Value(value)) => value.as_deref() != Some(b"new"),
         Err(Error::DataLost) => false,
         other => panic!("a read failed: {other:?}"),
-    })
+    });
+    accept_loss(&mut cluster);
+    let mut values = written.iter().filter_map(|(key, _)| get_value(&mut cluster, reader, key));
+    is_stale || values.any(|value| &value[..] != b"new")
 }
 
 #[test]
@@ -118,6 +122,7 @@ fn the_leaf_of_an_uncommitted_split_is_discarded_once_its_lease_can_have_lost_a_
     for (changes_epoch, bug) in [
         (false, SeededBug("salvage-ignores-revocation")),
         (true, SeededBug("salvage-ignores-epoch")),
+        (true, SeededBug("salvage-ignores-lost-writes")),
     ] {
         let seeds: Vec<_> = (0..60)
             .filter(|&seed| check_stale_read(seed, submit_inserts, changes_epoch, Some(bug)))
@@ -166,11 +171,43 @@ fn an_eviction_without_a_session_discards_no_claimed_leaf() {
         [worker, victim].iter().for_each(|&host| cluster.kill_host(host, Crash::Immediate));
         let [promised, kept] = count_promised_and_kept_entries(&mut cluster);
         assert!(promised <= kept, "seed {seed}: {kept} of {promised} entries are kept");
-        kept
+        let lost_ranges = run_recovery(&mut cluster, FORCE).lost_ranges;
+        let reader = cluster.connect_worker();
+        scan_around(&mut cluster, reader, &lost_ranges)
     };
     let [kept, kept_with_bug] = [None, Some(SeededBug("salvage-counts-unused-epoch"))]
         .map(|seeded_bug| (0..12).map(|seed| count_entries(seed, seeded_bug)).sum::<u64>());
     assert!(kept > kept_with_bug, "{kept} entries are kept, and {kept_with_bug} with the bug");
+}
+
+/// Loses one server during splits, and another before or just after the start of the next session. Returns how
+/// many of the earlier keys remain once the loss is accepted.
+fn count_keys_after_two_losses(seed: u64, has_session: bool) -> usize {
+    let (mut cluster, worker) = create_pool(seed, 4);
+    let lease = cluster.get_lease(worker);
+    submit_inserts(&mut cluster, worker);
+    cluster.run_verbs(worker, 100 + seed * 37 % 400);
+    cluster.network.kill_server(ServerId(0));
+    cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
+    if has_session {
+        cluster.wait_until(|cluster| cluster.get_lease(worker).is_some_and(|it| Some(it) != lease));
+    }
+    cluster.kill_host(worker, Crash::Immediate);
+    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    let entry_count = accept_loss(&mut cluster).entries;
+    assert_eq!(read_images(&mut cluster, |it| matches!(it, NodeState::Claimed(_))).len(), 0);
+    let reader = cluster.connect_worker();
+    assert_eq!(Some(cluster.scan_all(reader).len() as u64), entry_count);
+    let keys = (0..KEY_COUNT).step_by(2).map(create_key);
+    keys.filter_map(|key| get_value(&mut cluster, reader, &key)).count()
+}
+
+#[test]
+fn a_session_between_two_losses_discards_no_claimed_leaf() {
+    let [with_session, without_session] = [true, false].map(|has_session| {
+        Vec::from_iter((0..40).map(|seed| count_keys_after_two_losses(seed, has_session)))
+    });
+    assert_eq!(with_session, without_session);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, Crash, HostId};
-use farleaf_tree::{KeyRange, RecoveryOptions};
+use farleaf_tree::{KeyRange, RecoveryOptions, RecoveryReport};
 use fastrand::Rng;
 
 use super::{
@@ -74,13 +74,15 @@ fn run_scenario_on(
     cluster.network.resume_server(EVICTED, image.as_ref());
     let host = start_recovery(&mut cluster, RecoveryOptions::default(), recovery_verb_count);
     cluster.network.kill_host(host, Crash::Immediate);
-    let lost_ranges = run_recovery(&mut cluster, RecoveryOptions::default()).lost_ranges;
+    let RecoveryReport { lost_ranges, entries, .. } =
+        run_recovery(&mut cluster, RecoveryOptions::default());
     scan_around(&mut cluster, worker, &lost_ranges);
     cluster.check_history();
 
     accept_loss(&mut cluster);
     let report = cluster.check_pool();
     assert!(report.ok && report.leaked_nodes == 0, "{report:?}");
+    assert!(entries.is_none_or(|count| count == report.entries), "{entries:?}, {report:?}");
     let is_absent = |&index: &u64| {
         let value = get_value(&mut cluster, worker, &create_key(index));
         let is_old = value.as_deref().is_some_and(|value| value != b"second");
@@ -125,6 +127,20 @@ fn an_accepted_loss_keeps_the_acknowledged_writes_of_locked_leaves() {
         assert!(!ranges.concat().is_empty());
         assert_eq!(absent_counts, [0; 24]);
     }
+}
+
+#[test]
+fn an_accepted_loss_keeps_the_entries_of_a_leaf_whose_split_was_in_flight() {
+    let count_absent_keys = |seed| {
+        run_scenario(Scenario {
+            seed,
+            is_killed: seed % 2 == 0,
+            has_splits: true,
+            ..Scenario::default()
+        })
+        .1
+    };
+    assert_eq!(Vec::from_iter((0..24).map(count_absent_keys)), [0; 24]);
 }
 
 #[test]

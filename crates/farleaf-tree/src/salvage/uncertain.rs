@@ -1,0 +1,62 @@
+//! Finds the leaves that are not provably current, and have every acknowledged write to their range.
+//!
+//! Such a leaf had all of them at some time, and no write since then has gone to a lost group. A later write to its
+//! range is therefore in another leaf that overlaps it, whether that one is provably current or not.
+
+use std::collections::BTreeSet;
+
+use farleaf_fabric::LeaseId;
+use farleaf_pool::layout::Pointer;
+use farleaf_pool::table::NodeState;
+
+use super::survey::Leaf;
+
+/// A leaf whose range counts as lost, and whose entries stay.
+pub(super) struct UncertainLeaf {
+    pub(super) pointer: Pointer,
+    /// The overlapping leaf with the highest fence. Only the entries from that fence on can stay.
+    pub(super) overlapping: Option<Pointer>,
+}
+
+/// Returns the uncertain ones of all valid `leaves`. `earlier_leases` are those of
+/// [`UnrevokedLeases`](farleaf_pool::cluster::UnrevokedLeases).
+pub(super) fn list_uncertain_leaves<'a>(
+    leaves: impl Iterator<Item = &'a Leaf> + Clone,
+    earlier_leases: &BTreeSet<LeaseId>,
+    has_all_groups: bool,
+) -> Vec<UncertainLeaf> {
+    let is_restored = |leaf: &Leaf| has_all_groups && leaf.state == NodeState::UNCERTAIN;
+    let is_claimed = |leaf: &Leaf| leaf.is_claimed_by(earlier_leases);
+    if !leaves.clone().any(|leaf| is_restored(leaf) || is_claimed(leaf)) {
+        return Vec::new();
+    }
+    let mut leaves: Vec<_> = leaves.collect();
+    leaves.sort_unstable_by_key(|&leaf| (&leaf.span.low, leaf.child.pointer));
+    let mut uncertain = find_overlaps(&leaves, is_restored);
+    // The group of such a leaf has taken no write since the epochs of `earlier_leases`.
+    leaves.retain(|leaf| leaf.state != NodeState::UNCERTAIN);
+    let claimed = find_overlaps(&leaves, is_claimed).into_iter();
+    uncertain.extend(claimed.filter(|leaf| leaf.overlapping.is_none()));
+    uncertain
+}
+
+/// Returns each leaf that `is_selected`, unless another overlaps its upper end. `leaves` are ordered by their low fences.
+fn find_overlaps(leaves: &[&Leaf], is_selected: impl Fn(&Leaf) -> bool) -> Vec<UncertainLeaf> {
+    fn choose_higher<'a>(first: &'a Leaf, second: &'a Leaf) -> &'a Leaf {
+        if second.span.ends_after(&first.span) { second } else { first }
+    }
+    let (mut uncertain, mut highest_previous) = (Vec::new(), None::<&Leaf>);
+    for (index, &leaf) in leaves.iter().enumerate() {
+        if is_selected(leaf) {
+            let overlaps = |other: &&Leaf| other.span.overlaps(&leaf.span);
+            let following = leaves[index + 1..].iter().copied().take_while(overlaps);
+            let highest = following.chain(highest_previous.filter(overlaps)).reduce(choose_higher);
+            if highest.is_none_or(|other| leaf.span.ends_after(&other.span)) {
+                let overlapping = highest.map(|other| other.child.pointer);
+                uncertain.push(UncertainLeaf { pointer: leaf.child.pointer, overlapping });
+            }
+        }
+        highest_previous = Some(highest_previous.map_or(leaf, |other| choose_higher(other, leaf)));
+    }
+    uncertain
+}
