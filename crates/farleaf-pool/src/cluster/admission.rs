@@ -104,7 +104,7 @@ async fn prepare_admission_at(
         contact = Contact::connect(fabric, location).await?;
     }
     let change = Change::Admit { address: address.to_owned(), info: contact.info, adds_shards };
-    let next = configuration.apply(&change)?;
+    configuration.apply(&change)?;
     if contact.info.epoch > Epoch(0) {
         return Err(JoinError::Reconfiguring.into());
     }
@@ -119,7 +119,6 @@ async fn prepare_admission_at(
     if !contact.run_with_lease(fabric, claim).await? {
         return Err(JoinError::OtherPool { address: address.to_owned() }.into());
     }
-    lease.record_unused_member(next.members.last().expect("the change adds a member")).await?;
     Ok(change)
 }
 

@@ -352,6 +352,7 @@ impl<'a> Attempt<'a> {
         self.joiner.known_starts.verify(&lease, &starts).await?;
         if contact.info.epoch.0 + 1 == lease.configuration.epoch.0
             || contact.starts.check_recorded(&lease, self.get_member(member).start_slot).await?
+            || lease.check_unused_member(&self.get_member(member)).await?
         {
             return Ok(());
         }

@@ -84,7 +84,8 @@ impl PartialLease {
             }
         };
         let record = Record::from_configuration(&next);
-        try_join_all(self.list_links().map(|(_, link)| record.write_if_absent(link))).await?;
+        let stores = try_join_all(self.list_links().map(|(_, link)| record.write_if_absent(link)));
+        try_join(self.record_unused_member(&next), stores).await?;
         Ok(Some(Rc::new(next)))
     }
 

@@ -15,7 +15,7 @@ use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Address, Incarnation, Link, ReplyData, SeededBug, StartId};
 use futures::future::try_join_all;
 
-use super::configuration::Member;
+use super::configuration::{Configuration, Member};
 use super::contact::{Contact, describe_server};
 use super::error::JoinError;
 use super::lease::{Lease, PartialLease};
@@ -201,19 +201,26 @@ impl KnownStarts {
     }
 }
 
-impl Lease {
-    /// Records on every member that no worker has used `candidate`. Its first start record replaces that.
-    pub(super) async fn record_unused_member(&self, candidate: &Member) -> Result<(), JoinError> {
-        let (address, word) = (
-            locate_start_record(candidate.start_slot),
-            encode_unused_record(candidate.incarnation),
-        );
-        let writes = self.links.iter().map(|it| wait_for_verb(it, it.write_word(address, word)));
+impl PartialLease {
+    /// If the chosen configuration `next` admits an empty server, records on the open members that no worker
+    /// has used it. Its first start record replaces that. All candidates of one epoch have the same slot.
+    pub(super) async fn record_unused_member(&self, next: &Configuration) -> Result<(), JoinError> {
+        let is_new = |member: &&Member| {
+            self.configuration.find_member(member.incarnation).is_none()
+                && self.configuration.find_former_member(member.incarnation).is_none()
+        };
+        // The successor in a recovery takes the slot of the missing member.
+        let Some(member) = next.members.last().filter(|_| !next.is_recovering()).filter(is_new)
+        else {
+            return Ok(());
+        };
+        let (address, word) =
+            (locate_start_record(member.start_slot), encode_unused_record(member.incarnation));
+        let writes =
+            self.list_links().map(|(_, it)| wait_for_verb(it, it.write_word(address, word)));
         try_join_all(writes).await.map(drop)
     }
-}
 
-impl PartialLease {
     /// Returns whether the open members prove that `member` has taken no write since its admission.
     pub(super) async fn check_unused_member(&self, member: &Member) -> Result<bool, JoinError> {
         let records = self.read_records_of_slot(member.start_slot).await?;

@@ -11,7 +11,9 @@ use farleaf_sim::{Cluster, Crash, ServerId};
 use farleaf_tree::RecoveryOptions;
 use fastrand::Rng;
 
-use super::{ENTRY_COUNT, EVICTED, LOST, create_pool, read_all_keys};
+use super::{
+    ENTRY_COUNT, EVICTED, LOST, SPARE, create_four_members, create_pool, lose_server, read_all_keys,
+};
 use crate::salvage::{run_recovery, start_recovery};
 use crate::support::*;
 
@@ -121,6 +123,49 @@ fn a_member_that_no_session_has_used_hides_no_earlier_replica() {
         assert_eq!(read_all_keys(&mut cluster, worker), 0);
         assert_eq!(cluster.finish().entries, ENTRY_COUNT);
     }
+}
+
+#[test]
+fn the_unused_one_of_two_candidates_hides_no_earlier_replica() {
+    for seed in 0..6 {
+        let (mut cluster, worker) = create_four_members(seed, false, None);
+        let image = cluster.network.stop_server(EVICTED);
+        cluster.run_for(Duration::from_secs(5));
+        let candidates = [(); 2].map(|()| cluster.network.add_server());
+        let commands = candidates.map(|server| {
+            let addresses = cluster.engine_options.memory_servers.clone();
+            let add = async move |it| _ = add_server(&it, &addresses, &server.get_address()).await;
+            cluster.network.spawn_task(add).0
+        });
+        wait_for_admission(&mut cluster);
+        commands.iter().for_each(|&host| cluster.network.kill_host(host, Crash::Process));
+        candidates.iter().for_each(|&server| cluster.network.kill_server(server));
+        cluster.run_for(Duration::from_secs(5));
+        lose_server(&mut cluster, LOST);
+        cluster.network.resume_server(EVICTED, image.as_ref());
+        let report = run_recovery(&mut cluster, RecoveryOptions::default());
+        assert_eq!((report.refusal, report.lost_ranges.len()), (None, 0), "seed {seed}");
+        assert_eq!(read_all_keys(&mut cluster, worker), 0);
+    }
+}
+
+#[test]
+fn a_reinstated_member_that_no_session_has_used_is_raised() {
+    let (mut cluster, worker) = create_four_members(1, false, None);
+    let image = cluster.network.stop_server(EVICTED);
+    cluster.run_for(Duration::from_secs(5));
+    cluster.network.restart_server(SPARE);
+    cluster.wait_until(|it| it.network.get_memory(SPARE).unwrap().get_info().epoch.0 > 0);
+    cluster.network.set_server_paused(SPARE, true);
+    cluster.wait_until(|it| it.network.get_event_count("eviction_chosen") == 3);
+    cluster.kill_host(worker, Crash::Immediate);
+    cluster.network.set_server_paused(SPARE, false);
+    cluster.network.restart_server(LOST);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    let report = run_recovery(&mut cluster, RecoveryOptions::default());
+    assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
+    assert_eq!(cluster.network.get_event_count("reinstatement_chosen"), 1);
+    assert_eq!(cluster.get_status().unwrap().memory_servers.len(), 4);
 }
 
 #[test]
