@@ -9,7 +9,7 @@ use farleaf_fabric::{Epoch, SeededBug};
 use futures::future::{try_join, try_join_all};
 
 use super::change::Change;
-use super::configuration::{FormerMember, Purpose, Replica, Shard, Transfer};
+use super::configuration::{FormerMember, Shard};
 use super::contact::{Contact, limit_request, send_call};
 use super::copy::CHUNK_NODES;
 use super::error::{AdminError, ChangeError, JoinError};
@@ -153,10 +153,8 @@ async fn prepare_needed_member(
         former.replicas.iter().filter(|it| !lease.configuration.shards[it.shard].has_backup());
     let checks = replicas.map(async |replica| {
         let Some(epoch) = replica.transfer_epoch else { return Ok::<_, JoinError>(true) };
-        let (shard, target) = (replica.shard, Replica { member: 0, extent: replica.extent });
-        let transfer =
-            Transfer { shard, purpose: Purpose::Replicate, target, epoch, is_dirty: true };
-        Ok(read_word(&contact.link, locate_marker(target.extent)).await? == transfer.get_marker())
+        let marker = read_word(&contact.link, locate_marker(replica.extent)).await?;
+        Ok(marker == replica.describe_transfer(epoch).get_marker())
     });
     let prepare = async {
         let others = lease.configuration.former_members.iter().map(|it| &it.member);

@@ -191,10 +191,11 @@ impl CommitLog {
 pub(super) struct Certificates(BTreeSet<u64>);
 
 impl Certificates {
-    pub(super) async fn read(lease: &Lease) -> Result<Self, JoinError> {
+    pub(super) async fn read(lease: &PartialLease) -> Result<Self, JoinError> {
         let length = CERTIFICATE_COUNT as usize * WORD_BYTES;
-        let reads =
-            lease.links.iter().map(|it| wait_for_verb(it, it.read(locate_certificate(0), length)));
+        let reads = lease
+            .list_links()
+            .map(|(_, it)| wait_for_verb(it, it.read(locate_certificate(0), length)));
         let tables = try_join_all(reads).await?;
         let words = tables.iter().flat_map(|table| table.as_chunks().0);
         Ok(Self(words.map(|word| u64::from_le_bytes(*word)).collect()))

@@ -186,6 +186,14 @@ pub(super) struct FormerReplica {
     pub(super) may_be_behind: bool,
 }
 
+impl FormerReplica {
+    /// Returns a transfer with the markers of the one that `epoch` has assigned to this replica.
+    pub(super) fn describe_transfer(&self, epoch: Epoch) -> Transfer {
+        let (shard, target) = (self.shard, Replica { member: 0, extent: self.extent });
+        Transfer { shard, purpose: Purpose::Replicate, target, epoch, is_dirty: true }
+    }
+}
+
 /// A removed member, with its replicas of the shards that may not have two complete copies again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct FormerMember {

@@ -147,7 +147,10 @@ impl PartialLease {
         let monitors = self
             .list_links()
             .map(|(_, link)| monitor_link(&self.fabric, self.id, link, &get_timeout));
-        monitors.collect::<FuturesUnordered<_>>().select_next_some().await
+        match monitors.collect::<FuturesUnordered<_>>().next().await {
+            Some(end) => end,
+            None => std::future::pending().await,
+        }
     }
 
     pub(super) async fn run_with_heartbeats<F: Future>(

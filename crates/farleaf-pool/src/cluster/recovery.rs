@@ -21,11 +21,12 @@ use super::heartbeat::{SESSION_END_TIME, TICK};
 use super::joiner::Joiner;
 use super::lease::PartialLease;
 use super::metadata::wait_for_verb;
-use super::restoration::FormerCopies;
+use super::restoration::{FormerCopies, GroupSource, GroupSources};
 use super::risk::RecoveryRisk;
 use super::transfers::Transfers;
 use super::unrevoked::UnrevokedLeases;
 use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId};
+use crate::table::Table;
 
 /// A step fails when it has not obtained a lease or a ballot for this long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,6 +61,8 @@ pub struct Survivors {
     /// By shard: its complete replica.
     sources: Vec<Option<Replica>>,
     former_copies: FormerCopies,
+    /// In a preview, the groups of the other shards that have a copy.
+    groups: GroupSources,
     /// A missing member that could prove the images of all survivors to be old.
     missing_witness: Option<usize>,
 }
@@ -96,6 +99,19 @@ impl Recovery {
         self.open_lease().await?.run_and_release(work).await
     }
 
+    /// As [`Recovery::inspect_pool`], and `work` can also read the groups of lost shards that a recovery would keep.
+    pub async fn preview_pool<T>(
+        &self,
+        work: impl AsyncFnOnce(&Survivors) -> Result<T, RecoveryError>,
+    ) -> Result<T, RecoveryError> {
+        let preview = async |survivors: &Survivors| {
+            let Survivors { lease, sources, former_copies, .. } = survivors;
+            let run = async |groups| work(&survivors.with_sources(sources.clone(), groups)).await;
+            former_copies.run_with_groups(lease, sources, run).await?
+        };
+        self.inspect_pool(preview).await
+    }
+
     /// Runs `work` under a new lease on all members, as the owner. [`Recovery::acquire_pool`] must
     /// have succeeded.
     pub async fn run_exclusively<T>(
@@ -110,17 +126,9 @@ impl Recovery {
             }
             survivors.former_copies.restore_groups(&lease).await?;
             Transfers::new(Rc::new(lease)).complete_all().await?;
-            let Survivors { lease, errors, .. } = survivors;
-            let sources = lease.configuration.shards.iter().map(|it| Some(it.primary)).collect();
-            let (lease, errors) = (lease.clone(), errors.clone());
-            work(&Survivors {
-                lease,
-                errors,
-                sources,
-                missing_witness: None,
-                former_copies: FormerCopies::default(),
-            })
-            .await
+            let shards = survivors.lease.configuration.shards.iter();
+            let sources = shards.map(|it| Some(it.primary)).collect();
+            work(&survivors.with_sources(sources, GroupSources::new())).await
         };
         self.inspect_pool(run_as_owner).await
     }
@@ -295,7 +303,8 @@ impl Recovery {
         };
         match find_sources.await {
             Ok((sources, former_copies, missing_witness)) => {
-                Ok(Survivors { lease, errors, sources, former_copies, missing_witness })
+                let groups = GroupSources::new();
+                Ok(Survivors { lease, errors, sources, former_copies, groups, missing_witness })
             }
             Err(error) => {
                 lease.release().await;
@@ -342,16 +351,29 @@ impl Survivors {
         self.lease.list_unrevoked_leases().await
     }
 
-    /// Returns `node_count` images of one shard from `first` on, or `None` if the shard is lost.
+    /// Returns `node_count` images of one group from `first` on, or `None` if the group is lost.
     pub async fn read_nodes(
         &self,
         first: NodeId,
         node_count: usize,
     ) -> Result<Option<ReplyData>, JoinError> {
         let geometry = self.lease.configuration.geometry;
-        let Some(source) = self.sources[geometry.get_shard(first)] else { return Ok(None) };
-        let (link, address) = (self.get_link(source), geometry.locate_image(source.extent, first));
+        let (link, extent) =
+            match (self.sources[geometry.get_shard(first)], self.groups.get(&first.get_table())) {
+                (Some(source), _) => (self.get_link(source), source.extent),
+                (None, Some(GroupSource { link, extent, .. })) => (&**link, *extent),
+                (None, None) => return Ok(None),
+            };
+        let address = geometry.locate_image(extent, first);
         wait_for_verb(link, link.read(address, node_count * NODE_BYTES)).await.map(Some)
+    }
+
+    /// Returns the allocation table at `table`, or `None` if its group is lost.
+    pub async fn read_table(&self, table: NodeId) -> Result<Option<Table>, JoinError> {
+        match self.groups.get(&table).and_then(|group| group.table.clone()) {
+            Some(entries) => Ok(Some(entries)),
+            None => Ok(self.read_nodes(table, 1).await?.map(|image| Table::decode(&image))),
+        }
     }
 
     /// Replaces the whole of `node` with `image` and zeros, on the backup first. Only the owner may
@@ -385,6 +407,18 @@ impl Survivors {
         };
         let locked = (0..GROUP_NODES).filter(|&index| words.get_word(index as usize) != 0);
         try_join_all(locked.map(roll_back)).await.map(drop)
+    }
+
+    fn with_sources(&self, sources: Vec<Option<Replica>>, groups: GroupSources) -> Self {
+        let (lease, errors) = (self.lease.clone(), self.errors.clone());
+        Self {
+            lease,
+            errors,
+            sources,
+            groups,
+            missing_witness: None,
+            former_copies: FormerCopies::default(),
+        }
     }
 
     fn get_link(&self, replica: Replica) -> &Link {

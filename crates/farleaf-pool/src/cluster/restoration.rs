@@ -9,6 +9,7 @@
 //!   later version before its group is copied. If the shard has no new backup, readers may see it, and the node
 //!   is [uncertain](NodeState::UNCERTAIN) unless its holder has left a certificate.
 
+mod preview;
 mod rollback_log;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use farleaf_fabric::{Epoch, Incarnation, Link, SeededBug};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
+pub(super) use self::preview::{GroupSource, GroupSources};
 use self::rollback_log::RollbackLog;
 use super::commit_log::Certificates;
 use super::configuration::{Configuration, FormerMember, FormerReplica, Purpose, Role, Transfer};
@@ -43,6 +45,8 @@ pub(super) struct FormerCopies {
     contacts: Vec<Option<Contact>>,
     /// The indexes of those that were removed before any session with them, and so hide no earlier replica.
     unused_members: BTreeSet<usize>,
+    /// The lost shards whose uncopied groups they can have.
+    shards: BTreeSet<usize>,
     /// The address of one that does not answer.
     pub(super) unreachable_address: Option<String>,
 }
@@ -57,7 +61,11 @@ impl FormerCopies {
     ) -> Result<Self, JoinError> {
         let former_members = &lease.configuration.former_members;
         let (contacts, replies) = find_former_members(joiner, lease, lost_shards).await?;
-        let mut copies = Self { contacts: vec![None; former_members.len()], ..Self::default() };
+        let mut copies = Self {
+            contacts: vec![None; former_members.len()],
+            shards: lost_shards.clone(),
+            ..Self::default()
+        };
         // The shards for which an earlier former member can still be of use.
         let mut open_shards = lost_shards.clone();
         for (index, former) in former_members.iter().enumerate().rev() {
@@ -104,6 +112,16 @@ impl FormerCopies {
         if self.contacts.iter().all(Option::is_none) {
             return Ok(());
         }
+        let restore = async |sources: &Sources| restore_shards(lease, sources).await;
+        self.run_with_sources(&lease.to_partial(), restore).await?
+    }
+
+    /// Runs `work` under a lease on the usable former members.
+    async fn run_with_sources<T>(
+        &self,
+        lease: &PartialLease,
+        work: impl AsyncFnOnce(&Sources) -> T,
+    ) -> Result<T, JoinError> {
         let (fabric, id) = (&lease.fabric, generate_lease_id(&lease.fabric));
         let open_link = async |(index, contact): (usize, &Option<Contact>)| {
             let Some(contact) =
@@ -119,12 +137,13 @@ impl FormerCopies {
         let links = try_join_all(self.contacts.iter().enumerate().map(open_link)).await?;
         let members =
             (0..links.len()).map(|it| links[self.find_first_contact(it)].clone()).collect();
-        let sources = PartialLease { id, members, ..lease.to_partial() };
-        let result = sources
-            .run_with_heartbeats(restore_shards(lease, &sources, &self.unused_members))
-            .await;
-        sources.release().await;
-        result?
+        let former_lease = PartialLease { id, members, ..lease.clone() };
+        let get_link = |index| former_lease.get_link(index);
+        let sources =
+            list_sources(&lease.configuration.former_members, &self.unused_members, get_link);
+        let result = former_lease.run_with_heartbeats(work(&sources)).await;
+        former_lease.release().await;
+        Ok(result?)
     }
 }
 
@@ -180,15 +199,18 @@ struct Source<'a> {
     link: Option<&'a Rc<Link>>,
 }
 
-async fn restore_shards(
-    lease: &Lease,
-    sources: &PartialLease,
+/// By shard: its former replicas, from the latest.
+type Sources<'a> = BTreeMap<usize, Vec<Source<'a>>>;
+
+fn list_sources<'a>(
+    former_members: &[FormerMember],
     unused_members: &BTreeSet<usize>,
-) -> Result<(), JoinError> {
-    let mut by_shard = BTreeMap::<usize, Vec<Source>>::new();
-    for (index, former) in lease.configuration.former_members.iter().enumerate().rev() {
+    get_link: impl Fn(usize) -> Option<&'a Rc<Link>>,
+) -> Sources<'a> {
+    let mut by_shard = Sources::new();
+    for (index, former) in former_members.iter().enumerate().rev() {
         for &replica in former.replicas.iter().filter(|_| !unused_members.contains(&index)) {
-            let link = sources.get_link(index);
+            let link = get_link(index);
             let (candidates, incarnation) =
                 (by_shard.entry(replica.shard).or_default(), former.member.incarnation);
             let backup_epoch = match replica.role {
@@ -201,12 +223,17 @@ async fn restore_shards(
             candidates.push(Source { replica, incarnation, backup_epoch, link });
         }
     }
-    let evidence = futures::try_join!(Certificates::read(lease), RollbackLog::read(lease))?;
+    by_shard
+}
+
+async fn restore_shards(lease: &Lease, sources: &Sources<'_>) -> Result<(), JoinError> {
+    let partial_lease = lease.to_partial();
+    let evidence = Evidence::read(&partial_lease).await?;
     // The reset of a dirty extent erases what an interrupted restoration has left.
     let is_restorable = |it: &&Transfer| it.purpose == Purpose::Reset && it.is_dirty;
     for transfer in lease.configuration.transfers.iter().filter(is_restorable) {
-        let Some(candidates) = by_shard.get(&transfer.shard) else { continue };
-        let restore = async |table| match find_source(lease, transfer, candidates, table).await? {
+        let Some(candidates) = sources.get(&transfer.shard) else { continue };
+        let restore = async |table| match find_source(&partial_lease, candidates, table).await? {
             Some(source) => restore_group(lease, transfer, source, &evidence, table).await,
             None => Ok(()),
         };
@@ -219,8 +246,7 @@ async fn restore_shards(
 /// Returns the first of `candidates`, which are ordered from the latest, that has the group of `table`.
 /// Only the target of a transfer knows whether the group has taken writes, so an unusable one ends the search.
 async fn find_source<'a>(
-    lease: &Lease,
-    transfer: &Transfer,
+    lease: &PartialLease,
     candidates: &[Source<'a>],
     table: NodeId,
 ) -> Result<Option<Source<'a>>, JoinError> {
@@ -236,7 +262,7 @@ async fn find_source<'a>(
             read_word(link, geometry.locate_copy_word(replica.extent, table)),
             read_word(link, geometry.locate_clean_word(replica.extent, table))
         )?;
-        let marker = get_group_marker(&Transfer { epoch, ..*transfer });
+        let marker = get_group_marker(&replica.describe_transfer(epoch));
         if copy_word == marker
             || saved_word == marker && !lease.fabric.has_bug(SeededBug("ignore-saved-marker"))
         {
@@ -246,43 +272,77 @@ async fn find_source<'a>(
     Ok(None)
 }
 
+/// What the members know of the commits that were in flight when a former member was removed.
+struct Evidence<'a> {
+    lease: &'a PartialLease,
+    certificates: Certificates,
+    rollback_log: RollbackLog,
+}
+
+impl<'a> Evidence<'a> {
+    async fn read(lease: &'a PartialLease) -> Result<Self, JoinError> {
+        let (certificates, rollback_log) =
+            futures::try_join!(Certificates::read(lease), RollbackLog::read(lease))?;
+        Ok(Self { lease, certificates, rollback_log })
+    }
+
+    /// Returns the table of a group of `source` with its uncertain nodes, and the free nodes that may differ too.
+    async fn read_table(
+        &self,
+        Source { replica, incarnation, backup_epoch, link }: Source<'_>,
+        table: NodeId,
+    ) -> Result<(Table, Vec<NodeId>), JoinError> {
+        let (geometry, link) =
+            (self.lease.configuration.geometry, link.expect("the source is usable"));
+        let read = |address, length| wait_for_verb(link, link.read(address, length));
+        let locks = read(geometry.locate_lock(replica.extent, table), LOCK_WORDS_BYTES).await?;
+        // Either version of a locked table is true, since it records only steps that have happened.
+        let mut entries =
+            Table::decode(&read(geometry.locate_image(replica.extent, table), NODE_BYTES).await?);
+        let checks_locks =
+            replica.may_be_behind && !self.lease.fabric.has_bug(SeededBug("restore-locked-nodes"));
+        let may_differ = |node: &NodeId| {
+            let lock_word = locks.get_word((node.0 - table.0) as usize);
+            checks_locks && self.certificates.may_be_behind(lock_word, incarnation)
+                || backup_epoch
+                    .is_some_and(|epoch| self.rollback_log.may_have_rollback(*node, epoch))
+        };
+        let mut free_nodes = Vec::new();
+        for node in list_used_nodes(table, &entries).into_iter().filter(may_differ) {
+            match entries.get_entry(node) {
+                TableEntry { state: NodeState::Free, .. } => free_nodes.push(node),
+                entry => {
+                    entries.set_entry(node, TableEntry { state: NodeState::UNCERTAIN, ..entry })
+                }
+            }
+        }
+        Ok((entries, free_nodes))
+    }
+}
+
 /// Copies the group of `table` from `source` to the target of `transfer`, and then sets its marker.
 async fn restore_group(
     lease: &Lease,
     transfer: &Transfer,
-    Source { replica: source, incarnation, backup_epoch, link: source_link }: Source<'_>,
-    (certificates, rollback_log): &(Certificates, RollbackLog),
+    source: Source<'_>,
+    evidence: &Evidence<'_>,
     table: NodeId,
 ) -> Result<(), JoinError> {
     let (geometry, extent) = (lease.configuration.geometry, transfer.target.extent);
-    let source_link = source_link.expect("the source is usable");
+    let (entries, free_nodes) = evidence.read_table(source, table).await?;
+    let source_link = source.link.expect("the source is usable");
     let read = |address, length| wait_for_verb(source_link, source_link.read(address, length));
-    let locks = read(geometry.locate_lock(source.extent, table), LOCK_WORDS_BYTES).await?;
-    // Either version of a locked table is true, since it records only steps that have happened.
-    let table_image = read(geometry.locate_image(source.extent, table), NODE_BYTES).await?;
     let link = &lease.links[transfer.target.get_member_index()];
-    let mut entries = Table::decode(&table_image);
     let nodes = list_used_nodes(table, &entries);
     let copy_chunk = async |chunk: &[NodeId]| {
-        let images = read(geometry.locate_image(source.extent, chunk[0]), chunk.len() * NODE_BYTES);
+        let images =
+            read(geometry.locate_image(source.replica.extent, chunk[0]), chunk.len() * NODE_BYTES);
         link.write(geometry.locate_image(extent, chunk[0]), &images.await?);
         Ok::<_, JoinError>(())
     };
     try_join_all(split_chunks(&nodes).map(copy_chunk)).await?;
-    let checks_locks =
-        source.may_be_behind && !lease.fabric.has_bug(SeededBug("restore-locked-nodes"));
-    let may_differ = |node: &&NodeId| {
-        let lock_word = locks.get_word((node.0 - table.0) as usize);
-        checks_locks && certificates.may_be_behind(lock_word, incarnation)
-            || backup_epoch.is_some_and(|epoch| rollback_log.may_have_rollback(**node, epoch))
-    };
-    for &node in nodes.iter().filter(may_differ) {
-        let entry = entries.get_entry(node);
-        if entry.state == NodeState::Free {
-            link.write(geometry.locate_image(extent, node), &[0; NODE_BYTES]);
-        } else {
-            entries.set_entry(node, TableEntry { state: NodeState::UNCERTAIN, ..entry });
-        }
+    for node in free_nodes {
+        link.write(geometry.locate_image(extent, node), &[0; NODE_BYTES]);
     }
     link.write(geometry.locate_image(extent, table), entries.as_bytes());
     link.write(geometry.locate_lock(extent, table), &[0; LOCK_WORDS_BYTES]);

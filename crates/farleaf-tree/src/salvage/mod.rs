@@ -87,7 +87,7 @@ pub async fn recover_pool(
         ..RecoveryReport::default()
     };
     if report.refusal.is_some() {
-        let nodes = recovery.inspect_pool(async |it| survey_pool(fabric, it, false).await).await?;
+        let nodes = recovery.preview_pool(async |it| survey_pool(fabric, it, false).await).await?;
         // The pool may be in use, so the survey can have met a leaf both before and after its split.
         if let Ok(survey) = nodes.select_leaves(fabric) {
             (report.entries, lost_ranges) = (Some(survey.entry_count), survey.lost_ranges);

@@ -118,8 +118,8 @@ pub(super) async fn survey_pool(
         if is_owner && !fabric.has_bug(SeededBug("salvage-without-rollback")) {
             survivors.roll_back_group(table_node).await?;
         }
-        let Some(image) = survivors.read_nodes(table_node, 1).await? else { return Ok(None) };
-        let (table, mut runs) = (Table::decode(&image), Vec::new());
+        let Some(table) = survivors.read_table(table_node).await? else { return Ok(None) };
+        let mut runs = Vec::new();
         let is_allocated = |node: &NodeId| table.get_entry(*node).state != NodeState::Free;
         let nodes: Vec<_> = Table::list_nodes(table_node).filter(is_allocated).collect();
         for run in nodes.chunk_by(|a, b| a.0 / NODES_PER_READ as u32 == b.0 / NODES_PER_READ as u32)

@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::error::JoinError;
-use crate::cluster::lease::Lease;
+use crate::cluster::lease::{Lease, PartialLease};
 use crate::cluster::metadata::{ROLLBACK_RECORD_COUNT, locate_rollback_record, wait_for_verb};
 use crate::layout::NodeId;
 
@@ -61,12 +61,11 @@ pub(super) struct RollbackLog {
 }
 
 impl RollbackLog {
-    pub(super) async fn read(lease: &Lease) -> Result<Self, JoinError> {
+    pub(super) async fn read(lease: &PartialLease) -> Result<Self, JoinError> {
         let (mut log, length) = (Self::default(), ROLLBACK_RECORD_COUNT * WORD_BYTES);
         let reads = lease
-            .links
-            .iter()
-            .map(|it| wait_for_verb(it, it.read(locate_rollback_record(0), length)));
+            .list_links()
+            .map(|(_, it)| wait_for_verb(it, it.read(locate_rollback_record(0), length)));
         for words in try_join_all(reads).await? {
             log.overflow_epoch = log.overflow_epoch.max(Epoch(words.get_word(OVERFLOW_INDEX)));
             for word in (0..OVERFLOW_INDEX).map(|index| words.get_word(index)) {

@@ -1,5 +1,6 @@
 //! The copies on an evicted member, when another member is lost before they are replaced.
 
+mod previews;
 mod repeated_stops;
 mod uncertain_leaves;
 
