@@ -351,3 +351,38 @@ async fn restore_group(
     lease.fabric.count_event("group_restored");
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::Member;
+
+    #[test]
+    fn a_former_primary_has_the_rollbacks_of_its_later_time_as_a_backup() {
+        let create_former_member = |(epoch, incarnation, role)| FormerMember {
+            member: Member {
+                address: String::new(),
+                incarnation: Incarnation(incarnation),
+                extent_count: 1,
+                is_draining: false,
+                clean_extent_start: 1,
+                start_slot: 0,
+            },
+            epoch: Epoch(epoch),
+            is_abandoned: false,
+            replicas: vec![FormerReplica {
+                shard: 0,
+                extent: 0,
+                role,
+                transfer_epoch: None,
+                may_be_ahead: false,
+                may_be_behind: false,
+            }],
+        };
+        let former_members = [(2, 1, Role::Primary), (3, 2, Role::Primary), (5, 2, Role::Backup)]
+            .map(create_former_member);
+        let sources = list_sources(&former_members, &BTreeSet::new(), |_| None);
+        let backup_epochs = Vec::from_iter(sources[&0].iter().map(|source| source.backup_epoch));
+        assert_eq!(backup_epochs, [Some(Epoch(5)), Some(Epoch(5)), None]);
+    }
+}

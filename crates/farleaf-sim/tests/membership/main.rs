@@ -4,6 +4,7 @@ mod addresses;
 mod copy_words;
 mod failures;
 mod formatting;
+mod former_primaries;
 mod growth;
 mod harness;
 mod identity;

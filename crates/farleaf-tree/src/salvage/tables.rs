@@ -130,3 +130,17 @@ impl Tables {
         Ok(writes.try_collect().await?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uncertain_nodes_precede_the_other_allocated_nodes() {
+        let mut tables = Tables::new([(NodeId(0), Table::default())].into());
+        let [linked, uncertain] = [1, 2].map(|id| Pointer { node: NodeId(id), generation: 1 });
+        tables.mark_linked(linked);
+        tables.set_state(uncertain, NodeState::UNCERTAIN);
+        assert_eq!(Vec::from_iter(tables.list_allocated()), [uncertain, linked]);
+    }
+}

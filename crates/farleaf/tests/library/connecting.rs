@@ -61,3 +61,17 @@ fn stale_names_let_only_one_of_two_members_continue_alone() {
     });
     assert_eq!(is_stopped, [true, false]);
 }
+
+#[test]
+fn an_empty_server_with_the_names_of_two_members_replaces_one_of_them() {
+    let (mut cluster, names, _) = start_named_cluster("alias");
+    let empty_address = cluster.start_server();
+    for (index, name) in names[..2].iter().enumerate() {
+        cluster.stop_server(index);
+        repoint_name(name, &empty_address);
+    }
+    let options = Options::new(&names).with_timeout(Duration::from_secs(60));
+    admin::recover_pool(&options, admin::RecoveryOptions { force: true, accept_loss: true })
+        .unwrap();
+    assert_eq!(admin::get_status(&options).unwrap().memory_servers.len(), 2);
+}

@@ -1,5 +1,6 @@
 //! The copies on an evicted member, when another member is lost before they are replaced.
 
+mod commit_marks;
 mod previews;
 mod repeated_stops;
 mod uncertain_leaves;
@@ -7,7 +8,8 @@ mod uncertain_leaves;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use farleaf_fabric::SeededBug;
+use farleaf_fabric::control::Call;
+use farleaf_fabric::{Epoch, SeededBug};
 use farleaf_pool::cluster::{RecoveryRisk, drain_server};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, RequiredEvent, ServerId};
@@ -319,6 +321,46 @@ fn a_recovery_takes_nothing_from_a_member_that_was_evicted_for_an_old_image() {
     run_recovery(&mut cluster, RecoveryOptions::default());
     assert!(read_all_keys(&mut cluster, worker) > 0);
     cluster.check_history();
+}
+
+#[test]
+fn a_recovery_takes_nothing_from_an_evicted_member_that_another_pool_has_raised() {
+    let (mut cluster, worker) = create_pool(1, 4, None);
+    let image = cluster.network.stop_server(EVICTED);
+    wait_for_eviction(&mut cluster, worker);
+    cluster.kill_host(worker, Crash::Immediate);
+    cluster.network.restart_server(LOST);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    let incarnation = cluster.network.get_memory(EVICTED).unwrap().get_info().incarnation;
+    cluster.run_task(async move |fabric| {
+        let link = fabric.connect(&EVICTED.get_address());
+        link.call(&Call::RaiseEpoch { incarnation, epoch: Epoch(2) }).await.unwrap();
+    });
+    cluster.engine_options.memory_servers.remove(EVICTED.0);
+    assert!(!run_recovery(&mut cluster, FORCE).lost_ranges.is_empty());
+    assert_eq!(cluster.network.get_event_count("group_restored"), 0);
+}
+
+/// To the paused worker, the members have never moved, as if its DNS cache were stale.
+#[test]
+fn a_worker_for_which_no_member_has_moved_does_not_undo_a_relocation() {
+    let (mut cluster, worker) = create_pool(1, 3, None);
+    let exchange_servers = |cluster: &mut Cluster| {
+        let images = [EVICTED, LOST].map(|server| cluster.network.stop_server(server));
+        for (server, image) in [LOST, EVICTED].into_iter().zip(images) {
+            cluster.network.resume_server(server, image.as_ref());
+        }
+    };
+    cluster.network.set_host_paused(worker, true);
+    exchange_servers(&mut cluster);
+    let other_worker = cluster.connect_worker();
+    cluster.run_for(Duration::from_secs(5));
+    cluster.kill_host(other_worker, Crash::Immediate);
+    exchange_servers(&mut cluster);
+    cluster.network.set_host_paused(worker, false);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(read_all_keys(&mut cluster, worker), 0);
+    assert_eq!(cluster.network.get_event_count("relocation_chosen"), 1);
 }
 
 #[test]

@@ -41,3 +41,13 @@ fn a_recovery_does_not_rebuild_the_tree_if_the_new_backups_were_complete() {
     assert_eq!((report.refusal, report.lost_shards, report.entries), (None, 0, None));
     assert_eq!(cluster.scan_all(worker).len() as u64, ENTRY_COUNT);
 }
+
+#[test]
+fn an_empty_server_that_is_listed_twice_replaces_one_member() {
+    let (mut cluster, _) = create_loaded_pool(8);
+    (0..6).for_each(|index| cluster.network.kill_server(ServerId(index)));
+    let mut addresses = cluster.engine_options.memory_servers.clone();
+    addresses.extend(vec![cluster.network.add_server().get_address(); 2]);
+    let result = cluster.run_task(async move |it| recover_pool(&it, &addresses, FORCE).await);
+    assert_eq!(result, Err(RecoveryError::Invalid(ChangeError::NoRoomForLostShards)));
+}

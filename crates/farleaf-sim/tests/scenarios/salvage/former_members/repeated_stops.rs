@@ -241,3 +241,22 @@ fn a_refused_admission_does_not_make_a_server_save_the_claim_of_another_pool() {
     cluster.run_task(add).unwrap_err();
     assert!(cluster.network.stop_server(server).is_none());
 }
+
+#[test]
+fn a_readmitted_member_forgets_the_starts_of_the_other_former_members() {
+    let (mut cluster, _) = create_pool(1, 4, None);
+    let [image, _] = [EVICTED, LOST].map(|server| {
+        let image = cluster.network.stop_server(server);
+        cluster.run_for(Duration::from_secs(5));
+        image
+    });
+    let read_start_record = |cluster: &Cluster| {
+        let address = Address { region: Region::Metadata, offset: 2048 + 8 * LOST.0 as u64 };
+        cluster.network.get_memory(EVICTED).unwrap().get_words(address, 8).unwrap()[0].load(Relaxed)
+    };
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    assert_ne!(read_start_record(&cluster), 0);
+    wait_for_admission(&mut cluster);
+    assert_eq!(cluster.network.get_event_count("former_member_reset"), 0);
+    assert_eq!(read_start_record(&cluster), 0);
+}

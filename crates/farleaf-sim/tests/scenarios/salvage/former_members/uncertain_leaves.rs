@@ -1,7 +1,9 @@
 //! Leaves that were locked on an evicted primary, when the promoted backup is lost too.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use farleaf_pool::layout::{Geometry, NodeId};
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, Crash, HostId};
 use farleaf_tree::{KeyRange, RecoveryOptions, RecoveryReport};
@@ -170,6 +172,18 @@ fn the_unused_groups_of_an_earlier_loss_discard_no_locked_leaf() {
     let (ranges, absent_counts): (Vec<_>, Vec<_>) = (0..12).map(run_after_loss).unzip();
     assert!(!ranges.concat().is_empty());
     assert_eq!(absent_counts, [0; 12]);
+}
+
+#[test]
+fn a_lost_group_discards_the_locked_leaves() {
+    let (cluster, worker) = create_four_members(0, false, None);
+    // The second word of a table is the epoch in which a recovery has found no copy of its group.
+    let address = Geometry { shard_shift: 10 }.locate_image(0, NodeId(0)).add_offset(8);
+    for memory in cluster.get_servers().iter().filter_map(|&it| cluster.network.get_memory(it)) {
+        memory.get_words(address, 8).unwrap()[0].store(1000, Relaxed);
+    }
+    let scenario = Scenario { is_killed: true, has_splits: true, ..Scenario::default() };
+    assert_ne!(run_scenario_on((cluster, worker), scenario).1, 0);
 }
 
 #[test]
