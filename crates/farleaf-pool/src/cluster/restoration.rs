@@ -4,7 +4,8 @@
 //! former member has it, apart from the commits that were in flight when that member was removed:
 //!
 //! - A former backup can be ahead. No rollback discards such a commit before its group is copied, so it
-//!   may still take effect. If the shard has no new backup, the rollback is recorded, and its node is uncertain.
+//!   may still take effect. If the shard has no new backup, the rollback is recorded, and its node is uncertain
+//!   if it has a mark on the former backup.
 //! - A former primary can be behind in the nodes that are locked on it. [Nobody sees](crate::commit_marks) the
 //!   later version before its group is copied. If the shard has no new backup, readers may see it, and the node
 //!   is [uncertain](NodeState::UNCERTAIN) unless its holder has left a certificate.
@@ -304,8 +305,9 @@ impl<'a> Evidence<'a> {
         let may_differ = |node: &NodeId| {
             let lock_word = locks.get_word((node.0 - table.0) as usize);
             checks_locks && self.certificates.may_be_behind(lock_word, incarnation)
-                || backup_epoch
-                    .is_some_and(|epoch| self.rollback_log.may_have_rollback(*node, epoch))
+                || lock_word != 0
+                    && backup_epoch
+                        .is_some_and(|epoch| self.rollback_log.may_have_rollback(*node, epoch))
         };
         let mut free_nodes = Vec::new();
         for node in list_used_nodes(table, &entries).into_iter().filter(may_differ) {

@@ -3,13 +3,17 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use farleaf_pool::cluster::Shard;
-use farleaf_sim::ServerId;
+use farleaf_sim::{Crash, ServerId};
 
-use crate::harness::{Pool, milliseconds};
+use crate::harness::{MAX_WRITERS, Pool, milliseconds};
 
 #[test]
 fn a_copier_whose_copy_word_has_changed_copies_the_group_again() {
-    let mut pool = Pool::with_workers(1, 4, 1);
+    let mut pool = Pool::with_workers(1, 4, MAX_WRITERS as usize + 1);
+    // A waiting writer would have the group copied again anyway.
+    for (host, _) in pool.workers.drain(..MAX_WRITERS as usize) {
+        pool.network.kill_host(host, Crash::Immediate);
+    }
     pool.network.kill_server(ServerId(0));
     pool.wait_for_members(3);
     let lease = pool.workers[0].1.lease.borrow().clone().unwrap();
@@ -31,5 +35,4 @@ fn a_copier_whose_copy_word_has_changed_copies_the_group_again() {
     pool.get_word(configuration, backup, address).store(0, Relaxed);
     pool.wait_until_stable(3);
     assert_ne!(pool.get_word(configuration, backup, address).load(Relaxed), 0);
-    pool.check_writes();
 }

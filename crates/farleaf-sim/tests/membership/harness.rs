@@ -20,7 +20,7 @@ use farleaf_sim::{HostId, Network, NetworkOptions, ServerId};
 use futures::future::{join_all, select, try_join};
 
 /// Workers beyond this many only hold leases.
-const MAX_WRITERS: u32 = 8;
+pub const MAX_WRITERS: u32 = 8;
 const WRITE_INTERVAL: Duration = Duration::from_millis(10);
 
 pub const fn milliseconds(count: u64) -> Duration {

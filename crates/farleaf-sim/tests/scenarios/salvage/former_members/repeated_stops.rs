@@ -155,9 +155,11 @@ fn a_reinstated_member_that_no_session_has_used_is_raised() {
     let image = cluster.network.stop_server(EVICTED);
     cluster.run_for(Duration::from_secs(5));
     cluster.network.restart_server(SPARE);
-    cluster.wait_until(|it| it.network.get_memory(SPARE).unwrap().get_info().epoch.0 > 0);
+    let get_epoch =
+        |it: &Cluster, server| it.network.get_memory(server).unwrap().get_info().epoch.0;
+    cluster.wait_until(|it| get_epoch(it, SPARE) > 0);
     cluster.network.set_server_paused(SPARE, true);
-    cluster.wait_until(|it| it.network.get_event_count("eviction_chosen") == 3);
+    cluster.wait_until(|it| get_epoch(it, ServerId(2)) > get_epoch(it, SPARE));
     cluster.kill_host(worker, Crash::Immediate);
     cluster.network.set_server_paused(SPARE, false);
     cluster.network.restart_server(LOST);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_pool::layout::{Geometry, NodeId};
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, Crash, HostId};
+use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId};
 use farleaf_tree::{KeyRange, RecoveryOptions, RecoveryReport};
 use fastrand::Rng;
 
@@ -142,7 +142,7 @@ fn an_accepted_loss_keeps_the_entries_of_a_leaf_whose_split_was_in_flight() {
         })
         .1
     };
-    assert_eq!(Vec::from_iter((0..24).map(count_absent_keys)), [0; 24]);
+    assert_eq!(Vec::from_iter((260..284).map(count_absent_keys)), [0; 24]);
 }
 
 #[test]
@@ -197,4 +197,27 @@ fn no_read_waits_for_the_commits_of_a_worker_that_has_closed() {
     cluster.network.kill_server(EVICTED);
     assert_eq!(read_all_keys(&mut cluster, reader), 0);
     assert_eq!(cluster.network.get_event_count("marked_node_awaited"), 0);
+}
+
+#[test]
+fn a_lock_without_a_commit_at_the_stop_of_its_backup_loses_no_key() {
+    let (mut cluster, victim) = create_four_members(1, false, None);
+    read_all_keys(&mut cluster, victim);
+    for (server, direction) in [(EVICTED, Direction::Requests), (LOST, Direction::Replies)] {
+        cluster.network.add_cut(Cut {
+            host: Some(victim),
+            server: Some(server),
+            direction: Some(direction),
+        });
+    }
+    submit_writes(&mut cluster, victim, b"", b"first");
+    cluster.wait_until(|it| it.network.list_lock_words().iter().any(|word| word.server == LOST));
+    cluster.run_for(Duration::from_millis(5));
+    cluster.kill_host(victim, Crash::Immediate);
+    let image = cluster.network.stop_server(EVICTED);
+    cluster.connect_worker();
+    cluster.run_for(Duration::from_secs(3));
+    lose_server(&mut cluster, LOST);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).lost_ranges.len(), 0);
 }
