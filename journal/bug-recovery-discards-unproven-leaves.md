@@ -31,13 +31,22 @@ It costs two more commits under the lock of the sibling. A frozen leaf with entr
 The new schedule made the expected failure `inserts_finish_within_2_s_of_a_cut_at_a_round_trip_of_60_ms` fail before its cut, in the backlog of its slowdown. It did so on 2 of 16 seeds without this change, and its merges end
 a second before the slowdown. It now lets that backlog clear first.
 
-**What remains.** A claimed leaf whose lease was revoked or is of an earlier epoch (but see [an unused eviction](bug-refusal-understates-loss.md)) is still discarded if its right sibling is lost, until a worker has settled
-the claim. It has two histories with the same surviving bytes. In one, nothing has touched its keys since. In the other, the sibling has absorbed the leaf or was rolled back, and has then
-acknowledged a write to one of them, which reached only the two lost servers. No recovery can keep the leaf in the first and discard it in the second.
+**Two losses in turn.** An eviction ends every lease, so a second loss just after it discarded claimed leaves although no compute server had failed. But a group takes no write until it is on its new backup, so every
+write since the eviction has survived. A recovery now finds the last epoch in which a lost group can have taken a write. It keeps a claimed leaf of an unmarked lease of that epoch or a later one, unless another leaf overlaps it.
 
-Only a protocol in which that write first changes a third server would tell them apart. Waiting for the settlement of every ended lease does so, and was not built: it takes seconds, which breaks the 2 s bound, and
-never ends while a claim is in a shard without a backup. A record of each lock that is taken over would narrow the gap, but a promotion frees locks without one.
+Readers may have seen its range without the write that caused the split, so such a leaf is [uncertain](bug-second-loss-just-after-eviction.md): its range is listed, and `--accept-loss` keeps its entries.
+Of 40 simulated runs, 17 lost 2 to 12 of 32 keys that way, and none does now. The configuration has one more field.
 
-**Tests.** `claimed_leaves.rs`, with the seeded bugs `salvage-ignores-revocation` and `salvage-ignores-epoch`, and
-`a_recovery_keeps_the_leaves_of_the_last_splits_of_a_crashed_worker`. `a_crash_at_any_point_of_a_merge_discards_no_leaf_with_a_copy` covers the merges.
+**What remains.** A claimed leaf is still discarded if its lease was revoked, or a planned change has ended it, and both copies of its right sibling are lost before a worker has settled the claim.
+It has two histories with the same surviving bytes. In one, nothing has touched its keys since. In the other, the sibling has absorbed the leaf or was rolled back, and has then
+acknowledged a write to one of them, which reached only the two lost servers. No recovery can keep the leaf in the first and discard it in the second, so that write would have to change a third server first.
+
+| Attempt | Result |
+| --- | --- |
+| Keep every such leaf as uncertain. | Built. After `--accept-loss`, 37 of 400 runs with splits served a value that an acknowledged write had replaced, against none. |
+| A takeover waits for the settlement of the lease. | With 32 inserts in flight, the settlement ended 6 to 31 round trips after the rollback. The wait was emulated by a fixed delay. With 10 round trips the takeover tests pass. With 40, writes resumed after 2.3 s at a round trip of 20 ms, which breaks the 2 s bound after a single fault. The real wait grows with the claims, and never ends while one is in a shard without a backup. |
+| Record each lock that is taken over, on every member. | Not built, since it cannot close the gap: a move or a promotion frees locks without a takeover. A new leaf also does not name its sibling, so each record would need both fences, up to 512 bytes for each lock. |
+
+**Tests.** `claimed_leaves.rs`, with the seeded bugs `salvage-ignores-revocation`, `salvage-ignores-epoch` and `salvage-ignores-lost-writes`, and
+`a_recovery_keeps_the_leaves_of_the_last_splits_of_a_crashed_worker`. `a_crash_at_any_point_of_a_merge_discards_no_leaf_with_a_copy` covers the merges, and `a_session_between_two_losses_discards_no_claimed_leaf` the eviction.
 `a_crash_and_a_revocation_discard_no_leaf_with_a_copy` is expected to fail.

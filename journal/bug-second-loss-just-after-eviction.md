@@ -33,8 +33,16 @@ A delegated insert of `parcel_costs.rs` depends on 6.03 frames, so its limit ros
 The fix was reverted once, because `a_slow_majority_of_the_workers_gives_up_its_leaves` failed with it. The marks had only changed the schedule of that test, which then met
 [another bug](bug-slow-sender-not-late.md).
 
-**What stays open.** A shard without room for a new backup cannot wait, since it must stay readable. Its locked leaves are still uncertain after a second loss, and one whose split or merge was in flight
-loses its entries. No server could take the second copy, so only giving up those reads would prevent it.
+**Splits in flight.** In a shard without a backup, an uncertain leaf and the new leaves of its split overlapped, so all were discarded. That lost 7 to 28 acknowledged keys in 6 of 200 simulated runs, and now in none.
+The new leaves stay as [claimed leaves of an earlier epoch](bug-recovery-discards-unproven-leaves.md), and the uncertain one keeps the range above them. A frozen one stays unless its sibling has absorbed it.
+
+**Locks without a commit.** Each rollback in such a shard made its node uncertain on the former backup, and a full table of rollbacks all nodes. A backup can be ahead only where it has a mark, so the other nodes are now current.
+
+**What stays open.** A shard without room for a new backup cannot wait, since it must stay readable. Its locked leaves are still listed after a second loss, and keep their entries when the loss is accepted.
+No server could take the second copy, so only giving up those reads would prevent it.
+
+Such a leaf loses its entries if a third loss leaves some group without a copy, or if it overlaps a leaf that is uncertain too or whose lease was revoked. Either may then have a later write.
 
 **Tests.** `commits_of_a_killed_worker_at_the_eviction_lose_no_key` with the seeded bug `read-marked-node`, `scenarios/salvage/former_members/uncertain_leaves.rs`,
-`an_uncertain_leaf_stays_only_if_no_other_leaf_can_have_its_range`, and the expected failure `commits_in_flight_in_a_shard_without_a_backup_lose_no_key`. No test fails if a lock attempt ignores a mark.
+`an_uncertain_leaf_stays_only_if_no_other_leaf_can_have_its_range`, and the expected failure `commits_in_flight_in_a_shard_without_a_backup_lose_no_key`.
+`former_members/commit_marks.rs` covers lock attempts and the priority of reads.

@@ -81,16 +81,28 @@ Each test below fails with its mutant and passes without it. None found a bug in
 ## Moved, returning and former members
 
 57 mutants removed one rule each of the search by incarnation, the readmission without a reset, the verification of images and the uncertain leaves. 32 survived the tests of those changes.
-Other tests, most of them new, fail with 18 of them: `membership/moved_members.rs`, `scenarios/salvage/`, and the unit tests of `change`, `rollback_log` and `survey`. The rest have no test:
+Other tests, most of them new, fail with 18 of them: `membership/moved_members.rs`, `scenarios/salvage/`, and the unit tests of `change`, `rollback_log` and `survey`. Of the other 14, four change no answer:
 
 | Mutant | Reason |
 | --- | --- |
 | A survey or a search omits the addresses at which the last lease found members (2). | They are in the list of the process or in the configuration too, so it costs only time. |
 | A search keeps the connection to an old image. | The attempt rejects it again. |
 | An abandoned member is readmitted without a reset. | A salvage forgets its replicas of the shards without a backup. |
-| An uncertain leaf keeps its state after the recovery. | It is a claim of no lease, which the sweep settles. |
-| One empty server replaces two members. | It needs two names for one server, and no test has that in a recovery. |
-| Two processes with different DNS caches relocate a member in turn. | The simulator has one mapping of names. |
-| A former member in a later epoch is used. A readmitted member stays a witness for others. A former primary does not inherit the rollbacks of its time as a backup (3). | Each needs three or more membership faults in one order. No script was written. |
-| A copy clears the lock words first. Uncertain leaves are erased last. A locked free node keeps its image (3). | Each needs a crash or a stale pointer within a few verbs. No script was written. |
-| Uncertain leaves stay although a group is lost. | Unit tests cover the rule and its input, but not the call between them. |
+
+Ten have a test that fails with them, as do three later rules. Where a script would need three faults in one order, the test stores the state in the memory of a server, or calls the rule itself.
+
+| Mutant | Test |
+| --- | --- |
+| An uncertain leaf keeps its state after the recovery. | `a_session_between_two_losses_discards_no_claimed_leaf` |
+| One empty server replaces two members. | `an_empty_server_that_is_listed_twice_replaces_one_member`, `an_empty_server_with_the_names_of_two_members_replaces_one_of_them` |
+| Two processes with different DNS caches relocate a member in turn. | `a_worker_for_which_no_member_has_moved_does_not_undo_a_relocation` |
+| A former member in a later epoch is used. | `a_recovery_takes_nothing_from_an_evicted_member_that_another_pool_has_raised` |
+| A readmitted member stays a witness for others. | `a_readmitted_member_forgets_the_starts_of_the_other_former_members` |
+| A former primary does not inherit the rollbacks of its time as a backup. | `a_former_primary_has_the_rollbacks_of_its_later_time_as_a_backup` |
+| A copy clears the lock words first. | `a_readmitted_primary_keeps_each_lock_until_its_node_is_copied` |
+| Uncertain leaves are erased last. | `uncertain_nodes_precede_the_other_allocated_nodes` |
+| A locked free node keeps its image. | `a_recovery_erases_a_free_node_that_is_locked_on_the_former_primary` |
+| Uncertain leaves stay although a group is lost. | `a_lost_group_discards_the_locked_leaves` |
+| A loss during an interrupted recovery is ignored. | `every_group_counts_as_lost_once_an_interrupted_recovery_has_lost_another_shard` |
+| A lock attempt ignores a commit mark. | `a_lock_attempt_that_finds_a_mark_waits_for_the_copy_of_its_group` |
+| The group of a marked node is copied after those of writes. | `a_read_that_finds_a_mark_does_not_wait_for_the_groups_of_earlier_writes` |
