@@ -22,5 +22,10 @@ After such a second loss, [uncertain leaves](bug-second-loss-just-after-eviction
 
 **Cost.** One more round trip per admission, and one word per copied group of a used extent. `Reset` has one more field, within wire protocol 3. While shards have no backup, a returning server is reset less often.
 
-**Tests.** `scenarios/salvage/former_members/repeated_stops.rs`, with the seeded bug `ignore-saved-marker`, and the test of `Reset` in `control_calls.rs`. The stops wait until nothing is locked. Without that, 2 of 24 seeds listed one
-uncertain leaf, which kept its entries.
+**Tests.** `scenarios/salvage/former_members/repeated_stops.rs`, with the seeded bug `ignore-saved-marker`, and the test of `Reset` in `control_calls.rs`.
+
+## An idle lock
+
+This case is open. If the stops do not wait until nothing is locked, 6 of 288 simulated runs list one uncertain leaf, which keeps its entries. In the two that were traced, a live worker still held its lock after the last acknowledgement,
+and its backup stopped without a replacement. The next session rolls that lock back and records the rollback, although no write was pending.
+`an_idle_lock_at_the_stop_of_its_backup_loses_no_key` is the expected failure.

@@ -103,9 +103,10 @@ fn a_slow_worker_that_has_never_held_a_leaf_finds_that_it_is_slow() {
 #[test]
 fn a_holder_that_is_paused_again_and_again_frees_its_locks_within_2_s() {
     let mut event = RequiredEvent::new("paused_holder_revoked");
-    for period in [400, 650, 800, 850, 900].map(Duration::from_millis) {
-        // Small nodes make most commits split, which takes several steps.
-        let (mut cluster, workers) = create_holders(1, Some(4));
+    let periods = [400, 650, 800, 850, 900].map(Duration::from_millis);
+    // Small nodes make most commits split, which takes several steps.
+    for (period, max_entries) in periods.into_iter().flat_map(|it| [(it, None), (it, Some(4))]) {
+        let (mut cluster, workers) = create_holders(1, max_entries);
         let latencies = measure_inserts(&mut cluster, &workers, 2 * SECOND, |cluster, elapsed| {
             // It runs for less than a round trip, which renews its lease.
             cluster.network.set_host_paused(workers[1], false);

@@ -159,6 +159,11 @@ fn every_entry_with_a_copy_returns_and_the_others_fail_until_the_loss_is_accepte
 
 #[test]
 fn a_write_between_two_losses_survives_in_an_incomplete_backup() {
+    [false, true].into_iter().for_each(write_between_losses);
+}
+
+/// Unless the first lost server `is_restarted`, it may still have copies, so the recovery must be forced.
+fn write_between_losses(is_restarted: bool) {
     let mut options = create_options(Some(8), 1040);
     options.server_count = 4;
     let mut cluster = Cluster::new(1, options);
@@ -169,8 +174,17 @@ fn a_write_between_two_losses_survives_in_an_incomplete_backup() {
     cluster.wait_until(|cluster| cluster.network.get_event_count("eviction_chosen") > 0);
     let keys: Vec<_> = (0..ENTRY_COUNT / 2).step_by(10).map(create_key).collect();
     execute_all(&mut cluster, worker, keys.iter().map(|key| create_put(key, b"new")));
-    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
-    assert!(!run_recovery(&mut cluster, RecoveryOptions::default()).lost_ranges.is_empty());
+    if is_restarted {
+        cluster.network.restart_server(ServerId(0));
+    }
+    cluster.network.restart_server(ServerId(1));
+    let mut report = run_recovery(&mut cluster, RecoveryOptions::default());
+    if !is_restarted {
+        let address = ServerId(0).get_address();
+        assert_eq!(report.refusal, Some(RecoveryRisk::UnreachableCopy { address }));
+        report = run_recovery(&mut cluster, FORCE);
+    }
+    assert!(report.refusal.is_none() && !report.lost_ranges.is_empty(), "{report:?}");
     for key in &keys {
         assert_eq!(get_value(&mut cluster, worker, key).as_deref(), Some(&b"new"[..]));
     }
@@ -215,6 +229,8 @@ fn the_survivor_of_two_members_serves_without_the_other() {
     cluster.network.kill_server(ServerId(0));
     cluster.run_for(Duration::from_secs(2));
     cluster.network.kill_server(ServerId(1));
+    let refusal = run_recovery(&mut cluster, RecoveryOptions::default()).refusal;
+    assert_eq!(refusal, Some(RecoveryRisk::UnfencedServer { address: ServerId(1).get_address() }));
     let report = run_recovery(&mut cluster, FORCE);
     assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
     assert_eq!(cluster.scan_all(worker).len() as u64, ENTRY_COUNT);
@@ -399,14 +415,19 @@ fn create_long_key(index: u64) -> Vec<u8> {
 
 #[test]
 fn a_full_pool_with_long_separators_is_recovered() {
-    let mut options = create_options(None, 16);
+    recover_long_separators(7, 200);
+    recover_long_separators(16, 600);
+}
+
+fn recover_long_separators(capacity_mib: u64, value_length: usize) {
+    let (mut options, value) = (create_options(None, capacity_mib), vec![7; value_length]);
     options.server_count = 12;
     let mut cluster = Cluster::new(1, options);
     let (worker, mut key_count) = (cluster.connect_worker(), 0);
     loop {
         let keys = (key_count..key_count + 200).map(create_long_key);
         let tags: Vec<_> =
-            keys.map(|key| cluster.submit(worker, create_put(&key, &[7; 600]))).collect();
+            keys.map(|key| cluster.submit(worker, create_put(&key, &value))).collect();
         let results: Vec<_> =
             tags.iter().map(|&tag| cluster.wait_for_completion(tag).result).collect();
         if results.iter().all(Result::is_err) {

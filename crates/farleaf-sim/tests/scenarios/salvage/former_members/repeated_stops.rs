@@ -24,14 +24,19 @@ fn wait_for_admission(cluster: &mut Cluster) {
 
 /// Stops the first two of four members. Each server of `returns` then starts in turn, takes some writes, and
 /// stops after `delay`. In place of the last stop, a third member crashes. Checks the history after a
-/// recovery, and returns how many keys are lost.
-fn count_lost_keys(seed: u64, returns: &[usize], delay: Duration, bug: Option<SeededBug>) -> usize {
+/// recovery, and returns how many keys it has listed as lost. Only a leaf that was locked at a stop may have some.
+fn run_stops(
+    seed: u64,
+    returns: &[usize],
+    delay: Duration,
+    waits_for_locks: bool,
+    bug: Option<SeededBug>,
+) -> usize {
     let (mut cluster, worker) = create_pool(seed, 4, bug);
     let mut random = Rng::with_seed(seed);
     let stop_server = |cluster: &mut Cluster, index| {
-        // A locked leaf would be uncertain (journal/bug-second-loss-just-after-eviction.md).
         let deadline = cluster.network.get_time() + Duration::from_secs(60);
-        while !cluster.list_lock_holders().is_empty() {
+        while waits_for_locks && !cluster.list_lock_holders().is_empty() {
             assert!(cluster.network.get_time() < deadline, "a lock is never released");
             cluster.run_for(Duration::from_millis(1));
         }
@@ -51,6 +56,7 @@ fn count_lost_keys(seed: u64, returns: &[usize], delay: Duration, bug: Option<Se
             images[index] = stop_server(&mut cluster, index);
         }
     }
+    let lock_count = cluster.network.get_event_count("lock_rolled_back") as usize;
     // These writes have further groups copied, so that the crash interrupts some copies.
     for index in (0..ENTRY_COUNT).step_by(20) {
         cluster.submit(worker, create_put(&create_key(index), b"last"));
@@ -63,8 +69,17 @@ fn count_lost_keys(seed: u64, returns: &[usize], delay: Duration, bug: Option<Se
     assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, None);
     let lost_count = read_all_keys(&mut cluster, worker);
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
-    cluster.check_history();
+    super::verify_keys_after_accepted_loss(&mut cluster, worker);
+    assert!(
+        lost_count <= 8 * lock_count,
+        "seed {seed}, {returns:?}: {lost_count} keys for {lock_count} locks"
+    );
     lost_count
+}
+
+/// As [`run_stops`], where each stop waits until nothing is locked.
+fn count_lost_keys(seed: u64, returns: &[usize], delay: Duration, bug: Option<SeededBug>) -> usize {
+    run_stops(seed, returns, delay, true, bug)
 }
 
 #[track_caller]
@@ -72,7 +87,17 @@ fn assert_no_loss(returns: &[usize]) {
     for seed in 0..8 {
         let delay = Duration::from_millis(10 + seed * 20);
         assert_eq!(count_lost_keys(seed, returns, delay, None), 0, "seed {seed}, {returns:?}");
+        run_stops(seed, returns, delay, false, None);
     }
+}
+
+/// About one seed in 90 has such a lock (journal/bug-second-stop-during-admission.md).
+#[test]
+#[should_panic(expected = "known issue: the rollback of an idle lock makes its leaf uncertain")]
+fn an_idle_lock_at_the_stop_of_its_backup_loses_no_key() {
+    let is_complete = (0..1000)
+        .all(|seed| run_stops(seed, &[0, 1], Duration::from_millis(130), false, None) == 0);
+    assert!(is_complete, "known issue: the rollback of an idle lock makes its leaf uncertain");
 }
 
 #[test]
