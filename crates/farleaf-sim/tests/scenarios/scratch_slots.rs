@@ -152,6 +152,19 @@ fn workers_that_keep_crashing_block_no_readmission() {
     cluster.finish();
 }
 
+/// A new epoch ends all live leases at once, and their successors need slots too.
+#[test]
+fn live_leases_take_at_most_three_quarters_of_the_slots() {
+    let mut cluster = Cluster::new(1, create_options(None, 4));
+    let max_count = cluster.network.options.memory.scratch_slot_count as usize * 3 / 4;
+    let (workers, last) = (cluster.connect_workers(max_count), cluster.start_worker());
+    assert!(!cluster.run_until(Duration::from_secs(5), |it| it.get_lease(last).is_some()));
+    assert!(cluster.get_status().is_some());
+    cluster.close_worker(workers[0]);
+    cluster.wait_until(|it| it.get_lease(last).is_some());
+    cluster.finish();
+}
+
 /// Kills batches of workers until ended sessions hold all slots but the reserve, and then starts a whole fleet.
 fn rejoin_fleet(
     server_count: usize,
