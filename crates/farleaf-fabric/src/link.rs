@@ -38,6 +38,9 @@ pub enum LinkError {
     /// The handshake failed, for a reason that a retry does not remove.
     #[error("{0}")]
     Incompatible(String),
+    /// This process lacks a descriptor or memory for a socket. That is no evidence about the server.
+    #[error("no socket could be created: {0}")]
+    OutOfResources(String),
 }
 
 /// The state that all links of one fabric share.

@@ -112,7 +112,7 @@ impl Worker {
         let timeout = options.get_connect_timeout();
         let is_permanent = |error: &JoinError| match error {
             // If any server has answered, the pool may be about to evict the unreachable one.
-            JoinError::Unreachable { .. } => {
+            JoinError::Unreachable { .. } | JoinError::OutOfResources { .. } => {
                 !error.is_silence() && fabric.get_traffic().received_bytes == 0
             }
             JoinError::NotFormatted { .. } => true,

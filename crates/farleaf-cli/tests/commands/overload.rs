@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
@@ -245,4 +246,27 @@ fn excess_clients_are_refused_and_leave_descriptors_for_the_pool() {
     pool.nodes[0].restart().unwrap();
     pool.wait_for_redundancy();
     wait_until("a write succeeds", || connections[0].run_command("SET key value") == "+OK");
+}
+
+#[test]
+fn a_client_that_lacks_a_descriptor_evicts_no_member() {
+    let pool = Pool::start(3);
+    pool.run(&["put", "key", "value"]);
+    let mut success_count = 0;
+    let mut exhaustion_count = 0;
+    for descriptor_limit in 6..=12 {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!(r#"ulimit -n {descriptor_limit} && exec "$@""#), "sh"]);
+        let get = pool.create_command(&["get", "key", "--timeout=2s"]);
+        command.arg(get.get_program()).args(get.get_args());
+        command.envs(get.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let output = command.output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        success_count += usize::from(output.status.success());
+        exhaustion_count += usize::from(stderr.contains("Too many open files"));
+        let status: serde_json::Value =
+            serde_json::from_str(&pool.run(&["status", "--json"])).unwrap();
+        assert_eq!(status["evicted_servers"], serde_json::json!([]), "limit {descriptor_limit}");
+    }
+    assert!(success_count > 0 && exhaustion_count > 0, "the limits miss the descriptor count");
 }

@@ -87,7 +87,7 @@ pub async fn replace_server(
     let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
     let first_epoch = OnceCell::new();
     let plan_step = async |lease: &Lease| {
-        if !is_known(lease, old_address) && !is_replaced(lease, old_address, new_address).await {
+        if !is_known(lease, old_address) && !is_replaced(lease, old_address, new_address).await? {
             return Err(ChangeError::NotMember { address: old_address.to_owned() }.into());
         }
         match plan_addition(lease, new_address, false, &first_epoch).await? {
@@ -111,11 +111,15 @@ pub async fn replace_server(
 
 /// Returns whether the new server is a member, and `old_address` is not another name of a member.
 /// After a success the caller stops the server at `old_address`.
-async fn is_replaced(lease: &Lease, old_address: &str, new_address: &str) -> bool {
+async fn is_replaced(
+    lease: &Lease,
+    old_address: &str,
+    new_address: &str,
+) -> Result<bool, JoinError> {
     let configuration = &lease.configuration;
     let is_member = |old: Contact| configuration.find_member(old.info.incarnation).is_some();
-    configuration.find_address(new_address).is_some()
-        && !Contact::connect(&lease.fabric, old_address).await.is_ok_and(is_member)
+    Ok(configuration.find_address(new_address).is_some()
+        && !Contact::probe_address(&lease.fabric, old_address).await?.is_some_and(is_member))
 }
 
 fn is_known(lease: &Lease, address: &str) -> bool {

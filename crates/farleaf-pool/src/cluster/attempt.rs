@@ -280,6 +280,7 @@ impl<'a> Attempt<'a> {
                         Err(error) => error,
                     }
                 }
+                Err(error @ JoinError::OutOfResources { .. }) => return Err(error),
                 // Another member has accepted this process, so the fault is that of this one.
                 Err(JoinError::Incompatible { address, reason }) => {
                     JoinError::Unreachable { address, reason }
@@ -493,8 +494,10 @@ async fn connect_persistently(fabric: &Fabric, address: &str) -> Result<Contact,
     loop {
         connections.push(Contact::connect(fabric, address));
         let first = fabric.run_with_timeout(PARALLEL_CONNECT_DELAY, connections.select_next_some());
-        if let Some(result) = first.await {
-            return result;
+        match first.await {
+            Some(Err(JoinError::OutOfResources { .. })) if !connections.is_empty() => {}
+            Some(result) => return result,
+            None => {}
         }
     }
 }

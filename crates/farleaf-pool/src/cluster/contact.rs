@@ -131,6 +131,17 @@ impl Contact {
         Self::describe_link(fabric, fabric.connect(address)).await
     }
 
+    /// Returns `None` if no compatible server answers at `address`. It fails if no attempt could be made.
+    pub(super) async fn probe_address(
+        fabric: &Fabric,
+        address: &str,
+    ) -> Result<Option<Self>, JoinError> {
+        match Self::connect(fabric, address).await {
+            Err(error @ JoinError::OutOfResources { .. }) => Err(error),
+            result => Ok(result.ok()),
+        }
+    }
+
     /// Asks the server of `link`, which has had no lease, to describe itself.
     pub(super) async fn describe_link(fabric: &Fabric, link: Rc<Link>) -> Result<Self, JoinError> {
         let (info, starts) =

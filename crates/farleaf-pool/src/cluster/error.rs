@@ -18,6 +18,8 @@ pub enum JoinError {
     NoAddress,
     #[error("unreachable memory server {address}: {reason}")]
     Unreachable { address: String, reason: String },
+    #[error("this process cannot create a socket for memory server {address}: {reason}")]
+    OutOfResources { address: String, reason: String },
     #[error("memory server {address} refused the connection: {reason}")]
     Incompatible { address: String, reason: String },
     #[error("memory server {address} is not formatted: run `farleaf init`")]
@@ -72,6 +74,7 @@ impl JoinError {
         match error {
             LinkError::Incompatible(reason) => Self::Incompatible { address, reason },
             LinkError::Disconnected(reason) => Self::Unreachable { address, reason },
+            LinkError::OutOfResources(reason) => Self::OutOfResources { address, reason },
             LinkError::LeaseEnded => Self::Reconfiguring,
         }
     }

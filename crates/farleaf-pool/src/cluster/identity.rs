@@ -37,7 +37,7 @@ pub(super) async fn confirm_pool(
         None => 2 * member_count <= seed_addresses.len(),
     };
     let check_server = async |address: &String| {
-        let Ok(contact) = Contact::connect(fabric, address).await else { return Ok(()) };
+        let Some(contact) = Contact::probe_address(fabric, address).await? else { return Ok(()) };
         if contact.info.epoch > Epoch(0) && !is_member(&contact) {
             let read_claim = read_word(&contact.link, CLAIM_WORD);
             let pool_id = match contact.run_with_lease(fabric, read_claim).await {
@@ -72,7 +72,8 @@ async fn reject_copy(
 ) -> Result<(), JoinError> {
     if configuration.find_address(contact.link.get_address()).is_none()
         && let Some(member) = configuration.find_member(contact.info.incarnation)
-        && let Ok(original) = Contact::connect(fabric, &configuration.members[member].address).await
+        && let Some(original) =
+            Contact::probe_address(fabric, &configuration.members[member].address).await?
         && original.info.incarnation == contact.info.incarnation
         && original.starts.diverges_from(&contact.starts)
     {

@@ -102,7 +102,7 @@ impl Suspicion<'_> {
             Either::Right((loss, _)) => loss,
         };
         let Some(loss) = loss else {
-            // The server runs, so only the link is slow or broken.
+            // Only the link is known to be slow or broken.
             self.joiner.clear_suspect();
             let failure = pin!(self.link.wait_for_failure());
             return match fabric.run_with_timeout(timeout, select(reply, failure)).await {
@@ -127,7 +127,7 @@ impl Suspicion<'_> {
     }
 
     /// Opens a new connection to the suspect, which waits behind no backlog of this worker. Returns
-    /// the evidence of a loss, or `None` if the member runs.
+    /// the evidence of a loss, or `None` if the member runs or cannot be probed.
     async fn probe_suspect(&self) -> Option<JoinError> {
         let PartialLease { fabric, configuration, .. } = self.others;
         let incarnation = configuration.members[self.suspect].incarnation;
@@ -141,10 +141,10 @@ impl Suspicion<'_> {
             Err(error) => error,
         };
         if !matches!(error, JoinError::Restarted { .. }) {
-            // The cause may be local, such as a lack of file descriptors.
+            // The cause may be a lack of file descriptors, on either side.
             self.link.wait_for_failure().await;
         }
-        Some(error)
+        (!matches!(error, JoinError::OutOfResources { .. })).then_some(error)
     }
 
     /// Waits for the second half of the silence timeout, which starts when all other members have

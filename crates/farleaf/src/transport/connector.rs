@@ -13,6 +13,7 @@ use farleaf_fabric::handshake::{ClientHandshake, MESSAGE_BYTES, Message, Token};
 use farleaf_fabric::{Fabric, LinkError, Sleep};
 use mio::net::TcpStream;
 use mio::{Interest, Registry};
+use rustix::io::Errno;
 
 use super::framing::create_closed_error;
 use super::resolver::{Resolution, has_expired};
@@ -67,7 +68,7 @@ impl Connector {
                     self.handshakes.push(handshake);
                     self.attempt_timer = Some(self.fabric.sleep(ATTEMPT_DELAY));
                 }
-                Err(error) => self.record_failure(convert_error(error)),
+                Err(error) => self.record_failure(convert_socket_error(error)),
             }
         }
         if self.handshakes.is_empty() { Err(self.error.clone()) } else { Ok(()) }
@@ -102,6 +103,17 @@ impl Connector {
 
 pub(super) fn convert_error(error: io::Error) -> LinkError {
     LinkError::Disconnected(error.to_string())
+}
+
+/// Converts an error of the creation of a socket.
+fn convert_socket_error(error: io::Error) -> LinkError {
+    match Errno::from_io_error(&error) {
+        // `ENOSPC` is the limit of epoll watches.
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOBUFS | Errno::NOSPC) => {
+            LinkError::OutOfResources(error.to_string())
+        }
+        _ => convert_error(error),
+    }
 }
 
 /// Includes connecting: the server sends first, so the first read reports a failed connect.

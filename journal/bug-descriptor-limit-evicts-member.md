@@ -1,0 +1,16 @@
+# A client that lacks one file descriptor evicts a healthy member
+
+**Found by** a model-run test of the library and the commands.
+
+**How it showed.** `farleaf get` under `ulimit -n 8`, as the only compute server of a pool of three, exited with 0 and left 42 of 63 shards with one copy. The next crash stopped the pool until `recover`.
+
+**Cause.** Every error of `socket` counted as a failed connection to that member, and a lone process has all votes. The checks for a second pool, for a copy of an image and for the old server of a
+replacement also took it for an absent server.
+
+**Fix.** A lack of descriptors, memory or epoll watches is `JoinError::OutOfResources`. It ends the attempt to join, which is repeated until the timeout, and leads to no report.
+
+`EADDRNOTAVAIL` still counts as a failed connection. It is also the result for the IPv6 address of a name on a host without IPv6, where it would prevent every eviction. So does a failed first lookup of a name, whose cause `getaddrinfo` does not reliably report.
+
+**Cost.** A process needs a descriptor for each member, even for a dead one that is not yet evicted.
+
+**Test.** `a_client_that_lacks_a_descriptor_evicts_no_member`. No test reaches the three checks.
