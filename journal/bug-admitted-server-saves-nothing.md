@@ -8,8 +8,10 @@
 
 **Fix.** The proposer sets a metadata word on the server between its claim and its proposal, and a server with that word saves at epoch 0 too. The claim word was not used, since `init` sets it too, and a restart clears an interrupted `init`.
 
+The empty servers that `recover` chooses had the same gap, which a second model-run test found. A graceful restart of one counted as a further loss, so the next run discarded all uncertain leaves: up to 2,677 of 40,000 keys. They now get the word too.
+
 A pool of two whose third member is not installed yet still [stops](bug-documented-stops.md) if one of the two is killed. `recover --force` then keeps every key.
 
 **Cost.** None beyond that image.
 
-**Test.** `a_pool_resumes_if_one_server_is_killed_and_the_others_save_during_an_admission`.
+**Tests.** `a_successor_saves_an_image_from_the_choice_of_its_recovery_on` and `a_pool_resumes_if_one_server_is_killed_and_the_others_save_during_an_admission`.

@@ -8,9 +8,11 @@
 
 **Fix.** Before a worker votes, it copies the record of each missing member to the members that have none.
 
-The records of *former* members are not copied to a later one. It lacks their [rollback records](bug-returning-server-reset.md), so it must not count as a witness. A former member is thus of no use once every member
-that took part in its eviction is gone.
+**The same loss for former members.** Their records were at first not copied, since a later member lacks the [rollback records](bug-returning-server-reset.md). A second model-run test showed the price. With unequal capacities,
+each small member can restart gracefully while a large one is stopped. The last witness is then the server whose crash makes the stopped one needed, and `recover` lost 28% of the keys.
 
-**Cost.** At most one more round trip before a vote.
+Before a vote or a session, a worker now gives each member that lacks the record of a former member the rollback records and the certificates of a witness, and then that record. It does not if the witnesses disagree.
 
-**Test.** `a_new_member_is_a_witness_for_one_that_stops_before_their_first_session`.
+**Cost.** At most one more round trip before a vote. After an admission while shards lack a backup, the first leases read 60 KiB and take up to three more round trips.
+
+**Tests.** `former_members/witnesses.rs` and `a_new_member_is_a_witness_for_one_that_stops_before_their_first_session`.

@@ -1,6 +1,6 @@
 # A member that failed before its first session made `recover` give up intact copies
 
-**Found by.** A model-run review of the admissions. The simulator reproduced both cases.
+**Found by.** A model-run review of the admissions. The simulator reproduced both cases. A model-run test on real processes lost 30% of the keys to the first, also when two evicted servers returned together.
 
 | Case | How it showed | Cause | Fix |
 | --- | --- | --- | --- |

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::Call;
 use farleaf_fabric::wire::SAVE_REQUEST_WORD;
-use farleaf_fabric::{Epoch, SeededBug};
+use farleaf_fabric::{Epoch, Link, SeededBug};
 use futures::future::{try_join, try_join_all};
 
 use super::change::Change;
@@ -108,18 +108,21 @@ async fn prepare_admission_at(
     if contact.info.epoch > Epoch(0) {
         return Err(JoinError::Reconfiguring.into());
     }
-    // The server is a member once the change is chosen, which can be long before its epoch rises.
-    let claim = async {
-        let is_claimed = claim_server(&contact.link, configuration.pool_id).await?;
-        if is_claimed {
-            wait_for_verb(&contact.link, contact.link.write_word(SAVE_REQUEST_WORD, 1)).await?;
-        }
-        Ok(is_claimed)
-    };
+    let claim = claim_candidate(&contact.link, configuration.pool_id);
     if !contact.run_with_lease(fabric, claim).await? {
         return Err(JoinError::OtherPool { address: address.to_owned() }.into());
     }
     Ok(change)
+}
+
+/// As [`claim_server`], and makes the server save an image from now on. It is a member once its change is
+/// chosen, which can be long before its epoch rises.
+pub(super) async fn claim_candidate(link: &Link, pool_id: u64) -> Result<bool, JoinError> {
+    let is_claimed = claim_server(link, pool_id).await?;
+    if is_claimed {
+        wait_for_verb(link, link.write_word(SAVE_REQUEST_WORD, 1)).await?;
+    }
+    Ok(is_claimed)
 }
 
 /// Returns the former member that runs at `contact`, if a recovery could need one of its replicas.
@@ -140,7 +143,7 @@ async fn find_needed_member<'a>(
 }
 
 /// Makes `former`, which runs at `contact`, no witness for the other former members: it has missed records
-/// about them. Returns whether each of its replicas of a shard without a backup is complete.
+/// about them, which the next lease copies. Returns whether each of its replicas of a shard without a backup is complete.
 async fn prepare_needed_member(
     lease: &Lease,
     contact: &Contact,

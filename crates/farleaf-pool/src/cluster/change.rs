@@ -317,8 +317,8 @@ impl Configuration {
 
     /// Removes a member that has no replica, and remembers its address for a readmission.
     fn evict_empty_member(&mut self, member: usize) {
-        let Member { address, incarnation, is_draining, .. } = self.remove_member(member);
-        if !is_draining && self.find_address(&address).is_none() {
+        let Member { address, incarnation, .. } = self.remove_member(member);
+        if self.find_address(&address).is_none() {
             let (epoch, is_discarded, adds_shards) = (self.epoch, false, false);
             self.evicted_servers.push(EvictedServer {
                 address,

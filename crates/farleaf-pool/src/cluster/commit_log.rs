@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Address, Incarnation, LeaseId, Purpose, SeededBug};
+use farleaf_fabric::{Address, Incarnation, LeaseId, Link, Purpose, ReplyData, SeededBug};
 use futures::future::{join, join_all, select_all, try_join_all};
 
 use super::configuration::{Configuration, Shard};
@@ -192,11 +192,8 @@ pub(super) struct Certificates(BTreeSet<u64>);
 
 impl Certificates {
     pub(super) async fn read(lease: &PartialLease) -> Result<Self, JoinError> {
-        let length = CERTIFICATE_COUNT as usize * WORD_BYTES;
-        let reads = lease
-            .list_links()
-            .map(|(_, it)| wait_for_verb(it, it.read(locate_certificate(0), length)));
-        let tables = try_join_all(reads).await?;
+        let tables =
+            try_join_all(lease.list_links().map(|(_, link)| read_certificates(link))).await?;
         let words = tables.iter().flat_map(|table| table.as_chunks().0);
         Ok(Self(words.map(|word| u64::from_le_bytes(*word)).collect()))
     }
@@ -209,6 +206,20 @@ impl Certificates {
                 || !self.0.contains(&encode_certificate(holder, incarnation))
         })
     }
+}
+
+async fn read_certificates(link: &Link) -> Result<ReplyData, JoinError> {
+    wait_for_verb(link, link.read(locate_certificate(0), CERTIFICATE_COUNT as usize * WORD_BYTES))
+        .await
+}
+
+/// Posts the certificates of `source` to `target`. If that replaces a later one, the other members still have it.
+pub(super) async fn copy_certificates(source: &Link, target: &Link) -> Result<(), JoinError> {
+    let words = read_certificates(source).await?;
+    for slot in (0..CERTIFICATE_COUNT).filter(|&slot| words.get_word(slot as usize) != 0) {
+        target.write_word(locate_certificate(slot), words.get_word(slot as usize));
+    }
+    Ok(())
 }
 
 fn encode_certificate(lease: LeaseId, incarnation: Incarnation) -> u64 {

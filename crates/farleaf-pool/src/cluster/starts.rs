@@ -4,6 +4,9 @@
 //! records the last of them on every member that its lease is open on. So each write that an image
 //! lacks was preceded by the record of a start that the image lacks too.
 //!
+//! A member with the record of a former member is a *witness* for it, and has all of its rollback records. A later
+//! member gets both from a witness, before any vote or session.
+//!
 //! If all members that answer have resumed from images, only a missing one can have such a record. So
 //! that one is not evicted unless it has lost its data.
 
@@ -13,8 +16,9 @@ use std::rc::Rc;
 
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Address, Incarnation, Link, ReplyData, SeededBug, StartId};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 
+use super::commit_log::copy_certificates;
 use super::configuration::{Configuration, Member};
 use super::contact::{Contact, describe_server};
 use super::error::JoinError;
@@ -85,6 +89,8 @@ pub(super) struct OutdatedRecord<'a> {
     address: Address,
     word: u64,
     latest: u64,
+    /// For a former member: a member that has `latest`.
+    witness: Option<&'a Link>,
 }
 
 /// The starts that one worker knows to be recorded.
@@ -133,7 +139,13 @@ impl KnownStarts {
         starts: &[Option<Starts>],
     ) -> Result<Vec<OutdatedRecord<'a>>, JoinError> {
         let members = &lease.configuration.members;
-        let slot_count = members.iter().map(|it| usize::from(it.start_slot) + 1).max().unwrap_or(0);
+        let former_members = lease.configuration.former_members.iter().map(|it| &it.member);
+        let slot_count = members
+            .iter()
+            .chain(former_members)
+            .map(|it| usize::from(it.start_slot) + 1)
+            .max()
+            .unwrap_or(0);
         let tables = try_join_all(lease.list_links().map(|(_, link)| {
             wait_for_verb(link, link.read(locate_start_record(0), slot_count * WORD_BYTES))
         }));
@@ -149,7 +161,7 @@ impl KnownStarts {
                     && let Some(latest) =
                         tables.iter().map(get_record).find(|&it| is_record_of(it, member))
                 {
-                    outdated.push(OutdatedRecord { link, address, word, latest });
+                    outdated.push(OutdatedRecord { link, address, word, latest, witness: None });
                 }
                 let Some(starts) = &starts[index] else { continue };
                 let latest = starts.get_latest();
@@ -157,7 +169,7 @@ impl KnownStarts {
                     self.own.borrow_mut().insert(member.incarnation, word);
                     has_mismatch = true;
                 } else if word != latest && lease.members[index].is_some() {
-                    outdated.push(OutdatedRecord { link, address, word, latest });
+                    outdated.push(OutdatedRecord { link, address, word, latest, witness: None });
                 }
             }
         }
@@ -165,6 +177,7 @@ impl KnownStarts {
             lease.fabric.count_event("old_image_detected");
             return Err(JoinError::Reconfiguring);
         }
+        outdated.extend(lease.list_missing_former_records(&tables));
         Ok(outdated)
     }
 
@@ -176,12 +189,23 @@ impl KnownStarts {
         starts: &[Option<Starts>],
     ) -> Result<(), JoinError> {
         let swap_record = async |record: OutdatedRecord<'_>| {
-            let OutdatedRecord { link, address, word, latest } = record;
+            let OutdatedRecord { link, address, word, latest, .. } = record;
             let swap = wait_for_verb(link, link.compare_and_swap(address, word, latest));
             let is_recorded = [word, latest].contains(&swap.await?.get_word(0));
             is_recorded.then_some(()).ok_or(JoinError::Reconfiguring)
         };
-        try_join_all(self.verify(lease, starts).await?.into_iter().map(swap_record)).await?;
+        let outdated = self.verify(lease, starts).await?;
+        let pairs = outdated.iter().filter_map(|record| Some((record.witness?, record.link)));
+        let pairs: BTreeMap<_, _> =
+            pairs.map(|it| ((it.0.get_address(), it.1.get_address()), it)).collect();
+        try_join_all(pairs.into_values().map(|(witness, target)| {
+            try_join(
+                lease.copy_rollback_records(witness, target),
+                copy_certificates(witness, target),
+            )
+        }))
+        .await?;
+        try_join_all(outdated.into_iter().map(swap_record)).await?;
         if lease.fabric.has_bug(SeededBug("forget-used-starts")) {
             return Ok(());
         }
@@ -226,6 +250,37 @@ impl PartialLease {
         let records = self.read_records_of_slot(member.start_slot).await?;
         Ok(records.contains(&encode_unused_record(member.incarnation))
             && !records.iter().any(|&it| is_record_of(it, member)))
+    }
+
+    /// Returns the records of former members that some open members lack, and on which the others agree.
+    /// `tables` has the records of each open member.
+    fn list_missing_former_records(&self, tables: &[ReplyData]) -> Vec<OutdatedRecord<'_>> {
+        let Configuration { members, former_members, .. } = &*self.configuration;
+        // A slot belongs to its latest user.
+        let mut by_slot: BTreeMap<_, _> =
+            former_members.iter().map(|it| (it.member.start_slot, &it.member)).collect();
+        members.iter().for_each(|member| _ = by_slot.remove(&member.start_slot));
+        let mut missing = Vec::new();
+        for (slot, former) in by_slot {
+            let words = tables.iter().map(|table| table.get_word(slot.into()));
+            let records: Vec<_> = self.list_links().map(|(_, link)| &**link).zip(words).collect();
+            let mut starts = records.iter().filter(|it| is_record_of(it.1, former));
+            let unused = records.iter().find(|it| it.1 == encode_unused_record(former.incarnation));
+            if let Some(&(witness, latest)) = starts.next().or(unused)
+                && starts.all(|it| it.1 == latest)
+            {
+                let (address, witness) = (locate_start_record(slot), Some(witness));
+                let others = records.iter().filter(|it| it.1 != latest);
+                missing.extend(others.map(|&(link, word)| OutdatedRecord {
+                    link,
+                    address,
+                    word,
+                    latest,
+                    witness,
+                }));
+            }
+        }
+        missing
     }
 
     async fn read_records_of_slot(&self, start_slot: u8) -> Result<Vec<u64>, JoinError> {

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use farleaf_fabric::Epoch;
 use futures::future::join_all;
 
+use super::admission::claim_candidate;
 use super::change::{Change, MAX_SUCCESSORS, Successor};
 use super::configuration::{MAX_ADDRESS_BYTES, Member};
 use super::contact::Contact;
 use super::error::{ChangeError, JoinError};
-use super::format::claim_server;
 use super::lease::PartialLease;
 use super::metadata::RecordSlot;
 
@@ -59,7 +59,7 @@ impl PartialLease {
         let Self { fabric, configuration, .. } = self;
         let contact = Contact::connect(fabric, address).await.ok()?;
         let extent_count = Member::count_extents(&contact.info, configuration.geometry);
-        let claim = claim_server(&contact.link, configuration.pool_id);
+        let claim = claim_candidate(&contact.link, configuration.pool_id);
         let is_usable = contact.info.epoch == Epoch(0)
             && configuration.find_member(contact.info.incarnation).is_none()
             && configuration.matches_scratch(&contact.info)

@@ -190,3 +190,25 @@ fn a_drain_survives_a_crash_and_a_lost_server_at_any_time() {
         pool.check_writes();
     }
 }
+
+#[test]
+fn a_server_that_is_evicted_during_its_drain_is_readmitted_if_the_pool_needs_it() {
+    let mut pool = Pool::with_workers(1, 4, 1);
+    let addresses = pool.get_addresses();
+    let (host, result) =
+        pool.network.spawn_task(async move |it| drain_server(&it, &addresses, &addresses[0]).await);
+    pool.wait_for_workers(|_, it| {
+        it.get_configuration().is_some_and(|it| it.members[0].is_draining)
+    });
+    pool.network.set_host_paused(host, true);
+    let image = pool.network.stop_server(ServerId(0));
+    pool.wait_until_stable(3);
+    pool.network.kill_server(ServerId(1));
+    pool.wait_for_members(2);
+    pool.network.set_host_paused(host, false);
+    pool.network.run_for(Duration::from_secs(5));
+    assert_eq!(result.take(), Some(Err(ChangeError::TooFewMembers { member_count: 2 }.into())));
+    pool.network.resume_server(ServerId(0), image.as_ref());
+    pool.wait_until_stable(3);
+    pool.check_writes();
+}

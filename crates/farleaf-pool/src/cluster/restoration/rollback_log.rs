@@ -3,10 +3,10 @@
 //! A rollback in a shard without a backup cannot wait for the copy of its group. So it first adds its node to
 //! a hash table on every member. A word has the epoch in its high half and the node in its low half.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Epoch, Link};
+use farleaf_fabric::{Epoch, Link, ReplyData};
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -52,6 +52,48 @@ impl Lease {
     }
 }
 
+impl PartialLease {
+    /// Adds the records of `source` that a former member may need to the table of `target`.
+    pub(in crate::cluster) async fn copy_rollback_records(
+        &self,
+        source: &Link,
+        target: &Link,
+    ) -> Result<(), JoinError> {
+        let (source_words, oldest_epoch) =
+            (read_table(source).await?, self.configuration.former_members[0].epoch);
+        let is_needed = |word: &u64| word >> 32 >= oldest_epoch.0;
+        let list_records = |words: &ReplyData| -> BTreeSet<_> {
+            (0..OVERFLOW_INDEX).map(|index| words.get_word(index)).filter(is_needed).collect()
+        };
+        let (records, overflow_epoch) =
+            (list_records(&source_words), source_words.get_word(OVERFLOW_INDEX));
+        if records.is_empty() && overflow_epoch < oldest_epoch.0 {
+            return Ok(());
+        }
+        // Each pass finds the records whose swaps have failed in the previous one.
+        loop {
+            let words = read_table(target).await?;
+            let mut missing = (&records - &list_records(&words)).into_iter();
+            let free_indexes = (0..OVERFLOW_INDEX).filter(|&it| !is_needed(&words.get_word(it)));
+            let mut changes: Vec<_> = free_indexes.zip(&mut missing).collect();
+            let overflow_epoch = missing.map(|record| record >> 32).fold(overflow_epoch, u64::max);
+            if overflow_epoch > words.get_word(OVERFLOW_INDEX) {
+                changes.push((OVERFLOW_INDEX, overflow_epoch));
+            } else if changes.is_empty() {
+                return Ok(());
+            }
+            for (index, word) in changes {
+                target.compare_and_swap(locate_rollback_record(index), words.get_word(index), word);
+            }
+        }
+    }
+}
+
+async fn read_table(link: &Link) -> Result<ReplyData, JoinError> {
+    wait_for_verb(link, link.read(locate_rollback_record(0), ROLLBACK_RECORD_COUNT * WORD_BYTES))
+        .await
+}
+
 /// The records on all members.
 #[derive(Default)]
 pub(super) struct RollbackLog {
@@ -62,11 +104,8 @@ pub(super) struct RollbackLog {
 
 impl RollbackLog {
     pub(super) async fn read(lease: &PartialLease) -> Result<Self, JoinError> {
-        let (mut log, length) = (Self::default(), ROLLBACK_RECORD_COUNT * WORD_BYTES);
-        let reads = lease
-            .list_links()
-            .map(|(_, it)| wait_for_verb(it, it.read(locate_rollback_record(0), length)));
-        for words in try_join_all(reads).await? {
+        let mut log = Self::default();
+        for words in try_join_all(lease.list_links().map(|(_, link)| read_table(link))).await? {
             log.overflow_epoch = log.overflow_epoch.max(Epoch(words.get_word(OVERFLOW_INDEX)));
             for word in (0..OVERFLOW_INDEX).map(|index| words.get_word(index)) {
                 let epoch = log.epochs.entry(NodeId(word as u32)).or_default();

@@ -4,6 +4,7 @@ mod commit_marks;
 mod previews;
 mod repeated_stops;
 mod uncertain_leaves;
+mod witnesses;
 
 use std::panic::catch_unwind;
 use std::time::Duration;
@@ -230,7 +231,6 @@ fn a_recovery_finds_a_member_that_was_evicted_during_its_drain() {
     wait_for_eviction(&mut cluster, worker);
     cluster.network.restart_server(LOST);
     cluster.network.resume_server(EVICTED, image.as_ref());
-    // Its address is neither in the list nor an evicted one.
     cluster.engine_options.memory_servers.remove(EVICTED.0);
     let report = run_recovery(&mut cluster, RecoveryOptions::default());
     assert!(report.lost_shards > 0);

@@ -6,7 +6,9 @@ use farleaf_pool::cluster::{ChangeError, RecoveryError};
 use farleaf_sim::ServerId;
 use farleaf_tree::recover_pool;
 
-use super::{ENTRY_COUNT, FORCE, accept_loss, create_loaded_pool, run_recovery, scan_around};
+use super::{
+    ENTRY_COUNT, FORCE, accept_loss, create_loaded_pool, run_recovery, scan_around, start_recovery,
+};
 use crate::support::*;
 
 #[test]
@@ -50,4 +52,13 @@ fn an_empty_server_that_is_listed_twice_replaces_one_member() {
     addresses.extend(vec![cluster.network.add_server().get_address(); 2]);
     let result = cluster.run_task(async move |it| recover_pool(&it, &addresses, FORCE).await);
     assert_eq!(result, Err(RecoveryError::Invalid(ChangeError::NoRoomForLostShards)));
+}
+
+#[test]
+fn a_successor_saves_an_image_from_the_choice_of_its_recovery_on() {
+    let (mut cluster, _) = create_loaded_pool(4);
+    (0..2).for_each(|index| cluster.network.restart_server(ServerId(index)));
+    start_recovery(&mut cluster, FORCE, 0);
+    cluster.wait_until(|cluster| cluster.network.get_event_count("recovery_step_chosen") > 0);
+    assert!(cluster.network.stop_server(ServerId(0)).is_some());
 }

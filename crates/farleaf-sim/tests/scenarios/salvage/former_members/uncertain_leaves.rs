@@ -201,7 +201,12 @@ fn no_read_waits_for_the_commits_of_a_worker_that_has_closed() {
 
 #[test]
 fn a_lock_without_a_commit_at_the_stop_of_its_backup_loses_no_key() {
-    let (mut cluster, victim) = create_four_members(1, false, None);
+    assert_eq!(Vec::from_iter((0..8).map(count_ranges_after_unused_locks)), [0; 8]);
+}
+
+/// Kills a worker that has locked leaves on [`LOST`] and committed none. Returns how many ranges a recovery lists.
+fn count_ranges_after_unused_locks(seed: u64) -> usize {
+    let (mut cluster, victim) = create_four_members(seed, false, None);
     read_all_keys(&mut cluster, victim);
     for (server, direction) in [(EVICTED, Direction::Requests), (LOST, Direction::Replies)] {
         cluster.network.add_cut(Cut {
@@ -219,5 +224,5 @@ fn a_lock_without_a_commit_at_the_stop_of_its_backup_loses_no_key() {
     cluster.run_for(Duration::from_secs(3));
     lose_server(&mut cluster, LOST);
     cluster.network.resume_server(EVICTED, image.as_ref());
-    assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).lost_ranges.len(), 0);
+    run_recovery(&mut cluster, RecoveryOptions::default()).lost_ranges.len()
 }
