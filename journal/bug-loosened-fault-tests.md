@@ -52,7 +52,7 @@ A second model-run review read every removed or changed line of the tests and ch
 
 | Earlier form | Result | Now |
 | --- | --- | --- |
-| `repeated_stops.rs` stops servers while leaves are locked. | **6 of 288 runs list a leaf as lost.** It keeps its entries. | Restored beside the later form, where only a rolled-back lock excuses a leaf. [That leaf](bug-second-stop-during-admission.md#an-idle-lock) is an expected failure. |
+| `repeated_stops.rs` stops servers while leaves are locked. | **6 of 288 runs list a leaf as lost.** It keeps its entries. | Restored beside the later form. [That leaf](bug-second-stop-during-admission.md#an-idle-lock) is no longer listed. |
 | An `MGET` is answered within 1.2 timeouts. Three tests allowed 2. | The replies take up to 1.03. | One allows 1.2. In two the deadline itself can be 1.2, so they allow 4/3, which is the documented 2 s at the default. Their timeouts are two or three times as long, which leaves time for the scheduler. |
 | A scan behind rolling deletes ends within 550 ms, on one seed. It became 900 ms on 12. | 505 to 675 ms over 100 seeds, and 605 on that one | 750 ms. The earlier limit ignored the documented restarts. If no leaf is empty at the start, none of 100 seeds exceeds it. |
 | An insert depends on at most 6 frames. It became 6.1. | 5.35 on the fast network. On the slow one, its seed takes 6.03 and the next four 5.84 to 5.88. | 6 on the fast network, and for the mean of four seeds on the slow one. That one seed keeps 6.1, since any change of its schedule could end an expected failure. |

@@ -37,6 +37,9 @@ The fix was reverted once, because `a_slow_majority_of_the_workers_gives_up_its_
 The new leaves stay as [claimed leaves of an earlier epoch](bug-recovery-discards-unproven-leaves.md), and the uncertain one keeps the range above them. A frozen one stays unless its sibling has absorbed it.
 
 **Locks without a commit.** Each rollback in such a shard made its node uncertain on the former backup, and a full table of rollbacks all nodes. A backup can be ahead only where it has a mark, so the other nodes are now current.
+A mark outlasts its commit by up to a tick. So a worker also records no rollback of its own earlier lock if the primary had acknowledged every commit of that node. Another worker cannot know that, and still records it.
+
+**An unrelated member.** A repeated `recover` discarded all uncertain leaves if any further member was missing. It now does so only if that loses a shard.
 
 **What stays open.** A shard without room for a new backup cannot wait, since it must stay readable. Its locked leaves are still listed after a second loss, and keep their entries when the loss is accepted.
 No server could take the second copy, so only giving up those reads would prevent it.

@@ -26,6 +26,6 @@ After such a second loss, [uncertain leaves](bug-second-loss-just-after-eviction
 
 ## An idle lock
 
-This case is open. If the stops do not wait until nothing is locked, 6 of 288 simulated runs list one uncertain leaf, which keeps its entries. In the two that were traced, a live worker still held its lock after the last acknowledgement,
-and its backup stopped without a replacement. The next session rolls that lock back and records the rollback, although no write was pending.
-`an_idle_lock_at_the_stop_of_its_backup_loses_no_key` is the expected failure.
+If the stops did not wait until nothing was locked, 6 of 288 simulated runs listed one uncertain leaf, which kept its entries. In the two that were traced, a live worker still held its lock after the last acknowledgement,
+and its backup stopped without a replacement. The next session rolled that lock back and recorded the rollback, although no write was pending.
+A worker [no longer does so](bug-second-loss-just-after-eviction.md) for its own lock, and none of 1,000 seeds lists a leaf. `an_idle_lock_at_the_stop_of_its_backup_loses_no_key` runs five that did.

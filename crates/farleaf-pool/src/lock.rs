@@ -136,7 +136,7 @@ impl Session {
             let previous_word = wait_for_reply(swap).await.get_word(0);
             if previous_word == expected_word {
                 if is_takeover {
-                    self.roll_back(node, &image).await;
+                    self.roll_back(node, previous_word, &image).await;
                 }
                 return LockAttempt { lock: Ok(Lock::new(node, record)), image };
             }
@@ -197,12 +197,13 @@ impl Session {
 
     /// Overwrites the backup with the primary's `image`. No reader has seen what only the backup
     /// holds, so discarding it is safe. During a re-replication the copier writes the same bytes.
-    async fn roll_back(&self, node: NodeId, image: &[u8]) {
+    async fn roll_back(&self, node: NodeId, previous_word: u64, image: &[u8]) {
         self.fabric.count_event("lock_rolled_back");
         let configuration = &self.lease.configuration;
         // An evicted backup may hold the commit too, and a recovery would take an uncopied group from it.
         let shard = configuration.geometry.get_shard(node);
         if configuration.needs_rollback_record(shard)
+            && self.supervisor.may_have_interrupted_commit(node, previous_word)
             && !self.fabric.has_bug(SeededBug("roll-back-without-record"))
             && self.lease.record_rollback(node).await.is_err()
         {

@@ -146,6 +146,14 @@ impl CommitLog {
             .collect()
     }
 
+    /// Returns the lease of this log, whose session has ended, and the nodes of its unacknowledged commits.
+    pub(super) fn list_interrupted_nodes(&self) -> (LeaseId, BTreeSet<NodeId>) {
+        (
+            self.lease.id,
+            (0..self.members.len()).flat_map(|it| self.list_unacknowledged(it)).collect(),
+        )
+    }
+
     /// Returns the members of the ended session that are former members for `successor`.
     fn list_removed_members(&self, successor: &PartialLease) -> Vec<usize> {
         let former_members = successor.configuration.former_members.iter();

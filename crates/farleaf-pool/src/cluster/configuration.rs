@@ -231,7 +231,7 @@ pub(super) struct RecoveryState {
     pub(super) last_session_epoch: Epoch,
     /// The last epoch in which a session can have written to a group that no member has.
     pub(super) last_lost_write_epoch: Epoch,
-    /// Whether a member was lost during an interrupted one. A group may then be restored again, with leaves that
+    /// Whether a shard was lost during an interrupted one. A group may then be restored again, with leaves that
     /// were discarded because of nodes that are erased by now.
     pub(super) has_repeated_loss: bool,
 }

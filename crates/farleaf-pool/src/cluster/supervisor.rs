@@ -1,10 +1,12 @@
 //! The membership work of one session.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 
+use farleaf_fabric::LeaseId;
 use futures::FutureExt;
 use futures::future::{join, select};
 
@@ -15,6 +17,7 @@ use super::joiner::Joiner;
 use super::lease::Lease;
 use super::upkeep::Upkeep;
 use crate::layout::NodeId;
+use crate::lock::{ROLLBACK_BIT, get_lock_holder};
 
 /// Keeps a lease alive, and does its share of re-replication and reconfiguration.
 pub struct Supervisor {
@@ -23,15 +26,19 @@ pub struct Supervisor {
     upkeep: Upkeep,
     commit_log: Rc<CommitLog>,
     previous_log: Cell<Option<Rc<CommitLog>>>,
+    /// The previous lease of this worker, and the nodes of its unacknowledged commits.
+    interrupted_nodes: Option<(LeaseId, BTreeSet<NodeId>)>,
 }
 
 impl Supervisor {
     /// Creates the supervisor of `lease`, which `joiner` has returned.
     pub fn new(joiner: Rc<Joiner>, lease: Rc<Lease>) -> Rc<Self> {
         let commit_log = Rc::new(CommitLog::new(lease.clone()));
-        let previous_log = Cell::new(joiner.commit_log.replace(Some(commit_log.clone())));
+        let previous_log = joiner.commit_log.replace(Some(commit_log.clone()));
+        let interrupted_nodes = previous_log.as_deref().map(CommitLog::list_interrupted_nodes);
+        let previous_log = Cell::new(previous_log);
         let upkeep = Upkeep::for_session(lease.clone());
-        Rc::new(Self { joiner, lease, upkeep, commit_log, previous_log })
+        Rc::new(Self { joiner, lease, upkeep, commit_log, previous_log, interrupted_nodes })
     }
 
     /// Sends heartbeats, copies shards, admits returning servers and starts batches of moves,
@@ -51,6 +58,15 @@ impl Supervisor {
     #[inline]
     pub(crate) fn get_commit_log(&self) -> &CommitLog {
         &self.commit_log
+    }
+
+    /// Returns whether the backup of `node` may have had a commit that its primary lacks. An ended lease has left `lock_word`.
+    pub(crate) fn may_have_interrupted_commit(&self, node: NodeId, lock_word: u64) -> bool {
+        self.interrupted_nodes.as_ref().is_none_or(|(lease, nodes)| {
+            get_lock_holder(lock_word) != Some(*lease)
+                || lock_word & ROLLBACK_BIT != 0
+                || nodes.contains(&node)
+        })
     }
 
     pub(crate) fn get_avoidance(&self) -> Rc<Avoidance> {

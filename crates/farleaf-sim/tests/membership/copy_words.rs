@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use farleaf_pool::cluster::Shard;
-use farleaf_sim::{Crash, ServerId};
+use farleaf_sim::ServerId;
 
 use crate::harness::{MAX_WRITERS, Pool, milliseconds};
 
@@ -11,12 +11,14 @@ use crate::harness::{MAX_WRITERS, Pool, milliseconds};
 fn a_copier_whose_copy_word_has_changed_copies_the_group_again() {
     let mut pool = Pool::with_workers(1, 4, MAX_WRITERS as usize + 1);
     // A waiting writer would have the group copied again anyway.
-    for (host, _) in pool.workers.drain(..MAX_WRITERS as usize) {
-        pool.network.kill_host(host, Crash::Immediate);
-    }
+    let writers = Vec::from_iter(pool.workers[..MAX_WRITERS as usize].iter().map(|it| it.0));
+    writers.iter().for_each(|&host| pool.network.set_host_paused(host, true));
     pool.network.kill_server(ServerId(0));
-    pool.wait_for_members(3);
-    let lease = pool.workers[0].1.lease.borrow().clone().unwrap();
+    let copier = pool.workers[MAX_WRITERS as usize].1.clone();
+    pool.wait_for_workers(|_, _| {
+        copier.get_configuration().is_some_and(|it| it.members.len() == 3)
+    });
+    let lease = copier.lease.borrow().clone().unwrap();
     let (configuration, geometry) = (&lease.configuration, lease.configuration.geometry);
     let locate_copy_word = |(index, shard): (usize, &Shard)| {
         let table = geometry.get_first_node(index);
@@ -35,4 +37,6 @@ fn a_copier_whose_copy_word_has_changed_copies_the_group_again() {
     pool.get_word(configuration, backup, address).store(0, Relaxed);
     pool.wait_until_stable(3);
     assert_ne!(pool.get_word(configuration, backup, address).load(Relaxed), 0);
+    writers.iter().for_each(|&host| pool.network.set_host_paused(host, false));
+    pool.check_writes();
 }

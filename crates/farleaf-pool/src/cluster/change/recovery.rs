@@ -52,6 +52,7 @@ impl Configuration {
             }
         }
         self.is_growing |= !std::mem::take(&mut self.staged_shards).is_empty();
+        let mut has_new_reset = false;
         self.transfers.retain_mut(|transfer| {
             let is_kept =
                 transfer.fills_replica() && !is_missing(transfer.target.get_member_index());
@@ -61,6 +62,7 @@ impl Configuration {
                 }
                 // The marker stays, so a complete backup keeps its content.
                 (transfer.purpose, transfer.is_dirty) = (Purpose::Reset, true);
+                has_new_reset = true;
             }
             is_kept
         });
@@ -73,6 +75,7 @@ impl Configuration {
                 [false, false] => {}
             }
         }
+        has_new_reset |= !lost_shards.is_empty();
 
         if self.newer_server.take().is_some() {
             self.evicted_servers.iter_mut().for_each(|evicted| evicted.is_discarded = true);
@@ -108,9 +111,8 @@ impl Configuration {
         // An interrupted recovery may have left any state behind.
         let needs_salvage = self.recovery.is_some()
             || self.transfers.iter().any(|transfer| transfer.purpose == Purpose::Reset);
-        let has_repeated_loss = self
-            .recovery
-            .is_some_and(|it| it.has_repeated_loss || missing_mask != 0 && !has_all_shards);
+        let has_repeated_loss =
+            self.recovery.is_some_and(|it| it.has_repeated_loss || has_new_reset);
         self.recovery = Some(RecoveryState {
             owner,
             needs_salvage,
@@ -134,10 +136,6 @@ impl Configuration {
         is_missing: impl Fn(usize) -> bool,
         last_session_epoch: Epoch,
     ) -> Epoch {
-        if let Some(state) = self.recovery {
-            let has_new_loss = (0..self.members.len()).any(is_missing);
-            return if has_new_loss { last_session_epoch } else { state.last_lost_write_epoch };
-        }
         let filled: BTreeSet<_> =
             self.transfers.iter().filter(|it| it.fills_replica()).map(|it| it.shard).collect();
         let mut removal_epochs = BTreeMap::new();
@@ -148,12 +146,17 @@ impl Configuration {
             let has_lost_backup = shard.has_backup() && is_missing(shard.backup.get_member_index());
             let has_complete_backup =
                 shard.has_backup() && !has_lost_backup && !filled.contains(&index);
-            let removal_epoch = removal_epochs.get(&index).filter(|_| !has_lost_backup);
+            let removal_epoch =
+                removal_epochs.get(&index).filter(|_| !has_lost_backup && self.recovery.is_none());
             (is_missing(shard.primary.get_member_index()) && !has_complete_backup)
                 .then(|| removal_epoch.map_or(last_session_epoch, |it| Epoch(it.0 - 1)))
         };
         let epochs = self.shards.iter().enumerate().filter_map(find_write_epoch);
-        epochs.max().unwrap_or(last_session_epoch)
+        let earlier_epoch = self.recovery.map(|state| state.last_lost_write_epoch);
+        epochs
+            .chain(earlier_epoch)
+            .max()
+            .map_or(last_session_epoch, |it| it.min(last_session_epoch))
     }
 
     pub(super) fn continue_recovery(&mut self, loss_record: Option<LossRecord>, is_finished: bool) {

@@ -87,17 +87,20 @@ fn assert_no_loss(returns: &[usize]) {
     for seed in 0..8 {
         let delay = Duration::from_millis(10 + seed * 20);
         assert_eq!(count_lost_keys(seed, returns, delay, None), 0, "seed {seed}, {returns:?}");
-        run_stops(seed, returns, delay, false, None);
+        assert_eq!(run_stops(seed, returns, delay, false, None), 0, "seed {seed}, {returns:?}");
     }
 }
 
-/// About one seed in 90 has such a lock (journal/bug-second-stop-during-admission.md).
+/// About one seed in 90 has such a lock, with a commit mark that is not yet removed.
 #[test]
-#[should_panic(expected = "known issue: the rollback of an idle lock makes its leaf uncertain")]
 fn an_idle_lock_at_the_stop_of_its_backup_loses_no_key() {
-    let is_complete = (0..1000)
-        .all(|seed| run_stops(seed, &[0, 1], Duration::from_millis(130), false, None) == 0);
-    assert!(is_complete, "known issue: the rollback of an idle lock makes its leaf uncertain");
+    for seed in [125, 294, 343, 378, 383] {
+        assert_eq!(
+            run_stops(seed, &[0, 1], Duration::from_millis(130), false, None),
+            0,
+            "seed {seed}"
+        );
+    }
 }
 
 #[test]

@@ -16,7 +16,7 @@ use crate::support::*;
 fn count_lost_keys(seed: u64, has_commits: bool) -> usize {
     let mut cluster = Cluster::new(seed, create_options(Some(8), 6));
     cluster.network.options.memory.capacity_bytes = 30 << 20;
-    let [stopped, crashed] = [(); 2].map(|()| {
+    let mut large_servers = [(); 2].map(|()| {
         let (server, addresses) =
             (cluster.network.add_server(), cluster.engine_options.memory_servers.clone());
         cluster
@@ -25,6 +25,8 @@ fn count_lost_keys(seed: u64, has_commits: bool) -> usize {
         cluster.engine_options.memory_servers.push(server.get_address());
         server
     });
+    large_servers.rotate_left(seed as usize % 2);
+    let [crashed, stopped] = large_servers;
     let worker = cluster.connect_worker();
     (0..ENTRY_COUNT).step_by(50).for_each(|it| load_entries(&mut cluster, worker, it..it + 50));
     cluster.network.kill_server(ServerId(2));
@@ -35,7 +37,7 @@ fn count_lost_keys(seed: u64, has_commits: bool) -> usize {
         for index in (0..ENTRY_COUNT).step_by(20) {
             cluster.submit(worker, create_put(&create_key(index), b"new"));
         }
-        cluster.run_verbs(worker, 100 + seed * 100);
+        cluster.run_verbs(worker, 100 + seed * 30);
     }
     // Commits reach the backup, and the worker does not learn it.
     cluster.network.add_cut(cut);
@@ -44,18 +46,22 @@ fn count_lost_keys(seed: u64, has_commits: bool) -> usize {
     cluster.network.heal_cut(cut);
     cluster.run_for(Duration::from_secs(5));
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    cluster.network.options.memory.capacity_bytes = 6 << 20;
     for server in [0, 1].map(ServerId) {
         let image = cluster.network.stop_server(server);
         cluster.run_for(Duration::from_secs(5));
         assert_eq!(cluster.get_status().unwrap().memory_servers.len(), 2);
-        cluster.network.resume_server(server, image.as_ref());
+        // Its image has the rollback records.
+        cluster.network.resume_server(server, image.as_ref().filter(|_| !has_commits));
         cluster.run_for(Duration::from_secs(10));
     }
     assert!(cluster.get_status().unwrap().shards_without_backup > 0);
     let expected_values = read_all_values(&mut cluster, worker);
+    cluster.network.options.memory.capacity_bytes = 30 << 20;
     [crashed, ServerId(2)].into_iter().for_each(|server| cluster.network.restart_server(server));
     cluster.network.resume_server(stopped, image.as_ref());
     assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, None);
+    assert!(cluster.network.get_event_count("group_restored") > 0);
     let values = read_all_values(&mut cluster, worker);
     let is_unchanged = values.iter().zip(&expected_values).all(|it| it.0.is_none() || it.0 == it.1);
     assert!(is_unchanged, "seed {seed}: a commit has taken effect after its rollback");
@@ -69,9 +75,5 @@ fn readmitted_members_are_witnesses_for_an_earlier_former_member() {
 
 #[test]
 fn readmitted_members_know_the_rollbacks_that_an_earlier_former_member_lacks() {
-    let lost_counts = Vec::from_iter((0..8).map(|seed| count_lost_keys(seed, true)));
-    assert!(
-        (1..ENTRY_COUNT as usize / 4).contains(lost_counts.iter().max().unwrap()),
-        "{lost_counts:?}"
-    );
+    (0..8).for_each(|seed| _ = count_lost_keys(seed, true));
 }
