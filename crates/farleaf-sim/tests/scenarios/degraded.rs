@@ -1,12 +1,13 @@
 //! A pool in which some shards have no room for a backup, and so take no writes.
 
+use std::ops::Bound;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::drain_server;
-use farleaf_sim::requests::{create_get, create_put};
+use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, WorkloadShape};
-use farleaf_tree::{Entries, Request};
+use farleaf_tree::{Entries, KeyRange, Request};
 use fastrand::Rng;
 
 use crate::support::{
@@ -167,6 +168,29 @@ fn range_deletes_that_have_timed_out_block_no_later_one() {
     }
     assert!(success_counts.iter().all(|count| (1..60).contains(count)), "{success_counts:?}");
     assert_eq!(cluster.list_lock_holders(), []);
+    cluster.check_history();
+}
+
+/// The former backup may have an unacknowledged insert of such a key, which a recovery would restore.
+#[test]
+fn a_range_delete_of_absent_keys_needs_a_backup_like_their_deletes() {
+    let mut options = create_options(Some(8), 32);
+    options.server_count = 4;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    let mut entries = Entries::default();
+    (0..KEY_COUNT).step_by(2).for_each(|index| entries.push(&create_key(index), b""));
+    cluster.execute(worker, Request::Load(entries)).unwrap();
+    remove_backups(&mut cluster);
+    let mut results = Vec::new();
+    for index in (1..KEY_COUNT).step_by(202) {
+        let is_deleted = cluster.execute(worker, create_delete(&create_key(index))).is_ok();
+        let bound = Bound::Included(create_key(index));
+        let range_delete = Request::DeleteRange(KeyRange { start: bound.clone(), end: bound });
+        assert_eq!(cluster.execute(worker, range_delete).is_ok(), is_deleted, "key {index}");
+        results.push(is_deleted);
+    }
+    assert!(results.contains(&true) && results.contains(&false));
     cluster.check_history();
 }
 

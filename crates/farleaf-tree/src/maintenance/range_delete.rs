@@ -1,4 +1,7 @@
 //! The deletion of a key range from its leaves, with one commit per leaf.
+//!
+//! Even a leaf without a key in the range must be writable. Until then, a recovery can replace it by the copy of a
+//! former member, which may have an unacknowledged insert.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -11,6 +14,7 @@ use super::RangeDeleter;
 use super::range_queue::Pass;
 use crate::entries::Entries;
 use crate::format::block::Block;
+use crate::format::node::Node;
 use crate::format::split::SplitHint;
 use crate::key::Probe;
 use crate::locks::{Guard, NodeLockState};
@@ -43,14 +47,31 @@ impl RangeDeleter {
         low: &[u8],
         high: &[u8],
     ) -> bool {
-        self.structure.routes.read_node(pointer).await.is_some_and(|node| {
-            node.level == 0
-                && !node.is_frozen
-                && node.covers(Probe::at(low))
-                && node.covers(Probe::below(high))
-                && find_entries(&node.entries, low, high).is_empty()
+        self.read_writable_leaf(pointer, low).await.is_some_and(|node| {
+            node.covers(Probe::below(high)) && find_entries(&node.entries, low, high).is_empty()
         }) && (self.find_first_key(&Bytes::from_slice(low)).await)
             .is_none_or(|key| Probe::at(&key).is_after(high))
+    }
+
+    /// Returns the node at `pointer` if it is a live, writable leaf that covers `key`.
+    async fn read_writable_leaf(&self, pointer: Pointer, key: &[u8]) -> Option<Node> {
+        self.structure.routes.read_node(pointer).await.filter(|node| {
+            node.level == 0
+                && !node.is_frozen
+                && node.covers(Probe::at(key))
+                && self.session.is_writable(pointer.node)
+        })
+    }
+
+    /// Returns whether the leaf of `key` is known to be writable. One that is not cannot pass the key to another leaf.
+    async fn check_leaf_writable(&self, key: &[u8]) -> bool {
+        if self.session.is_fully_writable() {
+            return true;
+        }
+        match self.structure.routes.descend(0, Probe::at(key), true, &mut 0).await {
+            Some(route) => self.read_writable_leaf(route.child.pointer, key).await.is_some(),
+            None => false,
+        }
     }
 
     /// Deletes `[low, high)` leaf by leaf. `first` is the rightmost of them, if it is locked. It takes
@@ -78,7 +99,7 @@ impl RangeDeleter {
             };
             let leaf = Span { low: guard.node.low.clone(), high: guard.node.high.clone() };
             let indexes = find_entries(&guard.node.entries, &rest.low, &rest.high);
-            if !indexes.is_empty() && !self.session.is_writable(guard.get_state().pointer.node) {
+            if !self.session.is_writable(guard.get_state().pointer.node) {
                 self.structure.unlock_until_writable(guard, || self.is_pass_needed(pass)).await;
                 continue;
             }
@@ -102,6 +123,7 @@ impl RangeDeleter {
                 true => {
                     rest.high = leaf.low;
                     match self.find_first_key(&rest.low).await {
+                        _ if !self.check_leaf_writable(&rest.low).await => {}
                         Some(key) if !Probe::at(&key).is_after(&rest.high) => rest.low = key,
                         _ => return Ok(Deletion { was_locked: true, emptied }),
                     }
