@@ -20,7 +20,8 @@ A page that is answered this way has one entry.
 
 **Cost.** One more kind of mailbox request. Reads that succeed at once send nothing new.
 
-**Open.** A reader that takes the free lock holds it for several of its round trips. In a model-run test, writes then took 0.8 s at 150 ms of delay. At 400 ms and a reader's timeout of 10 s
-they took up to 1.8 s, and one or two per run had an unknown outcome. The fix stays, since without it `dump` fails at 20 ms. From 200 ms, such reads still miss the default timeout.
+**A regression.** A distant reader that took the free lock held it for several of its round trips. In a model-run test, writes then took up to 1.8 s, and one or two per run had an unknown outcome.
+A writer of large values now publishes its round trip in its scratch slot. A reader above 10 ms sends its request to the nearest of them, if that is twice as near, which costs one more round trip.
+At 150 and 500 ms of delay, the longest write fell from 1.8 and 1.6 s to under 20 ms. The reader still takes the lock if that worker declines. From about 200 ms, such reads miss the default timeout.
 
-**Tests.** `a_distant_reader_gets_a_large_value_whose_nodes_are_reused_at_once`, and the expected failure `a_distant_reader_of_a_large_value_delays_no_write`.
+**Tests.** `a_distant_reader_gets_a_large_value_whose_nodes_are_reused_at_once` and `a_distant_reader_of_a_large_value_delays_no_write`.

@@ -16,6 +16,7 @@ mod lock_list;
 mod mailbox;
 mod pause_report;
 mod recovery;
+mod round_trips;
 mod scratch;
 mod session;
 mod shared_reads;

@@ -218,7 +218,7 @@ fn four_workers_with_short_pauses_delay_no_insert_of_another_for_2_s() {
         measure_paused_holder(create_holders(4, Some(4)), &[pause_ms], Duration::from_micros(1100))
     };
     assert!(measure(950) < LOCK_RECOVERY_TIME);
-    let longest = dbg!([100, 150, 200, 240, 400].map(measure)).into_iter().max().unwrap();
+    let longest = [100, 150, 200, 240, 400].map(measure).into_iter().max().unwrap();
     assert!(
         longest < LOCK_RECOVERY_TIME,
         "known issue: paused workers take turns on a leaf: {longest:?}"

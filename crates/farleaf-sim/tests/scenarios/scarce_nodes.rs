@@ -187,7 +187,6 @@ fn a_distant_reader_gets_a_large_value_whose_nodes_are_reused_at_once() {
 
 /// journal/bug-hot-large-value-starves-reader.md
 #[test]
-#[should_panic(expected = "known issue: a distant reader holds the lock")]
 fn a_distant_reader_of_a_large_value_delays_no_write() {
     const READER_DELAY: Duration = Duration::from_millis(150);
     let measure_longest_write = |has_reads: bool| {
@@ -210,5 +209,5 @@ fn a_distant_reader_of_a_large_value_delays_no_write() {
     };
     assert!(measure_longest_write(false) < READER_DELAY);
     let longest = measure_longest_write(true);
-    assert!(longest < READER_DELAY, "known issue: a distant reader holds the lock: {longest:?}");
+    assert!(longest < READER_DELAY, "a write took {longest:?}");
 }

@@ -1,7 +1,9 @@
 //! The overflow nodes of large values. Those on both sides of a commit are claimed across it, so that
 //! recovery can free whichever side ends up unlinked.
 
+use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::Semaphore;
 use farleaf_pool::layout::Pointer;
@@ -44,6 +46,7 @@ pub(crate) struct OverflowStore {
     context: Rc<Context>,
     allocator: Rc<Allocator>,
     node_permits: Rc<Semaphore>,
+    published_round_trip: Cell<Duration>,
 }
 
 impl OverflowStore {
@@ -52,7 +55,7 @@ impl OverflowStore {
         allocator: Rc<Allocator>,
         node_permits: Rc<Semaphore>,
     ) -> Self {
-        Self { context, allocator, node_permits }
+        Self { context, allocator, node_permits, published_round_trip: Cell::default() }
     }
 
     /// Writes `value` to new nodes and returns the reference to them. The caller links or discards it.
@@ -73,9 +76,20 @@ impl OverflowStore {
             .collect();
         let writes: Vec<_> =
             spares.iter().zip(&images).map(|(spare, image)| (&spare.lock, &image[..])).collect();
+        self.update_round_trip();
         self.context.session.write_unreachable(&writes).await;
         let pointers: Vec<Pointer> = spares.iter().map(|spare| spare.pointer).collect();
         Ok(encode_reference(value.len(), &pointers))
+    }
+
+    /// Offers this worker to the distant readers whose values it replaces.
+    fn update_round_trip(&self) {
+        let (current, published) =
+            (self.context.fabric.get_round_trip(), self.published_round_trip.get());
+        if current.max(published) > current.min(published) * 3 / 2 {
+            self.published_round_trip.set(current);
+            self.context.session.publish_round_trip(current);
+        }
     }
 
     /// Frees the nodes of a value that was written and is not linked.

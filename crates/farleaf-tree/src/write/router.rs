@@ -14,7 +14,7 @@ use super::batch::BatchCommitter;
 use super::block::BlockWriter;
 use super::combiner::Combiner;
 use crate::context::{Context, deref_to_context};
-use crate::delegation::{Delegator, ParkedWrites, RemoteRequest, Responder};
+use crate::delegation::{Delegator, Destination, ParkedWrites, RemoteRequest, Responder};
 use crate::format::node::Route;
 use crate::key::{Probe, copy_bytes};
 use crate::locks::{LockTable, NodeLockState};
@@ -153,8 +153,20 @@ impl Writer {
     pub(crate) fn request_value(self: &Rc<Self>, key: &[u8]) -> oneshot::Receiver<Option<Bytes>> {
         let (sender, receiver) = oneshot::channel();
         let action = Action::ReadValue(copy_bytes(key));
-        self.route_operation(Operation::new(action, Origin::ValueReader(sender), 0));
+        let operation = Operation::new(action, Origin::ValueReader(sender), 0);
+        self.spawner.spawn(self.clone().route_to_nearer_worker(operation));
         receiver
+    }
+
+    /// A distant worker would keep the writers of the leaf waiting for several of its round trips.
+    async fn route_to_nearer_worker(self: Rc<Self>, operation: Operation) {
+        let worker = self.session.find_nearer_worker().await;
+        match worker.filter(|&worker| self.delegator.can_delegate_to(worker)) {
+            Some(holder) => self
+                .delegator
+                .send_operation(Destination { holder, is_redirected: true }, operation),
+            None => self.route_operation(operation),
+        }
     }
 
     fn request_block(
