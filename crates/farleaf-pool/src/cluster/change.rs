@@ -375,14 +375,22 @@ impl Configuration {
     }
 
     /// Gives each shard without a backup an incomplete one, as far as there is room. A shard that is
-    /// being reset has no source for it yet.
+    /// being reset has no source for it yet, so its destination only stays free.
     fn assign_backups(&mut self) {
         let filled: BTreeSet<_> = self.transfers.iter().map(|transfer| transfer.shard).collect();
-        let (shards, primaries): (Vec<_>, Vec<_>) = (self.shards.iter().enumerate())
-            .filter(|(index, shard)| !shard.has_backup() && !filled.contains(index))
-            .map(|(index, shard)| (index, shard.primary.get_member_index()))
-            .unzip();
-        let destinations = Load::new(self).choose_destinations(&primaries, self.find_draining());
+        let (reset_shards, shards): (Vec<_>, Vec<_>) = (0..self.shards.len())
+            .filter(|&shard| !self.shards[shard].has_backup())
+            .partition(|shard| filled.contains(shard));
+        let primaries: Vec<_> = (shards.iter().chain(&reset_shards))
+            .map(|&shard| self.shards[shard].primary.get_member_index())
+            .collect();
+        let choose_destinations =
+            |primaries| Load::new(self).choose_destinations(primaries, self.find_draining());
+        let mut destinations = choose_destinations(&primaries);
+        if !reset_shards.is_empty() && destinations[..shards.len()].contains(&None) {
+            // Not all backups fit, and the shards that have kept their data take precedence.
+            destinations = choose_destinations(&primaries[..shards.len()]);
+        }
         let mut extents = Extents::new(self);
         for (shard, destination) in shards.into_iter().zip(destinations) {
             if let Some(member) = destination {

@@ -320,3 +320,31 @@ fn the_numbers_of_members_and_of_evicted_addresses_are_limited() {
     let expected = (1..=MAX_EVICTED_ADDRESSES).map(|index| describe_server(index, 0).0);
     assert!(pool.list_evicted_addresses().cloned().eq(expected));
 }
+
+#[test]
+fn every_shard_has_a_backup_after_the_recovery_of_a_pool_without_a_reserve() {
+    for capacities in [[64, 32, 64, 32, 64], [64; 5], [48, 20, 31, 64, 64]] {
+        let pool = create_pool(&capacities.map(|mib: u64| mib << 20));
+        let drain = Change::Drain { address: pool.members[4].address.clone() };
+        let pool = finish_plan(pool.apply(&drain).unwrap());
+        for pair in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
+            let create_successor = |member: u8| Successor {
+                member,
+                address: None,
+                incarnation: Incarnation(1 + u64::from(member)),
+                extent_count: pool.members[usize::from(member)].extent_count,
+            };
+            let start = Change::Recover {
+                owner: 1,
+                missing_mask: 1 << pair[0] | 1 << pair[1],
+                successors: pair.map(create_successor).into(),
+                has_all_shards: false,
+                is_epoch_unused: false,
+            };
+            let finish = Change::ContinueRecovery { loss_record: None, is_finished: true };
+            let recovered = pool.apply(&start).unwrap().apply(&finish).unwrap();
+            let degraded_count = recovered.shards.iter().filter(|it| !it.has_backup()).count();
+            assert_eq!(degraded_count, 0, "members {pair:?} of {capacities:?}");
+        }
+    }
+}
