@@ -90,6 +90,7 @@ impl<'a> Auditor<'a> {
         let recovery_options = RecoveryOptions { force: false, accept_loss: accepts_loss };
         let report = admin::recover_pool(options, recovery_options)?;
         ensure!(report.refusal.is_none(), "a recovery was refused: {:?}", report.refusal);
+        ensure!(!report.is_acceptance_deferred, "a recovery found an unlisted loss");
         let interval = create_interval(start, self.clock.get_time());
         let ranges = report.lost_ranges.into_iter().filter(|_| accepts_loss);
         accepted_losses.extend(ranges.map(|range| (interval, range)));

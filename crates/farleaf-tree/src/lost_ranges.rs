@@ -1,20 +1,28 @@
 //! The key ranges that a recovery found without a copy. Requests for them fail until the operator
 //! accepts the loss, although the tree has empty leaves there.
 //!
-//! Their *record* is a chain of overflow nodes, whose head the configuration names. The key of each
-//! node is the pointer to the next. The chunks hold each fence after its length in 2 bytes.
+//! Their *record* is a tree of overflow nodes, whose root, the *head*, the configuration names. The key of
+//! each node holds the pointers to its children, or one zero word. The chunks, in breadth-first order,
+//! hold each fence after its length in 2 bytes.
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
-use farleaf_fabric::{ReplyData, SeededBug};
+use farleaf_fabric::{Fabric, ReplyData, SeededBug};
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{Configuration, JoinError, Lease, LossRecord};
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
+use futures::future::try_join_all;
 
 use crate::format::overflow;
 use crate::key::Probe;
 use crate::request::{Bytes, Error, Request, Response, Span};
+
+/// The number of children of an inner node of a record.
+const FAN_OUT: usize = 2;
+/// A batch of reads shrinks if it takes this much longer than one read, since heartbeats queue behind it.
+const MAX_QUEUE_TIME: Duration = Duration::from_millis(20);
 
 /// Disjoint ranges in ascending order.
 #[derive(Clone, Default)]
@@ -91,7 +99,7 @@ impl LostRanges {
         let fences = self.0.iter().flat_map(|span| [&span.low, &span.high]);
         let encode = |fence: &Bytes| [&(fence.len() as u16).to_le_bytes()[..], fence].concat();
         let bytes: Vec<u8> = fences.flat_map(encode).collect();
-        bytes.chunks(overflow::get_chunk_capacity(&[0; 8])).map(<[u8]>::to_vec).collect()
+        bytes.chunks(overflow::get_chunk_capacity(&[0; 8 * FAN_OUT])).map(<[u8]>::to_vec).collect()
     }
 
     fn decode(mut bytes: &[u8]) -> Self {
@@ -107,18 +115,19 @@ impl LostRanges {
     }
 }
 
-pub(crate) fn encode_record_node(
+/// Returns the image of the node at each of `pointers`, which holds the chunk with the same index.
+pub(crate) fn encode_record_nodes(
     checksum_key: &ChecksumKey,
-    pointer: Pointer,
-    next: Option<Pointer>,
-    chunk: &[u8],
-) -> Vec<u8> {
-    overflow::encode_node(
-        checksum_key,
-        pointer,
-        &next.map_or(0, Pointer::to_word).to_le_bytes(),
-        chunk,
-    )
+    pointers: &[Pointer],
+    chunks: &[Vec<u8>],
+) -> Vec<(Pointer, Vec<u8>)> {
+    let mut children = pointers.iter().skip(1).map(|child| child.to_word().to_le_bytes());
+    let encode_node = |(&pointer, chunk): (&Pointer, &Vec<u8>)| {
+        let mut key: Vec<u8> = children.by_ref().take(FAN_OUT).flatten().collect();
+        key.resize(key.len().max(8), 0);
+        (pointer, overflow::encode_node(checksum_key, pointer, &key, chunk))
+    };
+    pointers.iter().zip(chunks).map(encode_node).collect()
 }
 
 /// A record as it was read. Decoding takes time in proportion to its size, so it is a separate step.
@@ -139,25 +148,35 @@ impl StoredRecord {
     }
 }
 
-/// Returns the record that `configuration` names.
+/// Returns the record that `configuration` names. The batches of reads grow until they fill the links.
 pub(crate) async fn read_record(
+    fabric: &Fabric,
     configuration: &Configuration,
     read_node: impl AsyncFn(NodeId) -> Result<Option<ReplyData>, JoinError>,
 ) -> Result<StoredRecord, JoinError> {
     let mut record = StoredRecord::default();
-    let mut word = configuration.loss_record.map_or(0, |record| record.head_word);
-    while word != 0 {
-        let pointer = Pointer::from_word(word);
-        let image = read_node(pointer.node).await?;
-        let content = image
-            .as_ref()
-            .and_then(|image| overflow::decode_node(&configuration.checksum_key, pointer, image));
-        let Some((Ok(next), chunk)) = content.map(|(key, chunk)| (key.try_into(), chunk)) else {
-            return Ok(StoredRecord { has_lost_node: true, ..record });
-        };
-        record.chunks.push(chunk.to_vec());
-        record.pointers.push(pointer);
-        word = u64::from_le_bytes(next);
+    let head = configuration.loss_record.map(|record| Pointer::from_word(record.head_word));
+    let mut unread = Vec::from_iter(head);
+    let (mut batch_limit, mut first_read_time) = (1, None);
+    while !unread.is_empty() {
+        let batch: Vec<_> = unread.drain(..unread.len().min(batch_limit)).collect();
+        let start = fabric.get_time();
+        let images = try_join_all(batch.iter().map(|pointer| read_node(pointer.node))).await?;
+        let read_time = fabric.get_time() - start;
+        let is_queued = read_time > *first_read_time.get_or_insert(read_time) + MAX_QUEUE_TIME;
+        batch_limit = if is_queued { batch.len().div_ceil(2) } else { 2 * batch.len() };
+        for (pointer, image) in batch.into_iter().zip(images) {
+            let content = image.as_ref().and_then(|image| {
+                overflow::decode_node(&configuration.checksum_key, pointer, image)
+            });
+            let Some((key, chunk)) = content else {
+                return Ok(StoredRecord { has_lost_node: true, ..record });
+            };
+            record.chunks.push(chunk.to_vec());
+            record.pointers.push(pointer);
+            let words = key.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+            unread.extend(words.filter(|&word| word != 0).map(Pointer::from_word));
+        }
     }
     Ok(record)
 }
@@ -171,7 +190,7 @@ pub(crate) async fn read_current_record(lease: &Lease) -> Result<StoredRecord, J
         let read = link.read(geometry.locate_image(primary.extent, node), NODE_BYTES);
         read.await.map(Some).map_err(|_| JoinError::Reconfiguring)
     };
-    read_record(&lease.configuration, read_node).await
+    read_record(&lease.fabric, &lease.configuration, read_node).await
 }
 
 /// Keeps the record that a worker has read, from one session to the next.

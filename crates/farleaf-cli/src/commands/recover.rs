@@ -16,7 +16,7 @@ use crate::pool::PoolArguments;
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
     /// Make the key ranges without a copy empty, and serve data that may be old. It implies --force,
-    /// unless lost ranges are listed already
+    /// unless lost ranges are listed already. Without --force it then accepts no others
     #[arg(long)]
     accept_loss: bool,
     /// Give up memory servers that do not answer. They must never start again with their data
@@ -52,11 +52,25 @@ struct PrintedReport {
 impl Arguments {
     pub(crate) fn run(self) -> Result<ExitCode> {
         let options = RecoveryOptions { force: self.force, accept_loss: self.accept_loss };
-        let RecoveryReport { refusal, missing_servers, lost_shards, entries, lost_ranges, .. } =
-            admin::recover_pool(&self.pool.create_options()?, options)?;
+        let RecoveryReport {
+            refusal,
+            missing_servers,
+            lost_shards,
+            entries,
+            lost_ranges,
+            is_acceptance_deferred,
+            ..
+        } = admin::recover_pool(&self.pool.create_options()?, options)?;
         let needs_loss = refusal.as_ref().is_some_and(|risk| risk.may_serve_old_data());
+        if is_acceptance_deferred {
+            tracing::warn!(
+                "--accept-loss was not applied: the lost ranges may include keys that no earlier \
+                 recovery has listed"
+            );
+        }
+        let is_accepted = self.accept_loss && !is_acceptance_deferred;
         let report = PrintedReport {
-            ok: refusal.is_none() && (self.accept_loss || lost_ranges.is_empty()),
+            ok: refusal.is_none() && (is_accepted || lost_ranges.is_empty()),
             refusal: refusal.map(|risk| risk.to_string()),
             missing_servers,
             lost_shards,

@@ -4,6 +4,7 @@ mod allocations;
 mod claimed_leaves;
 mod former_members;
 mod interruptions;
+mod loss_records;
 mod old_data;
 mod slow_links;
 mod successors;

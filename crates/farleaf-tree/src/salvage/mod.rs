@@ -23,7 +23,9 @@ use std::time::Duration;
 
 use farleaf_fabric::{Fabric, SeededBug};
 use farleaf_pool::ChecksumKey;
-use farleaf_pool::cluster::{LossRecord, Recovery, RecoveryError, RecoveryRisk, Survivors};
+use farleaf_pool::cluster::{
+    Configuration, LossRecord, Recovery, RecoveryError, RecoveryRisk, Survivors,
+};
 use farleaf_pool::layout::Pointer;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -31,7 +33,7 @@ use self::inner_levels::plan_inner_levels;
 use self::rebuild::Builder;
 use self::survey::{Survey, survey_pool};
 use self::tables::Tables;
-use crate::lost_ranges::{LostRanges, StoredRecord, encode_record_node, read_record};
+use crate::lost_ranges::{LostRanges, StoredRecord, encode_record_nodes, read_record};
 use crate::request::{KeyRange, MAX_KEY_BYTES, Span};
 
 /// The number of nodes that are read or written at a time.
@@ -43,7 +45,7 @@ pub struct RecoveryOptions {
     /// Recover in spite of a [`RecoveryRisk`], unless the pool may then serve old data.
     pub force: bool,
     /// Make the lost ranges usable, and serve data that may be old. It implies `force`,
-    /// unless an earlier recovery has listed lost ranges.
+    /// unless an earlier recovery has listed lost ranges. Without `force` it then accepts no others.
     pub accept_loss: bool,
 }
 
@@ -62,6 +64,9 @@ pub struct RecoveryReport {
     /// The ranges without a copy, in ascending order, with those of earlier recoveries whose loss was
     /// not accepted.
     pub lost_ranges: Vec<KeyRange>,
+    /// Requests for `lost_ranges` still fail in spite of `accept_loss`, since they may include keys that
+    /// no earlier report has listed. Another call accepts them.
+    pub is_acceptance_deferred: bool,
 }
 
 /// Makes the pool that `addresses` lead to serve again from its surviving copies. A pool that has all
@@ -74,7 +79,7 @@ pub async fn recover_pool(
     fabric.enable_flow_control();
     let recovery = Recovery::new(fabric, addresses, options.force, options.accept_loss);
     let inspect = async |survivors: &Survivors| {
-        let record = read_loss_record(survivors).await?;
+        let record = read_loss_record(fabric, survivors).await?;
         Ok((survivors.get_damage(), survivors.get_configuration().clone(), record))
     };
     let (damage, configuration, record) = recovery.inspect_pool(inspect).await?;
@@ -97,10 +102,17 @@ pub async fn recover_pool(
         || options.accept_loss && configuration.loss_record.is_some()
     {
         recovery.acquire_pool().await?;
-        let repair =
-            |records_loss| repair_pool(fabric, &recovery, options.accept_loss, records_loss);
+        let get_configuration = async |it: &Survivors| Ok(it.get_configuration().clone());
+        let configuration = recovery.run_exclusively(get_configuration).await?;
+        // A salvage follows a new loss, or a recovery that was interrupted before its report.
+        let is_list_outdated = configuration.loss_record.is_some() && configuration.needs_salvage();
+        report.is_acceptance_deferred = options.accept_loss && !options.force && is_list_outdated;
+        let accepts_loss = options.accept_loss && !report.is_acceptance_deferred;
+        let repair = |records_loss| {
+            repair_pool(fabric, &recovery, &configuration, accepts_loss, records_loss)
+        };
         (report.entries, lost_ranges) = match repair(true).await {
-            Err(RecoveryError::PoolFull) if options.accept_loss => repair(false).await,
+            Err(RecoveryError::PoolFull) if accepts_loss => repair(false).await,
             result => result,
         }?;
     }
@@ -120,9 +132,12 @@ fn convert_span(Span { low, high }: &Span) -> KeyRange {
     KeyRange { start: Bound::Included(low.clone()), end }
 }
 
-async fn read_loss_record(survivors: &Survivors) -> Result<StoredRecord, RecoveryError> {
+async fn read_loss_record(
+    fabric: &Fabric,
+    survivors: &Survivors,
+) -> Result<StoredRecord, RecoveryError> {
     let read_node = async |node| survivors.read_nodes(node, 1).await;
-    Ok(read_record(survivors.get_configuration(), read_node).await?)
+    Ok(read_record(fabric, survivors.get_configuration(), read_node).await?)
 }
 
 /// Finishes a recovery that owns the pool. Returns the entry count, if it has rebuilt the tree, and
@@ -130,13 +145,13 @@ async fn read_loss_record(survivors: &Survivors) -> Result<StoredRecord, Recover
 async fn repair_pool(
     fabric: &Fabric,
     recovery: &Recovery,
+    configuration: &Configuration,
     accepts_loss: bool,
     records_loss: bool,
 ) -> Result<(Option<u64>, LostRanges), RecoveryError> {
-    let get_configuration = async |it: &Survivors| Ok(it.get_configuration().clone());
-    let configuration = recovery.run_exclusively(get_configuration).await?;
     if !configuration.needs_salvage() {
-        let record = recovery.run_exclusively(read_loss_record).await?;
+        let record =
+            recovery.run_exclusively(async |it| read_loss_record(fabric, it).await).await?;
         finish_recovery(recovery, configuration.loss_record, &record.pointers, accepts_loss)
             .await?;
         return Ok((None, record.decode_ranges()));
@@ -158,7 +173,7 @@ async fn repair_pool(
     }
     let (mut record, mut record_pointers) = (None, Vec::new());
     if records_loss {
-        tables.collect_free_nodes(&configuration);
+        tables.collect_free_nodes(configuration);
         let images = encode_loss_record(&configuration.checksum_key, &mut tables, &lost_ranges)?;
         let write_record = async |survivors: &Survivors| {
             tables.write_changes(survivors).await?;
@@ -168,7 +183,7 @@ async fn repair_pool(
         record_pointers.extend(images.iter().map(|(pointer, _)| *pointer));
         let range_count = lost_ranges.get_spans().len() as u64;
         record =
-            images.last().map(|(head, _)| LossRecord { head_word: head.to_word(), range_count });
+            images.first().map(|(head, _)| LossRecord { head_word: head.to_word(), range_count });
     }
     // Once the lost ranges have leaves, only the record tells them from empty ranges.
     let is_deferred = fabric.has_bug(SeededBug("record-loss-after-rebuild"));
@@ -177,13 +192,13 @@ async fn repair_pool(
     recovery.run_exclusively(async |it| tables.free_nodes(it, &old_record).await).await?;
 
     tracing::info!(entry_count, leaf_count = leaves.len(), "rebuilding the tree");
-    tables.collect_free_nodes(&configuration);
+    tables.collect_free_nodes(configuration);
     let mut builder = Builder::new(&configuration.checksum_key, &mut tables, 2 * leaves.len() + 1);
     run_step(fabric, recovery, async |it| builder.link_leaves(it, &leaves).await).await?;
     let entry_count = entry_count + builder.unsurveyed_entry_count;
     let mut children = builder.level;
     drop(leaves);
-    for plan in plan_inner_levels(&children, tables.collect_free_nodes(&configuration)) {
+    for plan in plan_inner_levels(&children, tables.collect_free_nodes(configuration)) {
         let mut builder =
             Builder::new(&configuration.checksum_key, &mut tables, plan.parents.len());
         let write_parents =
@@ -235,22 +250,19 @@ async fn refresh_clock(fabric: &Fabric) {
     }
 }
 
-/// Allocates the nodes of a record, and returns their images, with the head last.
+/// Allocates the nodes of a record, and returns their images, with the head first.
 fn encode_loss_record(
     checksum_key: &ChecksumKey,
     tables: &mut Tables,
     lost_ranges: &LostRanges,
 ) -> Result<Vec<(Pointer, Vec<u8>)>, RecoveryError> {
-    let (mut next, mut images) = (None, Vec::new());
-    for chunk in lost_ranges.encode_chunks().iter().rev() {
+    let (chunks, mut pointers) = (lost_ranges.encode_chunks(), Vec::new());
+    for _ in &chunks {
         let pointer = tables.claim_node()?;
         tables.mark_linked(pointer);
-        images.push((
-            pointer,
-            encode_record_node(checksum_key, pointer, next.replace(pointer), chunk),
-        ));
+        pointers.push(pointer);
     }
-    Ok(images)
+    Ok(encode_record_nodes(checksum_key, &pointers, &chunks))
 }
 
 async fn write_images(

@@ -147,7 +147,7 @@ pub(super) async fn survey_pool(
         nodes_by_group.insert(table_node, nodes);
         tables.insert(table_node, table);
     }
-    let old_record = read_loss_record(survivors).await?;
+    let old_record = read_loss_record(fabric, survivors).await?;
     let unrevoked_leases = survivors.list_unrevoked_leases().await?;
     Ok(PoolContents {
         tables,
