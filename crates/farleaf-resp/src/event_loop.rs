@@ -1,6 +1,7 @@
 //! The loop of one server thread: its worker, and the connections whose commands that worker runs.
 
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, iter};
@@ -16,6 +17,7 @@ use crate::deadline::PollHistory;
 use crate::large_reads::LargeReadQueue;
 use crate::metrics::{Counters, Snapshot};
 use crate::pipeline::Turn;
+use crate::range_deadlines::RangeDeadlines;
 use crate::scheduler::{OperationKind, Sequence, Submission, Submitter, is_timeout};
 use crate::server::{OUTCOME_TIMEOUT_DIVISOR, Shared};
 
@@ -68,6 +70,7 @@ pub(crate) struct EventLoop {
     poll_queue: VecDeque<usize>,
     admission: Admission,
     large_reads: LargeReadQueue,
+    range_deadlines: Rc<RangeDeadlines>,
     /// The events of the sockets before this time have been handled.
     observed_at: Instant,
     /// By [`Lane`], whether an operation has timed out since the last turn.
@@ -98,6 +101,7 @@ fn decode_tag(tag: u64) -> (usize, Lane, Sequence) {
 #[inline]
 fn create_submitter(
     worker: &mut Worker,
+    range_deadlines: &RangeDeadlines,
     mut totals: [&mut RunningOperations; 2],
     index: usize,
     connected_at: Instant,
@@ -109,6 +113,9 @@ fn create_submitter(
         totals.iter_mut().for_each(|total| total.add_operation(lane, reserved_bytes));
         let tag = encode_tag(index, lane, sequence);
         let started_at = if is_read { started_at } else { started_at.min(connected_at) };
+        if matches!(request, Request::DeleteRange(_)) {
+            range_deadlines.add_request(index, tag, connected_at);
+        }
         worker.submit_backdated(tag, request, started_at);
     };
     Submitter { now, combining_bytes: 0, submit }
@@ -118,11 +125,14 @@ impl EventLoop {
     pub(crate) fn new(
         shared: Arc<Shared>,
         thread_index: usize,
-        worker: Worker,
+        mut worker: Worker,
         inbox: Inbox,
     ) -> Self {
         let maintenance_interval = (shared.options.client.get_timeout() / MAINTENANCES_PER_TIMEOUT)
             .clamp(MIN_MAINTENANCE_INTERVAL, MAX_MAINTENANCE_INTERVAL);
+        let range_deadlines = Rc::new(RangeDeadlines::new(shared.options.client.get_timeout()));
+        let source = range_deadlines.clone();
+        worker.set_cancellation_source(move || source.take_expired_tags());
         let mut event_loop = Self {
             admission: Admission::new(shared.options.max_buffered_bytes_per_thread, Instant::now()),
             shared,
@@ -133,6 +143,7 @@ impl EventLoop {
             run_queue: VecDeque::new(),
             poll_queue: VecDeque::new(),
             large_reads: LargeReadQueue::default(),
+            range_deadlines,
             observed_at: Instant::now(),
             has_timeout: [false; 2],
             has_cancellation: false,
@@ -167,6 +178,7 @@ impl EventLoop {
             let event_count = self.worker.get_user_events().count();
             self.observed_at = polls.record_poll(now, event_count, self.entries.len());
             now = Instant::now();
+            self.cancel_expired_connections();
             self.handle_events(now);
             self.handle_completions(now);
             // These would probably time out too, after they had taken the capacity from newer ones.
@@ -220,6 +232,15 @@ impl EventLoop {
         Ok(())
     }
 
+    /// Cancels the other commands of the connections whose range deletes have reached their deadline.
+    fn cancel_expired_connections(&mut self) {
+        for index in self.range_deadlines.take_expired_indexes() {
+            let entry = &mut self.entries[index];
+            let input_length = entry.connection.as_ref().map_or(0, Connection::count_input_bytes);
+            self.has_cancellation |= entry.cancel_commands(input_length);
+        }
+    }
+
     fn handle_events(&mut self, now: Instant) {
         for event in self.worker.get_user_events() {
             if let Some(entry) = self.entries.get_mut(event.token().0)
@@ -268,6 +289,9 @@ impl EventLoop {
         let Some(connection) = &mut entry.connection else { return self.close_connection(index) };
         let (kind, received_at, submitted_at) =
             connection.pipeline.scheduler.describe_operation(sequence);
+        if kind == OperationKind::DeleteRange {
+            self.range_deadlines.remove_request(index, completion.tag);
+        }
         self.counters.record_completion(kind, &completion, now - received_at);
         // In overload the wait for a predecessor counts, or replies would come after clients have resent.
         let is_wait_counted = kind != OperationKind::DeleteRange
@@ -298,7 +322,14 @@ impl EventLoop {
             free_bytes,
             &mut Submitter {
                 combining_bytes,
-                ..create_submitter(&mut self.worker, totals, index, connected_at, now)
+                ..create_submitter(
+                    &mut self.worker,
+                    &self.range_deadlines,
+                    totals,
+                    index,
+                    connected_at,
+                    now,
+                )
             },
         );
         let used_bytes = buffer_bytes + pipeline.scheduler.get_reserved_bytes();
@@ -332,6 +363,7 @@ impl EventLoop {
             return self.close_connection(index);
         }
         let connected_at = connection.liveness.get_connected_at();
+        self.range_deadlines.record_proof(index, connected_at);
         let totals = [&mut entry.running, &mut self.admission.running];
         let progress = connection.run_turn(&mut Turn {
             shared: &self.shared,
@@ -340,7 +372,14 @@ impl EventLoop {
             is_running,
             // The first large read may wait for the exemption.
             can_run_large_read: grant.is_exempt || self.large_reads.can_run(index),
-            submitter: create_submitter(&mut self.worker, totals, index, connected_at, now),
+            submitter: create_submitter(
+                &mut self.worker,
+                &self.range_deadlines,
+                totals,
+                index,
+                connected_at,
+                now,
+            ),
             buffer: &mut self.buffer,
         });
         self.counters.command_count += std::mem::take(&mut connection.pipeline.command_count);
@@ -460,6 +499,7 @@ impl EventLoop {
         let entry = &mut self.entries[index];
         self.has_cancellation |= entry.cancel_commands(usize::MAX);
         (entry.connection, entry.waiting_lane) = (None, None);
+        self.range_deadlines.remove_connection(index);
         self.admission.update_exemption(index, 0);
         self.large_reads.update_read(index, &mut entry.large_read_start, None);
         if let Some(started_at) = entry.exemption_key.take() {
@@ -510,6 +550,7 @@ impl EventLoop {
             (connection.has_abandoned_range_delete(timeout, self.observed_at, now))
                 .then(|| connection.count_input_bytes())
         };
+        self.range_deadlines.record_proof(index, connection.liveness.get_connected_at());
         let is_waiting = entry.waiting_lane.is_some()
             || (connection.is_backlogged() && entry.running.is_empty());
         // Other connections may have freed the memory that a stalled one lacks.

@@ -31,6 +31,7 @@ mod liveness;
 mod metrics;
 mod parser;
 mod pipeline;
+mod range_deadlines;
 mod replies;
 mod requests;
 mod reservation;

@@ -167,8 +167,9 @@ impl Worker {
         self.engine.cancel_requests(is_cancelled);
     }
 
-    /// See [`Engine::set_cancellation_source`].
-    pub(crate) fn set_cancellation_source(&mut self, source: impl FnMut() -> Vec<u64> + 'static) {
+    /// Sets the function that returns the tags of the requests to cancel. Each poll calls it before it uses a
+    /// reply, so a deadline that `source` checks also holds across a pause of the thread.
+    pub fn set_cancellation_source(&mut self, source: impl FnMut() -> Vec<u64> + 'static) {
         self.engine.set_cancellation_source(source);
     }
 

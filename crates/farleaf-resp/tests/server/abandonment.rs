@@ -150,6 +150,24 @@ fn a_range_delete_stops_at_the_timeout_if_its_client_may_have_left() {
     assert!(reply.starts_with('-'), "{reply}");
 }
 
+/// The deadlines of the attempts fall on different phases of the server's maintenance interval.
+#[test]
+fn the_range_delete_of_a_closed_connection_destroys_no_write_that_begins_at_its_timeout() {
+    let timeout = 2 * TIMEOUT;
+    for phase in 0..3 {
+        let (fixture, client) = Fixture::start_with_slow_range(timeout);
+        let indexes = (0..SLOW_RANGE_ENTRIES).step_by(SLOW_RANGE_ENTRIES.div_ceil(256));
+        let keys: Vec<_> = indexes.map(|index| format!("old:{index:05}")).collect();
+        sleep(timeout / 24 * phase);
+        fixture.connect().send(SLOW_RANGE_DELETE);
+        sleep(timeout);
+        client.put_many(keys.iter().map(|key| (key, "acknowledged"))).unwrap();
+        sleep(TIMEOUT / 2);
+        let lost_count = client.get_many(&keys).unwrap().iter().filter(|it| it.is_none()).count();
+        assert_eq!(lost_count, 0, "phase is {phase}");
+    }
+}
+
 #[test]
 fn commands_that_wait_for_a_range_delete_neither_time_out_nor_block_other_connections() {
     let (fixture, client) = Fixture::start_with_slow_range(2 * TIMEOUT);
