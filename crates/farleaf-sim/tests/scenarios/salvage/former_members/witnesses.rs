@@ -37,14 +37,14 @@ fn count_lost_keys(seed: u64, has_commits: bool) -> usize {
         for index in (0..ENTRY_COUNT).step_by(20) {
             cluster.submit(worker, create_put(&create_key(index), b"new"));
         }
-        cluster.run_verbs(worker, 100 + seed * 30);
+        cluster.run_verbs(worker, 1);
     }
     // Commits reach the backup, and the worker does not learn it.
     cluster.network.add_cut(cut);
     cluster.run_for(Duration::from_millis(5));
     let image = cluster.network.stop_server(stopped);
-    cluster.network.heal_cut(cut);
     cluster.run_for(Duration::from_secs(5));
+    cluster.network.heal_cut(cut);
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
     cluster.network.options.memory.capacity_bytes = 6 << 20;
     for server in [0, 1].map(ServerId) {
@@ -75,5 +75,5 @@ fn readmitted_members_are_witnesses_for_an_earlier_former_member() {
 
 #[test]
 fn readmitted_members_know_the_rollbacks_that_an_earlier_former_member_lacks() {
-    (0..8).for_each(|seed| _ = count_lost_keys(seed, true));
+    (0..16).for_each(|seed| _ = count_lost_keys(seed, true));
 }
