@@ -1,7 +1,7 @@
 //! The format of an allocation table.
 //!
 //! Word 0 counts the nodes that are not free, and in its high half those that are claimed, so that a search for
-//! free nodes reads one word per table. Word 1 has the epoch of the last reset. Node `i` of the group has its generation and its
+//! free nodes reads one word per table. Word 1 has the epoch of the last reset, and in its high half the removal epoch. Node `i` of the group has its generation and its
 //! state at byte `16 * i`. A table of zeros is valid and describes nodes that were never used.
 
 use farleaf_fabric::{Epoch, LeaseId};
@@ -97,11 +97,21 @@ impl Table {
 
     /// Returns the epoch in which a recovery last found no copy of the group, or 0.
     pub(crate) fn get_reset_epoch(&self) -> Epoch {
-        Epoch(u64::from_le_bytes(self.0.as_chunks().0[1]))
+        Epoch(u32::from_le_bytes(self.0.as_chunks().0[2]).into())
     }
 
     pub(crate) fn set_reset_epoch(&mut self, epoch: Epoch) {
-        self.0.as_chunks_mut().0[1] = epoch.0.to_le_bytes();
+        self.0.as_chunks_mut().0[2] = (epoch.0 as u32).to_le_bytes();
+    }
+
+    /// Returns the first epoch without the former member from which a recovery last restored the group, or 0.
+    /// Its uncertain nodes have taken no write since.
+    pub fn get_removal_epoch(&self) -> u32 {
+        u32::from_le_bytes(self.0.as_chunks().0[3])
+    }
+
+    pub(crate) fn set_removal_epoch(&mut self, epoch: Epoch) {
+        self.0.as_chunks_mut().0[3] = (epoch.0 as u32).to_le_bytes();
     }
 
     /// Returns the entry of `node`, which must be in this group.

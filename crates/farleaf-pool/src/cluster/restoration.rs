@@ -194,6 +194,7 @@ async fn find_former_members(
 struct Source<'a> {
     replica: FormerReplica,
     incarnation: Incarnation,
+    removal_epoch: Epoch,
     /// The first epoch in which the extent was a former backup.
     backup_epoch: Option<Epoch>,
     /// It is `None` if the replica is unusable.
@@ -221,7 +222,13 @@ fn list_sources<'a>(
                     .rfind(|it| it.incarnation == incarnation)
                     .and_then(|it| it.backup_epoch),
             };
-            candidates.push(Source { replica, incarnation, backup_epoch, link });
+            candidates.push(Source {
+                replica,
+                incarnation,
+                removal_epoch: former.epoch,
+                backup_epoch,
+                link,
+            });
         }
     }
     by_shard
@@ -290,7 +297,7 @@ impl<'a> Evidence<'a> {
     /// Returns the table of a group of `source` with its uncertain nodes, and the free nodes that may differ too.
     async fn read_table(
         &self,
-        Source { replica, incarnation, backup_epoch, link }: Source<'_>,
+        Source { replica, incarnation, removal_epoch, backup_epoch, link }: Source<'_>,
         table: NodeId,
     ) -> Result<(Table, Vec<NodeId>), JoinError> {
         let (geometry, link) =
@@ -318,6 +325,7 @@ impl<'a> Evidence<'a> {
                 }
             }
         }
+        entries.set_removal_epoch(removal_epoch);
         Ok((entries, free_nodes))
     }
 }

@@ -48,6 +48,8 @@ pub(super) struct Leaf {
     /// It is 0 once the low fence has been raised.
     entry_count: u32,
     pub(super) state: NodeState,
+    /// See [`Table::get_removal_epoch`].
+    pub(super) removal_epoch: u32,
 }
 
 impl Leaf {
@@ -70,6 +72,7 @@ impl Leaf {
 /// The allocated nodes of one group that have a valid image.
 #[derive(Default)]
 struct GroupNodes {
+    removal_epoch: u32,
     leaves: Vec<Leaf>,
     /// The leaves that some inner node or frozen leaf points to. Only a linked leaf is ever frozen.
     posted_leaves: Vec<Pointer>,
@@ -137,7 +140,8 @@ pub(super) async fn survey_pool(
     while let Some(group) = groups.try_next().await? {
         has_all_groups &= group.as_ref().is_some_and(|it| !configuration.is_group_lost(&it.1));
         let Some((table_node, table, runs)) = group else { continue };
-        let mut nodes = GroupNodes::default();
+        let mut nodes =
+            GroupNodes { removal_epoch: table.get_removal_epoch(), ..GroupNodes::default() };
         for (first, images) in runs {
             for (node, image) in (first.0..).map(NodeId).zip(images.chunks(NODE_BYTES)) {
                 nodes.add_node(&configuration.checksum_key, node, table.get_entry(node), image);
@@ -196,6 +200,7 @@ impl GroupNodes {
             references: references.map(decode_reference).collect(),
             entry_count: node.entries.len() as u32,
             state: entry.state,
+            removal_epoch: self.removal_epoch,
             span: Span { low: node.low, high: node.high },
         };
         self.posted_leaves.extend(leaf.left.filter(|_| leaf.is_frozen));
@@ -393,11 +398,12 @@ mod tests {
         kept.iter().map(|leaf| String::from_utf8_lossy(&leaf.span.low).into()).collect()
     }
 
-    /// As [`list_uncertain_fences`]. Each of `leaves` has its fences and its state.
+    /// As [`list_uncertain_fences`]. Each of `leaves` has its fences and its state, and a later removal epoch than the one before.
     fn list_kept_fences(leaves: &[(&str, &str, NodeState)], has_all_groups: bool) -> Vec<String> {
         let mut group = GroupNodes::default();
         for (node_id, &(low, high, state)) in (1..).map(NodeId).zip(leaves) {
             let [low, high] = [low, high].map(|fence| Bytes::from_slice(fence.as_bytes()));
+            group.removal_epoch = node_id.0;
             add_node(&mut group, node_id, &Node { low, high, ..Node::default() }, state);
         }
         list_uncertain_fences(group, has_all_groups)
@@ -429,6 +435,13 @@ mod tests {
         ];
         assert_eq!(list_kept_fences(&leaves, true), ["b", "c", "d"]);
         assert_eq!(list_kept_fences(&leaves, false), ["c"]);
+    }
+
+    #[test]
+    fn an_uncertain_leaf_stays_beside_another_unless_that_one_was_writable_for_longer() {
+        let [old, new] = [("", "c", NodeState::UNCERTAIN), ("", "b", NodeState::UNCERTAIN)];
+        assert_eq!(list_kept_fences(&[new, old], true), [""]);
+        assert_eq!(list_kept_fences(&[old, new], true), [""; 0]);
     }
 
     #[test]

@@ -42,21 +42,24 @@ pub(super) fn list_uncertain_leaves<'a>(
 
 /// Returns each leaf that `is_selected`, unless another overlaps its upper end. `leaves` are ordered by their low fences.
 fn find_overlaps(leaves: &[&Leaf], is_selected: impl Fn(&Leaf) -> bool) -> Vec<UncertainLeaf> {
-    fn choose_higher<'a>(first: &'a Leaf, second: &'a Leaf) -> &'a Leaf {
-        if second.span.ends_after(&first.span) { second } else { first }
-    }
-    let (mut uncertain, mut highest_previous) = (Vec::new(), None::<&Leaf>);
+    let (mut uncertain, mut previous) = (Vec::new(), Vec::<&Leaf>::new());
     for (index, &leaf) in leaves.iter().enumerate() {
+        let overlaps = |other: &&Leaf| other.span.overlaps(&leaf.span);
+        previous.retain(overlaps);
         if is_selected(leaf) {
-            let overlaps = |other: &&Leaf| other.span.overlaps(&leaf.span);
             let following = leaves[index + 1..].iter().copied().take_while(overlaps);
-            let highest = following.chain(highest_previous.filter(overlaps)).reduce(choose_higher);
-            if highest.is_none_or(|other| leaf.span.ends_after(&other.span)) {
+            let others = following.chain(previous.iter().copied());
+            if others.clone().all(|other| leaf.span.ends_after(&other.span)) {
+                let may_have_later_write = |other: &&Leaf| {
+                    other.state != NodeState::UNCERTAIN || other.removal_epoch > leaf.removal_epoch
+                };
+                let highest =
+                    others.filter(may_have_later_write).max_by_key(|&other| &other.span.high);
                 let overlapping = highest.map(|other| other.child.pointer);
                 uncertain.push(UncertainLeaf { pointer: leaf.child.pointer, overlapping });
             }
         }
-        highest_previous = Some(highest_previous.map_or(leaf, |other| choose_higher(other, leaf)));
+        previous.push(leaf);
     }
     uncertain
 }

@@ -226,3 +226,37 @@ fn count_ranges_after_unused_locks(seed: u64) -> usize {
     cluster.network.resume_server(EVICTED, image.as_ref());
     run_recovery(&mut cluster, RecoveryOptions::default()).lost_ranges.len()
 }
+
+/// Stops a member while many leaves split, and loses another once the claims could have been settled. Returns
+/// how many of the loaded keys are absent after the loss is accepted.
+fn count_absent_keys_after_splits(seed: u64, direction: Direction) -> usize {
+    let (mut cluster, worker) = create_four_members(seed, false, None);
+    read_all_keys(&mut cluster, worker);
+    let split_count = cluster.get_statistics(worker).splits;
+    for (index, suffix) in (0..ENTRY_COUNT).step_by(2).flat_map(|it| [(it, b'a'), (it, b'b')]) {
+        cluster.submit(worker, create_put(&[&create_key(index)[..], &[suffix]].concat(), b""));
+    }
+    cluster.wait_until(|cluster| cluster.get_statistics(worker).splits > split_count + 100);
+    let cut = Cut { host: None, server: Some(EVICTED), direction: Some(direction) };
+    cluster.run_verbs(worker, Rng::with_seed(seed).u64(..400));
+    cluster.network.add_cut(cut);
+    cluster.run_for(Duration::from_millis(5));
+    let image = cluster.network.stop_server(EVICTED);
+    cluster.run_for(Duration::from_secs(5));
+    cluster.network.heal_cut(cut);
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    lose_server(&mut cluster, LOST);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    accept_loss(&mut cluster);
+    let report = cluster.check_pool();
+    assert!(report.ok && report.leaked_nodes == 0, "{report:?}");
+    let entries = cluster.scan_all(worker);
+    ENTRY_COUNT as usize - entries.iter().filter(|(_, value)| !value.is_empty()).count()
+}
+
+#[test]
+fn an_accepted_loss_keeps_the_entries_of_splits_that_one_replica_lacks() {
+    let directions = [Direction::Requests, Direction::Replies].into_iter().cycle();
+    let counts = (0..40).zip(directions).map(|it| count_absent_keys_after_splits(it.0, it.1));
+    assert_eq!(Vec::from_iter(counts), [0; 40]);
+}
