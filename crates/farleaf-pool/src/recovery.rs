@@ -113,27 +113,13 @@ impl Session {
         self.roll_back_lease(id).await;
         self.fabric.sleep(SETTLEMENT_TURN * turn as u32).await;
         if self.acquire_settlement(id).await {
-            let (slots, records) = self.read_lock_lists(id).await;
-            let intents = records.into_iter().filter_map(|record| match record {
-                Record::Intent(pointer) => Some(pointer),
-                Record::Lock(_) => None,
-            });
-            let (tables, nodes): (Vec<_>, Vec<_>) =
-                intents.partition(|pointer| pointer.node == pointer.node.get_table());
-            let settlement =
-                self.settle_tables(tables.iter().map(|table| table.node), id, &repairer);
-            let (has_unlisted_claims, ()) =
-                join(self.check_unlisted_claims(id, &slots), settlement).await;
-            let repair = async |pointer| _ = repairer.clone().repair_node(pointer).await;
-            stream::iter(nodes).for_each_concurrent(REPAIR_CONCURRENCY, repair).await;
-            if has_unlisted_claims {
-                self.fabric.count_event("unlisted_claims_searched");
-                for first in (0..self.count_tables()).step_by(SEARCHED_TABLE_COUNT) {
-                    let indexes = (first..self.count_tables()).take(SEARCHED_TABLE_COUNT);
-                    let tables = indexes.map(|index| NodeId(index as u32 * GROUP_NODES));
-                    self.settle_tables(tables, id, &repairer).await;
+            if self.may_need_unlinked_nodes(id) {
+                self.settle_lease(id, &repairer).await;
+                while self.may_need_unlinked_nodes(id) {
+                    self.fabric.sleep(SETTLEMENT_TURN).await;
                 }
             }
+            let slots = self.settle_lease(id, &repairer).await;
             self.complete_stage(id, &slots, RecoveryStage::Settled).await;
             self.fabric.count_event("lease_settled");
         }
@@ -141,6 +127,46 @@ impl Session {
         if !self.list_slots(id).is_empty() {
             self.directory.call_everywhere(&Call::Release { lease: id }).await;
         }
+    }
+
+    /// Finishes the splits and merges of `id`, settles its claims, and returns its slots.
+    async fn settle_lease(
+        self: &Rc<Self>,
+        id: LeaseId,
+        repairer: &Rc<dyn Repairer>,
+    ) -> Vec<(usize, u32)> {
+        let (slots, records) = self.read_lock_lists(id).await;
+        let intents = records.into_iter().filter_map(|record| match record {
+            Record::Intent(pointer) => Some(pointer),
+            Record::Lock(_) => None,
+        });
+        let (tables, nodes): (Vec<_>, Vec<_>) =
+            intents.partition(|pointer| pointer.node == pointer.node.get_table());
+        let settlement = self.settle_tables(tables.iter().map(|table| table.node), id, repairer);
+        let (has_unlisted_claims, ()) =
+            join(self.check_unlisted_claims(id, &slots), settlement).await;
+        let repair = async |pointer| _ = repairer.clone().repair_node(pointer).await;
+        stream::iter(nodes).for_each_concurrent(REPAIR_CONCURRENCY, repair).await;
+        if has_unlisted_claims {
+            self.fabric.count_event("unlisted_claims_searched");
+            for first in (0..self.count_tables()).step_by(SEARCHED_TABLE_COUNT) {
+                let indexes = (first..self.count_tables()).take(SEARCHED_TABLE_COUNT);
+                let tables = indexes.map(|index| NodeId(index as u32 * GROUP_NODES));
+                self.settle_tables(tables, id, repairer).await;
+            }
+        }
+        slots
+    }
+
+    /// Returns whether a former backup that is not replaced yet may have a commit of `id` which links nodes that its
+    /// primary does not. A recovery from that backup needs those nodes.
+    fn may_need_unlinked_nodes(&self, id: LeaseId) -> bool {
+        let find_epoch = |member| Some(self.directory.get_table(member).get(&id)?.epoch);
+        let configuration = &self.lease.configuration;
+        !self.is_fully_writable()
+            && (0..self.get_member_count())
+                .find_map(find_epoch)
+                .is_some_and(|epoch| configuration.may_have_backup_ahead(epoch))
     }
 
     async fn roll_back_lease(self: &Rc<Self>, id: LeaseId) {
@@ -327,9 +353,12 @@ impl Session {
         repairer: &Rc<dyn Repairer>,
     ) {
         let repairer = repairer.clone().plan_repairs(&mut claims).await;
+        let keeps_unlinked = self.may_need_unlinked_nodes(id);
         let settle = async |pointer: Pointer| {
             let state = if repairer.clone().repair_node(pointer).await {
                 NodeState::InUse
+            } else if keeps_unlinked {
+                return;
             } else {
                 self.fabric.count_event("unlinked_node_freed");
                 NodeState::Free

@@ -318,6 +318,12 @@ impl Configuration {
         })
     }
 
+    /// Returns whether a former backup may hold a commit of `epoch` that its shard has rolled back.
+    pub(crate) fn may_have_backup_ahead(&self, epoch: Epoch) -> bool {
+        let later_members = self.former_members.iter().filter(|former| former.epoch > epoch);
+        later_members.flat_map(|former| &former.replicas).any(|replica| replica.may_be_ahead)
+    }
+
     /// Returns whether the unfinished recovery, or one that it resumes, may have lost nodes of the group of `table`.
     pub fn is_group_lost(&self, table: &Table) -> bool {
         self.recovery.is_some_and(|state| {
