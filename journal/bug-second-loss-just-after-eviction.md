@@ -36,6 +36,13 @@ The fix was reverted once, because `a_slow_majority_of_the_workers_gives_up_its_
 **Splits in flight.** In a shard without a backup, an uncertain leaf and the new leaves of its split overlapped, so all were discarded. That lost 7 to 28 acknowledged keys in 6 of 200 simulated runs, and now in none.
 The new leaves stay as [claimed leaves of an earlier epoch](bug-recovery-discards-unproven-leaves.md), and the uncertain one keeps the range above them. A frozen one stays unless its sibling has absorbed it.
 
+A model-run test on real processes, with hundreds of splits in flight, still lost up to 1,609 of 20,200 keys in two ways. 7 of 40 simulated runs of that kind lost keys, and none does now.
+
+| Cause | Fix | Cost |
+| --- | --- | --- |
+| The old leaf and a new one were both uncertain, and each excluded the other. | The old one stays whole, unless the group of the new one was writable for longer. | A restored table has the epoch of the removal. |
+| The former backup had the split, and the primary did not. The settlement freed the new leaves, which the restored leaf links. | The unlinked claims of a lease from before that eviction are freed only once every shard has a backup again. | Those leases keep their claims and scratch slots until then. |
+
 **Locks without a commit.** Each rollback in such a shard made its node uncertain on the former backup, and a full table of rollbacks all nodes. A backup can be ahead only where it has a mark, so the other nodes are now current.
 A mark outlasts its commit by up to a tick. So a worker also records no rollback of its own earlier lock if the primary had acknowledged every commit of that node. Another worker cannot know that, and still records it.
 
@@ -44,8 +51,9 @@ A mark outlasts its commit by up to a tick. So a worker also records no rollback
 **What stays open.** A shard without room for a new backup cannot wait, since it must stay readable. Its locked leaves are still listed after a second loss, and keep their entries when the loss is accepted.
 No server could take the second copy, so only giving up those reads would prevent it.
 
-Such a leaf loses its entries if a third loss leaves some group without a copy, or if it overlaps a leaf that is uncertain too or whose lease was revoked. Either may then have a later write.
+Such a leaf loses its entries if a third loss leaves some group without a copy, or if it overlaps a leaf that a later eviction has made uncertain or whose lease was revoked. Either may then have a later write.
+If one split has several new leaves, an uncertain one loses its entries when a higher one stays.
 
 **Tests.** `commits_of_a_killed_worker_at_the_eviction_lose_no_key` with the seeded bug `read-marked-node`, `scenarios/salvage/former_members/uncertain_leaves.rs`,
 `an_uncertain_leaf_stays_only_if_no_other_leaf_can_have_its_range`, and the expected failure `commits_in_flight_in_a_shard_without_a_backup_lose_no_key`.
-`former_members/commit_marks.rs` covers lock attempts and the priority of reads.
+`former_members/commit_marks.rs` covers lock attempts and the priority of reads, and `an_accepted_loss_keeps_the_entries_of_splits_that_one_replica_lacks` the splits.
