@@ -195,6 +195,14 @@ impl Session {
         }
     }
 
+    /// Returns whether a recovery would still take `node` from a former backup, which a rollback cannot change.
+    pub(crate) fn needs_copy_before_rollback(&self, node: NodeId) -> bool {
+        let configuration = &self.lease.configuration;
+        !self.supervisor.is_writable(node)
+            && configuration.has_former_backup(configuration.geometry.get_shard(node))
+            && !self.fabric.has_bug(SeededBug("roll-back-before-copy"))
+    }
+
     /// Overwrites the backup with the primary's `image`. No reader has seen what only the backup
     /// holds, so discarding it is safe. During a re-replication the copier writes the same bytes.
     async fn roll_back(&self, node: NodeId, previous_word: u64, image: &[u8]) {
@@ -210,9 +218,7 @@ impl Session {
             // The failed link ends the session.
             std::future::pending::<()>().await;
         }
-        if configuration.has_former_backup(shard)
-            && !self.fabric.has_bug(SeededBug("roll-back-before-copy"))
-        {
+        if self.needs_copy_before_rollback(node) {
             self.wait_until_writable(node).await;
         }
         if !self.fabric.has_bug(SeededBug("steal-without-rollback")) {

@@ -177,6 +177,9 @@ impl Session {
                 Record::Lock(node) => Some(*node),
                 Record::Intent(_) => None,
             });
+            // Nodes that wait for a copy would otherwise use up the concurrency limit.
+            let mut nodes = Vec::from_iter(nodes);
+            nodes.sort_by_cached_key(|&node| self.needs_copy_before_rollback(node));
             let concurrency = MIN_ROLLBACK_CONCURRENCY.max(self.get_lock_budget() / 4);
             stream::iter(nodes)
                 .for_each_concurrent(concurrency, |node| self.free_lock(node, id))
@@ -304,6 +307,12 @@ impl Session {
                 && self.directory.check_retained(holder).await
             {
                 return;
+            }
+            // The lock is not held during this wait, so a writer can take it over and have its group copied first.
+            if self.needs_copy_before_rollback(node) {
+                self.fabric.count_event("rollback_deferred");
+                self.supervisor.wait_for_deferred_copy(node).await;
+                continue;
             }
             if let Ok(lock) = self.try_lock(node, 0).await.lock {
                 drop(lock);

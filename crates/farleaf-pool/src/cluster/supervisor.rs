@@ -83,6 +83,10 @@ impl Supervisor {
         self.upkeep.transfers.prioritize_copy(node);
     }
 
+    pub(crate) async fn wait_for_deferred_copy(&self, node: NodeId) {
+        self.upkeep.transfers.wait_for_deferred_copy(node).await;
+    }
+
     pub(crate) fn is_promoted_and_uncopied(&self, node: NodeId) -> bool {
         self.upkeep.transfers.is_promoted_and_uncopied(node)
     }

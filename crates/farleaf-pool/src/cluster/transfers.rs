@@ -107,7 +107,9 @@ pub(super) struct Transfers {
     requested_groups: RefCell<BTreeMap<NodeId, bool>>,
     /// Those that are not known to be copied, in order of request.
     urgent: RefCell<Vec<NodeId>>,
-    /// The urgent groups that had no copier at the last look.
+    /// The groups that the recovery of a lease waits for. They are copied after the urgent ones.
+    deferred: RefCell<BTreeSet<NodeId>>,
+    /// The urgent and deferred groups that had no copier at the last look.
     unclaimed: RefCell<VecDeque<NodeId>>,
     work_added: Notify,
     started_at: Timestamp,
@@ -136,6 +138,7 @@ impl Transfers {
             incomplete: RefCell::new((0..transfers.len()).collect()),
             requested_groups: RefCell::default(),
             urgent: RefCell::default(),
+            deferred: RefCell::default(),
             unclaimed: RefCell::default(),
             work_added: Notify::default(),
             started_at: lease.fabric.get_time(),
@@ -172,16 +175,28 @@ impl Transfers {
     /// Only queues the group, so that dropping the future never abandons a copy lock.
     pub(super) async fn wait_until_writable(&self, node: NodeId) {
         let table = node.get_table();
-        if self
-            .find_transfer(table)
-            .is_some_and(|it| it.purpose == Purpose::Replicate || it.is_precopy())
-            && !self.is_writable(table)
+        if self.can_request_group(table)
             && self.requested_groups.borrow_mut().insert(table, false).is_none()
         {
             self.urgent.borrow_mut().push(table);
             self.work_added.notify_all();
         }
         self.completed.wait_until(|| self.is_writable(node)).await;
+    }
+
+    /// As [`Self::wait_until_writable`], but queues the group behind those of all writers, including later ones.
+    pub(super) async fn wait_for_deferred_copy(&self, node: NodeId) {
+        let table = node.get_table();
+        if self.can_request_group(table) && self.deferred.borrow_mut().insert(table) {
+            self.work_added.notify_all();
+        }
+        self.completed.wait_until(|| self.is_writable(node)).await;
+    }
+
+    fn can_request_group(&self, table: NodeId) -> bool {
+        self.find_transfer(table)
+            .is_some_and(|it| it.purpose == Purpose::Replicate || it.is_precopy())
+            && !self.is_writable(table)
     }
 
     /// Queues the group of `node`, which is promoted and uncopied, ahead of those that only writers wait for.
@@ -237,9 +252,17 @@ impl Transfers {
         let fabric = &self.lease.fabric;
         loop {
             self.urgent.borrow_mut().retain(|&table| !self.is_writable(table));
-            self.work_added.wait_until(|| !self.urgent.borrow().is_empty()).await;
-            let tables: Vec<_> =
-                self.urgent.borrow().iter().copied().take(MAX_WATCHED_GROUPS).collect();
+            self.deferred.borrow_mut().retain(|&table| {
+                !self.is_writable(table) && !self.requested_groups.borrow().contains_key(&table)
+            });
+            let has_work =
+                || !self.urgent.borrow().is_empty() || !self.deferred.borrow().is_empty();
+            self.work_added.wait_until(has_work).await;
+            let tables: Vec<_> = (self.urgent.borrow().iter())
+                .chain(self.deferred.borrow().iter())
+                .copied()
+                .take(MAX_WATCHED_GROUPS)
+                .collect();
             let request =
                 async |table: &NodeId| self.get_urgent_group(*table).request_writes().await;
             let states = try_join_all(tables.iter().map(request)).await?;

@@ -47,6 +47,7 @@ mod scratch_slots;
 mod server_faults;
 mod short_lived_workers;
 mod slow_movers;
+mod slow_replication;
 mod slow_worker;
 mod space;
 mod stale_routes;

@@ -1,0 +1,18 @@
+# The rollback of a crashed worker delayed unrelated writes during a re-replication
+
+**Found by** a model-run test on real processes.
+
+**How it showed.** A memory server and a compute server with pipelined random inserts were killed together. On a link of 1 Gbit/s, the survivor's
+writes timed out for 3.6 s, also those to leaves without a lock.
+
+**Cause.** Since [an earlier fix](bug-evicted-image-ignored.md), a rollback waits for the copy of its group if the lost server was the backup. Otherwise a recovery could take a
+rolled-back split from that server, with a link to a freed leaf. The recovery of a lease queued hundreds of those copies at once, ahead of every later write.
+
+**Fix.** The rollback still follows the copy. But the recovery of a lease waits before it takes the lock over, and its groups are copied after those of all writers.
+A writer takes the lock of its own leaf over at once. Locks that need no copy are freed first.
+
+**Rejected.** A rollback record instead of the copy makes the leaf uncertain, so a second loss would list its range again.
+
+**Cost.** The recovery of the lease ends later by the time of the writers' copies. [Unneeded lock words stay](bug-stale-locks-await-copies.md) until then.
+
+**Test.** `a_write_does_not_wait_for_the_copies_of_unrelated_rollbacks`. The seeded bug `roll-back-before-copy` still covers the wait.
