@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, LeaseInfo};
 use farleaf_fabric::{LeaseId, Notify};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use crate::cluster::{Lease, sleep_randomly};
 use crate::scratch::locate_revocation_mark;
@@ -160,11 +160,20 @@ impl Directory {
 
     /// Fences `id`: when this returns, none of its verbs runs on any member, now or later.
     pub async fn revoke_everywhere(&self, id: LeaseId) {
-        if !self.revoked.borrow().contains(&id) && !self.is_of_earlier_epoch(id) {
-            self.call_everywhere(&Call::Revoke { lease: id }).await;
-            join_all((0..self.tables.len()).map(|member| self.mark_revoked(member, id))).await;
-            self.revoked.borrow_mut().insert(id);
+        self.revoke_and_read(id, async {}).await
+    }
+
+    /// As [`Directory::revoke_everywhere`]. `read` starts once `id` is fenced, shares the round trip of the
+    /// revocation marks, and must therefore take no lock.
+    pub(crate) async fn revoke_and_read<T>(&self, id: LeaseId, read: impl Future<Output = T>) -> T {
+        if self.revoked.borrow().contains(&id) || self.is_of_earlier_epoch(id) {
+            return read.await;
         }
+        self.call_everywhere(&Call::Revoke { lease: id }).await;
+        let marks = join_all((0..self.tables.len()).map(|member| self.mark_revoked(member, id)));
+        let (_, result) = join(marks, read).await;
+        self.revoked.borrow_mut().insert(id);
+        result
     }
 
     /// Tells a recovery of the pool that `id` may have lost a lock. It follows the answers of all

@@ -267,7 +267,10 @@ impl Session {
     /// Fences `id` and reads its records. If it was released meanwhile, they may be those of
     /// another lease, which is harmless: every step checks that `id` owns what it changes.
     async fn read_lock_lists(&self, id: LeaseId) -> (Vec<(usize, u32)>, BTreeSet<Record>) {
-        self.directory.revoke_everywhere(id).await;
+        self.directory.revoke_and_read(id, self.read_records(id)).await
+    }
+
+    async fn read_records(&self, id: LeaseId) -> (Vec<(usize, u32)>, BTreeSet<Record>) {
         if self.list_slots(id).len() < self.get_member_count() {
             self.directory.refresh_all_tables().await;
         }
