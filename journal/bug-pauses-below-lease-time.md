@@ -9,6 +9,7 @@ and during a pause it cannot act.
 
 After a timer that is 50 ms late, a worker writes a *pause report* to its scratch slot every 20 ms, until it has run for 0.2 s without a pause. The report counts those steps, and has the age of the oldest lock that it should have released.
 A worker that waits for it reads the report every 50 ms, and counts only those of its own steps that were punctual. It revokes the lease if the holder took fewer than 6 steps during 8 of them, and the lock or an unanswered operation is 1.1 s old.
+The age of a write includes its waits for earlier holders, since the threads of a paused process take turns on a leaf.
 A distant waiter needs longer for the takeover, so it allows as little as 0.7 s (`delegation/pauses.rs`).
 
 A pause of the whole machine, of the holder's home or of the waiter stops the waiter's count, and so does an overload. A holder that waits for a shard copy writes no report.
@@ -35,9 +36,11 @@ The memory server has two control calls fewer.
 
 ## Still open
 
-**Several threads** of one paused process take turns on a leaf, each for less than the timeout. With four threads and pauses of 100 ms, a simulated insert waits for 2.9 s.
+**Several threads** of one paused process can still delay a write for over 2 s. With four threads and pauses of 100 to 400 ms, that happened in 2 of 50 simulations, for up to 4.1 s. It was 8 of 25 before the age of a write counted.
+In the worst one, threads locked the tails again in their next sessions, before they [lagged](bug-slow-majority-below-threshold.md). The age of a write that waits for a lock, and is not delegated, does not count.
+A rule that kept a worker slow until it could know whether it lags gave 15 of 50 alone and 1 of 50 with the age, so we left it out.
 
 ## Tests
 
 `late_holders.rs` has 18 patterns, random ones, each row of the first table, a first sender, a CPU quota and shared pauses. Its expected failure is
-`four_workers_with_short_pauses_delay_no_insert_of_another_for_2_s`.
+`four_workers_delay_no_insert_of_another_for_2_s_whatever_the_length_of_their_pauses`.

@@ -49,6 +49,8 @@ pub(crate) struct WorkerStatus {
     pub(crate) delay: Duration,
     /// The same for its slowest link. It is zero before the first sample.
     pub(crate) peak_delay: Duration,
+    /// It has found a much faster worker, so holders take locks on its behalf.
+    pub(crate) is_lagging: bool,
 }
 
 /// A message to a holder.
@@ -163,11 +165,11 @@ impl RequestMessage {
             }
             Self::Echo(step) => push_numbers(stream, ECHO, &[step]),
             Self::Withdrawal(sequence) => push_numbers(stream, WITHDRAWAL, &[sequence]),
-            Self::Status(WorkerStatus { served_rate, delay, peak_delay }) => {
+            Self::Status(WorkerStatus { served_rate, delay, peak_delay, is_lagging }) => {
                 let peak_delay_ms = peak_delay.as_micros().div_ceil(1000) as u64;
                 push_numbers(
                     stream,
-                    STATUS,
+                    STATUS | u8::from(is_lagging) << 3,
                     &[served_rate.into(), delay.as_micros() as u64, peak_delay_ms],
                 );
             }
@@ -212,6 +214,7 @@ impl RequestMessage {
                 served_rate: take_number(stream)? as u32,
                 delay: Duration::from_micros(take_number(stream)?),
                 peak_delay: Duration::from_millis(take_number(stream)?),
+                is_lagging: has_bit(3),
             }),
         })
     }

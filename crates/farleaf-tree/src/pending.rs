@@ -130,6 +130,11 @@ impl PendingTable {
         self.state.borrow().requests.len()
     }
 
+    /// Returns when a pending request was submitted.
+    pub(crate) fn get_submission_time(&self, id: RequestId) -> Option<Timestamp> {
+        Some(self.state.borrow().find(id)?.submitted_at)
+    }
+
     /// Returns the number of requests that were ever added. It wraps around.
     pub(crate) fn get_arrival_count(&self) -> u32 {
         self.state.borrow().next_serial

@@ -210,19 +210,28 @@ fn a_holder_that_runs_for_less_than_a_round_trip_frees_its_locks_for_a_first_sen
     assert!(longest < LOCK_RECOVERY_TIME, "{longest:?}");
 }
 
-/// Pauses of 200 ms make no worker late, so each goes on locking leaves (journal/bug-pauses-below-lease-time.md).
+/// Returns the longest insert while four workers, which take turns on the leaves, are paused together.
+fn measure_paused_workers(pause_ms: u64) -> Duration {
+    measure_paused_holder(create_holders(4, Some(4)), &[pause_ms], Duration::from_micros(1100))
+}
+
+#[test]
+fn four_workers_with_short_pauses_delay_no_insert_of_another_for_2_s() {
+    let latencies = [100, 150, 200, 240, 400, 950].map(measure_paused_workers);
+    assert!(latencies.iter().all(|&it| it < LOCK_RECOVERY_TIME), "{latencies:?}");
+}
+
+/// A few of these schedules miss the bound (journal/bug-pauses-below-lease-time.md).
 #[test]
 #[should_panic(expected = "known issue: paused workers take turns on a leaf")]
-fn four_workers_with_short_pauses_delay_no_insert_of_another_for_2_s() {
-    let measure = |pause_ms| {
-        measure_paused_holder(create_holders(4, Some(4)), &[pause_ms], Duration::from_micros(1100))
-    };
-    assert!(measure(950) < LOCK_RECOVERY_TIME);
-    let longest = [100, 150, 200, 240, 400].map(measure).into_iter().max().unwrap();
-    assert!(
-        longest < LOCK_RECOVERY_TIME,
-        "known issue: paused workers take turns on a leaf: {longest:?}"
-    );
+fn four_workers_delay_no_insert_of_another_for_2_s_whatever_the_length_of_their_pauses() {
+    for pause_ms in 100..250 {
+        let longest = measure_paused_workers(pause_ms);
+        assert!(
+            longest < LOCK_RECOVERY_TIME,
+            "known issue: paused workers take turns on a leaf: {longest:?} at {pause_ms} ms"
+        );
+    }
 }
 
 #[test]
@@ -415,16 +424,15 @@ fn a_paused_holder_frees_its_locks_within_2_s_while_all_memory_servers_have_shor
     assert!(longest < LOCK_RECOVERY_TIME, "{longest:?}");
 }
 
-/// Each compares itself with the median of its senders (journal/bug-slow-majority-below-threshold.md).
+/// The median of the senders of each is slow too.
 #[test]
-#[should_panic(expected = "known issue: a slow majority keeps its leaves")]
 fn a_majority_of_the_workers_with_100_ms_of_delay_gives_up_its_leaves() {
     let (delay, (mut cluster, workers)) = (Duration::from_millis(100), create_holders(4, None));
     workers[1..].iter().for_each(|&worker| cluster.network.set_host_delay(worker, delay));
     measure_inserts(&mut cluster, &workers, 6 * SECOND, |_, _| {});
     let latencies = measure_inserts(&mut cluster, &workers, 2 * SECOND, |_, _| {});
     let p90 = latencies[latencies.len() * 9 / 10];
-    assert!(p90 < delay, "known issue: a slow majority keeps its leaves: the p90 is {p90:?}");
+    assert!(p90 < delay, "the p90 is {p90:?}");
 }
 
 /// Pauses or resumes the holder, or all workers and servers if `is_machine`.
@@ -540,4 +548,17 @@ fn the_locks_of_a_crashed_worker_are_free_within_2_s_while_two_memory_servers_ar
         !was_locked,
         "known issue: a second fault keeps the locks of a crashed worker for over 2 s"
     );
+}
+
+/// The second delay varies around the limit above which a worker can be late.
+#[test]
+fn a_memory_server_with_a_moderate_delay_makes_no_worker_slow() {
+    for (server, delays_ms) in [(0, 60..120), (1, 220..280)] {
+        let ((mut cluster, workers), mut random) = (create_holders(2, None), Rng::with_seed(1));
+        measure_inserts(&mut cluster, &workers, 15 * SECOND, |cluster, _| {
+            let delay = Duration::from_millis(random.u64(delays_ms.clone()));
+            cluster.network.set_slowdown(ServerId(server), Slowdown { delay, time_factor: 1 });
+        });
+        assert_eq!(cluster.network.get_event_count("worker_slow"), 0, "{delays_ms:?}");
+    }
 }

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::hints::{Destination, Hints};
 use super::peer::{Peer, Sent};
+use super::slowness::PeakDelay;
 use crate::context::{Context, deref_to_context};
 use crate::key::Probe;
 use crate::lockstep::Lockstep;
@@ -61,8 +62,11 @@ impl Delegator {
     /// Returns the worker that probably holds the leaf of `probe`, or else the one that locks it for this one.
     #[inline]
     pub(crate) fn find_holder(&self, probe: Probe<'_>) -> Option<Destination> {
-        self.hints.borrow_mut().find_holder(probe, self.fabric.get_time()).or_else(|| {
-            Some(Destination { holder: self.worker.peak_delay.proxy.get()?, is_redirected: true })
+        let now = self.fabric.get_time();
+        self.hints.borrow_mut().find_holder(probe, now).or_else(|| {
+            let PeakDelay { proxy, lag, .. } = &self.worker.peak_delay;
+            let holder = proxy.get().or_else(|| lag.find_proxy(probe, now))?;
+            Some(Destination { holder, is_redirected: true })
         })
     }
 
@@ -78,6 +82,14 @@ impl Delegator {
         Some(self.fabric.get_time() - self.peers.borrow().get(&holder)?.get_oldest_send_time()?)
     }
 
+    /// Returns the age of the oldest write that waits for `holder`, including its waits for earlier holders.
+    pub(super) fn get_write_age(&self, holder: LeaseId) -> Option<Duration> {
+        let peers = self.peers.borrow();
+        let ids = peers.get(&holder)?.list_unanswered_requests();
+        let oldest = ids.filter_map(|id| self.worker.pending.get_submission_time(id)).min()?;
+        Some(self.fabric.get_time() - oldest)
+    }
+
     /// Returns the holders that have left an operation unanswered for more than `min_wait_time`.
     pub(super) fn list_awaited_holders(&self, min_wait_time: Duration) -> Vec<LeaseId> {
         let is_awaited = |&holder: &LeaseId| self.get_wait_time(holder) > Some(min_wait_time);
@@ -86,6 +98,7 @@ impl Delegator {
 
     fn remove_proxy(&self, lease: LeaseId) {
         self.worker.peak_delay.proxy.update(|proxy| proxy.filter(|&proxy| proxy != lease));
+        self.worker.peak_delay.lag.remove_proxy(lease);
     }
 
     /// Returns the redirect for an operation at `probe`, if its range has just been handed off.
@@ -105,6 +118,11 @@ impl Delegator {
         let low = Bytes::from_slice(if probe.is_before(&span.low) { probe.key } else { &span.low });
         let span = Span { low, high: span.high.clone() };
         self.hints.borrow_mut().add_hint(&span, holder, self.fabric.get_time(), Timestamp(0));
+    }
+
+    /// Has the next request to each holder repeat the status, which the holder answers with its peak delay.
+    pub(super) fn repeat_status(&self) {
+        self.peers.borrow_mut().values_mut().for_each(|peer| peer.status = None);
     }
 
     /// Returns whether further writes to `holder` must wait here. A request cannot leave its stream when it

@@ -14,13 +14,14 @@ use farleaf_fabric::{LeaseId, Link};
 use farleaf_pool::layout::Pointer;
 use rustc_hash::FxHashMap;
 
-use super::slowness::{MAX_HOLDER_DELAY, SLOW_FACTOR};
+use super::slowness::{MAX_HOLDER_DELAY, MIN_SLOW_DELAY, SLOW_FACTOR};
 use super::{Delegator, PauseReporter, Responder};
 use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};
 
 use crate::locks::{LockTable, NodeLockState};
 use crate::message::WorkerStatus;
+use crate::request::Span;
 
 const INTERVAL: Duration = Duration::from_millis(150);
 /// The interval after a sample that suggests that this worker is slow. It spans the default period
@@ -40,8 +41,6 @@ const NOISE_SHARE: f32 = 0.125;
 const AHEAD_NOISE_SHARE: f32 = 0.625;
 /// A holder below this load has processor time to spare, so it keeps the tails at its home.
 const MIN_BALANCED_LOAD: f32 = 40_000.0;
-/// A worker is slow if its delay exceeds [`SLOW_FACTOR`] times the median one, and this.
-const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
 /// A worker that is descheduled, and not just busy, is slow at this fraction of that delay.
 const THROTTLING_DIVISOR: u32 = 4;
 /// That median is over the workers that have sent within this time.
@@ -116,7 +115,12 @@ impl Balancer {
         peak.start_session(self.fabric.get_time());
         if peak.is_late() {
             let delay = peak.get_delay();
-            self.delegator.status.set(WorkerStatus { served_rate: 0, delay, peak_delay: delay });
+            self.delegator.status.set(WorkerStatus {
+                served_rate: 0,
+                delay,
+                peak_delay: delay,
+                is_lagging: false,
+            });
         }
         loop {
             let (start, cache_time) =
@@ -149,8 +153,14 @@ impl Balancer {
             self.responder.max_delay.set(slow_delay);
             let min_pause = MIN_SLOW_DELAY.max(slow_delay / THROTTLING_DIVISOR);
             let is_throttled = lateness > min_pause;
-            let was_slow =
-                self.is_slow.replace(peak.is_late() || delay > slow_delay || is_throttled);
+            let is_lagging = peak.lag.is_lagging();
+            let was_slow = self
+                .is_slow
+                .replace(peak.is_late() || is_lagging || delay > slow_delay || is_throttled);
+            if is_lagging {
+                peak.lag.add_contended_ranges(self.list_contended_ranges(), now);
+                self.delegator.repeat_status();
+            }
             if self.is_slow.get() && !was_slow {
                 self.fabric.count_event("worker_slow");
                 self.locks.release_unused_nodes();
@@ -173,6 +183,7 @@ impl Balancer {
                 senders.into_iter().map(|(lease, status, _)| (lease, status)).collect();
             senders.retain(|&(lease, status)| {
                 status.delay <= slow_delay
+                    && !status.is_lagging
                     && status.peak_delay <= MAX_HOLDER_DELAY.max(peak.get_delay() * SLOW_FACTOR)
                     && !self.session.is_home_avoided(lease)
                     && self.delegator.can_delegate_to(lease)
@@ -182,8 +193,17 @@ impl Balancer {
                 served_rate,
                 delay,
                 peak_delay: peak.get_delay(),
+                is_lagging,
             });
         }
+    }
+
+    fn list_contended_ranges(&self) -> Vec<Span> {
+        let mut leaves = self.locks.list_held_leaves();
+        leaves.retain(|leaf| leaf.is_tail() || leaf.is_cached(self.fabric.get_time()));
+        let mut spans = self.delegator.hints.borrow_mut().list_spans();
+        spans.extend(leaves.iter().filter_map(|leaf| leaf.get_span()));
+        spans
     }
 
     fn sample_round_trips(&self) -> Vec<Duration> {

@@ -7,12 +7,13 @@
 //! | `responder`, `parking` | The operations that it receives, and their wait for an echo |
 //! | `superseding` | The puts of slow senders, whose echoes are too late for a hot key |
 //! | `handoff` | Which worker should hold a hot range |
-//! | `slowness` | Whether this worker is too slow to hold any |
+//! | `slowness`, `lag` | Whether this worker is too slow to hold any |
 //! | `pauses` | The lease of a holder that is paused repeatedly |
 
 mod delegator;
 mod handoff;
 mod hints;
+mod lag;
 mod parking;
 mod pauses;
 mod peer;

@@ -137,7 +137,7 @@ impl HolderMonitor {
         self.watched.borrow_mut().remove(&holder);
     }
 
-    /// Returns the age of the oldest lock or unanswered operation of `holder`, once that exceeds the timeout while it
+    /// Returns the age of the oldest lock, unanswered operation or waiting write of `holder`, once that exceeds the timeout while it
     /// hardly runs. Returns `None` if it runs normally, or nothing waits for it any more.
     async fn wait_until_overdue(&self, holder: LeaseId) -> Option<Duration> {
         let mut report = self.session.read_pause_report(holder).await?;
@@ -163,7 +163,8 @@ impl HolderMonitor {
                 let step_count = report.step_count.get().wrapping_sub(step_counts.pop_front()?);
                 let lock_time = Some(report.lock_time).filter(|it| !it.is_zero());
                 let wait_time = (lock_time.map(|it| it + (now - changed_at)))
-                    .max(self.delegator.get_wait_time(holder));
+                    .max(self.delegator.get_wait_time(holder))
+                    .max(self.delegator.get_write_age(holder));
                 if step_count < MIN_HOLDER_STEP_COUNT && wait_time > Some(self.get_wait_timeout()) {
                     return wait_time;
                 }

@@ -20,6 +20,16 @@ pub(super) enum Sent {
 }
 
 impl Sent {
+    fn get_request_id(&self) -> Option<RequestId> {
+        match self {
+            Self::Request(id) => Some(*id),
+            Self::Operation(operation) => match operation.origin {
+                Origin::Request(id) => Some(id),
+                _ => None,
+            },
+        }
+    }
+
     /// Returns whether `result` is a possible answer to this operation.
     #[inline]
     fn accepts_result(&self, result: &OperationResult, session: &Session) -> bool {
@@ -69,7 +79,7 @@ pub(super) struct Peer {
     /// The ticks that have arrived since the last echo.
     pub(super) unechoed_count: u64,
     /// The status of this worker that was sent last.
-    status: Option<WorkerStatus>,
+    pub(super) status: Option<WorkerStatus>,
     /// The latest peak delay that the peer has reported, and the time of its arrival.
     pub(super) peak_delay: (Duration, Timestamp),
 }
@@ -130,6 +140,10 @@ impl Peer {
         Some(self.sent.front()?.as_ref()?.sent_at)
     }
 
+    pub(super) fn list_unanswered_requests(&self) -> impl Iterator<Item = RequestId> {
+        self.sent.iter().flatten().filter_map(|operation| operation.sent.get_request_id())
+    }
+
     /// Records that `byte_count` bytes have brought `answer_count` answers.
     pub(super) fn record_answers(&mut self, byte_count: usize, answer_count: u64) {
         if answer_count > 0 {
@@ -149,14 +163,12 @@ impl Peer {
         &mut self,
         is_pending: impl Fn(RequestId) -> bool,
     ) -> Option<u64> {
-        let has_returned =
-            |operation: &Option<SentOperation>| match operation.as_ref().map(|it| &it.sent) {
-                Some(&Sent::Request(id)) => !is_pending(id),
-                Some(Sent::Operation(it)) => {
-                    matches!(it.origin, Origin::Request(id) if !is_pending(id))
-                }
-                None => false,
-            };
+        let has_returned = |operation: &Option<SentOperation>| {
+            operation
+                .as_ref()
+                .and_then(|it| it.sent.get_request_id())
+                .is_some_and(|id| !is_pending(id))
+        };
         let end = self.first_sequence + self.sent.iter().rposition(has_returned)? as u64 + 1;
         (end > self.withdrawn_end).then(|| {
             self.withdrawn_end = end;

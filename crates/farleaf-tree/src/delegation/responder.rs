@@ -9,7 +9,7 @@ use farleaf_pool::Inbox;
 use farleaf_pool::layout::Pointer;
 
 use super::delegator::{MAX_BACKLOG_BYTES, MAX_EXPECTED_BYTES};
-use super::slowness::MAX_HOLDER_DELAY;
+use super::slowness::MIN_SLOW_DELAY;
 use crate::context::{Context, deref_to_context};
 use crate::message::{AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus};
 use crate::operation::{Operation, OperationResult, Origin, Redirect, RemoteOrigin, Sender};
@@ -100,8 +100,13 @@ impl Responder {
                 RequestMessage::Status(status) => {
                     client.status = status;
                     let slow_delay = Some(status.delay).filter(|&it| it > self.max_delay.get());
-                    client.sender.slow_delay.set(slow_delay);
-                    if status.peak_delay > MAX_HOLDER_DELAY {
+                    client
+                        .sender
+                        .slow_delay
+                        .set(status.is_lagging.then_some(status.peak_delay).or(slow_delay));
+                    if status.peak_delay
+                        > MIN_SLOW_DELAY.max(2 * self.worker.peak_delay.get_delay())
+                    {
                         self.report_peak_delay(&client.sender);
                     }
                 }

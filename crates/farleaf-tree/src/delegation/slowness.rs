@@ -9,13 +9,24 @@ use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Timestamp};
 
+use super::lag::Lag;
+
 /// A holder needs up to 8 round trips to finish its commits. Above this delay it ends its session instead,
 /// which takes one.
 pub(super) const MAX_HOLDER_DELAY: Duration = Duration::from_millis(250);
+/// No worker is slow below this delay.
+pub(super) const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
+/// They span several heartbeats of an idle link.
+const RECENT_SAMPLE_COUNT: usize = 5;
 /// A worker is slow if its delay exceeds this many times that of others.
 pub(super) const SLOW_FACTOR: u32 = 8;
 /// Every worker takes a sample within this time.
 const SAMPLE_TIME: Duration = Duration::from_millis(300);
+
+/// Returns when another worker has measured and reported a `delay` that began at `started_at`.
+pub(super) fn compute_report_time(started_at: Timestamp, delay: Duration) -> Timestamp {
+    started_at + 2 * (delay + SAMPLE_TIME)
+}
 
 /// The peak delay of a worker. It outlasts sessions, since a late worker ends those.
 #[derive(Default)]
@@ -29,13 +40,16 @@ pub(crate) struct PeakDelay {
     is_late: Cell<bool>,
     has_slow_link: Cell<bool>,
     previous_lateness: Cell<Duration>,
+    /// The last samples, newest first, each at most [`MAX_HOLDER_DELAY`].
+    recent_samples: Cell<[Duration; RECENT_SAMPLE_COUNT]>,
+    pub(super) lag: Lag,
     /// While the worker is late, a faster one. It locks the leaves whose holders are not known.
     pub(super) proxy: Cell<Option<LeaseId>>,
 }
 
 impl PeakDelay {
     pub(super) fn get_delay(&self) -> Duration {
-        self.peak.get().0
+        self.recent_samples.get().into_iter().fold(self.peak.get().0, Duration::max)
     }
 
     pub(crate) fn is_late(&self) -> bool {
@@ -57,6 +71,8 @@ impl PeakDelay {
     /// Keeps the peak over the time without a session, which has no samples.
     pub(super) fn start_session(&self, now: Timestamp) {
         self.pause_count.set(0);
+        self.recent_samples.take();
+        self.lag.start_session(now);
         self.has_slow_link.set(false);
         match self.is_late() {
             true => self.peak.set((self.get_delay(), now)),
@@ -69,7 +85,7 @@ impl PeakDelay {
     pub(super) fn record_sample(
         &self,
         (round_trip, lateness): (Duration, Duration),
-        mut senders: impl Iterator<Item = (LeaseId, Duration, Timestamp)>,
+        mut senders: impl Iterator<Item = (LeaseId, Duration, Timestamp)> + Clone,
         now: Timestamp,
     ) {
         self.pause_count.update(|count| if lateness > MAX_HOLDER_DELAY { count + 1 } else { 0 });
@@ -86,7 +102,12 @@ impl PeakDelay {
         {
             self.peak.set((sample, now));
         }
+        let mut samples = self.recent_samples.get();
+        samples.rotate_right(1);
+        samples[0] = sample.min(MAX_HOLDER_DELAY);
+        self.recent_samples.set(samples);
         let delay = self.get_delay();
+        self.lag.record_delay((samples[0].max(samples[1]), delay), senders.clone(), now);
         if delay <= MAX_HOLDER_DELAY {
             (_, _) = (self.exceeded_at.take(), self.proxy.take());
             self.has_slow_link.set(false);
@@ -94,8 +115,8 @@ impl PeakDelay {
         }
         let exceeded_at = self.exceeded_at.get().unwrap_or(now);
         self.exceeded_at.set(Some(exceeded_at));
-        // A sender with the same delay needs this long to measure and report it. A paused worker cannot wait.
-        let reported_at = exceeded_at + 2 * (delay + SAMPLE_TIME);
+        // A sender may have the same delay, but a paused worker cannot wait for that report.
+        let reported_at = compute_report_time(exceeded_at, delay);
         let is_faster = |&(_, other, active_at): &(LeaseId, Duration, Timestamp)| {
             !other.is_zero()
                 && other * SLOW_FACTOR < delay
