@@ -9,8 +9,13 @@ replacement also took it for an absent server.
 
 **Fix.** A lack of descriptors, memory or epoll watches is `JoinError::OutOfResources`. It ends the attempt to join, which is repeated until the timeout, and leads to no report.
 
-`EADDRNOTAVAIL` still counts as a failed connection. It is also the result for the IPv6 address of a name on a host without IPv6, where it would prevent every eviction. So does a failed first lookup of a name, whose cause `getaddrinfo` does not reliably report.
+`EADDRNOTAVAIL` still counts as a failed connection. It is also the result for the IPv6 address of a name on a host without IPv6, where it would prevent every eviction.
+
+**Two gaps of that fix,** found by a model-run attempt to break it:
+
+- `getaddrinfo` needs a descriptor too, so a pool with host names still lost a member. After a failed lookup, the process now tests whether it can create a socket.
+- The searches for moved and former members dropped the error. `recover --force` then gave up an intact copy, and lost up to 2,304 of 30,000 keys. They now fail.
 
 **Cost.** A process needs a descriptor for each member, even for a dead one that is not yet evicted.
 
-**Test.** `a_client_that_lacks_a_descriptor_evicts_no_member`. No test reaches the three checks.
+**Tests.** The three with `a_descriptor` in their names. No test reaches the three checks.

@@ -75,6 +75,8 @@ pub struct NetworkOptions {
     pub memory: MemoryOptions,
     /// The bug that is enabled on hosts that start from now on.
     pub seeded_bug: Option<SeededBug>,
+    /// Each new link to this server fails for lack of a descriptor on its host.
+    pub server_without_socket: Option<ServerId>,
 }
 
 impl Default for NetworkOptions {
@@ -96,6 +98,7 @@ impl Default for NetworkOptions {
                 ..MemoryOptions::default()
             },
             seeded_bug: None,
+            server_without_socket: None,
         }
     }
 }

@@ -251,13 +251,25 @@ fn excess_clients_are_refused_and_leave_descriptors_for_the_pool() {
 #[test]
 fn a_client_that_lacks_a_descriptor_evicts_no_member() {
     let pool = Pool::start(3);
+    assert_no_eviction_at_any_limit(&pool, &list_addresses(&pool.nodes).join(","));
+}
+
+#[test]
+fn a_client_that_lacks_a_descriptor_for_a_lookup_evicts_no_member() {
+    let pool = Pool { nodes: start_memory_servers(3, &[]) };
+    let names = list_addresses(&pool.nodes).join(",").replace("127.0.0.1", "localhost");
+    pool.run(&["init", "--memory", &names]);
+    assert_no_eviction_at_any_limit(&pool, &names);
+}
+
+fn assert_no_eviction_at_any_limit(pool: &Pool, addresses: &str) {
     pool.run(&["put", "key", "value"]);
     let mut success_count = 0;
     let mut exhaustion_count = 0;
     for descriptor_limit in 6..=12 {
         let mut command = Command::new("sh");
         command.args(["-c", &format!(r#"ulimit -n {descriptor_limit} && exec "$@""#), "sh"]);
-        let get = pool.create_command(&["get", "key", "--timeout=2s"]);
+        let get = pool.create_command(&["get", "key", "--timeout=2s", "--memory", addresses]);
         command.arg(get.get_program()).args(get.get_args());
         command.envs(get.get_envs().filter_map(|(name, value)| Some((name, value?))));
         let output = command.output().unwrap();

@@ -143,7 +143,7 @@ async fn plan_addition(
     if let Some(member) = configuration.find_address(address) {
         let location = lease.links[member].get_address();
         if location != address
-            && let Ok(contact) = Contact::connect(&lease.fabric, address).await
+            && let Some(contact) = Contact::probe_address(&lease.fabric, address).await?
             && contact.info.incarnation != configuration.members[member].incarnation
         {
             let (address, location) = (address.to_owned(), location.to_owned());

@@ -8,7 +8,7 @@ use super::configuration::Configuration;
 use super::contact::{Contact, limit_request};
 use super::error::JoinError;
 use super::joiner::Joiner;
-use super::joiner::search::{Replies, probe_addresses};
+use super::joiner::search::{Replies, try_probe_addresses};
 use super::metadata::{CLAIM_WORD, read_word};
 use super::starts::read_start_records;
 
@@ -98,9 +98,10 @@ pub(super) async fn check_pool_lost(
     if contacts.iter().any(is_member) || !members.iter().all(|it| has_answered(&it.address)) {
         return false;
     }
-    let mut probes = probe_addresses(fabric, joiner.list_known_addresses(configuration));
+    let mut probes = try_probe_addresses(fabric, joiner.list_known_addresses(configuration));
     let mut replies = Replies::default();
     while let Some((address, contact)) = probes.next().await {
+        let Ok(contact) = contact else { return false };
         if contact.as_ref().is_some_and(is_member) {
             return false;
         }

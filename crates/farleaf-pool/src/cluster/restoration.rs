@@ -30,7 +30,7 @@ use super::copy::{
 };
 use super::error::JoinError;
 use super::joiner::Joiner;
-use super::joiner::search::{Replies, probe_addresses};
+use super::joiner::search::{Replies, try_probe_addresses};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::{read_word, wait_for_verb};
 use crate::layout::{NODE_BYTES, NodeId};
@@ -169,10 +169,11 @@ async fn find_former_members(
             addresses.insert(link.get_address().to_owned());
         }
     }
-    let mut probes = probe_addresses(&lease.fabric, addresses);
+    let mut probes = try_probe_addresses(&lease.fabric, addresses);
     while !pending.is_empty()
         && let Some((address, contact)) = probes.next().await
     {
+        let contact = contact?;
         replies.record_reply(&address, contact.as_ref().map(|it| it.info.incarnation));
         if let Some(contact) = contact
             && let incarnation = contact.info.incarnation

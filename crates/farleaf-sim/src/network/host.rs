@@ -184,8 +184,12 @@ impl Network {
         for link in self.hosts[id.0].fabric.take_new_links() {
             let server = ServerId::from_address(link.get_address())
                 .filter(|server| server.0 < self.servers.len());
-            let Some(server) = server else {
-                link.fail(LinkError::Disconnected("unknown address".to_owned()));
+            let Some(server) = server.filter(|&it| Some(it) != self.options.server_without_socket)
+            else {
+                link.fail(match server {
+                    Some(_) => LinkError::OutOfResources("too many open files".to_owned()),
+                    None => LinkError::Disconnected("unknown address".to_owned()),
+                });
                 self.wake_host(id);
                 continue;
             };

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
+use std::os::unix::net::UnixDatagram;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -56,7 +57,7 @@ impl Connector {
     ) -> Result<(), LinkError> {
         if let Some(resolution) = &mut self.resolution {
             let Some(result) = resolution.poll_result() else { return Ok(()) };
-            self.untried_addresses = result.map_err(LinkError::Disconnected)?.into();
+            self.untried_addresses = result.map_err(convert_lookup_error)?.into();
             self.resolution = None;
         }
         while !self.untried_addresses.is_empty()
@@ -113,6 +114,14 @@ fn convert_socket_error(error: io::Error) -> LinkError {
             LinkError::OutOfResources(error.to_string())
         }
         _ => convert_error(error),
+    }
+}
+
+/// `getaddrinfo` needs a descriptor, and can report the lack of one as an unknown name.
+fn convert_lookup_error(reason: String) -> LinkError {
+    match UnixDatagram::unbound().map_err(convert_socket_error) {
+        Err(error @ LinkError::OutOfResources(_)) => error,
+        _ => LinkError::Disconnected(reason),
     }
 }
 

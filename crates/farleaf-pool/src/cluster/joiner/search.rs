@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use farleaf_fabric::{Fabric, Incarnation, Notify};
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
+use futures::stream::{FuturesUnordered, Stream, StreamExt};
 
 use crate::cluster::configuration::{Configuration, Member};
 use crate::cluster::contact::Contact;
@@ -73,13 +73,21 @@ impl Replies {
     }
 }
 
-/// Connects to all of `addresses`, and yields the results in the order of their arrival.
+/// As [`try_probe_addresses`], for a caller that concludes nothing from the absence of a server.
 pub(in crate::cluster) fn probe_addresses(
     fabric: &Fabric,
     addresses: impl IntoIterator<Item = String>,
-) -> FuturesUnordered<impl Future<Output = (String, Option<Contact>)>> {
+) -> impl Stream<Item = (String, Option<Contact>)> + Unpin {
+    try_probe_addresses(fabric, addresses).map(|(address, result)| (address, result.ok().flatten()))
+}
+
+/// Connects to all of `addresses`, and yields the results in the order of their arrival.
+pub(in crate::cluster) fn try_probe_addresses(
+    fabric: &Fabric,
+    addresses: impl IntoIterator<Item = String>,
+) -> FuturesUnordered<impl Future<Output = (String, Result<Option<Contact>, JoinError>)>> {
     let probe = |address: String| async move {
-        let contact = Contact::connect(fabric, &address).await.ok();
+        let contact = Contact::probe_address(fabric, &address).await;
         (address, contact)
     };
     addresses.into_iter().map(probe).collect()
@@ -205,13 +213,11 @@ impl<'a> Search<'a> {
         fabric.run_with_timeout(delay, self.changed.wait_until(has_failure)).await;
         while self.locations.borrow().iter().any(|location| !location.is_open) {
             let probe = async |address: String| {
-                let connect = Contact::connect(fabric, &address);
+                let connect = Contact::probe_address(fabric, &address);
                 let result = fabric.run_with_timeout(get_silence_timeout(fabric), connect).await;
-                let contact = match result {
-                    Some(Ok(it)) => {
-                        reject_later_member(self.joiner, &self.configuration, it).await?
-                    }
-                    _ => None,
+                let contact = match result.transpose()?.flatten() {
+                    Some(it) => reject_later_member(self.joiner, &self.configuration, it).await?,
+                    None => None,
                 };
                 self.record_reply(&address, contact);
                 Ok::<_, JoinError>(())

@@ -14,7 +14,7 @@ use farleaf_fabric::{Epoch, SeededBug};
 use farleaf_pool::cluster::{RecoveryRisk, drain_server};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, RequiredEvent, ServerId};
-use farleaf_tree::{Error, RecoveryOptions, Response};
+use farleaf_tree::{Error, RecoveryOptions, Response, recover_pool};
 use fastrand::Rng;
 
 use super::{FORCE, RandomRun, accept_loss, run_recovery, scan_around};
@@ -160,6 +160,23 @@ fn check_write_after_eviction(bug: Option<SeededBug>) -> bool {
 fn an_eviction_is_not_reversed_after_a_session() {
     assert!(check_write_after_eviction(None));
     assert!(!check_write_after_eviction(Some(SeededBug("reinstate-after-session"))));
+}
+
+#[test]
+fn a_forced_recovery_gives_up_no_former_member_for_lack_of_a_descriptor() {
+    let (mut cluster, worker) = create_pool(1, 4, None);
+    let image = cluster.network.stop_server(EVICTED);
+    wait_for_eviction(&mut cluster, worker);
+    cluster.network.restart_server(LOST);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    cluster.network.options.server_without_socket = Some(EVICTED);
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let recover = async move |fabric| recover_pool(&fabric, &addresses, FORCE).await;
+    let error = cluster.run_task(recover).unwrap_err();
+    assert!(error.to_string().contains("cannot create a socket"), "{error}");
+    cluster.network.options.server_without_socket = None;
+    assert_eq!(run_recovery(&mut cluster, FORCE).lost_ranges, []);
+    assert_eq!(read_all_keys(&mut cluster, worker), 0);
 }
 
 #[test]
