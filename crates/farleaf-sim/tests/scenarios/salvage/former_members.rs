@@ -164,7 +164,7 @@ fn an_eviction_is_not_reversed_after_a_session() {
 
 #[test]
 fn a_forced_recovery_gives_up_no_former_member_for_lack_of_a_descriptor() {
-    let (mut cluster, worker) = create_pool(1, 4, None);
+    let (mut cluster, worker) = create_pool(1, 6, None);
     let image = cluster.network.stop_server(EVICTED);
     wait_for_eviction(&mut cluster, worker);
     cluster.network.restart_server(LOST);
