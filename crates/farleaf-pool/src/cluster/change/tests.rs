@@ -287,22 +287,30 @@ fn a_group_is_lost_only_for_the_recovery_that_has_reset_it_and_those_that_resume
 
 #[test]
 fn every_group_counts_as_lost_once_an_interrupted_recovery_has_lost_another_shard() {
-    let create_recovery = |missing_mask| Change::Recover {
+    let create_recovery = |missing_mask, has_all_shards| Change::Recover {
         owner: 1,
         missing_mask,
         successors: Vec::new(),
-        has_all_shards: false,
+        has_all_shards,
         is_epoch_unused: false,
     };
-    let mut pool = create_pool(&[64 << 20; 6]);
+    let mut pool = create_pool(&[64 << 20; 7]);
     pool.shards.truncate(1);
     let get_mask = |shard: Shard| 1 << shard.primary.member | 1 << shard.backup.member;
-    pool = pool.apply(&create_recovery(get_mask(pool.shards[0]))).unwrap();
+    pool = pool.apply(&create_recovery(get_mask(pool.shards[0]), false)).unwrap();
     // The only shard is being reset, so the loss of any other member loses nothing.
-    for (lacks_target, is_lost) in [(false, false), (true, true), (false, true)] {
+    for (lacks_target, lacks_other, has_all_shards, is_lost) in [
+        (false, true, false, false),
+        (false, false, false, false),
+        (false, true, true, false),
+        (true, false, false, true),
+        (false, false, true, true),
+        (false, true, false, true),
+    ] {
         let target = pool.shards[0].primary.member;
-        let change =
-            create_recovery(1 << if lacks_target { target } else { u16::from(target == 0) });
+        let missing_mask =
+            u128::from(lacks_target) << target | u128::from(lacks_other) << u16::from(target == 0);
+        let change = create_recovery(missing_mask, has_all_shards);
         pool = pool.apply(&change).unwrap();
         assert_eq!(pool.is_group_lost(&Table::default()), is_lost, "{change:?}");
     }

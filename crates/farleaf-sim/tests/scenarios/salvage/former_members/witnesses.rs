@@ -1,5 +1,6 @@
 //! A former member that is needed after every other survivor has been readmitted.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use farleaf_pool::cluster::add_server;
@@ -11,10 +12,21 @@ use super::{ENTRY_COUNT, read_all_values};
 use crate::salvage::run_recovery;
 use crate::support::*;
 
-/// Stops one of two large members, with or without commits in flight. The small ones are then readmitted in turn,
-/// and the other large one crashes. No value may change. Returns how many keys are lost.
-fn count_lost_keys(seed: u64, has_commits: bool) -> usize {
-    let mut cluster = Cluster::new(seed, create_options(Some(8), 6));
+const MAX_NODE_ENTRIES: usize = 8;
+
+/// How the two small members restart.
+#[derive(Clone, Copy, PartialEq)]
+enum Restart {
+    Never,
+    /// The image has the rollback records and the certificates, so they need no copy.
+    FromImage,
+    Empty,
+}
+
+/// Stops one of two large members, with or without commits in flight. The small ones then `restart` in turn,
+/// and the other large one crashes. No value may change. Returns the indexes of the keys that are listed as lost.
+fn list_lost_keys(seed: u64, has_commits: bool, restart: Restart) -> BTreeSet<u64> {
+    let mut cluster = Cluster::new(seed, create_options(Some(MAX_NODE_ENTRIES), 6));
     cluster.network.options.memory.capacity_bytes = 30 << 20;
     let mut large_servers = [(); 2].map(|()| {
         let (server, addresses) =
@@ -32,27 +44,30 @@ fn count_lost_keys(seed: u64, has_commits: bool) -> usize {
     cluster.network.kill_server(ServerId(2));
     cluster.run_for(Duration::from_secs(5));
     let cut = Cut { host: None, server: Some(stopped), direction: Some(Direction::Replies) };
+    let mut puts = Vec::new();
     if has_commits {
         read_all_values(&mut cluster, worker);
         for index in (0..ENTRY_COUNT).step_by(20) {
-            cluster.submit(worker, create_put(&create_key(index), b"new"));
+            puts.push((index, cluster.submit(worker, create_put(&create_key(index), b"new"))));
         }
         cluster.run_verbs(worker, 1);
     }
     // Commits reach the backup, and the worker does not learn it.
     cluster.network.add_cut(cut);
     cluster.run_for(Duration::from_millis(5));
+    puts.retain(|&(_, tag)| cluster.is_pending(tag));
     let image = cluster.network.stop_server(stopped);
     cluster.run_for(Duration::from_secs(5));
     cluster.network.heal_cut(cut);
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
     cluster.network.options.memory.capacity_bytes = 6 << 20;
-    for server in [0, 1].map(ServerId) {
+    for server in (0..2).map(ServerId).filter(|_| restart != Restart::Never) {
         let image = cluster.network.stop_server(server);
         cluster.run_for(Duration::from_secs(5));
         assert_eq!(cluster.get_status().unwrap().memory_servers.len(), 2);
-        // Its image has the rollback records.
-        cluster.network.resume_server(server, image.as_ref().filter(|_| !has_commits));
+        cluster
+            .network
+            .resume_server(server, image.as_ref().filter(|_| restart == Restart::FromImage));
         cluster.run_for(Duration::from_secs(10));
     }
     assert!(cluster.get_status().unwrap().shards_without_backup > 0);
@@ -65,15 +80,43 @@ fn count_lost_keys(seed: u64, has_commits: bool) -> usize {
     let values = read_all_values(&mut cluster, worker);
     let is_unchanged = values.iter().zip(&expected_values).all(|it| it.0.is_none() || it.0 == it.1);
     assert!(is_unchanged, "seed {seed}: a commit has taken effect after its rollback");
-    values.iter().filter(|value| value.is_none()).count()
+    let lost_keys =
+        BTreeSet::from_iter((0..ENTRY_COUNT).filter(|&it| values[it as usize].is_none()));
+    if restart != Restart::Empty {
+        for key in &lost_keys {
+            let may_share_leaf =
+                puts.iter().any(|put| key.abs_diff(put.0) < MAX_NODE_ENTRIES as u64);
+            assert!(may_share_leaf, "seed {seed}: key {key} is listed without an interrupted put");
+        }
+    }
+    lost_keys
 }
 
 #[test]
 fn readmitted_members_are_witnesses_for_an_earlier_former_member() {
-    assert_eq!(count_lost_keys(1, false), 0);
+    assert_eq!(list_lost_keys(1, false, Restart::FromImage).len(), 0);
 }
 
+/// Without the copy of the rollback records a value changes. Without that of the certificates, more leaves are listed.
 #[test]
-fn readmitted_members_know_the_rollbacks_that_an_earlier_former_member_lacks() {
-    (0..16).for_each(|seed| _ = count_lost_keys(seed, true));
+fn readmitted_members_know_the_rollbacks_and_certificates_that_an_earlier_former_member_lacks() {
+    for seed in 0..16 {
+        let lost_keys = list_lost_keys(seed, true, Restart::Empty);
+        // The leaves that the original witnesses list.
+        let uncertain_keys = list_lost_keys(seed, true, Restart::Never);
+        // An empty member can become the backup of other shards than before. The crash then destroys the last copy
+        // of its earlier ones, with or without commits.
+        let destroyed_keys = list_lost_keys(seed, false, Restart::Empty);
+        let listed_keys = &lost_keys - &destroyed_keys;
+        let unexpected_keys = &listed_keys - &uncertain_keys;
+        assert!(
+            unexpected_keys.is_empty(),
+            "seed {seed}: only readmitted witnesses list {unexpected_keys:?}"
+        );
+        let listed_count = listed_keys.len();
+        assert!(
+            (1..ENTRY_COUNT as usize / 4).contains(&listed_count),
+            "seed {seed}: {listed_count} keys with a copy are listed"
+        );
+    }
 }
