@@ -24,3 +24,17 @@ The overload completed less in all three pairs, by 8% in the median. The RESP p9
 Dumps, images and large values were not measured.
 
 Two earlier measurements show the noise of the overload: a30f672 completed 8% less than b4c00d9, and the later 8e37583 1% more.
+
+## After the later fixes
+
+The same runs with 0e68dce, on a host whose other guests delayed both commits:
+
+| Figure | b4c00d9 | 0e68dce |
+| --- | --- | --- |
+| Lookup p99 at 5M, ms | 258, 4.80, 10.9 | 17.7, 5.12, 4.67 |
+| Insert p99 at 5M, ms | 598, 8.70, 20.0 | 33.8, 8.45, 8.32 |
+| Completed of 12M, million per second | 6.44, 6.83, 6.17 | 6.00, 5.80, 7.02 |
+| RESP lookup p99, ms | 1.85, 1.70, 1.71 | 2.11, 2.08, 1.98 |
+| RESP insert p99, ms | 3.17, 2.75, 2.69 | 3.42, 3.36, 3.13 |
+
+The overload completed 7% less in the median, which is within the noise. The RESP p99 was higher in all three pairs, by 22% in the median.
