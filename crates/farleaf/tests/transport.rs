@@ -1,7 +1,11 @@
 //! The TCP driver against scripted servers, which control how bytes are split and joined.
 
+use std::future::poll_fn;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -155,4 +159,32 @@ fn wakes_for_timers_and_for_other_threads() {
         thread::spawn(move || sender.send(value));
         assert_eq!(driver.block_on(receiver).unwrap(), Ok(value));
     }
+}
+
+/// With an earlier time, a write would commit under a lock that was granted after its deadline.
+#[test]
+fn tasks_see_a_pause_during_the_receipt_of_their_replies() {
+    const PAUSE: Duration = Duration::from_millis(300);
+    struct PausingWaker;
+    impl Wake for PausingWaker {
+        fn wake(self: Arc<Self>) {
+            thread::sleep(PAUSE);
+        }
+    }
+    let (port, server) = start_server("", |mut stream| {
+        read_request(&mut stream);
+        stream.write_all(&encode_reply(&[])).unwrap();
+    });
+    let mut driver = Driver::new(None).unwrap();
+    let fabric = driver.get_fabric();
+    let link = fabric.connect(&format!("127.0.0.1:{port}"));
+    let (mut ping, waker) = (pin!(link.ping()), Waker::from(Arc::new(PausingWaker)));
+    let started_at = fabric.get_time();
+    let reply = poll_fn(|_| {
+        let result = ping.as_mut().poll(&mut Context::from_waker(&waker));
+        result.map_ok(|_| fabric.get_time() - started_at)
+    });
+    let elapsed = driver.block_on(reply).unwrap().unwrap();
+    assert!(elapsed >= PAUSE, "the reply was used at {elapsed:?}");
+    server.join().unwrap();
 }

@@ -220,5 +220,7 @@ impl Driver {
                 connection.handle_event(event, self.poller.get_registry());
             }
         }
+        // The process may have been paused meanwhile. No deadline may be checked with a time before a reply.
+        self.update_time();
     }
 }
