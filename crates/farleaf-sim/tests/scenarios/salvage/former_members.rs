@@ -1,6 +1,7 @@
 //! The copies on an evicted member, when another member is lost before they are replaced.
 
 mod commit_marks;
+mod large_values;
 mod previews;
 mod repeated_stops;
 mod uncertain_leaves;

@@ -1,0 +1,64 @@
+//! The large values that a leaf on a former primary still links.
+
+use std::time::Duration;
+
+use farleaf_pool::cluster::add_server;
+use farleaf_sim::requests::create_put;
+use farleaf_sim::{Cluster, Cut, Direction, ServerId};
+
+use super::super::accept_loss;
+use crate::support::*;
+
+const KEY_COUNT: u64 = 400;
+
+/// Returns a pool of two small members and two of `capacities_mib`, which has used its reserve.
+fn create_unequal_pool(capacities_mib: [u64; 2]) -> Cluster {
+    let mut cluster = Cluster::new(1, create_options(Some(4), 6));
+    for capacity_mib in capacities_mib {
+        cluster.network.options.memory.capacity_bytes = capacity_mib << 20;
+        let (server, addresses) =
+            (cluster.network.add_server(), cluster.engine_options.memory_servers.clone());
+        let add = async move |fabric| add_server(&fabric, &addresses, &server.get_address()).await;
+        cluster.run_task(add).unwrap();
+        cluster.engine_options.memory_servers.push(server.get_address());
+    }
+    cluster.network.kill_server(ServerId(2));
+    cluster
+}
+
+/// Stops a member during overwrites, and crashes another after their settlement. Returns how many keys are
+/// absent after the loss is accepted.
+fn count_absent_keys(mut cluster: Cluster, stopped: ServerId, crashed: ServerId) -> u64 {
+    let create_puts =
+        |byte| (0..KEY_COUNT).map(move |it| create_put(&create_key(it), &[byte; 2000]));
+    let worker = cluster.connect_worker();
+    cluster.run_for(Duration::from_secs(5));
+    execute_all(&mut cluster, worker, create_puts(1));
+    let commit_count = cluster.get_statistics(worker).commits;
+    create_puts(2).for_each(|put| _ = cluster.submit(worker, put));
+    cluster.wait_until(|cluster| cluster.get_statistics(worker).commits > commit_count + 40);
+    let cut = Cut { host: None, server: Some(stopped), direction: Some(Direction::Requests) };
+    cluster.network.add_cut(cut);
+    cluster.run_for(Duration::from_millis(5));
+    let image = cluster.network.stop_server(stopped);
+    cluster.run_for(Duration::from_secs(10));
+    cluster.network.heal_cut(cut);
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    [crashed, ServerId(2)].into_iter().for_each(|it| cluster.network.restart_server(it));
+    cluster.network.resume_server(stopped, image.as_ref());
+    accept_loss(&mut cluster);
+    KEY_COUNT - cluster.scan_all(worker).len() as u64
+}
+
+#[test]
+#[should_panic(expected = "known issue: the settlement frees values that a former primary links")]
+fn an_accepted_loss_keeps_the_large_values_of_a_former_primary() {
+    let counts = [([6, 11], 1, 4), ([10, 7], 4, 3)].map(|(capacities_mib, stopped, crashed)| {
+        count_absent_keys(create_unequal_pool(capacities_mib), ServerId(stopped), ServerId(crashed))
+    });
+    assert_eq!(
+        counts,
+        [0, 0],
+        "known issue: the settlement frees values that a former primary links"
+    );
+}
