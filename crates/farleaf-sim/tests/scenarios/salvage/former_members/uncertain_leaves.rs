@@ -228,8 +228,9 @@ fn count_ranges_after_unused_locks(seed: u64) -> usize {
 }
 
 /// Stops a member while many leaves split, and loses another once the claims could have been settled. Returns
-/// how many of the loaded keys are absent after the loss is accepted.
-fn count_absent_keys_after_splits(seed: u64, direction: Direction) -> usize {
+/// how many of the loaded keys are absent after the loss is accepted. If `is_readmitted`, the stopped member
+/// returns in between, and stops again during its copy.
+fn count_absent_keys_after_splits(seed: u64, direction: Direction, is_readmitted: bool) -> usize {
     let (mut cluster, worker) = create_four_members(seed, false, None);
     read_all_keys(&mut cluster, worker);
     let split_count = cluster.get_statistics(worker).splits;
@@ -241,10 +242,17 @@ fn count_absent_keys_after_splits(seed: u64, direction: Direction) -> usize {
     cluster.run_verbs(worker, Rng::with_seed(seed).u64(..400));
     cluster.network.add_cut(cut);
     cluster.run_for(Duration::from_millis(5));
-    let image = cluster.network.stop_server(EVICTED);
+    let mut image = cluster.network.stop_server(EVICTED);
     cluster.run_for(Duration::from_secs(5));
     cluster.network.heal_cut(cut);
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    if is_readmitted {
+        let lease = cluster.get_lease(worker);
+        cluster.network.resume_server(EVICTED, image.as_ref());
+        cluster.wait_until(|cluster| cluster.get_lease(worker).is_some_and(|it| Some(it) != lease));
+        image = cluster.network.stop_server(EVICTED);
+        cluster.run_for(Duration::from_secs(5));
+    }
     lose_server(&mut cluster, LOST);
     cluster.network.resume_server(EVICTED, image.as_ref());
     accept_loss(&mut cluster);
@@ -257,6 +265,19 @@ fn count_absent_keys_after_splits(seed: u64, direction: Direction) -> usize {
 #[test]
 fn an_accepted_loss_keeps_the_entries_of_splits_that_one_replica_lacks() {
     let directions = [Direction::Requests, Direction::Replies].into_iter().cycle();
-    let counts = (0..40).zip(directions).map(|it| count_absent_keys_after_splits(it.0, it.1));
+    let counts =
+        (0..40).zip(directions).map(|it| count_absent_keys_after_splits(it.0, it.1, false));
     assert_eq!(Vec::from_iter(counts), [0; 40]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unfinished readmission discards claimed leaves")]
+fn an_unfinished_readmission_keeps_the_entries_of_earlier_splits() {
+    let directions = [Direction::Requests, Direction::Replies].into_iter().cycle();
+    let counts = (0..16).zip(directions).map(|it| count_absent_keys_after_splits(it.0, it.1, true));
+    assert_eq!(
+        Vec::from_iter(counts),
+        [0; 16],
+        "known issue: an unfinished readmission discards claimed leaves"
+    );
 }
