@@ -383,3 +383,28 @@ fn a_delayed_write_does_not_overwrite_one_that_a_former_holder_has_declined() {
     assert_eq!(count_served(&cluster), served_counts.map(|count| count + 1));
     assert_eq!(get_value(&mut cluster, holder, KEY).as_deref(), Some(&b"new"[..]));
 }
+
+/// A pending write is still confirmed to its holder, and the bound for a closed RESP connection is its deadline.
+#[test]
+#[should_panic(expected = "known issue: a delegated write stays pending after its deadline")]
+fn a_delegated_write_ends_at_its_deadline() {
+    const TIMEOUT: Duration = Duration::from_millis(300);
+    let mut race = Race::start(1, |options| {
+        (options.engine.timeout, options.engine.outcome_timeout) = (TIMEOUT, Some(TIMEOUT / 5));
+    });
+    let Race { cluster, holder, sender, .. } = &mut race;
+    cluster.network.set_host_paused(*holder, true);
+    let mut writes = Vec::new();
+    for _ in 0..10 {
+        let deadline = cluster.network.get_time() + TIMEOUT + TIMEOUT / 5;
+        writes.push((cluster.submit(*sender, create_put(DELAYED_KEY, b"")), deadline));
+        cluster.run_for(STEP);
+    }
+    for (tag, deadline) in writes {
+        cluster.run_for(deadline + STEP - cluster.network.get_time());
+        assert!(
+            !cluster.is_pending(tag),
+            "known issue: a delegated write stays pending after its deadline"
+        );
+    }
+}
