@@ -91,8 +91,4 @@ survived. Without avoidance it read 11 to 21 of 60 keys stale too, but only in t
 - It has not run on many machines.
 - On one machine at 5M ops/s, a server that was stopped for 100 of every 105 ms was avoided after about 2 s, and p99 was 5 ms again after 11 s. A second run
   was overloaded before the fault, and never cleared its backlog.
-
-## Inserts while a member has 150 to 350 ms of delay
-
-On real processes with two servers of two threads, the longest insert took 1 to 10 s, and some runs still had waits of 4 s after 15 s. The simulator shows 1.7 to 5 s at 220 to 280 ms, with no worker slow and no session lost.
-So the rules for [late holders](bug-slow-holders.md) are not needed to cause it. Every step of a split that has a replica on that member waits for it, which is the likely cause. We did not trace why some runs recover within 4 s and others do not.
+- With 150 to 350 ms of delay, [inserts wait for seconds](bug-inserts-with-slow-member.md).

@@ -562,3 +562,20 @@ fn a_memory_server_with_a_moderate_delay_makes_no_worker_slow() {
         assert_eq!(cluster.network.get_event_count("worker_slow"), 0, "{delays_ms:?}");
     }
 }
+
+/// The rules for slow workers take no part in this (journal/bug-inserts-with-slow-member.md).
+#[test]
+#[should_panic(expected = "known issue: a slow member delays inserts for seconds")]
+fn a_memory_server_with_250_ms_of_delay_delays_no_insert_for_2_s() {
+    let slowdown = Slowdown { delay: Duration::from_millis(250), time_factor: 1 };
+    for server in (0..4).map(ServerId) {
+        let (mut cluster, workers) = create_holders(2, None);
+        cluster.network.set_slowdown(server, slowdown);
+        let longest = measure_inserts(&mut cluster, &workers, 4 * SECOND, |_, _| {}).pop().unwrap();
+        assert_eq!(cluster.network.get_event_count("worker_slow"), 0);
+        assert!(
+            longest < 2 * SECOND,
+            "known issue: a slow member delays inserts for seconds: {longest:?} with {server:?}"
+        );
+    }
+}

@@ -16,6 +16,7 @@ mod fencing;
 mod forecasts;
 mod handoffs;
 mod hot_keys;
+mod lagging_writers;
 mod large_capacity;
 mod large_fleet;
 mod large_value_tail;
