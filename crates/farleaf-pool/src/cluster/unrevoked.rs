@@ -23,6 +23,8 @@ pub struct UnrevokedLeases {
     pub latest: BTreeSet<LeaseId>,
     /// Those of earlier epochs, after which every write has gone to a group that a member has.
     pub earlier: BTreeSet<LeaseId>,
+    /// The others, with their epochs. A later write may have gone to a group that only missing and former members have.
+    pub oldest: BTreeMap<LeaseId, Epoch>,
 }
 
 impl PartialLease {
@@ -50,7 +52,7 @@ impl PartialLease {
                 Ok::<_, JoinError>(((info.id, info.epoch), mark.get_word(0) != 0))
             };
             let leases = list_leases(link).await?.leases;
-            let leases = leases.iter().filter(|info| (first_epoch..=epoch).contains(&info.epoch));
+            let leases = leases.iter().filter(|info| info.epoch <= epoch);
             try_join_all(leases.map(read_mark)).await
         });
         for (lease, has_mark) in try_join_all(read_marks).await?.into_iter().flatten() {
@@ -59,10 +61,13 @@ impl PartialLease {
         }
         let mut leases = UnrevokedLeases::default();
         for ((id, lease_epoch), _) in is_revoked.into_iter().filter(|it| !it.1) {
-            match lease_epoch == epoch || ignores_epoch {
-                true => leases.latest.insert(id),
-                false => leases.earlier.insert(id),
-            };
+            if lease_epoch == epoch || ignores_epoch {
+                leases.latest.insert(id);
+            } else if lease_epoch >= first_epoch {
+                leases.earlier.insert(id);
+            } else {
+                leases.oldest.insert(id, lease_epoch);
+            }
         }
         Ok(leases)
     }

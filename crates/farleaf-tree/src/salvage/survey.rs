@@ -25,7 +25,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::read_loss_record;
 use super::tables::Tables;
-use super::uncertain::list_uncertain_leaves;
+use super::uncertain::{has_earlier_claim, list_uncertain_leaves};
 use crate::format::image::Image;
 use crate::format::node::{Child, ROOT};
 use crate::format::overflow;
@@ -63,9 +63,10 @@ impl Leaf {
         u64::from(self.entry_count).saturating_sub(self.references.len() as u64)
     }
 
-    pub(super) fn is_claimed_by(&self, leases: &BTreeSet<LeaseId>) -> bool {
-        self.has_reliable_state()
-            && matches!(self.state, NodeState::Claimed(id) if leases.contains(&id))
+    /// Returns the lease that has claimed it, unless it is both frozen and empty.
+    pub(super) fn get_claimant(&self) -> Option<LeaseId> {
+        let NodeState::Claimed(id) = self.state else { return None };
+        self.has_reliable_state().then_some(id)
     }
 }
 
@@ -231,8 +232,7 @@ impl ValidNodes {
         leases: &UnrevokedLeases,
         has_all_groups: bool,
     ) -> Vec<Leaf> {
-        let uncertain =
-            list_uncertain_leaves(self.leaves.values(), &leases.earlier, has_all_groups);
+        let uncertain = list_uncertain_leaves(self.leaves.values(), leases, has_all_groups);
         let restored: Vec<_> =
             self.leaves.extract_if(|_, leaf| leaf.state == NodeState::UNCERTAIN).collect();
         let mut leaves = self.take_linked_leaves(has_bug);
@@ -288,7 +288,8 @@ impl ValidNodes {
         linked: &[Leaf],
         unrevoked_leases: &BTreeSet<LeaseId>,
     ) -> Vec<Leaf> {
-        let is_candidate = |leaf: &&Leaf| leaf.is_claimed_by(unrevoked_leases);
+        let is_candidate =
+            |leaf: &&Leaf| leaf.get_claimant().is_some_and(|id| unrevoked_leases.contains(&id));
         let get_sort_key =
             |leaf: &Leaf| (leaf.span.high.is_empty(), leaf.span.high.clone(), leaf.child.pointer);
         let mut pending: BinaryHeap<_> =
@@ -317,9 +318,9 @@ impl PoolContents {
         let mut leaves =
             nodes.take_kept_leaves(has_bug, &self.unrevoked_leases, self.has_all_groups);
         // Another run would keep these once the leaves that overlap them are erased.
-        for leaf in
-            nodes.leaves.values().filter(|it| it.is_claimed_by(&self.unrevoked_leases.earlier))
-        {
+        let is_candidate =
+            |leaf: &&Leaf| has_earlier_claim(leaf, &self.unrevoked_leases, self.has_all_groups);
+        for leaf in nodes.leaves.values().filter(is_candidate) {
             tables.take_over_claim(leaf.child.pointer);
         }
         let uncertain = leaves.iter().filter(|leaf| leaf.state == NodeState::UNCERTAIN);
@@ -370,6 +371,8 @@ pub(super) fn find_gap(leaves: &[Leaf], index: usize) -> Option<Span> {
 
 #[cfg(test)]
 mod tests {
+    use farleaf_fabric::Epoch;
+
     use super::*;
     use crate::format::image::Layout;
     use crate::format::node::Node;
@@ -384,10 +387,16 @@ mod tests {
     }
 
     const EARLIER_LEASE: LeaseId = LeaseId(8);
+    /// A lease of epoch 1.
+    const OLDEST_LEASE: LeaseId = LeaseId(7);
 
     /// Returns the low fences of the uncertain leaves of `group` that stay.
     fn list_uncertain_fences(group: GroupNodes, has_all_groups: bool) -> Vec<String> {
-        let leases = UnrevokedLeases { earlier: [EARLIER_LEASE].into(), ..Default::default() };
+        let leases = UnrevokedLeases {
+            earlier: [EARLIER_LEASE].into(),
+            oldest: [(OLDEST_LEASE, Epoch(1))].into(),
+            ..Default::default()
+        };
         let mut kept = ValidNodes::from_groups([(NodeId(0), group)].into()).take_kept_leaves(
             |_| false,
             &leases,
@@ -456,6 +465,17 @@ mod tests {
             ("f", "g", NodeState::Claimed(LeaseId(9))),
         ];
         assert_eq!(list_kept_fences(&leaves, false), [""]);
+    }
+
+    #[test]
+    fn a_leaf_from_before_the_last_removal_stays_only_if_no_group_or_leaf_can_have_a_later_write() {
+        let (new, old) =
+            (("", "b", NodeState::Claimed(OLDEST_LEASE)), ("", "c", NodeState::UNCERTAIN));
+        assert_eq!(list_kept_fences(&[new, old], true), ["", "b"]);
+        assert_eq!(list_kept_fences(&[new], false), [""; 0]);
+        // The removal epoch of `old` is 3, so it was writable in epoch 2.
+        assert_eq!(list_kept_fences(&[new, ("c", "", NodeState::InUse), old], true), [""; 0]);
+        assert_eq!(list_kept_fences(&[new, ("", "c", NodeState::InUse)], true), [""; 0]);
     }
 
     #[test]

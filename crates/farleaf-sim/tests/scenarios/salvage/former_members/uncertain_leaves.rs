@@ -271,13 +271,8 @@ fn an_accepted_loss_keeps_the_entries_of_splits_that_one_replica_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unfinished readmission discards claimed leaves")]
 fn an_unfinished_readmission_keeps_the_entries_of_earlier_splits() {
     let directions = [Direction::Requests, Direction::Replies].into_iter().cycle();
     let counts = (0..16).zip(directions).map(|it| count_absent_keys_after_splits(it.0, it.1, true));
-    assert_eq!(
-        Vec::from_iter(counts),
-        [0; 16],
-        "known issue: an unfinished readmission discards claimed leaves"
-    );
+    assert_eq!(Vec::from_iter(counts), [0; 16]);
 }
