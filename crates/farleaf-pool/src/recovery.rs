@@ -158,15 +158,15 @@ impl Session {
         slots
     }
 
-    /// Returns whether a former backup that is not replaced yet may have a commit of `id` which links nodes that its
-    /// primary does not. A recovery from that backup needs those nodes.
+    /// Returns whether a former replica that is not replaced yet may differ by a commit of `id`, and so link nodes
+    /// that the primary does not. A recovery from that replica needs those nodes.
     fn may_need_unlinked_nodes(&self, id: LeaseId) -> bool {
         let find_epoch = |member| Some(self.directory.get_table(member).get(&id)?.epoch);
         let configuration = &self.lease.configuration;
         !self.is_fully_writable()
             && (0..self.get_member_count())
                 .find_map(find_epoch)
-                .is_some_and(|epoch| configuration.may_have_backup_ahead(epoch))
+                .is_some_and(|epoch| configuration.may_have_divergent_replica(epoch))
     }
 
     async fn roll_back_lease(self: &Rc<Self>, id: LeaseId) {

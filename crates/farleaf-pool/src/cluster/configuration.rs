@@ -318,10 +318,13 @@ impl Configuration {
         })
     }
 
-    /// Returns whether a former backup may hold a commit of `epoch` that its shard has rolled back.
-    pub(crate) fn may_have_backup_ahead(&self, epoch: Epoch) -> bool {
+    /// Returns whether a former backup may hold a commit of `epoch` that its shard has rolled back, or a former
+    /// primary may lack one that its shard has kept.
+    pub(crate) fn may_have_divergent_replica(&self, epoch: Epoch) -> bool {
         let later_members = self.former_members.iter().filter(|former| former.epoch > epoch);
-        later_members.flat_map(|former| &former.replicas).any(|replica| replica.may_be_ahead)
+        later_members
+            .flat_map(|former| &former.replicas)
+            .any(|replica| replica.may_be_ahead || replica.may_be_behind)
     }
 
     /// Returns whether the unfinished recovery, or one that it resumes, may have lost nodes of the group of `table`.

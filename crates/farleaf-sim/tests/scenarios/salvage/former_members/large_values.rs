@@ -51,14 +51,9 @@ fn count_absent_keys(mut cluster: Cluster, stopped: ServerId, crashed: ServerId)
 }
 
 #[test]
-#[should_panic(expected = "known issue: the settlement frees values that a former primary links")]
 fn an_accepted_loss_keeps_the_large_values_of_a_former_primary() {
     let counts = [([6, 11], 1, 4), ([10, 7], 4, 3)].map(|(capacities_mib, stopped, crashed)| {
         count_absent_keys(create_unequal_pool(capacities_mib), ServerId(stopped), ServerId(crashed))
     });
-    assert_eq!(
-        counts,
-        [0, 0],
-        "known issue: the settlement frees values that a former primary links"
-    );
+    assert_eq!(counts, [0, 0]);
 }
