@@ -16,3 +16,4 @@ The first removal is no valid bound: the groups that were copied in between can 
 **Cost.** A recovery reads the revocation marks of the older leases too, one word per lease and member.
 
 **Tests.** `an_unfinished_readmission_keeps_the_entries_of_earlier_splits` lost 14 to 168 keys on 6 of its 16 seeds. `a_leaf_from_before_the_last_removal_stays_only_if_no_group_or_leaf_can_have_a_later_write` covers the exclusions.
+`the_leaves_of_earlier_splits_undo_no_write_of_an_unfinished_readmission` checks for stale values, with the seeded bug `salvage-ignores-lost-writes`.

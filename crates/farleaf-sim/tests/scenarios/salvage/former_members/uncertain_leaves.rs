@@ -3,10 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::{Geometry, NodeId};
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId};
-use farleaf_tree::{KeyRange, RecoveryOptions, RecoveryReport};
+use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, Image};
+use farleaf_tree::{Bytes, KeyRange, RecoveryOptions, RecoveryReport};
 use fastrand::Rng;
 
 use super::{
@@ -227,10 +228,8 @@ fn count_ranges_after_unused_locks(seed: u64) -> usize {
     run_recovery(&mut cluster, RecoveryOptions::default()).lost_ranges.len()
 }
 
-/// Stops a member while many leaves split, and loses another once the claims could have been settled. Returns
-/// how many of the loaded keys are absent after the loss is accepted. If `is_readmitted`, the stopped member
-/// returns in between, and stops again during its copy.
-fn count_absent_keys_after_splits(seed: u64, direction: Direction, is_readmitted: bool) -> usize {
+/// Stops a member while many leaves split, and waits until the claims could have been settled.
+fn interrupt_splits(seed: u64, direction: Direction) -> (Cluster, HostId, Option<Image>) {
     let (mut cluster, worker) = create_four_members(seed, false, None);
     read_all_keys(&mut cluster, worker);
     let split_count = cluster.get_statistics(worker).splits;
@@ -242,14 +241,27 @@ fn count_absent_keys_after_splits(seed: u64, direction: Direction, is_readmitted
     cluster.run_verbs(worker, Rng::with_seed(seed).u64(..400));
     cluster.network.add_cut(cut);
     cluster.run_for(Duration::from_millis(5));
-    let mut image = cluster.network.stop_server(EVICTED);
+    let image = cluster.network.stop_server(EVICTED);
     cluster.run_for(Duration::from_secs(5));
     cluster.network.heal_cut(cut);
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    (cluster, worker, image)
+}
+
+/// Restarts [`EVICTED`] from `image`, and waits for the first session with it.
+fn start_readmission(cluster: &mut Cluster, worker: HostId, image: Option<Image>) {
+    let lease = cluster.get_lease(worker);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    cluster.wait_until(|cluster| cluster.get_lease(worker).is_some_and(|it| Some(it) != lease));
+}
+
+/// Stops a member while many leaves split, and loses another once the claims could have been settled. Returns
+/// how many of the loaded keys are absent after the loss is accepted. If `is_readmitted`, the stopped member
+/// returns in between, and stops again during its copy.
+fn count_absent_keys_after_splits(seed: u64, direction: Direction, is_readmitted: bool) -> usize {
+    let (mut cluster, worker, mut image) = interrupt_splits(seed, direction);
     if is_readmitted {
-        let lease = cluster.get_lease(worker);
-        cluster.network.resume_server(EVICTED, image.as_ref());
-        cluster.wait_until(|cluster| cluster.get_lease(worker).is_some_and(|it| Some(it) != lease));
+        start_readmission(&mut cluster, worker, image);
         image = cluster.network.stop_server(EVICTED);
         cluster.run_for(Duration::from_secs(5));
     }
@@ -275,4 +287,50 @@ fn an_unfinished_readmission_keeps_the_entries_of_earlier_splits() {
     let directions = [Direction::Requests, Direction::Replies].into_iter().cycle();
     let counts = (0..16).zip(directions).map(|it| count_absent_keys_after_splits(it.0, it.1, true));
     assert_eq!(Vec::from_iter(counts), [0; 16]);
+}
+
+/// Overwrites keys during a readmission that follows [`interrupt_splits`]. That member then crashes or, if `is_saved`,
+/// stops. Returns how many loaded keys are absent after another loss is accepted, and how many have a stale value.
+fn count_absent_and_stale_keys(
+    seed: u64,
+    is_saved: bool,
+    bug: Option<SeededBug>,
+) -> (usize, usize) {
+    let direction = [Direction::Requests, Direction::Replies][seed as usize % 2];
+    let (mut cluster, worker, image) = interrupt_splits(seed, direction);
+    cluster.network.options.seeded_bug = bug;
+    start_readmission(&mut cluster, worker, image);
+    let submit = |key: Bytes| (cluster.submit(worker, create_put(&key, b"new")), key);
+    let mut puts = Vec::from_iter((0..ENTRY_COUNT).step_by(3).map(create_key).map(submit));
+    cluster.wait_until(|it| it.get_pending_count(None) <= seed as usize * 25);
+    puts.retain(|it| !cluster.is_pending(it.0) && cluster.wait_for_completion(it.0).result.is_ok());
+    assert!(!puts.is_empty(), "seed {seed}");
+    cluster.kill_host(worker, Crash::Immediate);
+    let image = cluster.network.stop_server(EVICTED).filter(|_| is_saved);
+    let reader = cluster.connect_worker();
+    cluster.run_for(Duration::from_secs(5));
+    lose_server(&mut cluster, LOST);
+    cluster.network.resume_server(EVICTED, image.as_ref());
+    accept_loss(&mut cluster);
+    let loaded_count = cluster.scan_all(reader).iter().filter(|it| !it.1.is_empty()).count();
+    let values = puts.iter().filter_map(|(_, key)| get_value(&mut cluster, reader, key));
+    (ENTRY_COUNT as usize - loaded_count, values.filter(|value| &value[..] != b"new").count())
+}
+
+#[test]
+fn the_leaves_of_earlier_splits_undo_no_write_of_an_unfinished_readmission() {
+    for is_saved in [true, false] {
+        let counts = (0..16).map(|seed| count_absent_and_stale_keys(seed, is_saved, None).1);
+        assert_eq!(Vec::from_iter(counts), [0; 16], "is_saved: {is_saved}");
+        let bug = SeededBug("salvage-ignores-lost-writes");
+        let is_caught = |seed| count_absent_and_stale_keys(seed, is_saved, Some(bug)).1 > 0;
+        assert!((0..16).any(is_caught), "no seed catches {bug:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unlinked leaf discards a later uncertain one")]
+fn commits_in_flight_at_both_stops_of_a_member_lose_no_key() {
+    let is_complete = (0..16).all(|seed| count_absent_and_stale_keys(seed, true, None).0 == 0);
+    assert!(is_complete, "known issue: an unlinked leaf discards a later uncertain one");
 }
