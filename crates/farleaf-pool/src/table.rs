@@ -1,7 +1,7 @@
 //! The format of an allocation table.
 //!
 //! Word 0 counts the nodes that are not free, and in its high half those that are claimed, so that a search for
-//! free nodes reads one word per table. Word 1 has the epoch of the last reset, and in its high half the removal epoch. Node `i` of the group has its generation and its
+//! free nodes reads one word per table. Word 1 has the epoch of the last reset, and in its high half the removal epoch and a flag. Node `i` of the group has its generation and its
 //! state at byte `16 * i`. A table of zeros is valid and describes nodes that were never used.
 
 use farleaf_fabric::{Epoch, LeaseId};
@@ -12,6 +12,9 @@ use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 pub const ENTRY_BYTES: usize = 16;
 /// Nodes of a group that can be allocated.
 pub const GROUP_CAPACITY: u32 = GROUP_NODES - 1;
+
+/// The flag beside the removal epoch. See [`Table::is_from_former_backup`].
+const FORMER_BACKUP_BIT: u32 = 1 << 31;
 
 const _: () = assert!(GROUP_NODES as usize * ENTRY_BYTES == NODE_BYTES);
 
@@ -107,11 +110,17 @@ impl Table {
     /// Returns the first epoch without the former member from which a recovery last restored the group, or 0.
     /// Its uncertain nodes have taken no write since.
     pub fn get_removal_epoch(&self) -> u32 {
-        u32::from_le_bytes(self.0.as_chunks().0[3])
+        u32::from_le_bytes(self.0.as_chunks().0[3]) & !FORMER_BACKUP_BIT
     }
 
-    pub(crate) fn set_removal_epoch(&mut self, epoch: Epoch) {
-        self.0.as_chunks_mut().0[3] = (epoch.0 as u32).to_le_bytes();
+    /// Returns whether a recovery last restored the group from a former backup. Its uncertain nodes then lack no commit.
+    pub fn is_from_former_backup(&self) -> bool {
+        u32::from_le_bytes(self.0.as_chunks().0[3]) & FORMER_BACKUP_BIT != 0
+    }
+
+    pub(crate) fn set_removal_epoch(&mut self, epoch: Epoch, is_from_former_backup: bool) {
+        let flag = if is_from_former_backup { FORMER_BACKUP_BIT } else { 0 };
+        self.0.as_chunks_mut().0[3] = (epoch.0 as u32 | flag).to_le_bytes();
     }
 
     /// Returns the entry of `node`, which must be in this group.

@@ -326,7 +326,7 @@ impl<'a> Evidence<'a> {
                 }
             }
         }
-        entries.set_removal_epoch(removal_epoch);
+        entries.set_removal_epoch(removal_epoch, replica.role == Role::Backup);
         Ok((entries, free_nodes))
     }
 }

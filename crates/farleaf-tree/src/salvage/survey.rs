@@ -50,6 +50,7 @@ pub(super) struct Leaf {
     pub(super) state: NodeState,
     /// See [`Table::get_removal_epoch`].
     pub(super) removal_epoch: u32,
+    pub(super) is_from_former_backup: bool,
 }
 
 impl Leaf {
@@ -74,6 +75,7 @@ impl Leaf {
 #[derive(Default)]
 struct GroupNodes {
     removal_epoch: u32,
+    is_from_former_backup: bool,
     leaves: Vec<Leaf>,
     /// The leaves that some inner node or frozen leaf points to. Only a linked leaf is ever frozen.
     posted_leaves: Vec<Pointer>,
@@ -141,8 +143,11 @@ pub(super) async fn survey_pool(
     while let Some(group) = groups.try_next().await? {
         has_all_groups &= group.as_ref().is_some_and(|it| !configuration.is_group_lost(&it.1));
         let Some((table_node, table, runs)) = group else { continue };
-        let mut nodes =
-            GroupNodes { removal_epoch: table.get_removal_epoch(), ..GroupNodes::default() };
+        let mut nodes = GroupNodes {
+            removal_epoch: table.get_removal_epoch(),
+            is_from_former_backup: table.is_from_former_backup(),
+            ..GroupNodes::default()
+        };
         for (first, images) in runs {
             for (node, image) in (first.0..).map(NodeId).zip(images.chunks(NODE_BYTES)) {
                 nodes.add_node(&configuration.checksum_key, node, table.get_entry(node), image);
@@ -202,6 +207,7 @@ impl GroupNodes {
             entry_count: node.entries.len() as u32,
             state: entry.state,
             removal_epoch: self.removal_epoch,
+            is_from_former_backup: self.is_from_former_backup,
             span: Span { low: node.low, high: node.high },
         };
         self.posted_leaves.extend(leaf.left.filter(|_| leaf.is_frozen));
@@ -244,12 +250,18 @@ impl ValidNodes {
             uncertain.into_iter().partition(|it| it.overlapping.is_none());
         leaves.extend(whole.iter().filter_map(|it| take_uncertain(it.pointer)));
         // Another run finds the same overlap only if the overlapping leaf stays.
-        let overlapping: FxHashSet<_> = overlapped.iter().filter_map(|it| it.overlapping).collect();
+        let mut overlapping: FxHashSet<_> =
+            overlapped.iter().filter_map(|it| it.overlapping).collect();
+        overlapping.extend(overlapped.iter().flat_map(|it| &it.unlinked).flatten());
         let high_fences: FxHashMap<_, _> = (leaves.iter())
             .filter(|leaf| overlapping.contains(&leaf.child.pointer))
             .map(|leaf| (leaf.child.pointer, leaf.span.high.clone()))
             .collect();
         leaves.extend(overlapped.iter().filter_map(|it| {
+            let is_kept = |pointer| high_fences.contains_key(pointer);
+            if it.unlinked.as_ref().is_some_and(|unlinked| !unlinked.iter().any(is_kept)) {
+                return take_uncertain(it.pointer);
+            }
             let low = high_fences.get(&it.overlapping?)?;
             let mut leaf = take_uncertain(it.pointer)?;
             leaf.references.retain(|(key, _)| key >= low);
@@ -487,6 +499,19 @@ mod tests {
                 Node { low: Bytes::from_slice(sibling_low.as_bytes()), ..Node::default() };
             add_node(&mut group, NodeId(1), &leaf, NodeState::UNCERTAIN);
             add_node(&mut group, NodeId(2), &sibling, NodeState::Claimed(LeaseId(9)));
+            assert_eq!(list_uncertain_fences(group, true).len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn a_leaf_of_a_former_backup_stays_beside_a_claimed_one_unless_that_is_frozen() {
+        for (is_from_former_backup, is_frozen, expected_count) in
+            [(true, false, 1), (true, true, 0), (false, false, 0)]
+        {
+            let mut group = GroupNodes { is_from_former_backup, ..GroupNodes::default() };
+            let claimed = Node { is_frozen, high: Bytes::from_slice(b"b"), ..Node::default() };
+            add_node(&mut group, NodeId(1), &claimed, NodeState::Claimed(LeaseId(9)));
+            add_node(&mut group, NodeId(2), &Node::default(), NodeState::UNCERTAIN);
             assert_eq!(list_uncertain_fences(group, true).len(), expected_count);
         }
     }

@@ -14,6 +14,8 @@ pub(super) struct UncertainLeaf {
     pub(super) pointer: Pointer,
     /// The overlapping leaf with the highest fence. Only the entries from that fence on can stay.
     pub(super) overlapping: Option<Pointer>,
+    /// All overlapping leaves that may have a later write, if this leaf proves that none of them is linked.
+    pub(super) unlinked: Option<Vec<Pointer>>,
 }
 
 /// Returns whether one of `leases` has claimed `leaf` in an earlier epoch, after which no lost group has taken a write.
@@ -52,6 +54,16 @@ pub(super) fn list_uncertain_leaves<'a>(
     uncertain
 }
 
+/// Returns whether `other`, which overlaps the uncertain `leaf`, is of a split that was never committed. A former
+/// backup lacks no commit, and only a frozen leaf is absorbed.
+fn is_unlinked_split(leaf: &Leaf, other: &Leaf) -> bool {
+    leaf.is_from_former_backup
+        && !leaf.is_frozen
+        && !other.is_frozen
+        && other.state != NodeState::UNCERTAIN
+        && other.get_claimant().is_some()
+}
+
 /// Returns each leaf that `is_selected`, unless another overlaps its upper end. `leaves` are ordered by their low fences.
 /// An overlap does not count if `is_ignored` holds for the selected leaf and the other one.
 fn find_overlaps(
@@ -71,10 +83,16 @@ fn find_overlaps(
                 let may_have_later_write = |other: &&Leaf| {
                     other.state != NodeState::UNCERTAIN || other.removal_epoch > leaf.removal_epoch
                 };
-                let highest =
-                    others.filter(may_have_later_write).max_by_key(|&other| &other.span.high);
+                let others = others.filter(may_have_later_write);
+                let unlinked = (others.clone().all(|other| is_unlinked_split(leaf, other)))
+                    .then(|| others.clone().map(|other| other.child.pointer).collect());
+                let highest = others.max_by_key(|&other| &other.span.high);
                 let overlapping = highest.map(|other| other.child.pointer);
-                uncertain.push(UncertainLeaf { pointer: leaf.child.pointer, overlapping });
+                uncertain.push(UncertainLeaf {
+                    pointer: leaf.child.pointer,
+                    overlapping,
+                    unlinked,
+                });
             }
         }
         previous.push(leaf);

@@ -329,8 +329,7 @@ fn the_leaves_of_earlier_splits_undo_no_write_of_an_unfinished_readmission() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unlinked leaf discards a later uncertain one")]
 fn commits_in_flight_at_both_stops_of_a_member_lose_no_key() {
-    let is_complete = (0..16).all(|seed| count_absent_and_stale_keys(seed, true, None).0 == 0);
-    assert!(is_complete, "known issue: an unlinked leaf discards a later uncertain one");
+    let counts = (0..16).map(|seed| count_absent_and_stale_keys(seed, true, None).0);
+    assert_eq!(Vec::from_iter(counts), [0; 16]);
 }
