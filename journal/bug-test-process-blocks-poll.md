@@ -6,3 +6,17 @@
 The thread most probably waited for the lock of the address space, while other tests mapped and prefaulted their memory servers. We did not trace the kernel.
 
 **Fix.** Both tests of `long_computations.rs` run in a process of their own. Their workloads, limits and assertions are unchanged.
+
+## The other tests
+
+The same cause can end the lease of any test whose cluster is in the test process. Two probe threads in that process slept for 5 ms in a loop, and one of them also mapped, wrote and unmapped a page.
+Each program ran once, with 32 test threads on six cores of a busy host.
+
+| Program | Longest iteration with only the sleep | With the mapping |
+| --- | --- | --- |
+| `library` | Below 50 ms | 128 ms |
+| `server` | Below 50 ms | 137 ms |
+
+The tests also compete for cores. With 32 test threads on three busy cores, and pauses of the process of 50 to 150 ms, one test lost its lease and one had no `MGET` finish in time.
+
+**Fix.** `.ci/run-test-program` runs the tests of every crate that reads a clock one at a time. No test has another workload, limit or assertion.
