@@ -336,11 +336,15 @@ impl Engine {
         }
     }
 
+    /// Fails expired requests periodically, and a write in flight exactly at its deadline. The echo of
+    /// a tick that arrives after that deadline would let it overwrite a later write.
     fn check_timeouts(&mut self, context: &mut Context<'_>) {
-        if self
-            .timeout_check
-            .as_mut()
-            .is_some_and(|sleep| Pin::new(sleep).poll(context).is_pending())
+        let now = self.fabric.get_time();
+        if self.worker.pending.get_write_deadline().is_none_or(|deadline| now < deadline)
+            && self
+                .timeout_check
+                .as_mut()
+                .is_some_and(|sleep| Pin::new(sleep).poll(context).is_pending())
         {
             return;
         }
@@ -350,6 +354,8 @@ impl Engine {
         if self.get_pending_count() > 0 {
             let timeout = self.worker.options.timeout;
             let interval = (timeout / TIMEOUT_CHECKS_PER_TIMEOUT).max(Duration::from_micros(100));
+            let deadline = self.worker.pending.get_write_deadline();
+            let interval = deadline.map_or(interval, |deadline| interval.min(deadline - now));
             _ = Pin::new(self.timeout_check.insert(self.fabric.sleep(interval))).poll(context);
         }
     }

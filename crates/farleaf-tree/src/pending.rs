@@ -1,6 +1,6 @@
 //! The requests that have no result yet. They outlive sessions, so that they can run again.
 
-use std::cell::{Ref, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
@@ -65,11 +65,16 @@ impl PendingRequest {
         matches!(self.request, Request::Write(_))
     }
 
+    #[inline]
+    fn is_write_in_flight(&self) -> bool {
+        self.may_have_applied && self.is_single_write()
+    }
+
     /// A write in flight is given a second timeout to arrive. Its caller then nearly always
     /// learns the outcome, and cannot repeat a write that is still to take effect.
     fn get_deadline(&self, timeout: Duration, outcome_timeout: Duration) -> Timestamp {
-        let is_in_flight = self.may_have_applied && self.is_single_write();
-        self.started_at + timeout + if is_in_flight { outcome_timeout } else { Duration::ZERO }
+        let extension = if self.is_write_in_flight() { outcome_timeout } else { Duration::ZERO };
+        self.started_at + timeout + extension
     }
 }
 
@@ -109,6 +114,8 @@ pub(crate) struct PendingTable {
     fabric: Rc<Fabric>,
     timeout: Duration,
     outcome_timeout: Duration,
+    /// No write in flight has an earlier `started_at`. Each search for timeouts makes it exact.
+    earliest_write_start: Cell<Option<Timestamp>>,
     state: RefCell<State>,
 }
 
@@ -119,7 +126,8 @@ impl PendingTable {
         outcome_timeout: Option<Duration>,
     ) -> Self {
         let outcome_timeout = outcome_timeout.unwrap_or(timeout);
-        Self { fabric, timeout, outcome_timeout, state: RefCell::default() }
+        let (earliest_write_start, state) = Default::default();
+        Self { fabric, timeout, outcome_timeout, earliest_write_start, state }
     }
 
     pub(crate) fn set_lost_ranges(&self, lost_ranges: Option<Rc<LostRanges>>) {
@@ -239,7 +247,22 @@ impl PendingTable {
             return false;
         }
         pending.may_have_applied = may_have_applied;
+        self.record_write_start(pending);
         true
+    }
+
+    #[inline]
+    fn record_write_start(&self, pending: &PendingRequest) {
+        if pending.is_write_in_flight()
+            && self.earliest_write_start.get().is_none_or(|start| pending.started_at < start)
+        {
+            self.earliest_write_start.set(Some(pending.started_at));
+        }
+    }
+
+    /// Returns a lower bound on the deadlines of the writes in flight.
+    pub(crate) fn get_write_deadline(&self) -> Option<Timestamp> {
+        Some(self.earliest_write_start.get()? + self.timeout + self.outcome_timeout)
     }
 
     /// Restarts the timeout of a request of several steps.
@@ -342,10 +365,14 @@ impl PendingTable {
     /// Fails the requests that have timed out, and returns whether there were any.
     pub(crate) fn fail_timed_out(&self) -> bool {
         let now = self.fabric.get_time();
-        let expired = self
-            .state
-            .borrow()
-            .list_ids(|pending| now >= pending.get_deadline(self.timeout, self.outcome_timeout));
+        self.earliest_write_start.set(None);
+        let expired = self.state.borrow().list_ids(|pending| {
+            let is_expired = now >= pending.get_deadline(self.timeout, self.outcome_timeout);
+            if !is_expired {
+                self.record_write_start(pending);
+            }
+            is_expired
+        });
         expired.iter().for_each(|&id| self.fail(id, Cause::Timeout));
         if self.get_request_count() == 0 {
             self.state.borrow_mut().requests = SlotTable::default();

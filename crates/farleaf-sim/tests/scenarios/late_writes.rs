@@ -386,7 +386,6 @@ fn a_delayed_write_does_not_overwrite_one_that_a_former_holder_has_declined() {
 
 /// A pending write is still confirmed to its holder, and the bound for a closed RESP connection is its deadline.
 #[test]
-#[should_panic(expected = "known issue: a delegated write stays pending after its deadline")]
 fn a_delegated_write_ends_at_its_deadline() {
     const TIMEOUT: Duration = Duration::from_millis(300);
     let mut race = Race::start(1, |options| {
@@ -402,9 +401,6 @@ fn a_delegated_write_ends_at_its_deadline() {
     }
     for (tag, deadline) in writes {
         cluster.run_for(deadline + STEP - cluster.network.get_time());
-        assert!(
-            !cluster.is_pending(tag),
-            "known issue: a delegated write stays pending after its deadline"
-        );
+        assert!(!cluster.is_pending(tag), "a delegated write stays pending after its deadline");
     }
 }
