@@ -9,6 +9,6 @@
 **Fix.** Without that directory, `dump` writes a named temporary file. Always doing so would leave a partial file after each `SIGKILL`.
 
 **Limit.** Linux has no link that replaces a name. A `SIGKILL` between the link and the rename therefore leaves the earlier backup, and
-the complete new one under a hidden name.
+the complete new one under a hidden name. The expected failure `a_dump_that_is_killed_before_its_rename_leaves_only_the_earlier_file` shows it.
 
 **Test.** `a_named_file_replaces_its_target_only_in_the_commit`. Hiding `/proc` needs a mount namespace, so the choice between the two files is not tested in CI.

@@ -10,7 +10,7 @@ use farleaf::keys;
 use farleaf_launcher::Process;
 use rustix::process::{Signal, kill_process};
 
-use crate::sandbox::{refuse_unnamed_files, reset_interrupt_signal};
+use crate::sandbox::{kill_at_rename, refuse_unnamed_files, reset_interrupt_signal};
 use crate::support::*;
 
 fn load_entries(pool: &Pool, entry_count: u32) {
@@ -143,6 +143,23 @@ fn a_signal_during_a_dump_leaves_no_file_without_o_tmpfile() {
     for signal in [Signal::INT, Signal::TERM] {
         wait_until("a dump is interrupted", || interrupt_dump(signal));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a killed dump leaves a hidden file")]
+fn a_dump_that_is_killed_before_its_rename_leaves_only_the_earlier_file() {
+    let pool = Pool::start(3);
+    load_entries(&pool, 100);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("index.dump");
+    fs::write(&path, "earlier").unwrap();
+    let mut command = pool.create_command(&["dump", "index.dump"]);
+    kill_at_rename(command.current_dir(&directory));
+    assert_eq!(command.output().unwrap().status.signal(), Some(libc::SIGSYS));
+    assert_eq!(fs::read_to_string(path).unwrap(), "earlier");
+    let mut names = fs::read_dir(&directory).unwrap().map(|it| it.unwrap().file_name());
+    let has_hidden_file = names.any(|name| name.as_encoded_bytes().starts_with(b"."));
+    assert!(!has_hidden_file, "known issue: a killed dump leaves a hidden file");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Sets what a child process inherits: its signal dispositions, and system calls that fail as on
 //! another file system or in a stricter sandbox.
 
+use std::collections::BTreeMap;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -37,13 +38,26 @@ pub fn refuse_sync(command: &mut Command) {
     refuse_call(command, libc::SYS_fsync, SeccompCmpOp::Ge, 0);
 }
 
+/// Kills the process at its first `renameat`, before that takes effect.
+pub fn kill_at_rename(command: &mut Command) {
+    let rules = [libc::SYS_renameat, libc::SYS_renameat2].map(|call| (call, Vec::new()));
+    add_filter(command, rules.into(), SeccompAction::KillProcess);
+}
+
 /// Makes `system_call` fail with `EOPNOTSUPP` if its third argument matches `value`.
 fn refuse_call(command: &mut Command, system_call: i64, operator: SeccompCmpOp, value: u64) {
     let condition = SeccompCondition::new(2, SeccompCmpArgLen::Dword, operator, value).unwrap();
     let rules = [(system_call, vec![SeccompRule::new(vec![condition]).unwrap()])].into();
-    let (refusal, architecture) =
-        (SeccompAction::Errno(libc::EOPNOTSUPP as u32), std::env::consts::ARCH.try_into().unwrap());
-    let filter = SeccompFilter::new(rules, SeccompAction::Allow, refusal, architecture).unwrap();
+    add_filter(command, rules, SeccompAction::Errno(libc::EOPNOTSUPP as u32));
+}
+
+fn add_filter(
+    command: &mut Command,
+    rules: BTreeMap<i64, Vec<SeccompRule>>,
+    action: SeccompAction,
+) {
+    let architecture = std::env::consts::ARCH.try_into().unwrap();
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, action, architecture).unwrap();
     let program = BpfProgram::try_from(filter).unwrap();
     let apply_filter =
         move || seccompiler::apply_filter(&program).map_err(|_| std::io::Error::last_os_error());
