@@ -3,6 +3,7 @@
 //! All memory that the thread holds for clients is charged to one budget. While that budget or the
 //! number of running operations is exhausted, connections wait in a queue, and their requests stay
 //! in the sockets. Writes have a limit and a queue of their own, so that stalled ones block no read.
+//! So have deletes, which must go on while a full pool refuses inserts.
 //!
 //! A reply to `MGET` can exceed any share, and stays for as long as its client takes to read it. One
 //! connection at a time has the exemption, which keeps such a reply outside of the budget. The oldest
@@ -29,13 +30,16 @@ const NEWEST_FIRST_DURATION: Duration = Duration::from_millis(500);
 pub(crate) enum Lane {
     Read,
     Write,
+    Delete,
 }
+
+pub(crate) const LANES: [Lane; 3] = [Lane::Read, Lane::Write, Lane::Delete];
 
 /// The running operations of one connection or of all, indexed by [`Lane`].
 #[derive(Default)]
 pub(crate) struct RunningOperations {
-    pub(crate) counts: [usize; 2],
-    pub(crate) reserved_bytes: [usize; 2],
+    pub(crate) counts: [usize; LANES.len()],
+    pub(crate) reserved_bytes: [usize; LANES.len()],
 }
 
 impl RunningOperations {
@@ -53,7 +57,7 @@ impl RunningOperations {
 
     #[inline]
     pub(crate) fn is_empty(&self) -> bool {
-        self.counts == [0; 2]
+        self.counts == [0; LANES.len()]
     }
 }
 
@@ -62,8 +66,8 @@ impl RunningOperations {
 pub(crate) struct Grant {
     /// The operations that it may have pending. It is 0 if the connection must wait in the queue.
     pub(crate) window: usize,
-    /// Whether those may be writes.
-    pub(crate) accepts_writes: bool,
+    /// By [`Lane`], whether it may start such operations.
+    pub(crate) is_admitted: [bool; LANES.len()],
     /// The memory of the connection at which it starts no further command.
     pub(crate) allowed_bytes: usize,
     /// Whether an incomplete reply may grow beyond that.
@@ -83,7 +87,7 @@ pub(crate) struct Admission {
     pub(crate) running: RunningOperations,
     /// By [`Lane`], for each waiting connection, the start of its backlog and its index. Some may have stopped
     /// waiting. The order is that of their pushes, or that of the starts while the newest is first.
-    queues: [VecDeque<(Instant, usize)>; 2],
+    queues: [VecDeque<(Instant, usize)>; LANES.len()],
     newest_first_until: Instant,
 }
 
@@ -181,12 +185,13 @@ impl Admission {
         let get_waiter_count = |lane| self.queues[lane as usize].len();
         let must_wait = |lane| get_waiter_count(lane) > 0 || self.is_exhausted(lane);
         if dequeued_lane.is_none() && must_wait(Lane::Read) {
-            return Grant { window: 0, accepts_writes: false, allowed_bytes: 0, is_exempt: false };
+            let is_admitted = [false; LANES.len()];
+            return Grant { window: 0, is_admitted, allowed_bytes: 0, is_exempt: false };
         }
-        let accepts_writes = match dequeued_lane {
-            Some(_) => self.running.is_empty() || !self.is_exhausted(Lane::Write),
-            None => !must_wait(Lane::Write),
-        };
+        let is_admitted = LANES.map(|lane| match dequeued_lane {
+            Some(_) => lane == Lane::Read || self.running.is_empty() || !self.is_exhausted(lane),
+            None => !must_wait(lane),
+        });
         let has_exemption = self.exempt_index == Some(index);
         // Without free memory, only the connection that ends a deadlock gets here.
         let is_exempt = has_exemption || self.get_free_bytes() == 0;
@@ -200,12 +205,12 @@ impl Admission {
         let allowed_bytes = shared_bytes.max(reserve_bytes / connection_count);
         let share_count = dequeued_lane.map_or(0, get_waiter_count) + 1;
         if share_count == 1 || now < self.newest_first_until {
-            return Grant { window: MAX_WINDOW, accepts_writes, allowed_bytes, is_exempt };
+            return Grant { window: MAX_WINDOW, is_admitted, allowed_bytes, is_exempt };
         }
         // Equal shares let the whole queue advance in the time that the running operations take.
         Grant {
             window: (MAX_RUNNING_COUNT / share_count).clamp(MIN_WINDOW, MAX_WINDOW),
-            accepts_writes,
+            is_admitted,
             allowed_bytes: allowed_bytes.min(charged_bytes + self.budget_bytes / 2 / share_count),
             is_exempt,
         }
@@ -214,8 +219,10 @@ impl Admission {
     /// Operations that wait for others of their connection, and results that wait for an earlier reply,
     /// do not count here. A range delete can hold them for any time, so they are limited as buffers are.
     fn is_exhausted(&self, lane: Lane) -> bool {
+        // Stalled writes and deletes together must leave memory for reads.
+        let max_bytes = self.budget_bytes / if lane == Lane::Delete { 8 } else { 2 };
         self.running.counts[lane as usize] >= MAX_RUNNING_COUNT
-            || self.running.reserved_bytes[lane as usize] >= self.budget_bytes / 2
+            || self.running.reserved_bytes[lane as usize] >= max_bytes
             || self.get_free_bytes() == 0
     }
 
@@ -256,7 +263,7 @@ impl Admission {
                 && !self.is_exhausted(lane)
                 && !self.is_exhausted(Lane::Read)
         };
-        let lane = [Lane::Write, Lane::Read].into_iter().find(can_serve)?;
+        let lane = LANES.into_iter().rfind(can_serve)?;
         let queue = &mut self.queues[lane as usize];
         let waiter =
             if now < self.newest_first_until { queue.pop_back() } else { queue.pop_front() };
@@ -264,7 +271,7 @@ impl Admission {
     }
 
     pub(crate) fn retain_waiters(&mut self, mut is_waiting: impl FnMut(Lane, usize) -> bool) {
-        for lane in [Lane::Read, Lane::Write] {
+        for lane in LANES {
             self.queues[lane as usize].retain(|&(_, index)| is_waiting(lane, index));
         }
     }
@@ -296,6 +303,20 @@ mod tests {
             assert_eq!(holders.collect::<Vec<_>>(), [expected]);
             admission.update_exemption(expected, 0);
         }
+    }
+
+    #[test]
+    fn deletes_are_admitted_while_other_writes_wait() {
+        let now = Instant::now();
+        let mut admission = Admission::new(1 << 20, now);
+        (0..MAX_RUNNING_COUNT).for_each(|_| admission.running.add_operation(Lane::Write, 0));
+        admission.push_waiter(Lane::Write, 0, now, now);
+        assert_eq!(
+            admission.create_grant(1, now, 0, 2, None, now).is_admitted,
+            [true, false, true]
+        );
+        admission.push_waiter(Lane::Delete, 1, now, now);
+        assert_eq!([0; 2].map(|_| admission.pop_waiter(now).map(|it| it.1)), [Some(1), None]);
     }
 
     #[test]

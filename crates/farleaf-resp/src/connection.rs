@@ -7,7 +7,7 @@ use farleaf::{Cause, Request};
 use farleaf_socket::Socket;
 use mio::event::Event;
 
-use crate::admission::{Grant, Lane};
+use crate::admission::{Grant, LANES, Lane};
 use crate::deadline::CommandTimer;
 use crate::liveness::Liveness;
 use crate::pipeline::{Pipeline, Room, StopReason, Turn};
@@ -213,7 +213,7 @@ impl Connection {
         }
         let started_at = self.get_timeout_start(turn.observed_at);
         if turn.submitter.now - started_at >= turn.shared.options.client.get_timeout() {
-            self.expire_input(if turn.grant.accepts_writes {
+            self.expire_input(if turn.grant.is_admitted == [true; LANES.len()] {
                 Cause::Timeout
             } else {
                 Cause::Overloaded
@@ -259,9 +259,11 @@ impl Connection {
         }
 
         let awaits_reply = self.pipeline.awaits_reply();
-        let defers_writes = turn.grant.accepts_writes
-            && self.liveness.is_proof_pending(&self.socket, awaits_reply, turn.submitter.now);
-        turn.grant.accepts_writes &= !defers_writes;
+        let is_admitted = turn.grant.is_admitted;
+        if self.liveness.is_proof_pending(&self.socket, awaits_reply, turn.submitter.now) {
+            turn.grant.is_admitted[Lane::Write as usize] = false;
+            turn.grant.is_admitted[Lane::Delete as usize] = false;
+        }
         let mut room = self.create_room(turn);
         let (free_bytes, limits) = (room.free_bytes, self.pipeline.get_limits());
         let stop_reason = if self.socket.get_unsent_length() < limits.unsent_bytes {
@@ -304,14 +306,15 @@ impl Connection {
         if is_runnable {
             return Ok(Progress::Runnable);
         }
-        if stop_reason == StopReason::GrantUsed && room.is_write_refused && defers_writes {
+        let awaits_proof = room.refused_lane.is_some_and(|lane| is_admitted[lane as usize]);
+        if stop_reason == StopReason::GrantUsed && awaits_proof {
             return Ok(Progress::Polling);
         }
         if stop_reason == StopReason::GrantUsed && !turn.is_running {
             if turn.grant.window == 0 {
                 return Ok(Progress::NotAdmitted(Lane::Read));
-            } else if room.is_write_refused {
-                return Ok(Progress::NotAdmitted(Lane::Write));
+            } else if let Some(lane) = room.refused_lane {
+                return Ok(Progress::NotAdmitted(lane));
             }
             self.is_stalled = self.socket.get_unsent_length() > 0;
             if !turn.can_run_large_read && self.pipeline.is_next_key_queued() {
@@ -387,7 +390,7 @@ impl Connection {
         }
         Room {
             started_at: self.timer.get_start(turn.observed_at),
-            is_write_refused: false,
+            refused_lane: None,
             free_bytes: free_bytes.max(min_bytes),
             shortens_page: is_idle,
             is_exempt,

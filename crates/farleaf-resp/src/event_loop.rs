@@ -11,7 +11,7 @@ use farleaf_socket::{Inbox, Socket};
 use mio::Token;
 use slab::Slab;
 
-use crate::admission::{Admission, Lane, RunningOperations};
+use crate::admission::{Admission, LANES, Lane, RunningOperations};
 use crate::connection::{Connection, Progress};
 use crate::deadline::PollHistory;
 use crate::large_reads::LargeReadQueue;
@@ -74,7 +74,7 @@ pub(crate) struct EventLoop {
     /// The events of the sockets before this time have been handled.
     observed_at: Instant,
     /// By [`Lane`], whether an operation has timed out since the last turn.
-    has_timeout: [bool; 2],
+    has_timeout: [bool; LANES.len()],
     /// Whether the worker still runs operations of a cancelled entry.
     has_cancellation: bool,
     buffer: Vec<u8>,
@@ -87,13 +87,12 @@ pub(crate) struct EventLoop {
 }
 
 fn encode_tag(index: usize, lane: Lane, sequence: Sequence) -> u64 {
-    ((index as u64) << 1 | lane as u64) << Sequence::BITS | u64::from(sequence)
+    ((index as u64) << 2 | lane as u64) << Sequence::BITS | u64::from(sequence)
 }
 
 fn decode_tag(tag: u64) -> (usize, Lane, Sequence) {
-    let lane =
-        if tag >> Sequence::BITS & 1 == Lane::Read as u64 { Lane::Read } else { Lane::Write };
-    ((tag >> Sequence::BITS >> 1) as usize, lane, tag as Sequence)
+    let lane = LANES[(tag >> Sequence::BITS & 3) as usize];
+    ((tag >> Sequence::BITS >> 2) as usize, lane, tag as Sequence)
 }
 
 /// Returns the submitter for the connection at `index`, whose client was connected at `connected_at`.
@@ -109,7 +108,11 @@ fn create_submitter(
 ) -> Submitter<impl FnMut(Submission, Request)> {
     let submit = move |Submission { sequence, started_at, reserved_bytes }, request| {
         let is_read = matches!(request, Request::Get(_) | Request::Scan { .. });
-        let lane = if is_read { Lane::Read } else { Lane::Write };
+        let lane = match request.is_delete() {
+            true => Lane::Delete,
+            false if is_read => Lane::Read,
+            false => Lane::Write,
+        };
         totals.iter_mut().for_each(|total| total.add_operation(lane, reserved_bytes));
         let tag = encode_tag(index, lane, sequence);
         let started_at = if is_read { started_at } else { started_at.min(connected_at) };
@@ -145,7 +148,7 @@ impl EventLoop {
             large_reads: LargeReadQueue::default(),
             range_deadlines,
             observed_at: Instant::now(),
-            has_timeout: [false; 2],
+            has_timeout: [false; LANES.len()],
             has_cancellation: false,
             buffer: Vec::new(),
             completions: Vec::new(),
@@ -183,7 +186,7 @@ impl EventLoop {
             self.handle_completions(now);
             // These would probably time out too, after they had taken the capacity from newer ones.
             let has_timeout = std::mem::take(&mut self.has_timeout);
-            if has_timeout != [false; 2] {
+            if has_timeout != [false; LANES.len()] {
                 self.expire_waiters(|lane| {
                     has_timeout[lane as usize] || has_timeout[Lane::Read as usize]
                 });

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use farleaf::{Bytes, Cause, Error, Request, Response};
 
-use crate::admission::{Grant, MAX_WINDOW};
+use crate::admission::{Grant, Lane, MAX_WINDOW};
 use crate::commands::{Command, KeysCommand, LocalCommand, Refusal};
 use crate::deadline::ReadTimer;
 use crate::encoder::Encoder;
@@ -74,8 +74,8 @@ pub(crate) enum StopReason {
 pub(crate) struct Room {
     /// When their timeouts began.
     pub(crate) started_at: Instant,
-    /// Whether the next command is a write, which the grant does not allow.
-    pub(crate) is_write_refused: bool,
+    /// The lane of the next command, if that is a write which the grant does not allow.
+    pub(crate) refused_lane: Option<Lane>,
     /// The last command may exceed this memory.
     pub(crate) free_bytes: usize,
     /// Whether a page that does not fit is shortened, because waiting would free no memory.
@@ -453,10 +453,14 @@ impl Pipeline {
     #[inline]
     fn has_window(&self, command: Command, grant: Grant, room: &mut Room) -> bool {
         use Command::{DeleteRange, Keys, Set, SetAbsent};
-        room.is_write_refused = !grant.accepts_writes
-            && matches!(command, Set | SetAbsent | DeleteRange | Keys(KeysCommand::Delete));
+        let lane = match command {
+            Set | SetAbsent => Some(Lane::Write),
+            DeleteRange | Keys(KeysCommand::Delete) => Some(Lane::Delete),
+            _ => None,
+        };
+        room.refused_lane = lane.filter(|&lane| !grant.is_admitted[lane as usize]);
         self.has_expired_input()
-            || (self.scheduler.get_operation_count() < grant.window && !room.is_write_refused)
+            || (self.scheduler.get_operation_count() < grant.window && room.refused_lane.is_none())
     }
 
     #[inline]

@@ -104,6 +104,8 @@ pub struct Engine {
     worker: Rc<WorkerState>,
     phase: Phase,
     waiting: RequestQueues,
+    /// When a full pool has last refused a request.
+    refused_at: Option<Timestamp>,
     timeout_check: Option<Sleep>,
     cancellation_source: Option<Box<dyn FnMut() -> Vec<u64>>>,
     /// Each task that lists fences owns a reference.
@@ -140,6 +142,7 @@ impl Engine {
             worker,
             phase,
             waiting: RequestQueues::default(),
+            refused_at: None,
             timeout_check: None,
             cancellation_source: None,
             fence_tasks: Rc::default(),
@@ -168,6 +171,13 @@ impl Engine {
             pending.refuse(tag, Error::NotApplied(Cause::Timeout));
         } else if self.is_full() {
             pending.refuse(tag, Error::NotApplied(Cause::Overloaded));
+        } else if self
+            .refused_at
+            .is_some_and(|time| started_at < time + self.worker.options.timeout)
+            && request.is_delete()
+        {
+            // Refusals can overload the worker, and only deletes end them.
+            self.waiting.push_urgent_delete(pending.add_request(tag, request, started_at));
         } else {
             let lane = Lane::for_request(&request);
             self.waiting.push_request(lane, pending.add_request(tag, request, started_at));
@@ -230,7 +240,11 @@ impl Engine {
     /// Returns the next finished request.
     #[inline]
     pub fn pop_completion(&mut self) -> Option<Completion> {
-        self.worker.pending.pop_completion()
+        let completion = self.worker.pending.pop_completion()?;
+        if matches!(completion.result, Err(Error::PoolFull)) {
+            self.refused_at = Some(self.fabric.get_time());
+        }
+        Some(completion)
     }
 
     /// Runs everything that is ready. Call it after [`Engine::submit`], after the driver has moved

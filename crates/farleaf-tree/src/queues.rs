@@ -13,6 +13,10 @@ pub(crate) struct RequestQueues {
     queues: [VecDeque<RequestId>; 2],
     /// The lane that starts the next group, if both can.
     next_lane: Lane,
+    /// The deletes that do not wait for the earlier requests of [`Lane::Write`].
+    urgent_deletes: VecDeque<RequestId>,
+    /// Whether the last group of that lane consisted of those.
+    was_group_urgent: bool,
 }
 
 impl RequestQueues {
@@ -21,25 +25,43 @@ impl RequestQueues {
         self.queues[lane as usize].push_back(id);
     }
 
+    /// Adds a delete to a queue that takes turns with the other writes.
+    #[cold]
+    pub(crate) fn push_urgent_delete(&mut self, id: RequestId) {
+        self.urgent_deletes.push_back(id);
+    }
+
     /// Removes the oldest requests of a lane for which `can_start` holds. The lanes alternate.
     #[inline]
     pub(crate) fn pop_group(
         &mut self,
         can_start: impl Fn(Lane) -> bool,
     ) -> Option<SmallVec<[RequestId; PREFETCH_GROUP]>> {
-        let is_ready = |&lane: &Lane| !self.queues[lane as usize].is_empty() && can_start(lane);
+        let has_urgent_delete = |lane| lane == Lane::Write && !self.urgent_deletes.is_empty();
+        let is_ready = |&lane: &Lane| {
+            (!self.queues[lane as usize].is_empty() || has_urgent_delete(lane)) && can_start(lane)
+        };
         let lane = [self.next_lane, self.next_lane.get_other()].into_iter().find(is_ready)?;
         self.next_lane = lane.get_other();
-        let queue = &mut self.queues[lane as usize];
+        let mut queue = &mut self.queues[lane as usize];
+        if lane == Lane::Write {
+            self.was_group_urgent =
+                has_urgent_delete(lane) && (queue.is_empty() || !self.was_group_urgent);
+            if self.was_group_urgent {
+                queue = &mut self.urgent_deletes;
+            }
+        }
         Some(queue.drain(..queue.len().min(PREFETCH_GROUP)).collect())
     }
 
     /// Replaces the queues with `ids`, which is indexed by [`Lane`].
     pub(crate) fn replace_requests(&mut self, ids: [Vec<RequestId>; 2]) {
         self.queues = ids.map(VecDeque::from);
+        self.urgent_deletes.clear();
     }
 
     pub(crate) fn retain_requests(&mut self, is_kept: impl Fn(RequestId) -> bool) {
         self.queues.iter_mut().for_each(|queue| queue.retain(|&id| is_kept(id)));
+        self.urgent_deletes.retain(|&id| is_kept(id));
     }
 }

@@ -136,6 +136,12 @@ pub enum Request {
 }
 
 impl Request {
+    /// Returns whether the request can only remove entries.
+    #[inline]
+    pub fn is_delete(&self) -> bool {
+        matches!(self, Self::Write(Write { value: None, .. }) | Self::DeleteRange(_))
+    }
+
     #[inline]
     pub(crate) fn validate(&self) -> Result<(), Error> {
         let check_value = |value: &[u8]| match value.len() {

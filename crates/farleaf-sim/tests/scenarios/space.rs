@@ -74,7 +74,6 @@ fn a_worker_returns_to_its_driver_between_refused_inserts() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a delete waits behind refused inserts")]
 fn a_delete_does_not_wait_for_more_refused_inserts_than_can_run() {
     const INSERT_COUNT: u64 = 12_000;
     let mut cluster = Cluster::new(1, create_options(None, 4));
@@ -85,7 +84,7 @@ fn a_delete_does_not_wait_for_more_refused_inserts_than_can_run() {
     }
     cluster.execute(worker, create_delete(&keys[0])).unwrap();
     let refusal_count = cluster.network.get_event_count("pool_full");
-    assert!(refusal_count < INSERT_COUNT / 2, "known issue: a delete waits behind refused inserts");
+    assert!(refusal_count < INSERT_COUNT / 2, "refusal_count is {refusal_count}");
 }
 
 #[test]
