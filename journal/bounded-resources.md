@@ -48,7 +48,7 @@ Without their bounds, the tests see 50 unanswered inserts instead of at most 32,
 | Evicted addresses | 32 | The oldest is forgotten. | Nothing readmits that server. | The same |
 | Former members | 32, and what fits into the 320 KiB of a configuration | The oldest is forgotten. | A recovery cannot use its copies. | None at that size |
 | Shards, and extents per member | 12,288 and 16,384 | Never | Further capacity is not used. | `the_largest_configurations_fit_their_slot` |
-| Records of rollbacks without a backup | 3,583, of which a node can use 32 | When they are older than every former member | Every node with a commit mark on a former backup of that time counts as uncertain. | `rollback_log.rs`, for the reader only |
+| Records of rollbacks without a backup | 3,583, of which a node can use 32 | When they are older than every former member | Every node with a commit mark on a former backup of that time counts as uncertain. | `rollback_log.rs`, for the reader and the copy |
 | Certificates | One per scratch slot | The next one for that slot overwrites it. | The locks of the earlier lease count as uncertain. | None |
 | Proposal slots | 256 | Later ballots reuse them. | A proposer skips the ballots whose slot holds an accepted value. | None at that size |
 | New servers in one recovery | 32, and what fits into a proposal | With the recovery | The others are readmitted later. | None at that size |

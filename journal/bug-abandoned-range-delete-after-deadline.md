@@ -12,4 +12,5 @@ After a pause the worker ran first, and committed the leaves whose locks it had 
 
 **Cost.** One clock read per poll while a range delete runs. A pause of `serve` of seven eighths of the timeout can now stop the range delete of a connected client.
 
-**Test.** `the_range_delete_of_a_closed_connection_destroys_no_write_that_begins_at_its_timeout`. No test in CI pauses the server.
+**Tests.** `the_range_delete_of_a_closed_connection_destroys_no_write_that_begins_at_its_timeout`, and `the_range_delete_of_a_closed_connection_destroys_no_write_after_a_pause_beyond_its_deadline`.
+The second pauses a real `serve` and stalls its requests in a proxy. It lost writes in 4 of 4 runs without the cancellation source, and in none of 48 with it. An idle server lost none either way, so the test keeps it busy with `PING`s.

@@ -18,4 +18,8 @@ replacement also took it for an absent server.
 
 **Cost.** A process needs a descriptor for each member, even for a dead one that is not yet evicted.
 
-**Tests.** The three with `a_descriptor` in their names. No test reaches the three checks.
+**Tests.** The six with `a_descriptor` in their names. Each of these fails without its check:
+
+- `a_lack_of_a_descriptor_hides_no_second_pool`
+- `a_lack_of_a_descriptor_hides_no_original_of_a_copied_image`
+- `a_repeated_replacement_needs_a_descriptor_for_the_old_server`

@@ -11,4 +11,5 @@ After a crash of the primary and `recover --accept-loss`, the key existed, in 10
 
 **Cost.** A range delete over an empty range times out in a shard without a backup, and waits for the copy of its groups during a re-replication. While some shard is not writable, the check of the low end takes two more reads.
 
-**Test.** `a_range_delete_of_absent_keys_needs_a_backup_like_their_deletes`. It does not reach the check of the low end, which needs a leaf without a downlink.
+**Tests.** `a_range_delete_of_absent_keys_needs_a_backup_like_their_deletes`, and `a_range_delete_needs_a_backup_of_the_unposted_leaf_at_its_low_end`, which fails without the check of the low end.
+Its first form passed without that check: on the worker whose deletes had just timed out, the read of the low end timed out too, and the range delete locked the leaf.

@@ -16,6 +16,7 @@ Before a vote or a session, a worker now gives each member that lacks the record
 **Cost.** At most one more round trip before a vote. After an admission while shards lack a backup, the first leases read 60 KiB and take up to three more round trips.
 
 **Tests.** `former_members/witnesses.rs` and `a_new_member_is_a_witness_for_one_that_stops_before_their_first_session`.
+`a_copy_raises_the_overflow_epoch_of_its_target_and_never_lowers_it` and `copied_records_that_find_no_free_word_raise_the_overflow_epoch` fail if a copy omits the overflow epoch.
 
 A model-run review found that the test of the copied records had lost its bound of 1 to 499 listed keys, and at first passed without the copy. Its witnesses restart empty, since an image has the records. An empty member can become
 the backup of other shards than before, so the crash then destroys last copies: 56 to 714 of 2,000 keys, also without any commit. The bound now applies to the other keys, of which 21 to 161 are listed. A run with the original

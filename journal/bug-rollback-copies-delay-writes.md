@@ -15,4 +15,4 @@ A writer takes the lock of its own leaf over at once. Locks that need no copy ar
 
 **Cost.** The recovery of the lease ends later by the time of the writers' copies. [Unneeded lock words stay](bug-stale-locks-await-copies.md) until then.
 
-**Test.** `a_write_does_not_wait_for_the_copies_of_unrelated_rollbacks`. The seeded bug `roll-back-before-copy` still covers the wait.
+**Test.** `a_write_does_not_wait_for_the_copies_of_unrelated_rollbacks` allows a write 1.2 s. The longest takes 0.96 s, and the first 2.09 s without the fix. The seeded bug `roll-back-before-copy` still covers the wait.

@@ -1,5 +1,6 @@
 //! Tests of the `farleaf` executable, with one process per node on loopback.
 
+mod abandonment;
 mod bench;
 mod chaos;
 mod data;

@@ -251,3 +251,15 @@ fn copies_of_the_images_are_refused_while_the_originals_run() {
     assert!(matches!(status, Err(JoinError::ConflictingPools { .. })), "{status:?}");
     pool.check_writes();
 }
+
+#[test]
+fn a_lack_of_a_descriptor_hides_no_original_of_a_copied_image() {
+    let mut pool = Pool::with_workers(1, 3, 0);
+    let (original, copy) = (ServerId(0), pool.network.add_server());
+    let image = pool.network.stop_server(original);
+    [original, copy].into_iter().for_each(|it| pool.network.resume_server(it, image.as_ref()));
+    pool.network.options.server_without_socket = Some(original);
+    let addresses = [copy.get_address()];
+    let result = pool.network.run_task(async move |it| observe(&it, &addresses).await.map(drop));
+    assert!(matches!(result, Err(JoinError::OutOfResources { .. })), "{result:?}");
+}

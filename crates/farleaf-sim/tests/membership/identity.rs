@@ -46,3 +46,17 @@ fn addresses_of_two_pools_give_an_error_that_names_both() {
     }
     assert_eq!(observe_two_pools(Some(SeededBug("trust-highest-epoch")), 0), Ok(4));
 }
+
+#[test]
+fn a_lack_of_a_descriptor_hides_no_second_pool() {
+    let mut pool = Pool::new(1, 3, NetworkOptions::default());
+    let other_servers = [(); 3].map(|()| pool.network.add_server());
+    let other_addresses = other_servers.map(ServerId::get_address);
+    pool.network
+        .run_task(async move |fabric| format(&fabric, &other_addresses, |_| Vec::new()).await)
+        .unwrap();
+    pool.network.options.server_without_socket = Some(other_servers[0]);
+    let addresses = [ServerId(0), other_servers[0]].map(ServerId::get_address);
+    let result = pool.network.run_task(async move |it| observe(&it, &addresses).await.map(drop));
+    assert!(matches!(result, Err(JoinError::OutOfResources { .. })), "{result:?}");
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::{ChangeError, replace_server};
+use farleaf_pool::cluster::{AdminError, ChangeError, JoinError, replace_server};
 use farleaf_sim::ServerId;
 
 use crate::harness::Pool;
@@ -36,4 +36,25 @@ fn a_server_does_not_replace_itself() {
     let error = ChangeError::SameAddress { address: "memory-0".to_owned() };
     assert_eq!(pool.network.run_task(replace), Err(error.into()));
     assert!(pool.wait_until_stable(4).has_reserve);
+}
+
+/// The old address could be another name of a member, which the operator would stop after a success.
+#[test]
+fn a_repeated_replacement_needs_a_descriptor_for_the_old_server() {
+    let mut pool = Pool::with_workers(1, 3, 2);
+    let new_server = pool.network.add_server();
+    let mut run_replace = |server_without_socket| {
+        pool.network.options.server_without_socket = server_without_socket;
+        let addresses = pool.get_addresses().split_off(1);
+        pool.network.run_task(async move |fabric| {
+            replace_server(&fabric, &addresses, "memory-0", &new_server.get_address()).await
+        })
+    };
+    assert_eq!(run_replace(None), Ok(()));
+    let result = run_replace(Some(ServerId(0)));
+    assert!(
+        matches!(result, Err(AdminError::Unavailable(JoinError::OutOfResources { .. }))),
+        "{result:?}"
+    );
+    assert_eq!(run_replace(None), Ok(()));
 }

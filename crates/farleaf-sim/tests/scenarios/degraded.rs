@@ -7,7 +7,7 @@ use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::drain_server;
 use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, WorkloadShape};
-use farleaf_tree::{Entries, KeyRange, Request};
+use farleaf_tree::{Bytes, Entries, KeyRange, Request};
 use fastrand::Rng;
 
 use crate::support::{
@@ -192,6 +192,54 @@ fn a_range_delete_of_absent_keys_needs_a_backup_like_their_deletes() {
     }
     assert!(results.contains(&true) && results.contains(&false));
     cluster.check_history();
+}
+
+/// Returns a degraded pool with unfinished splits. `server_index` selects the lost server.
+fn create_interrupted_splits(server_index: usize) -> (Cluster, HostId) {
+    let (mut cluster, victim) = create_cluster(1);
+    let initial_count = cluster.get_counts().acknowledged;
+    for (index, suffix) in (9..KEY_COUNT).step_by(200).flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+        cluster.submit(victim, create_put(&[&create_key(index)[..], &[suffix]].concat(), b""));
+    }
+    cluster.wait_until(|cluster| cluster.get_counts().acknowledged > initial_count + 200);
+    cluster.kill_host(victim, Crash::Immediate);
+    cluster.engine_options.memory_servers.swap(1, server_index);
+    remove_backups(&mut cluster);
+    // This worker posts only the leaves whose parent has a backup.
+    let worker = cluster.connect_worker();
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.check_pool().unfinished_splits > 0);
+    (cluster, worker)
+}
+
+/// Both leaves of an unfinished split belong to one child of their parent. A range delete locks the one at its high
+/// end, and only reads the one at its low end if that has no key in the range.
+#[test]
+fn a_range_delete_needs_a_backup_of_the_unposted_leaf_at_its_low_end() {
+    let mut range_count = 0;
+    for server_index in 1..4 {
+        let (mut cluster, worker) = create_interrupted_splits(server_index);
+        // An absent key directly follows each entry that is next to an inserted one.
+        let entries = cluster.scan_all(worker);
+        let is_inserted = |index| entries.get_key(index).len() > create_key(0).len();
+        let indexes = (1..entries.len() - 1).filter(|&it| (it - 1..=it + 1).any(is_inserted));
+        let create_absent_key = |index| Bytes::from([entries.get_key(index), &[0]].concat());
+        let (writable_indexes, unwritable_indexes): (Vec<_>, Vec<_>) = indexes.partition(|&it| {
+            cluster.execute(worker, create_delete(&create_absent_key(it))).is_ok()
+        });
+        // On `worker`, the reads would time out behind the failed deletes, and each leaf would be locked.
+        let deleter = cluster.connect_worker();
+        for index in
+            unwritable_indexes.into_iter().filter(|it| writable_indexes.contains(&(it + 1)))
+        {
+            let [start, end] = [index, index + 1].map(|it| Bound::Included(create_absent_key(it)));
+            let result = cluster.execute(deleter, Request::DeleteRange(KeyRange { start, end }));
+            assert!(result.is_err(), "server_index {server_index}, index {index}: {result:?}");
+            range_count += 1;
+        }
+        cluster.check_history();
+    }
+    assert!(range_count > 0, "no writable leaf follows one without a backup");
 }
 
 #[test]

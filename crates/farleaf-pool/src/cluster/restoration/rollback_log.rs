@@ -124,7 +124,118 @@ impl RollbackLog {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+    use std::rc::Rc;
+
+    use farleaf_fabric::control::ServerInfo;
+    use farleaf_fabric::wire::{ReplyHeader, RequestHeader, Verb};
+    use farleaf_fabric::{Fabric, Incarnation};
+    use futures::FutureExt;
+
     use super::*;
+    use crate::cluster::configuration::{Configuration, FormerMember};
+    use crate::cluster::contact::generate_lease_id;
+
+    /// The epoch of the oldest former member. No earlier record is needed.
+    const OLDEST_EPOCH: u64 = 5;
+
+    fn create_lease() -> PartialLease {
+        let servers = [("first", 1), ("second", 2), ("third", 3)].map(|(address, incarnation)| {
+            let info = ServerInfo {
+                incarnation: Incarnation(incarnation),
+                epoch: Epoch(0),
+                capacity_bytes: 64 << 20,
+                scratch_slot_count: 64,
+                scratch_slot_bytes: 4096,
+            };
+            (address, info)
+        });
+        let mut configuration = Configuration::create(1, [1; 32].into(), &servers).unwrap();
+        configuration.former_members.push(FormerMember {
+            member: configuration.members[2].clone(),
+            epoch: Epoch(OLDEST_EPOCH),
+            is_abandoned: false,
+            replicas: Vec::new(),
+        });
+        let (fabric, configuration) = (Fabric::new(1), Rc::new(configuration));
+        PartialLease { id: generate_lease_id(&fabric), fabric, configuration, members: Vec::new() }
+    }
+
+    /// Returns the words of a table. Each of `records` is an epoch and a node.
+    fn create_table(
+        records: impl IntoIterator<Item = (u64, u64)>,
+        overflow_epoch: u64,
+    ) -> Vec<u64> {
+        let mut table = Vec::from_iter(records.into_iter().map(|(epoch, node)| epoch << 32 | node));
+        table.resize(OVERFLOW_INDEX, 0);
+        table.push(overflow_epoch);
+        table
+    }
+
+    /// Executes the requests of `link` on `table`, as a memory server does.
+    fn execute_requests(link: &Link, table: &mut [u64]) {
+        while let Some(request) = link.take_request() {
+            let (mut verbs, mut body) = (&request[RequestHeader::BYTES..], Vec::new());
+            while !verbs.is_empty() {
+                let verb = Verb::decode(&mut verbs).unwrap();
+                let (address, length) = verb.get_extent();
+                let index =
+                    (address.offset - locate_rollback_record(0).offset) as usize / WORD_BYTES;
+                let words = &mut table[index..][..length / WORD_BYTES];
+                body.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+                match verb {
+                    Verb::CompareAndSwap { expected, new, .. } if words[0] == expected => {
+                        words[0] = new
+                    }
+                    Verb::CompareAndSwap { .. } | Verb::Read { .. } => {}
+                    _ => panic!("unexpected verb {verb:?}"),
+                }
+            }
+            let header =
+                ReplyHeader { body_length: body.len(), is_rejected: false, lease_table_version: 0 };
+            link.deliver_reply([&header.encode()[..], &body].concat());
+        }
+    }
+
+    /// Returns `target_table` after the records of `source_table` have been copied to it.
+    fn copy_table(mut source_table: Vec<u64>, mut target_table: Vec<u64>) -> Vec<u64> {
+        const MAX_ROUND_TRIPS: usize = 10;
+        let lease = create_lease();
+        let [source, target] = ["first", "second"].map(|address| lease.fabric.connect(address));
+        let mut copy = pin!(lease.copy_rollback_records(&source, &target));
+        let result = (0..=MAX_ROUND_TRIPS).find_map(|_| {
+            execute_requests(&source, &mut source_table);
+            execute_requests(&target, &mut target_table);
+            copy.as_mut().now_or_never()
+        });
+        assert_eq!(result, Some(Ok(())));
+        target_table
+    }
+
+    #[test]
+    fn a_copy_raises_the_overflow_epoch_of_its_target_and_never_lowers_it() {
+        for (source_epoch, target_epoch, expected_epoch) in
+            [(OLDEST_EPOCH - 1, 0, 0), (OLDEST_EPOCH, 0, OLDEST_EPOCH), (7, 6, 7), (7, 8, 8)]
+        {
+            let table = copy_table(create_table([], source_epoch), create_table([], target_epoch));
+            assert_eq!(table[OVERFLOW_INDEX], expected_epoch, "source_epoch is {source_epoch}");
+        }
+    }
+
+    #[test]
+    fn copied_records_that_find_no_free_word_raise_the_overflow_epoch() {
+        let records = [(6, 1), (7, 2), (9, 3)];
+        for (free_count, expected_epoch) in [(0, 9), (2, 9), (3, 0)] {
+            let own_records = (free_count..OVERFLOW_INDEX).map(|node| (OLDEST_EPOCH, node as u64));
+            let table = copy_table(create_table(records, 0), create_table(own_records.clone(), 0));
+            assert_eq!(table[OVERFLOW_INDEX], expected_epoch, "free_count is {free_count}");
+            let expected_records = own_records.chain(records.into_iter().take(free_count));
+            assert!(
+                table == create_table(expected_records, expected_epoch),
+                "the records differ at a free_count of {free_count}"
+            );
+        }
+    }
 
     #[test]
     fn an_overflow_counts_as_a_rollback_of_every_node_up_to_its_epoch() {
