@@ -13,7 +13,7 @@ was bounded only by its number of requests, and a scan read two pages per thread
 | Call | Rule |
 | --- | --- |
 | Both batches | A message has at most 256 requests, whose leaves are 1 MiB. |
-| `put_many` | A message also ends at 1 MiB of entries. |
+| `put_many` | A message also ends at 1 MiB of entries, or [less on a slow link](bug-put-many-loses-lease.md). |
 | `get_many` | It cannot know the sizes. If lookups time out while others of their message have returned at least 1 MiB, it repeats them, in messages of half the number that returned. Each repetition follows progress, so the call ends. |
 | A scan | It reads as many pages at once as take a quarter of the timeout, by the bytes that it has received in about the last timeout. |
 

@@ -200,6 +200,13 @@ impl Operation {
             Origin::Reader(_) | Origin::Remote(_) => true,
         }
     }
+
+    /// Records whether the commit of the operation waits for the transfer of large values.
+    pub(crate) fn set_transferring(&self, context: &Context, is_transferring: bool) {
+        if let Origin::Request(id) = self.origin {
+            context.worker.pending.set_transferring(id, is_transferring && !self.is_suspect);
+        }
+    }
 }
 
 impl Origin {

@@ -56,6 +56,8 @@ struct PendingRequest {
     /// Its lane and its weight, while it runs in the current session.
     running: Option<(Lane, u16)>,
     may_have_applied: bool,
+    /// Its commit waits for the transfer of large values, so it has no effect if the session ends now.
+    is_transferring: bool,
     refusal_count: u8,
 }
 
@@ -173,6 +175,7 @@ impl PendingTable {
             started_at: started_at.min(submitted_at),
             running: None,
             may_have_applied: false,
+            is_transferring: false,
             refusal_count: 0,
         };
         let index = state.requests.insert(pending);
@@ -263,6 +266,14 @@ impl PendingTable {
     /// Returns a lower bound on the deadlines of the writes in flight.
     pub(crate) fn get_write_deadline(&self) -> Option<Timestamp> {
         Some(self.earliest_write_start.get()? + self.timeout + self.outcome_timeout)
+    }
+
+    /// Records whether the commit of a write waits for the transfer of large values. It must be cleared before
+    /// the commit is posted, and must not be set if an earlier attempt may take effect.
+    pub(crate) fn set_transferring(&self, id: RequestId, is_transferring: bool) {
+        if let Some(pending) = self.state.borrow_mut().find_mut(id) {
+            pending.is_transferring = is_transferring;
+        }
     }
 
     /// Restarts the timeout of a request of several steps.
@@ -391,6 +402,9 @@ impl PendingTable {
     /// never runs twice, and returns the others by [`Lane`], in order of submission.
     pub(crate) fn reset_running(&self) -> [Vec<RequestId>; 2] {
         self.flush_results();
+        for pending in self.state.borrow_mut().requests.values_mut() {
+            pending.may_have_applied &= !std::mem::take(&mut pending.is_transferring);
+        }
         let uncertain = self.state.borrow().list_ids(|pending| pending.may_have_applied);
         if !self.fabric.has_bug(SeededBug("rerun-uncertain-writes")) {
             uncertain.into_iter().for_each(|id| self.fail(id, Cause::LeaseLost));

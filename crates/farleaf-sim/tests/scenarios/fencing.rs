@@ -40,6 +40,29 @@ fn the_delayed_writes_of_a_fenced_worker_are_rejected() {
     assert!(unknown_count > 0, "no run held back a frame of the commit");
 }
 
+#[test]
+fn a_write_runs_again_if_its_lease_ends_during_the_transfer_of_its_value() {
+    let mut cluster = Cluster::new(1, create_options(None, 16));
+    let (worker, value) = (cluster.connect_worker(), vec![7; 64 << 10]);
+    execute_all(&mut cluster, worker, [create_put(b"other", &value)]);
+    for server in cluster.get_servers() {
+        cluster.network.set_frame_limit(server, Some((Direction::Requests, 3000)));
+    }
+    let Request::Write(put) = create_put(b"parcel", &value) else { unreachable!() };
+    let tag = cluster.submit(worker, Request::Write(Write { condition: Condition::Absent, ..put }));
+    cluster.run_for(Duration::from_millis(100));
+    assert!(cluster.is_pending(tag));
+    for server in cluster.get_servers() {
+        cluster.network.reset_connections(worker, server);
+        cluster.network.set_frame_limit(server, None);
+    }
+    let result = cluster.wait_for_completion(tag).result;
+    assert!(matches!(result, Ok(Response::Written { applied: true, .. })), "{result:?}");
+    assert_eq!(cluster.get_statistics(worker).sessions_lost, 1);
+    assert!(get_value(&mut cluster, worker, b"parcel").as_deref() == Some(&value));
+    cluster.finish();
+}
+
 /// A stall lengthens the silence timeout of a worker, and its requests keep renewing its lease.
 #[test]
 fn a_worker_that_loses_its_replies_after_a_stall_frees_its_locks() {

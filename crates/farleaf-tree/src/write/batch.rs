@@ -195,12 +195,13 @@ impl BatchCommitter {
     ) -> Vec<OperationResult> {
         let mut references = Vec::new();
         if operations.iter().any(|operation| get_large_value(operation).is_some()) {
-            references = Box::pin(self.write_large_values(operations)).await;
+            let writes = self.write_large_values(operations);
+            references = Box::pin(self.run_transfer(operations, writes)).await;
         }
         let mut large_values = LargeValues::new();
         if operations.iter().any(reads_value) {
-            large_values =
-                Box::pin(self.read_large_values(&guard.node, operations, &references)).await;
+            let reads = self.read_large_values(&guard.node, operations, &references);
+            large_values = Box::pin(self.run_transfer(operations, reads)).await;
         }
         let (stamp, mut parked) = (self.structure.locks.order.get_stamp(), Vec::new());
         // The loop replaces each of these results.
@@ -410,6 +411,19 @@ impl BatchCommitter {
                 Some(_) => {}
             }
         }
+    }
+
+    /// Runs a `transfer` of large values that precedes the commit of `operations`. On a slow link, that is when
+    /// a session most probably ends. The local writes then run again in the next one.
+    async fn run_transfer<T>(
+        &self,
+        operations: &[Operation],
+        transfer: impl Future<Output = T>,
+    ) -> T {
+        operations.iter().for_each(|operation| operation.set_transferring(self, true));
+        let result = transfer.await;
+        operations.iter().for_each(|operation| operation.set_transferring(self, false));
+        result
     }
 
     /// Writes all large values at once, before it is known whose conditions hold.

@@ -1,6 +1,7 @@
 //! Lookups and writes of many keys, which travel to a worker as one message.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use farleaf_tree::{Bytes, Cause, Condition, Error, Request, Write};
 
@@ -9,8 +10,14 @@ use super::{Client, copy_bytes, unwrap_value, validate_entry};
 /// A larger batch runs as consecutive messages, so that it neither overloads a worker nor times out
 /// in its queue. Each request can move a leaf of its own, and this many are about [`MAX_MESSAGE_BYTES`].
 const MAX_MESSAGE_REQUESTS: usize = 256;
-/// A message of writes ends once it has this many bytes, like a chunk of a load.
+/// A message of writes is halved down to this size while fewer than [`MESSAGES_PER_TIMEOUT`] fit in the timeout.
+const MIN_MESSAGE_REQUESTS: usize = 32;
+const MESSAGES_PER_TIMEOUT: u32 = 4;
+/// The bounds of a [`MessageLimit`]. The upper one is that of a chunk of a load.
+const MIN_MESSAGE_BYTES: usize = 128 << 10;
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// The time that the bytes of a message may add to its duration. Heartbeats wait behind them.
+const MAX_TRANSFER_TIME: Duration = Duration::from_millis(100);
 
 const TIMEOUT_ERROR: Error = Error::NotApplied(Cause::Timeout);
 
@@ -58,18 +65,44 @@ impl Client {
         &self,
         entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
     ) -> Result<(), Error> {
-        let mut writes = create_writes(entries)?.into_iter();
+        let mut writes = VecDeque::from(create_writes(entries)?);
         let (call, mut may_have_applied) = (self.start_call()?, false);
-        while writes.len() > 0 {
-            let requests = take_message(&mut writes, self.get_max_message_requests());
-            let outcomes = call.submit_batch(self.assign_thread(), requests).await;
+        // Another worker would have to delegate its values to the one that has cached the lock of their leaf.
+        let thread_index = self.assign_thread();
+        let (mut limit, mut max_request_count) =
+            (MessageLimit::new(), self.get_max_message_requests());
+        let mut timed_out_writes = VecDeque::new();
+        while !(writes.is_empty() && timed_out_writes.is_empty()) {
+            // Without new writes in its message, a repetition for an unavailable key makes no progress.
+            let queue =
+                if timed_out_writes.is_empty() { &mut writes } else { &mut timed_out_writes };
+            let message = take_message(queue, max_request_count, limit.max_bytes);
+            let requests = message.iter().cloned().map(Request::Write).collect();
+            let started_at = Instant::now();
+            let outcomes = call.submit_batch(thread_index, requests).await;
+            limit.record_duration(started_at.elapsed());
             let outcomes = outcomes.unwrap_or_else(|error| vec![Err(error)]);
             may_have_applied |= outcomes
                 .iter()
                 .any(|outcome| outcome.as_ref().err().is_none_or(Error::may_have_applied));
-            if let Some(error) = outcomes.into_iter().find_map(Result::err) {
-                return Err(if may_have_applied { convert_to_incomplete(error) } else { error });
+            // Writes that have timed out behind others are repeated. One with an unknown outcome never is.
+            let has_progress = outcomes.iter().any(Result::is_ok);
+            for (write, outcome) in message.into_iter().zip(outcomes) {
+                match outcome {
+                    Ok(_) => {}
+                    Err(TIMEOUT_ERROR) if has_progress => timed_out_writes.push_back(write),
+                    Err(error) if may_have_applied => return Err(convert_to_incomplete(error)),
+                    Err(error) => return Err(error),
+                }
             }
+            // The bytes of the leaves are not known in advance.
+            max_request_count = match started_at.elapsed()
+                > self.0.threads.options.get_timeout() / MESSAGES_PER_TIMEOUT
+            {
+                true => (max_request_count / 2).max(MIN_MESSAGE_REQUESTS),
+                false => max_request_count + MIN_MESSAGE_REQUESTS,
+            }
+            .min(self.get_max_message_requests());
         }
         Ok(())
     }
@@ -79,17 +112,41 @@ impl Client {
     }
 }
 
-/// Removes as many of `writes` as one message holds.
-fn take_message(writes: impl Iterator<Item = Write>, max_request_count: usize) -> Vec<Request> {
-    let (mut requests, mut byte_count) = (Vec::new(), 0);
-    for write in writes.take(max_request_count) {
-        byte_count += write.key.len() + write.value.as_ref().map_or(0, Bytes::len);
-        requests.push(Request::Write(write));
-        if byte_count >= MAX_MESSAGE_BYTES {
-            break;
-        }
+/// The bytes of entries at which a message of writes ends. It follows the rate of the link.
+struct MessageLimit {
+    max_bytes: usize,
+    /// It stands for the round trips of a message, which a smaller one takes too.
+    shortest_duration: Duration,
+}
+
+impl MessageLimit {
+    fn new() -> Self {
+        Self { max_bytes: MIN_MESSAGE_BYTES, shortest_duration: Duration::MAX }
     }
-    requests
+
+    fn record_duration(&mut self, duration: Duration) {
+        self.shortest_duration = self.shortest_duration.min(duration);
+        let is_slow = duration - self.shortest_duration > MAX_TRANSFER_TIME;
+        let max_bytes = if is_slow { self.max_bytes / 2 } else { self.max_bytes * 2 };
+        self.max_bytes = max_bytes.clamp(MIN_MESSAGE_BYTES, MAX_MESSAGE_BYTES);
+    }
+}
+
+/// Removes as many of `writes` as one message holds.
+fn take_message(
+    writes: &mut VecDeque<Write>,
+    max_request_count: usize,
+    max_bytes: usize,
+) -> Vec<Write> {
+    let (mut message, mut byte_count) = (Vec::new(), 0);
+    while message.len() < max_request_count
+        && byte_count < max_bytes
+        && let Some(write) = writes.pop_front()
+    {
+        byte_count += write.key.len() + write.value.as_ref().map_or(0, Bytes::len);
+        message.push(write);
+    }
+    message
 }
 
 /// Returns one write per distinct key. Concurrent writes have no order, so only the last is sent.
@@ -116,5 +173,30 @@ fn convert_to_incomplete(error: Error) -> Error {
         Error::NotApplied(cause) | Error::OutcomeUnknown(cause) => Error::Incomplete(cause),
         // The remaining errors reject a request, and every entry has been validated.
         error => error,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn find_largest_message(latency: Duration, bytes_per_second: u32) -> Option<usize> {
+        let mut limit = MessageLimit::new();
+        let send_message = |_| {
+            let byte_count = limit.max_bytes;
+            limit.record_duration(
+                latency + Duration::from_secs(byte_count as u64) / bytes_per_second,
+            );
+            byte_count
+        };
+        (0..20).map(send_message).max()
+    }
+
+    #[test]
+    fn the_size_of_messages_follows_the_rate_of_the_link_and_not_its_latency() {
+        for latency in [1, 500].map(Duration::from_millis) {
+            assert_eq!(find_largest_message(latency, 100 << 20), Some(MAX_MESSAGE_BYTES));
+            assert_eq!(find_largest_message(latency, 1 << 20), Some(2 * MIN_MESSAGE_BYTES));
+        }
     }
 }

@@ -1,8 +1,6 @@
 //! A worker whose ready tasks together compute for longer than its lease.
 
-use std::process::Command;
 use std::time::Duration;
-use std::{env, thread};
 
 use farleaf::{Condition, Error, Request, Worker, Write};
 use rustix::time::{ClockId, clock_gettime};
@@ -14,21 +12,6 @@ const MAX_POLL_TIME: Duration = Duration::from_millis(250);
 
 fn read_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
-}
-
-/// Runs the calling test in a process of its own, and requires that it passes. Returns false in that process.
-/// The other tests of one process can block a poll for longer than a lease (journal/bug-test-process-blocks-poll.md).
-fn run_test_in_child_process() -> bool {
-    const CHILD_VARIABLE: &str = "FARLEAF_TEST_IS_CHILD";
-    if env::var_os(CHILD_VARIABLE).is_some() {
-        return false;
-    }
-    let mut command = Command::new(env::current_exe().unwrap());
-    command.args(["--exact", thread::current().name().unwrap()]).env(CHILD_VARIABLE, "1");
-    let output = command.output().unwrap();
-    let report = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success() && report.contains(" 1 passed;"), "{report}");
-    true
 }
 
 fn connect_worker(cluster: &TestCluster) -> Worker {

@@ -12,6 +12,9 @@ mod restore_space;
 mod slow_links;
 mod space;
 
+use std::process::Command;
+use std::{env, thread};
+
 use farleaf::blocking::Client;
 use farleaf::testing::TestCluster;
 use farleaf::{Options, WriteMode};
@@ -22,6 +25,21 @@ type Entry = (Vec<u8>, Vec<u8>);
 
 fn start_cluster(capacity_mib: u64) -> TestCluster {
     TestCluster::start_with(3, |server| server.memory.capacity_bytes = capacity_mib << 20)
+}
+
+/// Runs the calling test in a process of its own, and requires that it passes. Returns false in that process.
+/// The other tests of one process can block a poll for longer than a lease (journal/bug-test-process-blocks-poll.md).
+fn run_test_in_child_process() -> bool {
+    const CHILD_VARIABLE: &str = "FARLEAF_TEST_IS_CHILD";
+    if env::var_os(CHILD_VARIABLE).is_some() {
+        return false;
+    }
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.args(["--exact", thread::current().name().unwrap()]).env(CHILD_VARIABLE, "1");
+    let output = command.output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && report.contains(" 1 passed;"), "{report}");
+    true
 }
 
 fn connect_client(options: &Options) -> Client {

@@ -61,6 +61,9 @@ fn create_entries() -> impl Iterator<Item = ([u8; 4], Vec<u8>)> {
 
 /// Runs `prepare` at an unlimited rate, and then `action` on the slow link.
 fn run_on_slow_link(prepare: impl FnOnce(&Client), action: impl FnOnce(&Client)) {
+    if crate::run_test_in_child_process() {
+        return;
+    }
     let cluster =
         TestCluster::start_unformatted(3, |server| server.memory.capacity_bytes = 64 << 20);
     let links: [Throttle; 2] = Default::default();
