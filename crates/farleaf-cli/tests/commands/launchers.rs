@@ -74,7 +74,9 @@ fn bench_leaves_no_process_after_sigkill() {
 fn bench_reports_checked_answers_as_json() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = create_command(&SMALL_BENCH);
-    command.args(["--duration=1s", "--write-timeout=60s"]).current_dir(&directory);
+    // Bytes get their purpose when a read is posted, and count in the total when its reply arrives. After a
+    // warm-up, reads would be in flight at the start of the measurement.
+    command.args(["--warmup=0s", "--duration=1s", "--write-timeout=60s"]).current_dir(&directory);
     let report = command.expect_json();
     assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
     assert!(report["wrong_answers"] == 0 && report["failed_operations"] == 0, "{report}");

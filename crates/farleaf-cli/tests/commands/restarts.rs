@@ -11,6 +11,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farleaf::blocking;
+use farleaf::transport::Driver;
+use farleaf_fabric::control::{Answer, Call, LeaseId};
 use farleaf_launcher::{MemorySettings, Process};
 use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 use tempfile::TempDir;
@@ -246,12 +248,25 @@ fn a_start_whose_sync_fails_leaves_the_image() {
     pool.assert_entries("first");
 }
 
+/// Requests a lease from the server at `address` if it still runs, and waits for its answer or its end.
+fn request_lease(address: &str) {
+    let mut driver = Driver::new(None).unwrap();
+    let link = driver.get_fabric().connect(address);
+    if let Ok(Answer::Server(info, _)) = driver.block_on(link.call(&Call::Describe)).unwrap() {
+        let (incarnation, epoch) = (info.incarnation, info.epoch);
+        let call = Call::Open { incarnation, epoch, lease: LeaseId(1) };
+        _ = driver.block_on(link.call(&call)).unwrap();
+    }
+}
+
 /// The servers have removed their images by the time of the panic.
 #[test]
 fn servers_that_all_panic_save_their_memory() {
     let mut pool = SavingPool::start(3);
     let processes = pool.restart_with(refuse_page_release);
     pool.pool.create_command(&["get", "key:000000", "--timeout=1s"]).expect_failure(1, "");
+    // The timeout can end the command before it has opened a lease at each server.
+    pool.pool.nodes.iter().for_each(|node| request_lease(node.get_address()));
     pool.assert_saved(processes, 1);
 }
 

@@ -82,10 +82,10 @@ fn a_command_beyond_the_window_gets_the_whole_timeout_after_a_slow_predecessor()
 fn a_prompt_half_close_during_a_short_pause_cancels_nothing() {
     let (_pool, mut server) = start_cluster(64 << 10, "--timeout=10min");
     for _ in 0..20 {
+        let started_at = Instant::now();
         let mut connection = open_ready_connection(&server);
         connection.send(&"GET k\r\n".repeat(50));
         thread::sleep(Duration::from_millis(200));
-        let paused_at = Instant::now();
         pause_all_threads(&mut server);
         let sent_at = Instant::now();
         connection.send("SET key value\r\n");
@@ -96,10 +96,11 @@ fn a_prompt_half_close_during_a_short_pause_cancels_nothing() {
         let reader = thread::spawn(move || std::io::read_to_string(connection.0).unwrap());
         thread::sleep(Duration::from_millis(50));
         server.resume();
-        let pause_duration = paused_at.elapsed();
         let replies = reader.join().unwrap();
-        // A close after 30 ms or a pause of 500 ms cancels commands by design.
-        if close_delay < Duration::from_millis(15) && pause_duration < Duration::from_millis(250) {
+        // A close after 30 ms or a pause of 500 ms cancels commands by design. The host can extend the
+        // pause beyond both signals, so only the whole round bounds it.
+        let round_duration = started_at.elapsed();
+        if close_delay < Duration::from_millis(15) && round_duration < Duration::from_millis(500) {
             let reply = replies.lines().last().unwrap();
             assert!(reply == "+OK", "a prompt half-close cancelled a command: {reply:.200}");
         }

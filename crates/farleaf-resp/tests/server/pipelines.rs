@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::Shutdown;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::support::*;
 
@@ -38,15 +38,32 @@ fn generate_command(
     }
 }
 
+/// Returns whether `reply` has the first entries of the page `expected`, and the cursor of its own last key.
+fn is_shortened_page(reply: &str, expected: &str) -> bool {
+    let Some(page) = expected.strip_prefix("*[$-1 *[") else { return false };
+    let fields: Vec<_> = page.trim_end_matches(']').split_whitespace().collect();
+    (0..fields.len()).step_by(2).any(|key_index| {
+        let key = fields[key_index].trim_matches('"');
+        let cursor: String = key.bytes().map(|byte| format!("{byte:02x}")).collect();
+        reply == format!(r#"*["@{cursor}" *[{}]]"#, fields[..key_index + 2].join(" "))
+    })
+}
+
 #[test]
 fn a_pipeline_gives_the_replies_of_sequential_execution() {
-    let fixture = Fixture::start();
+    let mut timeout = Duration::ZERO;
+    let fixture = Fixture::start_with(|options| timeout = options.client.get_timeout());
     let (mut client, mut model) = (fixture.connect(), BTreeMap::new());
     let mut random = fastrand::Rng::with_seed(1);
     let script: Vec<_> = (0..5000).map(|_| generate_command(&mut random, &mut model)).collect();
+    let sent_at = Instant::now();
     client.send(script.iter().map(|(command, _)| format!("{command}\r\n")).collect::<String>());
     for (index, (command, expected)) in script.iter().enumerate() {
-        assert_eq!(&client.receive_reply(), expected, "command {index}: {command}");
+        let reply = client.receive_reply();
+        // A page ends early once it has taken a quarter of the timeout.
+        if sent_at.elapsed() < timeout / 4 || !is_shortened_page(&reply, expected) {
+            assert_eq!(&reply, expected, "command {index}: {command}");
+        }
     }
 }
 
@@ -106,10 +123,11 @@ fn a_full_pool_fails_no_delete_or_lookup_that_is_combined_with_a_refused_write()
     let fixture = Fixture::start();
     let (mut client, large) = (fixture.connect(), "v".repeat(farleaf::MAX_VALUE_BYTES));
     client.check_script(&[("SET k old", "+OK")]);
-    // The pipeline with the shorter value arrives in one piece.
+    // The pipeline with the shorter value arrives in one piece. The keys ascend, because the sweep would merge
+    // half-filled leaves and so free nodes after the refusal.
     for value in [&large, &large[..12_000]] {
-        let mut replies =
-            (0..).map(|index| client.run_command(&format!("SET {}:{index} {value}", value.len())));
+        let mut replies = (0..)
+            .map(|index| client.run_command(&format!("SET {}:{index:04} {value}", value.len())));
         assert!(replies.any(|reply| reply.starts_with("-OOM ")));
     }
     let refused = format!("SET k {}\r\n", &large[..12_000]);
