@@ -23,7 +23,7 @@ One run each on real processes, with about 790 inserts per second offered to the
 | The threshold of a late worker is lowered (not built). | One near worker would get every write of a distant fleet, which would hold no leaf again after that worker had left. |
 
 **Cost.** One worker can get all contended leaves of many distant ones. A holder answers a status above 50 ms and twice its own delay with that delay. The lag takes about a second to find, in which inserts still waited for 1 to 2 s.
-When the faster server was paused for 3 s, inserts of the lagging one took up to 5.2 s instead of 1.5 s. Its deletes [can time out](bug-lagging-worker-on-shared-key.md) on a key that the faster one writes.
+When the faster server was paused for 3 s, inserts of the lagging one took up to 5.2 s instead of 1.5 s. Its deletes at first [timed out](bug-lagging-worker-on-shared-key.md) on a key that the faster one writes.
 
 **Tests.** `a_majority_of_the_workers_with_100_ms_of_delay_gives_up_its_leaves`, `a_memory_server_with_a_moderate_delay_makes_no_worker_slow` and `a_worker_lags_while_its_delay_persists_and_a_faster_worker_reports`.
 

@@ -1,4 +1,4 @@
-//! Workers with 60 ms of delay and a near one write the same leaf, each with one request at a time.
+//! Workers with up to 100 ms of delay and a near one write the same leaf, each with one request at a time.
 
 use std::time::Duration;
 
@@ -10,7 +10,6 @@ use crate::support::{create_options, create_value};
 
 const STEP: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
-const DELAY: Duration = Duration::from_millis(60);
 
 /// A client with at most one pending write.
 #[derive(Clone, Copy)]
@@ -96,20 +95,15 @@ fn count_near_timeouts(delay: Duration) -> usize {
     (1..=16).map(count_for_seed).sum()
 }
 
-/// Each block write locks the leaf again before the near worker retries (journal/bug-block-writes-over-slow-link.md).
 #[test]
-#[should_panic(expected = "known issue: block writes over a slow link starve a near writer")]
 fn a_sequential_writer_with_one_slow_link_causes_no_timeout_of_a_near_one() {
-    assert_eq!(count_near_timeouts(Duration::ZERO), 0);
-    assert_eq!(
-        count_near_timeouts(DELAY),
-        0,
-        "known issue: block writes over a slow link starve a near writer"
-    );
+    let delays = [0, 20, 35, 60].map(Duration::from_millis);
+    assert_eq!(delays.map(count_near_timeouts), [0; 4]);
 }
 
 /// Returns the timeouts of four workers with `delay` that put and delete a key, which a near one puts every 50 ms.
-fn count_distant_timeouts(delay: Duration) -> usize {
+/// Those during `warmup_time` do not count.
+fn count_distant_timeouts(delay: Duration, warmup_time: Duration) -> usize {
     let (mut cluster, near_worker, distant_worker) = create_cluster(1);
     let near_writer = SequentialWriter {
         worker: near_worker,
@@ -129,6 +123,7 @@ fn count_distant_timeouts(delay: Duration) -> usize {
             },
         };
     }
+    count_timeouts(&mut cluster, writers, warmup_time);
     let timeout_counts = count_timeouts(&mut cluster, writers, 10 * SECOND);
     assert_eq!(timeout_counts[0], 0);
     writers.iter().for_each(|it| cluster.network.set_host_delay(it.worker, Duration::ZERO));
@@ -136,14 +131,20 @@ fn count_distant_timeouts(delay: Duration) -> usize {
     timeout_counts.iter().sum()
 }
 
-/// The holder parks no write behind that of a lagging sender (journal/bug-lagging-worker-on-shared-key.md).
+/// The distant workers compete for the lock until they detect their lag (journal/bug-lagging-worker-on-shared-key.md).
 #[test]
 #[should_panic(expected = "known issue: the delete of a lagging worker times out")]
 fn lagging_workers_delete_a_key_that_a_near_one_writes_20_times_per_second() {
-    assert_eq!(count_distant_timeouts(Duration::from_millis(40)), 0);
+    assert_eq!(count_distant_timeouts(Duration::from_millis(40), Duration::ZERO), 0);
     assert_eq!(
-        count_distant_timeouts(DELAY),
+        count_distant_timeouts(Duration::from_millis(60), Duration::ZERO),
         0,
         "known issue: the delete of a lagging worker times out"
     );
+}
+
+#[test]
+fn workers_that_have_detected_their_lag_have_no_timeout_on_a_shared_key() {
+    let delays = [40, 60, 100].map(Duration::from_millis);
+    assert_eq!(delays.map(|delay| count_distant_timeouts(delay, 3 * SECOND)), [0; 3]);
 }

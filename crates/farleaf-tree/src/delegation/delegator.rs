@@ -96,6 +96,11 @@ impl Delegator {
         self.peers.borrow().keys().copied().filter(is_awaited).collect()
     }
 
+    /// Has the proxy lock the leaves of `span` while this worker lags.
+    pub(crate) fn add_contended_range(&self, span: Span) {
+        self.worker.peak_delay.lag.add_contended_ranges(vec![span], self.fabric.get_time());
+    }
+
     fn remove_proxy(&self, lease: LeaseId) {
         self.worker.peak_delay.proxy.update(|proxy| proxy.filter(|&proxy| proxy != lease));
         self.worker.peak_delay.lag.remove_proxy(lease);

@@ -10,9 +10,13 @@ use farleaf_fabric::Timestamp;
 use rustc_hash::FxHashMap;
 
 use super::Responder;
+use super::slowness::MAX_HOLDER_DELAY;
 use super::superseding::SlowPuts;
 use crate::operation::{Operation, Redirect};
 use crate::write_order::WriteOrder;
+
+/// A lagging sender finishes its current poll, reads the tick with the next one, and writes the echo.
+const ECHO_ROUND_TRIPS: u32 = 3;
 
 struct ParkedWrite {
     operation: Operation,
@@ -53,12 +57,12 @@ impl ParkedWrites {
         debug_assert!(operation.stamp <= stamp && stamp <= self.order.get_stamp());
         self.responder.fabric.count_event("write_parked");
         operation.get_remote().inspect(|it| self.responder.request_echo(&it.sender, stamp));
-        // The other writes to the key must not wait for a slow sender. Its retry has the echo.
-        if operation.get_slow_delay().is_some() {
-            return match may_be_superseded {
-                true => self.slow_puts.add_put(bucket, operation, stamp),
-                false => self.responder.decline_operation(operation, Redirect::Retry),
-            };
+        if may_be_superseded && operation.get_slow_delay().is_some() {
+            return self.slow_puts.add_put(bucket, operation, stamp);
+        }
+        // The other writes to the key must not wait for a sender that is slower than most. Its retry has the echo.
+        if operation.get_remote().is_some_and(|it| it.sender.is_outlier.get()) {
+            return self.responder.decline_operation(operation, Redirect::Retry);
         }
         let parked = ParkedWrite { operation, stamp, parked_at: self.responder.fabric.get_time() };
         self.queues.borrow_mut().entry(bucket).or_default().push_back(parked);
@@ -78,7 +82,12 @@ impl ParkedWrites {
         // The echo follows the requests that its sender has queued, so it is not overdue while those arrive.
         let is_overdue = |parked: &ParkedWrite| {
             let received_at = parked.operation.get_remote().map(|it| it.sender.received_at.get());
-            responder.session.is_overdue(parked.parked_at.max(received_at.unwrap_or_default()))
+            let echo_time =
+                parked.operation.get_slow_delay().unwrap_or_default().min(MAX_HOLDER_DELAY)
+                    * ECHO_ROUND_TRIPS;
+            responder
+                .session
+                .is_overdue(parked.parked_at.max(received_at.unwrap_or_default()) + echo_time)
         };
         let mut release = |operation, stamp| {
             if has_echo(&operation, stamp) {

@@ -100,6 +100,7 @@ impl Responder {
                 RequestMessage::Status(status) => {
                     client.status = status;
                     let slow_delay = Some(status.delay).filter(|&it| it > self.max_delay.get());
+                    client.sender.is_outlier.set(slow_delay.is_some());
                     client
                         .sender
                         .slow_delay
@@ -133,6 +134,7 @@ impl Responder {
             has_ended,
             received_at: Cell::default(),
             slow_delay: Cell::default(),
+            is_outlier: Cell::default(),
             lateness_ms: Cell::default(),
             echo,
             first_sequence,

@@ -294,6 +294,12 @@ impl LockTable {
         self.release_if_unused(state);
     }
 
+    /// Returns the state of `pointer` if a task uses it without a queue of operations, as a block write does.
+    pub(crate) fn find_unqueued_state(&self, pointer: Pointer) -> Option<Rc<NodeLockState>> {
+        let state = self.states.borrow().get(&pointer).cloned();
+        state.filter(|it| it.next_ticket.get() != it.serving_ticket.get() && !it.is_reserved.get())
+    }
+
     /// Gives up the lock of `pointer` after the current task.
     pub(crate) fn request_release(&self, pointer: Pointer) {
         let state = self.states.borrow().get(&pointer).cloned();

@@ -20,7 +20,7 @@ use crate::key::{Probe, copy_bytes};
 use crate::locks::{LockTable, NodeLockState};
 use crate::operation::{Action, Operation, OperationResult, Origin, Redirect};
 use crate::pending::RequestId;
-use crate::request::Bytes;
+use crate::request::{Bytes, Span};
 use crate::routes::LeftLink;
 use crate::structure::Structure;
 
@@ -286,6 +286,14 @@ impl Writer {
             {
                 return Some(operation);
             }
+            // A declined operation could find the leaf locked by the next block write each time.
+            (Some(_), None) if let Some((state, span)) = self.find_block_write(probe) => {
+                if self.is_slow.get() {
+                    self.delegator.add_contended_range(span);
+                }
+                self.route_to_leaf(&state, operation);
+                return None;
+            }
             // A holder that took further locks for its senders would collect every range.
             (Some(_), _) => (self.delegator.find_successor(probe))
                 .or_else(|| self.locks.find_next_held_key(probe).map(Redirect::LockBelow))
@@ -293,6 +301,15 @@ impl Writer {
         };
         self.responder.decline_operation(operation, redirect);
         None
+    }
+
+    /// Returns the state and the cached range of the leaf of `probe`, if a block write may be using it.
+    #[cold]
+    fn find_block_write(&self, probe: Probe<'_>) -> Option<(Rc<NodeLockState>, Span)> {
+        let route = self.worker.cache.borrow().find_unmarked_route(0, probe)?;
+        let state = self.locks.find_unqueued_state(route.child.pointer)?;
+        (!self.delegator.is_handed_off(probe))
+            .then_some((state, Span { low: route.low, high: route.high }))
     }
 
     fn route_to_pointer(self: &Rc<Self>, pointer: Pointer, operation: Operation) {
