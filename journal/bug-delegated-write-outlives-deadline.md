@@ -14,4 +14,4 @@ No other path depends on the periodic check. A write that is not in flight compa
 
 **Cost.** One comparison per write and per poll. While writes in flight expire, each poll can search all pending requests.
 
-**Test.** `a_delegated_write_ends_at_its_deadline`.
+**Tests.** `a_delegated_write_ends_at_its_deadline` and `a_delegated_write_does_not_overwrite_one_that_begins_at_its_deadline`.

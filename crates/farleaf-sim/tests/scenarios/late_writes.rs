@@ -404,3 +404,32 @@ fn a_delegated_write_ends_at_its_deadline() {
         assert!(!cluster.is_pending(tag), "a delegated write stays pending after its deadline");
     }
 }
+
+/// The later write does not wait for the result of the first, which a closed connection never gets.
+#[test]
+fn a_delegated_write_does_not_overwrite_one_that_begins_at_its_deadline() {
+    const TIMEOUT: Duration = Duration::from_millis(250);
+    // The offsets cover one interval of the periodic check for timeouts.
+    for offset_ms in 0..8 {
+        let outcome_timeout = TIMEOUT / 5 + Duration::from_millis(offset_ms);
+        let Race { mut cluster, holder, sender, .. } = Race::start(1, |options| {
+            options.engine.timeout = TIMEOUT;
+            options.engine.outcome_timeout = Some(outcome_timeout);
+            options.network.round_trip = Duration::from_micros(100);
+        });
+        cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+        cluster.network.set_host_paused(holder, true);
+        // The withdrawal of this write ends the backoff of the polls of `sender`.
+        cluster.submit(sender, create_put(&[0xff, 9], b""));
+        cluster.run_for(STEP * 5);
+        cluster.submit(sender, create_delete(DELAYED_KEY));
+        cluster.run_for(TIMEOUT + outcome_timeout);
+        let served_count = cluster.get_statistics(holder).delegated_served;
+        cluster.network.set_host_paused(holder, false);
+        execute_all(&mut cluster, holder, [create_put(DELAYED_KEY, b"new")]);
+        cluster.run_for(STEP * 10);
+        assert_eq!(cluster.get_statistics(holder).delegated_served, served_count + 2);
+        let value = get_value(&mut cluster, holder, DELAYED_KEY);
+        assert_eq!(value.as_deref(), Some(&b"new"[..]), "offset_ms is {offset_ms}");
+    }
+}
