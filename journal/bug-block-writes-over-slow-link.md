@@ -13,6 +13,6 @@ On real processes no write timed out in 7 runs each at 20, 35 and 60 ms, and the
 
 **Cost.** One lookup in the cache before a delegated operation is declined. Below 50 ms the slow worker can keep the leaf, and each write of the other then took about 130 ms at 35 ms of delay.
 
-At 150 ms, 3 of 10 runs had such timeouts before the fix. In some, the worker never found that it was slow, and parked the delegated writes until they were stale. That cause was not traced, and the case was not run again.
+At 100 and 150 ms, [single writes still time out](bug-near-writer-beside-slow-link.md).
 
 **Test.** `a_sequential_writer_with_one_slow_link_causes_no_timeout_of_a_near_one`.

@@ -1,4 +1,4 @@
-//! Workers with up to 100 ms of delay and a near one write the same leaf, each with one request at a time.
+//! Workers with up to 150 ms of delay and a near one write the same leaf, each with one request at a time.
 
 use std::time::Duration;
 
@@ -99,6 +99,17 @@ fn count_near_timeouts(delay: Duration) -> usize {
 fn a_sequential_writer_with_one_slow_link_causes_no_timeout_of_a_near_one() {
     let delays = [0, 20, 35, 60].map(Duration::from_millis);
     assert_eq!(delays.map(count_near_timeouts), [0; 4]);
+}
+
+/// See journal/bug-near-writer-beside-slow-link.md.
+#[test]
+#[should_panic(expected = "known issue: a link with 100 to 150 ms of delay causes timeouts")]
+fn a_writer_with_100_to_150_ms_of_delay_on_one_link_causes_no_timeout_of_a_near_one() {
+    assert_eq!(
+        [100, 150].map(Duration::from_millis).map(count_near_timeouts),
+        [0; 2],
+        "known issue: a link with 100 to 150 ms of delay causes timeouts"
+    );
 }
 
 /// Returns the timeouts of four workers with `delay` that put and delete a key, which a near one puts every 50 ms.
