@@ -141,6 +141,7 @@ impl Scan {
 
     /// Returns the next entries, at least one, with no allocation or copy per entry.
     pub async fn next_page(&mut self) -> Result<Option<Entries>, Error> {
+        self.record_activity();
         if self.next_index < self.page.len() {
             let rest = copy_entries(&self.page, self.next_index..self.page.len());
             self.next_index = self.page.len();
@@ -149,14 +150,20 @@ impl Scan {
         poll_fn(|context| self.poll_page(context)).await
     }
 
+    /// Keeps a closing client open while the caller consumes entries that have been received.
+    #[inline]
+    fn record_activity(&self) {
+        if self.call.is_some() {
+            self.client.0.threads.calls.record_activity();
+        }
+    }
+
     /// Returns the next entry if it has been received.
     #[inline]
     pub(crate) fn pop_entry(&mut self) -> Option<(Bytes, Bytes)> {
         let index = Some(self.next_index).filter(|&index| index < self.page.len())?;
         self.next_index += 1;
-        if self.call.is_some() {
-            self.client.0.threads.calls.record_activity();
-        }
+        self.record_activity();
         Some((
             Bytes::from_slice(self.page.get_key(index)),
             Bytes::from_slice(self.page.get_value(index)),
@@ -299,5 +306,32 @@ impl Stream for Scan {
     #[inline]
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         self.poll_entry(context).map(Result::transpose)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use futures::executor::block_on;
+
+    use super::*;
+    use crate::testing::TestCluster;
+
+    #[test]
+    fn a_page_that_needs_no_request_restarts_the_idle_time_of_a_closing_client() {
+        let cluster = TestCluster::start();
+        let options = cluster.get_options().with_timeout(Duration::from_secs(60));
+        let client = block_on(Client::connect(&options)).unwrap();
+        block_on(client.bulk_load((0..1000_u32).map(|key| (key.to_be_bytes(), "")))).unwrap();
+        let mut scan = client.scan(..);
+        block_on(scan.next_entry()).unwrap().unwrap();
+        client.0.threads.close();
+        let calls = &client.0.threads.calls;
+        calls.record_activity();
+        std::thread::sleep(Duration::from_millis(100));
+        let requested_at = Instant::now();
+        block_on(scan.next_page()).unwrap().unwrap();
+        assert!(calls.measure_idle_time(false) <= requested_at.elapsed());
     }
 }
