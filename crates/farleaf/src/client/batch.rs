@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 
 use farleaf_tree::{Bytes, Cause, Condition, Error, Request, Write};
 
+use super::inbox::MAX_RUNNING_REQUESTS;
 use super::{Client, copy_bytes, unwrap_value, validate_entry};
 
-/// A larger batch runs as consecutive messages, so that it neither overloads a worker nor times out
-/// in its queue. Each request can move a leaf of its own, and this many are about [`MAX_MESSAGE_BYTES`].
-const MAX_MESSAGE_REQUESTS: usize = 256;
+/// More lookups run as consecutive messages. With smaller ones a worker would wait for its callers, and the
+/// client would add no thread.
+const MAX_MESSAGE_LOOKUPS: usize = 4096;
 /// A message of writes is halved down to this size while fewer than [`MESSAGES_PER_TIMEOUT`] fit in the timeout.
 const MIN_MESSAGE_REQUESTS: usize = 32;
 const MESSAGES_PER_TIMEOUT: u32 = 4;
@@ -30,30 +31,32 @@ impl Client {
         let keys: Vec<_> = keys.into_iter().map(copy_bytes).collect();
         let mut values = vec![None; keys.len()];
         let mut unread_indexes: VecDeque<_> = (0..keys.len()).collect();
-        let (call, mut max_request_count) = (self.start_call()?, self.get_max_message_requests());
+        let (call, mut max_request_count) =
+            (self.start_call()?, self.limit_request_count(MAX_MESSAGE_LOOKUPS));
         while !unread_indexes.is_empty() {
             let request_count = max_request_count.min(unread_indexes.len());
             let indexes: Vec<_> = unread_indexes.drain(..request_count).collect();
             let requests = indexes.iter().map(|&index| Request::Get(keys[index].clone())).collect();
+            let started_at = Instant::now();
             let outcomes = call.submit_batch(self.assign_thread(), requests).await?;
-            let (mut read_count, mut read_bytes) = (0, 0);
-            for (index, outcome) in indexes.into_iter().zip(outcomes) {
+            let mut read_count = 0;
+            for (index, outcome) in indexes.into_iter().zip(outcomes).rev() {
                 if outcome == Err(TIMEOUT_ERROR) {
                     unread_indexes.push_front(index);
                 } else {
                     values[index] = unwrap_value(outcome?);
                     read_count += 1;
-                    read_bytes += values[index].as_ref().map_or(0, Bytes::len);
                 }
             }
-            // The size of the values is not known in advance. Lookups that have timed out behind a
-            // whole message of bytes are repeated, in messages that the link has shown to carry.
-            if read_count < request_count {
-                if read_bytes < MAX_MESSAGE_BYTES {
-                    return Err(TIMEOUT_ERROR);
-                }
-                max_request_count = read_count / 2;
-            }
+            // The size of the values is not known in advance. The first lookup that has timed out behind
+            // others is repeated alone, which ends the call if its key is unavailable.
+            let next_count = match read_count {
+                0 => return Err(TIMEOUT_ERROR),
+                _ if read_count < request_count => 1,
+                _ if self.is_message_slow(started_at) => max_request_count + 1,
+                _ => max_request_count * 2,
+            };
+            max_request_count = self.limit_request_count(next_count.min(MAX_MESSAGE_LOOKUPS));
         }
         Ok(values)
     }
@@ -70,7 +73,7 @@ impl Client {
         // Another worker would have to delegate its values to the one that has cached the lock of their leaf.
         let thread_index = self.assign_thread();
         let (mut limit, mut max_request_count) =
-            (MessageLimit::new(), self.get_max_message_requests());
+            (MessageLimit::new(), self.limit_request_count(MAX_RUNNING_REQUESTS));
         let mut timed_out_writes = VecDeque::new();
         while !(writes.is_empty() && timed_out_writes.is_empty()) {
             // Without new writes in its message, a repetition for an unavailable key makes no progress.
@@ -96,19 +99,21 @@ impl Client {
                 }
             }
             // The bytes of the leaves are not known in advance.
-            max_request_count = match started_at.elapsed()
-                > self.0.threads.options.get_timeout() / MESSAGES_PER_TIMEOUT
-            {
+            max_request_count = match self.is_message_slow(started_at) {
                 true => (max_request_count / 2).max(MIN_MESSAGE_REQUESTS),
                 false => max_request_count + MIN_MESSAGE_REQUESTS,
             }
-            .min(self.get_max_message_requests());
+            .min(self.limit_request_count(MAX_RUNNING_REQUESTS));
         }
         Ok(())
     }
 
-    fn get_max_message_requests(&self) -> usize {
-        MAX_MESSAGE_REQUESTS.min(self.0.threads.options.engine.max_pending)
+    fn is_message_slow(&self, started_at: Instant) -> bool {
+        started_at.elapsed() * MESSAGES_PER_TIMEOUT > self.0.threads.options.get_timeout()
+    }
+
+    fn limit_request_count(&self, request_count: usize) -> usize {
+        request_count.min(self.0.threads.options.engine.max_pending)
     }
 }
 

@@ -19,6 +19,9 @@ use crate::transport::WorkerWaker;
 
 /// Further calling threads share lanes.
 pub(super) const LANE_COUNT: usize = u64::BITS as usize;
+/// The requests of one batch whose timeouts run together. Each can move a leaf of its own, which makes 1 MiB.
+/// After a failure no further one starts, and those count as timed out.
+pub(super) const MAX_RUNNING_REQUESTS: usize = 256;
 
 pub(super) enum Message {
     Batch(Vec<Request>, Sender<Vec<Outcome>>),

@@ -1,19 +1,21 @@
 //! The threads that run a [`Worker`] each for the callers of one client.
 
 use std::cell::RefCell;
+use std::iter::Zip;
+use std::ops::RangeFrom;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
-use std::{array, io, thread};
+use std::{array, io, thread, vec};
 
 use farleaf_tree::{Cause, Completion, Error, Request};
 use futures::channel::oneshot::{self, Sender};
 use slab::Slab;
 
 use super::calls::StartedCalls;
-use super::inbox::{Inbox, LANE_COUNT, Message, iterate_bits};
+use super::inbox::{Inbox, LANE_COUNT, MAX_RUNNING_REQUESTS, Message, iterate_bits};
 use super::lane::{Outcome, RELAY_TIMEOUT, SlotIndex};
 use super::saturation::SaturationMonitor;
 use crate::{ConnectError, Options, Worker};
@@ -150,7 +152,10 @@ impl ThreadGroup {
                 let now = callers.complete_requests(&mut worker, timeout)?;
                 // The process may have lost cores since it connected.
                 let has_core = || index + 1 < self.options.get_max_thread_count();
-                if monitor.as_mut().is_some_and(|monitor| monitor.record_turn(now)) && has_core() {
+                if monitor.as_mut().is_some_and(|monitor| {
+                    monitor.record_turn(now, callers.count_waiting_batches())
+                }) && has_core()
+                {
                     self.add_thread(index + 1, exit_sender.clone());
                 }
             }
@@ -195,6 +200,8 @@ struct Callers<'a> {
 struct Batch {
     outcomes: Vec<Outcome>,
     pending_count: usize,
+    /// The requests that have not started, with their tags. It is `None` after a failure.
+    waiting: Option<Zip<RangeFrom<u64>, vec::IntoIter<Request>>>,
     sender: Sender<Vec<Outcome>>,
 }
 
@@ -245,12 +252,23 @@ impl<'a> Callers<'a> {
             match message {
                 Message::Batch(_, sender) if sender.is_canceled() => {}
                 Message::Batch(requests, sender) => {
-                    let pending_count = requests.len();
-                    let outcomes = vec![Err(Error::OutcomeUnknown(Cause::Closed)); pending_count];
-                    let index =
-                        self.batches.borrow_mut().insert(Batch { outcomes, pending_count, sender });
-                    let tags = encode_tag(LANE_COUNT + index, 0)..;
-                    tags.zip(requests).for_each(|(tag, request)| worker.submit(tag, request));
+                    let (outcomes, pending_count) = (
+                        vec![Err(Error::NotApplied(Cause::Timeout)); requests.len()],
+                        requests.len().min(MAX_RUNNING_REQUESTS),
+                    );
+                    let mut batches = self.batches.borrow_mut();
+                    let tags = encode_tag(LANE_COUNT + batches.vacant_key(), 0)..;
+                    let mut waiting = tags.zip(requests);
+                    waiting
+                        .by_ref()
+                        .take(pending_count)
+                        .for_each(|(tag, request)| worker.submit(tag, request));
+                    batches.insert(Batch {
+                        outcomes,
+                        pending_count,
+                        waiting: Some(waiting),
+                        sender,
+                    });
                 }
                 Message::Fences { range, is_reverse, sender } => {
                     worker.request_fences(&range, is_reverse, sender);
@@ -270,7 +288,9 @@ impl<'a> Callers<'a> {
         let relay_timeout = (self.relay_mask != 0).then(|| self.relay_deadline - Instant::now());
         worker.poll(relay_timeout.or(timeout))?;
         while let Some(completion) = worker.pop_completion() {
-            self.store_completion(completion);
+            if let Some((tag, request)) = self.store_completion(completion) {
+                worker.submit(tag, request);
+            }
         }
         let now = Instant::now();
         if now >= self.relay_deadline {
@@ -280,6 +300,12 @@ impl<'a> Callers<'a> {
         Ok(now)
     }
 
+    fn count_waiting_batches(&self) -> u32 {
+        let is_waiting =
+            |batch: &Batch| batch.waiting.as_ref().is_some_and(|it| it.size_hint().0 > 0);
+        self.batches.borrow().iter().filter(|(_, batch)| is_waiting(batch)).count() as u32
+    }
+
     fn expire_relays(&mut self, now: Instant) {
         self.relay_deadline = now + RELAY_TIMEOUT;
         for index in iterate_bits(self.relay_mask) {
@@ -287,22 +313,31 @@ impl<'a> Callers<'a> {
         }
     }
 
+    /// Returns the request that is to start next in the same batch, and its tag.
     #[inline]
-    fn store_completion(&mut self, Completion { tag, result, .. }: Completion) {
+    fn store_completion(
+        &mut self,
+        Completion { tag, result, .. }: Completion,
+    ) -> Option<(u64, Request)> {
         let (source_index, index) = ((tag >> 32) as usize, tag as SlotIndex);
         if let Some(outcomes) = self.outcomes.get_mut(source_index) {
             self.outcome_mask |= 1 << source_index;
-            return outcomes.push((index, result));
+            outcomes.push((index, result));
+            return None;
         }
         let mut batches = self.batches.borrow_mut();
         let batch = &mut batches[source_index - LANE_COUNT];
+        batch.waiting.take_if(|_| result.is_err());
         batch.outcomes[index as usize] = result;
-        batch.pending_count -= 1;
+        let waiting = batch.waiting.as_mut().filter(|_| !batch.sender.is_canceled());
+        let next = waiting.and_then(Iterator::next);
+        batch.pending_count -= usize::from(next.is_none());
         if batch.pending_count == 0 {
             let Batch { outcomes, sender, .. } = batches.remove(source_index - LANE_COUNT);
             // The send fails if the caller has dropped its future, which is allowed.
             drop(sender.send(outcomes));
         }
+        next
     }
 
     fn publish_outcomes(&mut self, now: Instant) {

@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use farleaf::blocking::Client;
 use farleaf::testing::TestCluster;
 use farleaf::{MAX_VALUE_BYTES, Options, admin};
-use futures::FutureExt;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// The values take at least 4 s in each direction, and one page of a scan 0.25 s.
@@ -159,17 +158,17 @@ fn the_pages_of_a_scan_grow_again_after_large_values() {
     assert!(pages.len() < 200, "the scan took {} pages", pages.len());
 }
 
-/// A worker that waits for its caller after each message is not saturated, so the client adds no thread.
+/// A worker that waited for its caller after each window would not be saturated, and the client would add no thread.
 #[test]
-#[should_panic(expected = "known issue: a get_many waits for its caller after each message")]
-fn a_worker_runs_a_get_many_of_4096_keys_without_its_caller() {
+fn a_worker_runs_many_windows_of_a_get_many_without_its_caller() {
     let cluster = crate::start_cluster(64);
     let client = crate::connect_client(&cluster.get_options());
     let mut lookups = pin!(client.as_async().get_many((0..4096_u32).map(u32::to_be_bytes)));
-    let values = lookups.as_mut().now_or_never().or_else(|| {
-        thread::sleep(TIMEOUT);
-        lookups.as_mut().now_or_never()
-    });
-    let values = values.expect("known issue: a get_many waits for its caller after each message");
+    let mut poll_count = 0;
+    let values = futures::executor::block_on(std::future::poll_fn(|context| {
+        poll_count += 1;
+        lookups.as_mut().poll(context)
+    }));
     assert_eq!(values, Ok(vec![None; 4096]));
+    assert!(poll_count <= 4, "the caller was polled {poll_count} times");
 }
