@@ -1,8 +1,11 @@
 //! Detects that a worker thread limits the rate of its client.
 //!
 //! A worker uses its whole core at any moderate rate, since it batches whatever has accumulated. It is
-//! saturated only if its turns are long too, or if many batches keep it busy. Their windows bound its turns.
-//! A thread that must share its core never looks saturated, and another one would not help it.
+//! saturated only if its turns are long too. A thread that must share its core does not meet that rule,
+//! and another one would not help it.
+//!
+//! The windows of batches and the pace of frames limit a worker before its core does. So it is also saturated
+//! by many waiting batches, unless it hardly runs, as on a slow link.
 
 use std::time::{Duration, Instant};
 
@@ -13,6 +16,7 @@ const MIN_CPU_FRACTION: f64 = 0.85;
 /// Longer than the busy poll of a turn.
 const MIN_TURN_CPU_TIME: Duration = Duration::from_micros(300);
 const MIN_BATCHES_PER_TURN: u32 = 4;
+const MIN_BATCH_CPU_FRACTION: f64 = 0.2;
 
 pub(super) struct SaturationMonitor {
     started_at: Instant,
@@ -53,9 +57,9 @@ impl SaturationMonitor {
 }
 
 fn is_saturated(duration: Duration, cpu_time: Duration, turn_count: u32, batch_count: u32) -> bool {
-    cpu_time >= duration.mul_f64(MIN_CPU_FRACTION)
-        && (cpu_time >= MIN_TURN_CPU_TIME * turn_count
-            || batch_count >= MIN_BATCHES_PER_TURN * turn_count)
+    (cpu_time >= duration.mul_f64(MIN_CPU_FRACTION) && cpu_time >= MIN_TURN_CPU_TIME * turn_count)
+        || (cpu_time >= duration.mul_f64(MIN_BATCH_CPU_FRACTION)
+            && batch_count >= MIN_BATCHES_PER_TURN * turn_count)
 }
 
 #[cfg(test)]
@@ -70,9 +74,9 @@ mod tests {
     }
 
     #[test]
-    fn a_full_core_with_short_turns_is_saturated_by_many_batches() {
-        assert!(is_saturated(WINDOW, WINDOW, 500, 2000));
+    fn many_batches_saturate_a_worker_unless_it_hardly_runs() {
+        assert!(is_saturated(WINDOW, WINDOW / 2, 500, 2000));
         assert!(!is_saturated(WINDOW, WINDOW, 500, 500));
-        assert!(!is_saturated(WINDOW, WINDOW / 2, 500, 4000));
+        assert!(!is_saturated(WINDOW, WINDOW / 10, 500, 4000));
     }
 }
