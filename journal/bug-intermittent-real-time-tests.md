@@ -11,6 +11,8 @@
 | `bench_reports_checked_answers_as_json` | The bytes by purpose were 5.3% below the total. | A read gets its purpose when it is posted, and its reply counts when it arrives. After a stall, many are in flight at the end of the warm-up. | The run has no warm-up. |
 | `replies_behind_a_range_delete_block_no_other_connection` | A `GET` timed out after 2 s. | Its key was in the [leaf before the deleted range](bug-lookup-beside-range-delete.md). | The fixture has other entries there. The slowest `GET` fell from 1.2 s to 0.16 s. |
 
+The tests of the full pool, the half-close and the held replies still fail when the fix that each one covers is disabled.
+
 **Failed attempts.** For the full pool, we suspected the worker's spare nodes, a merge after the `DEL`, and a refused split. Nodes kept becoming free with a remedy for each.
 
 **Not a bug.** `SIGSTOP` makes a receive with a timeout fail with `EINTR`, which the `redis` crate does not retry. A pause of the host does not.

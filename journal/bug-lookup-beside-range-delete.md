@@ -6,3 +6,5 @@
 and the others mostly 20 to 40 ms. In two traced runs it had 62 round trips. Every answer was right. With 100 entries of 900 bytes between the key and the range, none of 90 took more than 0.16 s.
 
 **Cause.** It was not traced further. Probably the merges behind the delete move the leaf faster than the reader follows it, until the reader asks the holder of the lock.
+
+**Test.** `a_lookup_just_before_a_running_range_delete_takes_few_round_trips` is an expected failure. In the simulator, a lookup took 62 to 74 round trips in each of six runs, with 8,000 or 40,000 entries.

@@ -167,3 +167,29 @@ fn finished_range_deletes_do_not_time_out_in_a_pause_below_their_timeout() {
         assert_eq!(cluster.wait_for_completion(tag).result, Ok(Response::Deleted(1000)));
     }
 }
+
+/// journal/bug-lookup-beside-range-delete.md
+#[test]
+#[should_panic(expected = "known issue: a range delete delays lookups just before its range")]
+fn a_lookup_just_before_a_running_range_delete_takes_few_round_trips() {
+    let mut options = create_options(None, 128);
+    options.network.round_trip = Duration::from_millis(10);
+    let mut cluster = Cluster::new(1, options);
+    let [worker, loader] = cluster.connect_workers(2)[..] else { unreachable!() };
+    for start in (0..ENTRY_COUNT).step_by(1000) {
+        let mut entries = Entries::default();
+        (start..start + 1000).for_each(|index| entries.push(&create_key(index + 1), &[7; 900]));
+        assert_eq!(cluster.execute(loader, Request::Load(entries)), Ok(Response::Loaded));
+    }
+    load_entries(&mut cluster, loader, 0..1);
+    let tag = cluster.submit(worker, Request::DeleteRange(create_range(1..ENTRY_COUNT)));
+    while cluster.is_pending(tag) {
+        let lookup = cluster.submit(worker, Request::Get(create_key(0)[..].into()));
+        let completion = cluster.wait_for_completion(lookup);
+        assert_eq!(completion.result, Ok(Response::Value(Some(create_value(0)[..].into()))));
+        assert!(
+            completion.round_trips < 40,
+            "known issue: a range delete delays lookups just before its range: {completion:?}"
+        );
+    }
+}
