@@ -7,7 +7,7 @@ use farleaf_sim::{Cluster, HostId, KeyOrder, Load};
 use farleaf_tree::{Entries, Request, Response};
 
 use crate::support::{
-    create_key, create_options, create_range, create_value, execute_all, load_entries,
+    create_key, create_options, create_range, create_value, execute_all, get_value, load_entries,
 };
 
 const ENTRY_COUNT: u64 = 8000;
@@ -55,6 +55,24 @@ fn overlapping_range_deletes_of_one_worker_cost_about_as_much_as_one() {
 fn overlapping_range_deletes_of_many_workers_share_the_work() {
     let (single, overlapping) = (delete_prefixes(1, 1), delete_prefixes(16, DELETE_COUNT));
     assert!(overlapping < single * 5, "{overlapping} verbs against {single}");
+}
+
+#[test]
+fn a_range_delete_starts_once_the_waiting_one_that_blocked_it_is_cancelled() {
+    let (mut cluster, workers) = create_loaded_cluster(1);
+    let [running, cancelled, blocked] = [0..7000, 6990..7510, 7500..7520]
+        .map(|indexes| cluster.submit(workers[0], Request::DeleteRange(create_range(indexes))));
+    cluster.network.set_host_delay(workers[0], Duration::from_millis(10));
+    cluster.run_for(Duration::from_millis(10));
+    assert!(cluster.is_pending(blocked));
+    cluster.cancel_request(workers[0], cancelled);
+    cluster.run_for(Duration::from_millis(100));
+    assert_eq!(get_value(&mut cluster, workers[0], &create_key(7515)), None);
+    assert!(get_value(&mut cluster, workers[0], &create_key(3000)).is_some());
+    cluster.network.set_host_delay(workers[0], Duration::ZERO);
+    let results = [running, blocked].map(|tag| cluster.wait_for_completion(tag).result);
+    assert_eq!(results, [7000, 20].map(|key_count| Ok(Response::Deleted(key_count))));
+    cluster.finish();
 }
 
 #[test]

@@ -164,9 +164,20 @@ impl RangeDeleter {
         }
     }
 
-    /// Drops the waiting range deletes that have timed out.
-    pub(crate) fn drop_timed_out_range_deletes(&self) {
+    /// Drops the waiting range deletes that have timed out, and starts those that only the oldest one blocked.
+    pub(crate) fn drop_timed_out_range_deletes(self: &Rc<Self>) {
+        let get_oldest = || self.queue.waiting.borrow().front().map(|it| it.id);
+        let previous_oldest = get_oldest();
         self.queue.waiting.borrow_mut().retain(|it| self.worker.pending.is_pending(it.id));
+        if get_oldest() != previous_oldest {
+            self.start_unblocked_passes();
+        }
+    }
+
+    fn start_unblocked_passes(self: &Rc<Self>) {
+        while let Some(requests) = self.queue.take_group() {
+            self.start_pass(requests);
+        }
     }
 
     fn start_pass(self: &Rc<Self>, requests: Vec<RangeDelete>) {
@@ -182,9 +193,7 @@ impl RangeDeleter {
         let (queue, pending) = (&self.queue, &self.worker.pending);
         let result = self.delete_pass(&pass).await;
         queue.running.borrow_mut().retain(|other| !Rc::ptr_eq(other, &pass));
-        while let Some(requests) = queue.take_group() {
-            self.start_pass(requests);
-        }
+        self.start_unblocked_passes();
         let timeout = COMPACTION_TIMEOUT.min(self.worker.options.timeout / 2);
         pass.requests.iter().for_each(|request| pending.restart_timeout_after(request.id, timeout));
         self.fabric
