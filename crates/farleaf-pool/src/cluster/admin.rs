@@ -231,9 +231,12 @@ async fn join_with_timeout(joiner: &Joiner) -> Result<Rc<Lease>, JoinError> {
         if let Some(lease) = joiner.fabric.run_with_timeout(TICK, join.as_mut()).await {
             return Ok(lease);
         }
-        let error = joiner.get_last_error().unwrap_or(JoinError::Reconfiguring);
-        if !joiner.is_retryable(&error) || joiner.fabric.get_time() >= deadline {
-            return Err(error);
+        // There is no error before the first attempt has ended.
+        let error = joiner.get_last_error();
+        if error.as_ref().is_some_and(|error| !joiner.is_retryable(error))
+            || joiner.fabric.get_time() >= deadline
+        {
+            return Err(error.unwrap_or(JoinError::Reconfiguring));
         }
     }
 }

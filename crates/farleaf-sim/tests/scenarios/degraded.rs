@@ -392,3 +392,15 @@ fn reads_pass_an_inner_node_that_a_crash_left_unreadable_in_a_shard_without_a_ba
         event.observe_network(&cluster.network);
     }
 }
+
+#[test]
+fn a_drain_succeeds_with_a_round_trip_of_100_ms() {
+    let (mut cluster, _) = create_cluster(1);
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let drain = async move |fabric| drain_server(&fabric, &addresses, &addresses[0]).await;
+    let (host, result) = cluster.network.spawn_task(drain);
+    cluster.network.set_host_delay(host, Duration::from_millis(100));
+    cluster.wait_for_exit(&[host]);
+    result.take().unwrap().unwrap();
+    assert_eq!(cluster.finish().entries, KEY_COUNT);
+}
