@@ -3,6 +3,7 @@
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 
+use farleaf_sim::requests::create_put;
 use farleaf_sim::{
     Cluster, ClusterOptions, Crash, Load, NetworkOptions, RequiredEvent, WorkloadShape,
 };
@@ -67,5 +68,36 @@ fn a_pool_that_splits_and_merges_is_never_called_corrupt() {
             (0, 0, 0)
         );
         event.observe_network(&cluster.network);
+    }
+}
+
+#[test]
+fn values_that_alternate_in_step_with_the_round_trips_are_no_replica_mismatch() {
+    const PERIOD: Duration = Duration::from_millis(30);
+    for seed in 0..3 {
+        let engine = EngineOptions { max_node_entries: Some(4), ..EngineOptions::default() };
+        let options =
+            ClusterOptions { network: NetworkOptions::default(), engine, server_count: 3 };
+        let mut cluster = Cluster::new(seed, options);
+        let worker = cluster.connect_worker();
+        (0..60).for_each(|key| _ = cluster.execute(worker, create_put(&[key], &[0])).unwrap());
+        cluster.run_for(Duration::from_secs(2));
+        let addresses = cluster.engine_options.memory_servers.clone();
+        let check = async move |fabric| check_pool(&fabric, &addresses, Default::default()).await;
+        let (host, report) = cluster.network.spawn_task(check);
+        let server = cluster.get_servers()[seed as usize];
+        cluster.network.set_host_delay(host, PERIOD);
+        cluster.network.set_link_delay(host, server, PERIOD);
+        cluster.run_for(PERIOD / 2);
+        let mut flag = 0;
+        while cluster.network.is_host_running(host) {
+            flag ^= 1;
+            (0..60)
+                .step_by(6)
+                .for_each(|key| _ = cluster.submit(worker, create_put(&[key], &[flag])));
+            cluster.run_for(PERIOD);
+        }
+        let report = report.take().unwrap().unwrap();
+        assert!(report.ok && report.entries == 60, "seed {seed}: {report:?}");
     }
 }

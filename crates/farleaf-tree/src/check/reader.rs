@@ -1,5 +1,7 @@
 //! Reads nodes from both replicas without locks, and verifies what every linked node must satisfy.
 
+use std::time::Duration;
+
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{ReplyData, Ticket};
 use farleaf_pool::ChecksumKey;
@@ -7,6 +9,8 @@ use farleaf_pool::cluster::{Replica, Shard};
 use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use farleaf_pool::table::{ENTRY_BYTES, TableEntry, get_entry_offset};
 use farleaf_pool::{get_lock_holder, wait_for_reply};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
 use super::{Checker, Problem, ProblemKind, Work};
 use crate::format::image::Image;
@@ -14,6 +18,8 @@ use crate::format::node::Node;
 
 /// The number of times that an image is read again while it is invalid and changing.
 const MAX_TORN_READS: usize = 8;
+/// The number of times that differing replicas are read again in one round.
+const MISMATCH_SAMPLE_COUNT: usize = 24;
 
 impl Checker<'_> {
     pub(super) fn get_checksum_key(&self) -> &ChecksumKey {
@@ -58,11 +64,31 @@ impl Checker<'_> {
     }
 
     /// Returns whether `node` is unlocked and its primary still holds `image`. Then no commit was
-    /// in progress since `image` was read.
+    /// in progress since `image` was read, unless a later one has restored that content.
     pub(super) async fn is_at_rest(&self, node: NodeId, image: &[u8]) -> bool {
         let lock_word = self.read_lock_words(self.get_shard(node).primary, node, 1);
         *self.read_primary(node).await == *image
             && get_lock_holder(wait_for_reply(lock_word).await.get_word(0)).is_none()
+    }
+
+    /// Returns whether `node` is at rest and its backup holds `backup_image` at random times within `period`.
+    ///
+    /// A node has no version, and commits can alternate between the two images. They cannot do so in step
+    /// with these reads, if `period` exceeds the difference between the round trips to the replicas.
+    async fn is_mismatch_constant(
+        &self,
+        node: NodeId,
+        image: &[u8],
+        backup_image: &[u8],
+        period: Duration,
+    ) -> bool {
+        let fabric = &self.lease.fabric;
+        let samples = (0..MISMATCH_SAMPLE_COUNT).map(|_| async move {
+            fabric.sleep(period.mul_f64(fabric.generate_random() as f64 / u64::MAX as f64)).await;
+            let backup = self.read_image(self.get_shard(node).backup, node);
+            self.is_at_rest(node, image).await && *wait_for_reply(backup).await == *backup_image
+        });
+        samples.collect::<FuturesUnordered<_>>().all(std::future::ready).await
     }
 
     /// Reads the primary of `node` until `decode` accepts it or it stops changing.
@@ -161,9 +187,14 @@ impl Checker<'_> {
         if is_equal(&wait_for_reply(backup_image).await) {
             return;
         }
+        let started_at = self.lease.fabric.get_time();
         // The first read of the backup may have preceded that of the primary.
         let backup_image = wait_for_reply(self.read_image(self.get_shard(node).backup, node)).await;
-        if !is_equal(&backup_image) && self.is_at_rest(node, image).await {
+        if is_equal(&backup_image) || !self.is_at_rest(node, image).await {
+            return;
+        }
+        let period = 4 * (self.lease.fabric.get_time() - started_at);
+        if self.is_mismatch_constant(node, image, &backup_image, period).await {
             let description = "the replicas differ, and the node is not locked";
             let evidence = self.get_checksum_key().hash_body(image)
                 ^ self.get_checksum_key().hash_body(&backup_image).rotate_left(1);
