@@ -28,7 +28,7 @@ creates them earlier, and its last leaves found no node.
 **Repetition.** A model-run test found that a second restore of large values into the full pool failed with "the pool is full", since a value is written before its predecessor is freed.
 A complete packing now compares the two under the lock of the leaf, and keeps an unchanged value. That costs one read per replaced value of equal length. A changed value still needs room.
 
-**Periodic data.** A model's reading found that the samples had a fixed stride, which could match a period of the data. Each is now a pseudorandom block of its part of the dump.
-No failed restore was seen, so only `samples_include_both_halves_of_any_period` tests it.
+**Periodic data.** A model's reading found that the samples had a fixed stride, which could match a period of the data. Pseudorandom samples
+[failed too](bug-restore-misses-heavy-block.md), so the estimate now covers every block.
 
 **Tests.** `restore_space.rs` restores, twice each, full pools of short runs, decimal keys, long keys, large entries and late inserts. `a_load_of_runs_of_any_length_wastes_at_most_an_eighth` covers runs of 100 to 1,200 keys.

@@ -8,11 +8,6 @@ use super::geometry::{MAX_INNER_SLOT_COUNT, SlotGeometry};
 use super::layout::Layout;
 use super::node::Node;
 use super::packing::Packer;
-use super::sizing::choose_geometry;
-use super::spacing::Spacing;
-
-/// A leaf can have twice the entries per block of the usual geometry, and keep half of those slots.
-const MAX_SLOT_COUNT_RATIO: usize = 4;
 
 /// Cuts `node`, which has no marked child, into full nodes and a remainder. They are in key order and have no links.
 pub(super) fn split_densely(node: &Node) -> Vec<(Node, Layout)> {
@@ -39,11 +34,10 @@ pub(super) fn split_densely(node: &Node) -> Vec<(Node, Layout)> {
 }
 
 /// Returns the geometry that holds the most entries from `start` on, and of those the one with the most slots.
+/// Any is a candidate, since a leaf keeps its geometry while the sizes of its entries change.
 fn find_densest_geometry(node: &Node, start: usize) -> SlotGeometry {
-    let usual_slot_count = choose_geometry(node, start, Spacing::Even).get_slot_count();
     SlotGeometry::list_all()
-        .filter(|geometry| geometry.get_slot_count() >= usual_slot_count / MAX_SLOT_COUNT_RATIO)
         .filter(|geometry| node.level == 0 || geometry.get_slot_count() <= MAX_INNER_SLOT_COUNT)
         .max_by_key(|&geometry| Packer::new(node, geometry).count_fitting(start))
-        .expect("the usual geometry is a candidate")
+        .expect("the geometry with one slot is a candidate")
 }

@@ -10,13 +10,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 
-use farleaf_tree::Entries;
+use farleaf_tree::{Entries, estimate_load_bytes};
 use futures_lite::future::block_on;
 use serde::Serialize;
 
 use super::dump_format::{DumpFileError, DumpReader, DumpVersion, DumpWriter, Position};
 use super::dump_target::DumpTarget;
-use super::restore_plan::{RestorePlan, select_samples};
+use super::restore_plan::RestorePlan;
 use super::{AdminError, estimate_status};
 use crate::client::ChunkLoader;
 use crate::{Options, blocking};
@@ -242,19 +242,28 @@ fn read_block(file: &File, path: &Path, block: &Range<Position>) -> Result<Entri
     }
 }
 
-/// Compares samples of `blocks` with their share of the free space.
+/// Compares the space that all `blocks` take with the free space. A sample could miss the few that take most of it.
 fn plan_restore(
     options: &Options,
     file: &File,
     path: &Path,
     blocks: &[Range<Position>],
 ) -> Result<RestorePlan, AdminError> {
-    let samples: Vec<_> =
-        select_samples(blocks).map(|it| read_block(file, path, it)).collect::<Result<_, _>>()?;
     let status = estimate_status(options)?;
-    let free_bytes = status.capacity_bytes.saturating_sub(status.used_bytes) as f64 / 2.0;
-    let sample_share = samples.len() as f64 / blocks.len().max(1) as f64;
-    Ok(RestorePlan::new(options, &samples, free_bytes * sample_share))
+    let free_bytes = status.capacity_bytes.saturating_sub(status.used_bytes) / 2;
+    RestorePlan::new(options, free_bytes, |is_dense| {
+        let estimate_block =
+            |block| Ok(estimate_load_bytes(&read_block(file, path, block)?, is_dense));
+        thread::scope(|scope| {
+            let parts = blocks.chunks(blocks.len().div_ceil(options.thread_count).max(1));
+            let threads: Vec<_> = parts
+                .map(|part| {
+                    scope.spawn(|| part.iter().map(estimate_block).sum::<Result<u64, AdminError>>())
+                })
+                .collect();
+            threads.into_iter().map(|it| it.join().expect("an estimate has panicked")).sum()
+        })
+    })
 }
 
 /// Loads the consecutive `blocks` of `file`, and sends the entry count of each to `progress`.

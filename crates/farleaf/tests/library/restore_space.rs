@@ -22,6 +22,13 @@ fn randomize_end(mut key: Vec<u8>, byte_count: usize, seed: u64) -> Vec<u8> {
 
 /// Writes entries until the pool is full, and restores its dump into a pool of the same size.
 fn check_full_pool(create_entry: impl Fn(u64) -> Entry) {
+    check_modified_full_pool(create_entry, |_| {});
+}
+
+fn check_modified_full_pool(
+    create_entry: impl Fn(u64) -> Entry,
+    modify_pool: impl FnOnce(&farleaf::blocking::Client),
+) {
     let source = start_cluster(8);
     let client = connect_client(&source.get_options());
     for start in (0..).step_by(BATCH_SIZE as usize) {
@@ -34,6 +41,7 @@ fn check_full_pool(create_entry: impl Fn(u64) -> Entry) {
             break;
         }
     }
+    modify_pool(&client);
     let expected = collect_entries(client.scan(..));
     drop(client);
     let directory = tempfile::tempdir().unwrap();
@@ -118,6 +126,34 @@ fn a_full_pool_with_late_inserts_fits() {
         };
         create_parcel(u64::MAX, start + number)
     });
+}
+
+/// The leaves keep the geometry of their large entries, and the small ones fill all room that is left.
+#[test]
+fn a_full_pool_with_small_entries_between_large_ones_fits() {
+    let create_entry = |index: u64| {
+        let is_large = index < 40_000 && Rng::with_seed(!index).bool();
+        (randomize_end(vec![0; 8], 8, index), vec![1; if is_large { 1000 } else { 8 }])
+    };
+    check_modified_full_pool(create_entry, |client| {
+        for start in (0..120_000).step_by(BATCH_SIZE as usize) {
+            let entries = (start..start + BATCH_SIZE).map(create_entry);
+            let puts = entries.map(|(key, value)| client.as_async().put(key, value));
+            let results = futures::executor::block_on(futures::future::join_all(puts));
+            assert!(results.iter().all(|it| matches!(it, Ok(_) | Err(Error::PoolFull))));
+        }
+    });
+}
+
+/// The large values take a third of the pool, and one block of over 64 in the dump.
+#[test]
+fn a_full_pool_with_one_cluster_of_large_values_fits() {
+    for start in [0, 4200] {
+        check_full_pool(|index| {
+            let value_length = if (start..start + 700).contains(&index) { 1025 } else { 4 };
+            (format!("{index:0250}").into(), vec![1; value_length])
+        });
+    }
 }
 
 /// Both pools have the same leaves, and the source has taken its last inner nodes from the reserve.
