@@ -53,9 +53,9 @@ A second model-run review read every removed or changed line of the tests and ch
 | Earlier form | Result | Now |
 | --- | --- | --- |
 | `repeated_stops.rs` stops servers while leaves are locked. | **6 of 288 runs list a leaf as lost.** It keeps its entries. | Restored beside the later form. [That leaf](bug-second-stop-during-admission.md#an-idle-lock) is no longer listed. |
-| An `MGET` is answered within 1.2 timeouts. Three tests allowed 2. | The replies take up to 1.03. | One allows 1.2. In two the deadline itself can be 1.2, so they allow 4/3, which is the documented 2 s at the default. Their timeouts are two or three times as long, which leaves time for the scheduler. |
+| An `MGET` is answered within 1.2 timeouts. Three tests allowed 2. | The replies take up to 1.03, also in 30 runs on a busy host. | One allows 1.2. In two the deadline itself can be 1.2, so they allow 4/3, which is the documented 2 s at the default. Their timeouts are two or three times as long, which leaves time for the scheduler. |
 | A scan behind rolling deletes ends within 550 ms, on one seed. It became 900 ms on 12. | 505 to 675 ms over 100 seeds, and 605 on that one | 750 ms. The earlier limit ignored the documented restarts. If no leaf is empty at the start, none of 100 seeds exceeds it. |
-| An insert depends on at most 6 frames. It became 6.1. | 5.35 on the fast network. On the slow one, its seed takes 6.03 and the next four 5.84 to 5.88. | 6 on the fast network, and for the mean of four seeds on the slow one. That one seed keeps 6.1, since any change of its schedule could end an expected failure. |
+| An insert depends on at most 6 frames. It became 6.1. | 5.35 on the fast network. On the slow one, its seed takes 6.03 and the next four 5.84 to 5.88. | Restored, since later fixes put that seed at 5.87. The mean of four seeds has the same limit. |
 | No insert takes 2 s just after all round trips rise to 60 ms. A warm-up skips that. | 1.2 to 2.3 s, and over 2 s at 5 of 40 start times. b4c00d9 has 1.2 to 2.2 s, and 2 of 40. | The warm-up stays. That precondition depended on the schedule, and the takeover misses its bound in both forms. |
 | Workers without lockstep miss the limits with 36 depots. It became 300. | With 36 they now meet them. | The test did not require that workers in step meet them with 300. It does now. |
 | A full pool with long separators has 7 MiB per server and values of 200 bytes. | It passes. | Restored beside the later form |
@@ -66,3 +66,5 @@ A second model-run review read every removed or changed line of the tests and ch
 
 These changed with the intended behavior, and were not run again: a dropped future cancels its write, an `MGET` has one deadline, `MULTI` is refused at its commands, and a lock word on a backup may hold a mark.
 The audit's pruning of range deletes is compared with an exhaustive search, now on 100,000 histories.
+
+A third review read the test changes of a2ba26e, 969ed68 and 947121f. None loosens a limit, a workload or a seed of an earlier test.

@@ -43,11 +43,11 @@ fn count_insert_frames(report: &BenchmarkReport) -> f64 {
 
 /// Only two frames of an insert wait for a pace, as the frame of a lookup does, so it takes less than 4.5 lookups.
 #[track_caller]
-fn assert_insert_frames(report: &BenchmarkReport, max_count: f64) {
+fn assert_insert_frames(report: &BenchmarkReport) {
     let frame_count = count_insert_frames(report);
     let [insert, lookup] =
         ["insert", "lookup"].map(|it| report.step.summary.operations[it].latencies[0]);
-    assert!(frame_count <= max_count, "{frame_count} frames: {report}");
+    assert!(frame_count <= 6.0, "{frame_count} frames: {report}");
     assert!(2 * insert < 9 * lookup, "{report}");
 }
 
@@ -59,7 +59,7 @@ fn an_operation_moves_at_most_400_bytes_and_an_entry_takes_at_most_70() {
     assert!(get_lookup_round_trips(&report) <= 1.02, "{report}");
     assert!(report.pool_bytes_per_entry <= 70.0, "{report}");
     assert!(report.pool_bytes_per_added_entry.unwrap() <= 70.0, "{report}");
-    assert_insert_frames(&report, 6.0);
+    assert_insert_frames(&report);
 }
 
 /// The goal is 450 bytes.
@@ -88,10 +88,10 @@ fn a_lookup_on_the_slow_network_takes_at_most_1_05_round_trips() {
     assert!(report.step.get_wire_bytes(&READ_PURPOSES) <= 430.0, "{report}");
     // The goal is 400 bytes. Mailboxes take more here than on the whole network.
     assert!(report.step.get_wire_bytes(&Purpose::ALL) <= 600.0, "{report}");
-    assert_insert_frames(&report, 6.1);
+    assert_insert_frames(&report);
 }
 
-/// Single seeds take from 5.84 to 6.03.
+/// Single seeds have taken from 5.79 to 6.03.
 #[test]
 fn an_insert_on_the_slow_network_depends_on_at_most_6_frames() {
     let runs =
