@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
@@ -92,6 +92,22 @@ impl Drop for TaskSet {
         self.running.clear();
         // Tasks hold spawners, so tasks that never started would form a reference cycle.
         while !self.spawner.0.take().is_empty() {}
+    }
+}
+
+impl Fabric {
+    /// Runs `future`, which is one of many that a task joins. Each poll of it counts as that of a task, and is
+    /// deferred to the next turn if the time slice has expired.
+    pub async fn run_within_time_slices<T>(&self, future: impl Future<Output = T>) -> T {
+        let mut future = pin!(future);
+        poll_fn(|context| {
+            if self.time_slice.record_poll() {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            future.as_mut().poll(context)
+        })
+        .await
     }
 }
 

@@ -39,3 +39,33 @@ fn concurrent_loads_that_split_every_leaf_finish_and_keep_no_lock() {
     );
     assert_eq!(cluster.finish().entries, leaf_count * (NODE_ENTRIES + 1));
 }
+
+/// journal/bug-concurrent-loads-outlast-lease.md
+#[test]
+fn concurrent_loads_share_one_limit_on_their_commits() {
+    const LEAF_COUNT: u64 = 4096;
+    /// Each of 256 leaves has two replicas. The limit of a load follows the number of loads only at its next round.
+    const MAX_LOCK_WORD_COUNT: usize = 2 * 256 * 3 / 2;
+    let mut options = create_options(None, 96);
+    options.network.memory.scratch_slot_bytes = 2 << 20;
+    let mut cluster = Cluster::new(1, options);
+    let worker = cluster.connect_worker();
+    let create_load = |part: u64, byte: u8| {
+        let (mut entries, entry_count) = (Entries::default(), 3 * LEAF_COUNT / 32);
+        (part * entry_count..(part + 1) * entry_count)
+            .for_each(|index| entries.push(&create_key(index), &[byte; 1000]));
+        Request::Load(entries)
+    };
+    (0..32).for_each(|part| _ = cluster.execute(worker, create_load(part, 0)).unwrap());
+    cluster.run_for(Duration::from_secs(1));
+
+    let tags = Vec::from_iter((0..32).map(|part| cluster.submit(worker, create_load(part, 1))));
+    let mut peak_count = 0;
+    while cluster.get_pending_count(None) > 0 {
+        cluster.run_for(cluster.network.options.round_trip / 2);
+        peak_count = cluster.network.list_lock_words().len().max(peak_count);
+    }
+    assert!(tags.into_iter().all(|tag| cluster.wait_for_completion(tag).result.is_ok()));
+    assert!((128..=MAX_LOCK_WORD_COUNT).contains(&peak_count), "peak_count is {peak_count}");
+    assert_eq!(cluster.finish().entries, 3 * LEAF_COUNT);
+}

@@ -25,6 +25,9 @@ use crate::structure::{OverflowChanges, Structure};
 
 /// The leaves that one load commits concurrently.
 const MAX_PARALLEL_LEAVES: usize = 64;
+/// The running loads share this many, and each gets at least one. A commit waits for the computation of all
+/// others, and must end within the timeout (journal/bug-concurrent-loads-outlast-lease.md).
+const MAX_TOTAL_PARALLEL_LEAVES: usize = 256;
 
 /// Why a load ends early.
 enum Interruption {
@@ -51,7 +54,10 @@ struct Merge {
 pub(crate) async fn load_entries(structure: Rc<Structure>, id: RequestId) {
     let load = Load { structure, id, has_committed: Cell::new(false) };
     let pending = &load.structure.worker.pending;
-    match load.store_all().await {
+    load.structure.running_load_count.update(|count| count + 1);
+    let result = load.store_all().await;
+    load.structure.running_load_count.update(|count| count - 1);
+    match result {
         Ok(()) => pending.complete(id, Ok(Response::Loaded), None),
         Err(Interruption::Expired) => {}
         Err(Interruption::NoWritableNode) => {
@@ -106,9 +112,10 @@ impl Load {
             if spans_leaves {
                 let ranges = self.partition_input(start..count).await?;
                 (start, spans_leaves) = (ranges[ranges.len() - 1].end, ranges.len() > 1);
+                let store_range =
+                    |range| self.structure.fabric.run_within_time_slices(self.store_range(range));
                 // Every commit runs to its end, even if another has failed.
-                let results =
-                    join_all(ranges.into_iter().map(|range| self.store_range(range))).await;
+                let results = join_all(ranges.into_iter().map(store_range)).await;
                 results.into_iter().collect::<Result<(), _>>()?;
             } else {
                 (start, spans_leaves) = self.store_in_leaf(start..count).await?;
@@ -125,12 +132,15 @@ impl Load {
     ) -> Result<Vec<Range<usize>>, Interruption> {
         let key = self.copy_key(indexes.start)?;
         let parent = self.structure.read_covering_node(1, Probe::at(&key)).await;
+        let load_count = self.structure.running_load_count.get();
+        let max_range_count =
+            MAX_TOTAL_PARALLEL_LEAVES.div_ceil(load_count).min(MAX_PARALLEL_LEAVES);
 
         self.with_input(|input| {
             let (mut start, end) = (indexes.start, self.find_budget_end(input, indexes));
             let mut ranges = Vec::new();
             while let Some(parent) =
-                parent.as_ref().filter(|_| start < end && ranges.len() < MAX_PARALLEL_LEAVES)
+                parent.as_ref().filter(|_| start < end && ranges.len() < max_range_count)
                 && let probe = Probe::at(input.get_key(start))
                 && parent.covers(probe)
             {

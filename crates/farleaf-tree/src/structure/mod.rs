@@ -51,6 +51,8 @@ pub(crate) struct Structure {
     downlinks: DownlinkQueue,
     /// The commits of the merges of this session.
     pub(crate) merge_commit_count: Cell<u64>,
+    /// The load requests of this session whose tasks have not ended.
+    pub(crate) running_load_count: Cell<usize>,
 }
 
 deref_to_context!(Structure);
@@ -70,6 +72,7 @@ impl Structure {
             splitter: Splitter::new(context.clone(), allocator.clone(), &admission),
             downlinks: DownlinkQueue::default(),
             merge_commit_count: Cell::default(),
+            running_load_count: Cell::default(),
             context,
             routes,
             admission,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf::{Condition, Error, Request, Worker, Write};
+use farleaf::{Condition, Entries, Error, Request, Worker, Write};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::*;
@@ -20,13 +20,19 @@ fn connect_worker(cluster: &TestCluster) -> Worker {
 
 /// Puts `entries`, checks the CPU time of each poll, and returns the number of refusals for lack of space.
 fn put_entries(worker: &mut Worker, entries: impl Iterator<Item = Entry>) -> usize {
-    let (mut pending_count, mut refused_count) = (0, 0);
+    let mut pending_count = 0;
     for (key, value) in entries {
         let (key, value) = (key.into(), Some(value.into()));
         let write = Write { key, value, condition: Condition::Always, return_previous: false };
         worker.submit(pending_count, Request::Write(write));
         pending_count += 1;
     }
+    finish_requests(worker, pending_count)
+}
+
+/// Polls until `pending_count` requests have completed, with the checks and the result of [`put_entries`].
+fn finish_requests(worker: &mut Worker, mut pending_count: u64) -> usize {
+    let mut refused_count = 0;
     while pending_count > 0 {
         let start = read_cpu_time();
         worker.poll(None).unwrap();
@@ -77,4 +83,29 @@ fn polls_stay_short_while_a_full_pool_refuses_inserts_into_many_leaves() {
             |index: u64| ((332 * index + offset).to_be_bytes().into(), vec![0; 1000]);
         assert!(put_entries(&mut worker, (0..3000).map(create_entry)) > 1000);
     }
+}
+
+/// journal/bug-concurrent-loads-outlast-lease.md
+#[test]
+fn polls_stay_short_while_concurrent_loads_split_many_dense_leaves() {
+    const KEY_COUNT: u64 = 1_000_000;
+    const LOAD_COUNT: u64 = 4;
+    if run_test_in_child_process() {
+        return;
+    }
+    let create_key = |index: u64| [&[7; 248][..], &index.to_be_bytes()].concat();
+    let cluster = start_cluster(128);
+    let client = connect_client(&cluster.get_options().with_timeout(Duration::from_secs(60)));
+    client.bulk_load((0..KEY_COUNT).map(|index| (create_key(index), ""))).unwrap();
+    drop(client);
+    let mut worker = connect_worker(&cluster);
+    for part in 0..LOAD_COUNT {
+        let mut entries = Entries::default();
+        let indexes = part * KEY_COUNT / LOAD_COUNT..(part + 1) * KEY_COUNT / LOAD_COUNT;
+        indexes.step_by(500).for_each(|index| entries.push(&create_key(index), &[1; 1024]));
+        worker.submit(part, Request::Load(entries));
+    }
+    assert_eq!(finish_requests(&mut worker, LOAD_COUNT), 0);
+    worker.close();
+    assert_pool_is_clean(&cluster, KEY_COUNT as usize);
 }
