@@ -14,7 +14,7 @@ others, and the sweep inserts their downlinks once there is room. The root alone
 rewritten leaf keeps its layout, and the leaves for the gaps need no more nodes than the gaps had.
 
 Only the record of the lost ranges can still lack room, if ranges with long fences alternate with surviving leaves in a full pool.
-`recover --accept-loss` writes no record, and finishes then.
+`recover --accept-loss` writes no record, and finishes then. Beside the record of an earlier recovery it also needs `--force`, which the error says.
 
 **Test.** `a_full_pool_with_long_separators_is_recovered` and `a_plan_covers_every_leaf_within_any_number_of_free_nodes`. With
 values of 200 bytes the first also passed without the fix, since one lost shard freed enough nodes.

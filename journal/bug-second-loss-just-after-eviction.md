@@ -51,8 +51,7 @@ A mark outlasts its commit by up to a tick. So a worker also records no rollback
 **What stays open.** A shard without room for a new backup cannot wait, since it must stay readable. Its locked leaves are still listed after a second loss, and keep their entries when the loss is accepted.
 No server could take the second copy, so only giving up those reads would prevent it.
 
-Such a leaf loses its entries if a third loss leaves some group without a copy, or if it overlaps a leaf that a later eviction has made uncertain or whose lease was revoked. Either may then have a later write.
-If one split has several new leaves, an uncertain one loses its entries when a higher one stays.
+[Another entry](bug-accepted-loss-drops-overlapped-leaves.md) has the cases in which such a leaf loses its entries.
 
 **Tests.** `commits_of_a_killed_worker_at_the_eviction_lose_no_key` with the seeded bug `read-marked-node`, `scenarios/salvage/former_members/uncertain_leaves.rs`,
 `an_uncertain_leaf_stays_only_if_no_other_leaf_can_have_its_range`, and the expected failure `commits_in_flight_in_a_shard_without_a_backup_lose_no_key`.

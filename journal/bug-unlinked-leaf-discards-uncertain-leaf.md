@@ -13,4 +13,4 @@ On 3 of 16 seeds, the accepted loss dropped 49 to 63 of 2,000 keys, although eve
 
 **Cost.** One bit of a restored allocation table names the role of its source.
 
-**Tests.** `commits_in_flight_at_both_stops_of_a_member_lose_no_key` and `a_leaf_of_a_former_backup_stays_beside_a_claimed_one_unless_that_is_frozen`.
+**Tests.** `commits_in_flight_at_both_stops_of_a_member_lose_no_key` and `a_claimed_leaf_can_have_a_later_write_only_beside_a_former_primary_that_its_lease_may_have_locked`.

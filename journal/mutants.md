@@ -100,7 +100,7 @@ Ten have a test that fails with them, as do three later rules. Where a script wo
 | A readmitted member stays a witness for others. | `a_readmitted_member_forgets_the_starts_of_the_other_former_members` |
 | A former primary does not inherit the rollbacks of its time as a backup. | `a_former_primary_has_the_rollbacks_of_its_later_time_as_a_backup` |
 | A copy clears the lock words first. | `a_readmitted_primary_keeps_each_lock_until_its_node_is_copied` |
-| Uncertain leaves are erased last. | `uncertain_nodes_precede_the_other_allocated_nodes` |
+| Uncertain leaves are erased last. | A unit test, until [all overlapping leaves](bug-accepted-loss-drops-overlapped-leaves.md) came to be erased after the rebuild |
 | A locked free node keeps its image. | `a_recovery_erases_a_free_node_that_is_locked_on_the_former_primary` |
 | Uncertain leaves stay although a group is lost. | `a_lost_group_discards_the_locked_leaves` |
 | A loss during an interrupted recovery is ignored. | `every_group_counts_as_lost_once_an_interrupted_recovery_has_lost_another_shard` |

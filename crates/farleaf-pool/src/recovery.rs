@@ -5,12 +5,13 @@
 //! 3. Finish its splits and merges, and free the nodes that it claimed and never linked.
 //! 4. Release its scratch slots, once its mailbox peers have had time to read them.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::control::Call;
-use farleaf_fabric::{LeaseId, ReplyData, Ticket, Timestamp};
+use farleaf_fabric::{Epoch, LeaseId, ReplyData, Ticket, Timestamp};
 use futures::future::{LocalBoxFuture, join, join_all};
 use futures::{StreamExt, stream};
 
@@ -111,16 +112,16 @@ impl Session {
         repairer: Rc<dyn Repairer>,
     ) {
         self.roll_back_lease(id).await;
+        if !self.has_all_backups() {
+            self.spawner.spawn(self.clone().release_if_slots_run_out(id, release_at));
+        }
         self.fabric.sleep(SETTLEMENT_TURN * turn as u32).await;
         if self.acquire_settlement(id).await {
-            if self.may_need_unlinked_nodes(id) {
-                self.settle_lease(id, &repairer).await;
+            while !self.settle_lease(id, &repairer).await {
                 while self.may_need_unlinked_nodes(id) {
                     self.fabric.sleep(SETTLEMENT_TURN).await;
                 }
             }
-            let slots = self.settle_lease(id, &repairer).await;
-            self.complete_stage(id, &slots, RecoveryStage::Settled).await;
             self.fabric.count_event("lease_settled");
         }
         self.fabric.sleep(release_at - self.fabric.get_time()).await;
@@ -129,12 +130,22 @@ impl Session {
         }
     }
 
-    /// Finishes the splits and merges of `id`, settles its claims, and returns its slots.
-    async fn settle_lease(
-        self: &Rc<Self>,
-        id: LeaseId,
-        repairer: &Rc<dyn Repairer>,
-    ) -> Vec<(usize, u32)> {
+    /// Releases the rolled-back lease `id` once no other session could start. Its settlement can last until
+    /// every shard has a backup.
+    async fn release_if_slots_run_out(self: Rc<Self>, id: LeaseId, release_at: Timestamp) {
+        let limit = self.lease.get_first_reserved_slot() as usize;
+        let is_full = |&(member, _): &(usize, u32)| self.directory.get_table(member).len() >= limit;
+        self.fabric.sleep(release_at + SETTLEMENT_TURN - self.fabric.get_time()).await;
+        while !self.list_slots(id).is_empty() {
+            if self.list_slots(id).iter().any(is_full) {
+                return self.release_unsettled_lease(id).await;
+            }
+            self.fabric.sleep(SETTLEMENT_TURN).await;
+        }
+    }
+
+    /// Finishes the splits and merges of `id`, and settles its claims. Returns `false` if it has kept one.
+    async fn settle_lease(self: &Rc<Self>, id: LeaseId, repairer: &Rc<dyn Repairer>) -> bool {
         let (slots, records) = self.read_lock_lists(id).await;
         let intents = records.into_iter().filter_map(|record| match record {
             Record::Intent(pointer) => Some(pointer),
@@ -143,7 +154,7 @@ impl Session {
         let (tables, nodes): (Vec<_>, Vec<_>) =
             intents.partition(|pointer| pointer.node == pointer.node.get_table());
         let settlement = self.settle_tables(tables.iter().map(|table| table.node), id, repairer);
-        let (has_unlisted_claims, ()) =
+        let (has_unlisted_claims, mut is_settled) =
             join(self.check_unlisted_claims(id, &slots), settlement).await;
         let repair = async |pointer| _ = repairer.clone().repair_node(pointer).await;
         stream::iter(nodes).for_each_concurrent(REPAIR_CONCURRENCY, repair).await;
@@ -152,21 +163,34 @@ impl Session {
             for first in (0..self.count_tables()).step_by(SEARCHED_TABLE_COUNT) {
                 let indexes = (first..self.count_tables()).take(SEARCHED_TABLE_COUNT);
                 let tables = indexes.map(|index| NodeId(index as u32 * GROUP_NODES));
-                self.settle_tables(tables, id, repairer).await;
+                is_settled &= self.settle_tables(tables, id, repairer).await;
             }
         }
-        slots
+        if is_settled {
+            self.complete_stage(id, &slots, RecoveryStage::Settled).await;
+        }
+        is_settled
     }
 
     /// Returns whether a former replica that is not replaced yet may differ by a commit of `id`, and so link nodes
     /// that the primary does not. A recovery from that replica needs those nodes.
     fn may_need_unlinked_nodes(&self, id: LeaseId) -> bool {
         let find_epoch = |member| Some(self.directory.get_table(member).get(&id)?.epoch);
+        // The epoch of a released lease is unknown.
+        let epoch = (0..self.get_member_count()).find_map(find_epoch).unwrap_or(Epoch(0));
+        !self.is_fully_writable() && self.lease.configuration.may_have_divergent_replica(epoch)
+    }
+
+    /// Returns whether a recovery may take some node from a former replica that differs from its primary.
+    pub fn may_have_divergent_replica(&self) -> bool {
+        !self.is_fully_writable() && self.lease.configuration.may_have_divergent_replica(Epoch(0))
+    }
+
+    /// Returns whether a recovery may take `node` from a former primary that lacks its last commit.
+    pub fn may_have_primary_behind(&self, node: NodeId) -> bool {
         let configuration = &self.lease.configuration;
-        !self.is_fully_writable()
-            && (0..self.get_member_count())
-                .find_map(find_epoch)
-                .is_some_and(|epoch| configuration.may_have_divergent_replica(epoch))
+        !self.is_writable(node)
+            && configuration.may_have_primary_behind(configuration.geometry.get_shard(node))
     }
 
     async fn roll_back_lease(self: &Rc<Self>, id: LeaseId) {
@@ -336,15 +360,15 @@ impl Session {
         join_all(reads).await.iter().any(|word| word.get_word(0) == id.0)
     }
 
-    /// Settles the claims of `id` in `tables`.
+    /// Settles the claims of `id` in `tables`, and returns whether it has kept none.
     async fn settle_tables(
         self: &Rc<Self>,
         tables: impl Iterator<Item = NodeId>,
         id: LeaseId,
         repairer: &Rc<dyn Repairer>,
-    ) {
+    ) -> bool {
         let claims = stream::iter(tables).map(|table| self.list_claims(table, id));
-        self.settle_claims(claims.buffered(REPAIR_CONCURRENCY).concat().await, id, repairer).await;
+        self.settle_claims(claims.buffered(REPAIR_CONCURRENCY).concat().await, id, repairer).await
     }
 
     /// Returns the nodes that the ended lease `id` has claimed in the table at `table_node`.
@@ -358,26 +382,32 @@ impl Session {
     }
 
     /// Settles `claims` of `id`. Each decision is stored at once, so no later recoverer repeats it.
+    /// Returns whether it has kept none.
     async fn settle_claims(
         self: &Rc<Self>,
         mut claims: Vec<Pointer>,
         id: LeaseId,
         repairer: &Rc<dyn Repairer>,
-    ) {
+    ) -> bool {
         let repairer = repairer.clone().plan_repairs(&mut claims).await;
         let keeps_unlinked = self.may_need_unlinked_nodes(id);
         let settle = async |pointer: Pointer| {
             let state = if repairer.clone().repair_node(pointer).await {
                 NodeState::InUse
             } else if keeps_unlinked {
-                return;
+                return false;
             } else {
                 self.fabric.count_event("unlinked_node_freed");
                 NodeState::Free
             };
             self.set_node_states(pointer.node.get_table(), vec![(pointer, state)], Some(id)).await;
+            true
         };
-        stream::iter(claims).for_each_concurrent(REPAIR_CONCURRENCY, settle).await;
+        let is_settled = Cell::new(true);
+        let record_result =
+            async |pointer| is_settled.set(settle(pointer).await && is_settled.get());
+        stream::iter(claims).for_each_concurrent(REPAIR_CONCURRENCY, record_result).await;
+        is_settled.get()
     }
 
     /// Settles the claims, in the table of group `group_index` modulo the number of groups, whose
@@ -389,6 +419,10 @@ impl Session {
         repairer: Rc<dyn Repairer>,
     ) {
         let table_node = NodeId((group_index % self.count_tables()) as u32 * GROUP_NODES);
+        // The sweep would wait for this table for the rest of the session.
+        if !self.has_backup(table_node) {
+            return;
+        }
         let table = Table::decode(&self.read(table_node, 0, NODE_BYTES).wait().await);
         let get_claimant = |node| match table.get_entry(node).state {
             NodeState::Claimed(id) => Some(id),

@@ -2,7 +2,8 @@
 //!
 //! Word 0 counts the nodes that are not free, and in its high half those that are claimed, so that a search for
 //! free nodes reads one word per table. Word 1 has the epoch of the last reset, and in its high half the removal epoch and a flag. Node `i` of the group has its generation and its
-//! state at byte `16 * i`. A table of zeros is valid and describes nodes that were never used.
+//! state at byte `16 * i`.
+//! The high half of the generation word of an uncertain node has the tag of its lock holder. A table of zeros is valid and describes nodes that were never used.
 
 use farleaf_fabric::{Epoch, LeaseId};
 
@@ -33,6 +34,16 @@ impl NodeState {
     /// The state in which a recovery restores a node that has every acknowledged write, and may differ from
     /// what readers have seen by one unacknowledged commit. No session sees it.
     pub const UNCERTAIN: Self = Self::Claimed(LeaseId(3));
+}
+
+/// A hash of a lease id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LeaseTag(u32);
+
+impl From<LeaseId> for LeaseTag {
+    fn from(id: LeaseId) -> Self {
+        Self((id.0 ^ id.0 >> 32) as u32)
+    }
 }
 
 /// The allocation state of one node.
@@ -121,6 +132,18 @@ impl Table {
     pub(crate) fn set_removal_epoch(&mut self, epoch: Epoch, is_from_former_backup: bool) {
         let flag = if is_from_former_backup { FORMER_BACKUP_BIT } else { 0 };
         self.0.as_chunks_mut().0[3] = (epoch.0 as u32 | flag).to_le_bytes();
+    }
+
+    /// Returns the tag of the lease that had locked the uncertain `node` on a former primary, unless it was rolling it back.
+    pub fn get_lock_holder(&self, node: NodeId) -> Option<LeaseTag> {
+        let tag = u32::from_le_bytes(self.0[get_entry_offset(node)..].as_chunks().0[1]);
+        (tag != 0).then_some(LeaseTag(tag))
+    }
+
+    /// The tag stays until the next [`Table::set_entry`] of `node`.
+    pub fn set_lock_holder(&mut self, node: NodeId, holder: LeaseId) {
+        self.0[get_entry_offset(node)..].as_chunks_mut().0[1] =
+            LeaseTag::from(holder).0.to_le_bytes();
     }
 
     /// Returns the entry of `node`, which must be in this group.

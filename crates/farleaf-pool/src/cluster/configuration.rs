@@ -311,10 +311,17 @@ impl Configuration {
 
     /// Returns whether `shard` has a former backup that no rollback in an uncopied group has passed.
     pub(crate) fn has_former_backup(&self, shard: usize) -> bool {
-        self.former_members.iter().any(|FormerMember { replicas, .. }| {
-            let replica =
-                replicas.binary_search_by_key(&shard, |it| it.shard).map(|it| replicas[it]);
-            replica.is_ok_and(|it| it.role == Role::Backup && !it.may_be_ahead)
+        self.list_former_replicas(shard).any(|it| it.role == Role::Backup && !it.may_be_ahead)
+    }
+
+    /// Returns whether `shard` has a former primary that may lack a commit which readers have seen.
+    pub(crate) fn may_have_primary_behind(&self, shard: usize) -> bool {
+        self.list_former_replicas(shard).any(|it| it.may_be_behind)
+    }
+
+    fn list_former_replicas(&self, shard: usize) -> impl Iterator<Item = FormerReplica> {
+        self.former_members.iter().filter_map(move |FormerMember { replicas, .. }| {
+            Some(replicas[replicas.binary_search_by_key(&shard, |it| it.shard).ok()?])
         })
     }
 

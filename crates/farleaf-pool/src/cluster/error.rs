@@ -234,7 +234,9 @@ pub enum RecoveryError {
     Refused(#[from] RecoveryRisk),
     #[error("another `farleaf recover` has taken over the pool")]
     Superseded,
-    #[error("the pool has no free node for the rebuilt tree")]
+    #[error(
+        "the pool has no free node for the rebuilt tree and the list of lost ranges; `farleaf recover --force --accept-loss` needs none for that list"
+    )]
     PoolFull,
     #[error("the pool is corrupt: the key ranges of linked nodes {first} and {second} overlap")]
     OverlappingNodes { first: u32, second: u32 },

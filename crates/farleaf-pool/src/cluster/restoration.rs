@@ -34,6 +34,7 @@ use super::joiner::search::{Replies, try_probe_addresses};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::{read_word, wait_for_verb};
 use crate::layout::{NODE_BYTES, NodeId};
+use crate::lock::{ROLLBACK_BIT, get_lock_holder};
 use crate::table::{NodeState, Table, TableEntry};
 
 /// The number of groups, of 1 MiB each, that are copied at a time.
@@ -310,8 +311,9 @@ impl<'a> Evidence<'a> {
             Table::decode(&read(geometry.locate_image(replica.extent, table), NODE_BYTES).await?);
         let checks_locks =
             replica.may_be_behind && !self.lease.fabric.has_bug(SeededBug("restore-locked-nodes"));
+        let get_lock_word = |node: &NodeId| locks.get_word((node.0 - table.0) as usize);
         let may_differ = |node: &NodeId| {
-            let lock_word = locks.get_word((node.0 - table.0) as usize);
+            let lock_word = get_lock_word(node);
             checks_locks && self.certificates.may_be_behind(lock_word, incarnation)
                 || lock_word != 0
                     && backup_epoch
@@ -322,7 +324,13 @@ impl<'a> Evidence<'a> {
             match entries.get_entry(node) {
                 TableEntry { state: NodeState::Free, .. } => free_nodes.push(node),
                 entry => {
-                    entries.set_entry(node, TableEntry { state: NodeState::UNCERTAIN, ..entry })
+                    entries.set_entry(node, TableEntry { state: NodeState::UNCERTAIN, ..entry });
+                    let lock_word = get_lock_word(&node);
+                    if let Some(holder) = get_lock_holder(lock_word)
+                        && lock_word & ROLLBACK_BIT == 0
+                    {
+                        entries.set_lock_holder(node, holder);
+                    }
                 }
             }
         }

@@ -20,6 +20,13 @@ use super::supervisor::Supervisor;
 use crate::recovery::RELEASE_DELAY;
 use crate::session::Session;
 
+impl Lease {
+    /// Returns the first slot of the reserve.
+    pub(crate) fn get_first_reserved_slot(&self) -> u32 {
+        self.scratch_slot_count - self.scratch_slot_count.div_ceil(8)
+    }
+}
+
 /// Makes the slots of `lease` outlast it, unless they are needed for other leases. If only ended leases
 /// are in the way, it releases one of them for the next attempt.
 pub(super) async fn retain_slots(lease: &Rc<Lease>) -> Result<(), JoinError> {
@@ -35,7 +42,7 @@ pub(super) async fn retain_slots(lease: &Rc<Lease>) -> Result<(), JoinError> {
         return refuse(0);
     }
     // Servers assign the lowest free slot.
-    let reserve_start = slot_count - slot_count.div_ceil(8);
+    let reserve_start = lease.get_first_reserved_slot();
     let member = lease.slots.iter().position(|&slot| slot >= reserve_start);
     let Some(member) = member.filter(|_| !lease.fabric.has_bug(SeededBug("retain-in-reserve")))
     else {

@@ -138,6 +138,37 @@ fn a_lease_that_cannot_be_settled_blocks_no_admission() {
     cluster.finish();
 }
 
+/// Evicts two of four members in turn, so that shards lack a backup. Returns the workers, which have claims if `has_writes`.
+fn remove_backups(worker_count: usize, has_writes: bool) -> (Cluster, Vec<HostId>) {
+    let mut options = create_options(Some(4), 64);
+    options.server_count = 4;
+    let mut cluster = create_loaded_cluster(1, options);
+    let workers = cluster.connect_workers(worker_count);
+    cluster.network.kill_server(ServerId(0));
+    cluster.run_for(Duration::from_secs(15));
+    for index in (0..4 * KEY_COUNT).filter(|_| has_writes) {
+        let put = create_put(&create_key(index % KEY_COUNT), &[1; 2000]);
+        cluster.submit(workers[index as usize % worker_count], put);
+    }
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) <= 3 * KEY_COUNT as usize);
+    cluster.network.kill_server(ServerId(1));
+    cluster.run_for(Duration::from_secs(15));
+    assert!(cluster.get_status().unwrap().shards_without_backup > 0);
+    (cluster, workers)
+}
+
+#[test]
+fn leases_without_claims_keep_no_slot_while_a_shard_lacks_a_backup() {
+    let (cluster, workers) = remove_backups(16, false);
+    assert_eq!(list_leases(&cluster, 2).len(), workers.len());
+}
+
+#[test]
+fn leases_that_cannot_be_settled_keep_no_worker_out() {
+    let (cluster, workers) = remove_backups(40, true);
+    assert_eq!(workers.iter().filter(|&&worker| cluster.get_lease(worker).is_none()).count(), 0);
+}
+
 #[test]
 fn workers_that_keep_crashing_block_no_readmission() {
     let mut cluster = Cluster::new(1, create_options(None, 4));

@@ -1,7 +1,7 @@
 //! Makes a pool serve again after shards have lost all of their copies.
 //!
 //! 1. [`survey`] reads every allocated node, and finds the leaves that are provably current.
-//! 2. All other nodes are freed, including the inner nodes.
+//! 2. All other nodes are freed, including the inner nodes. Leaves that overlap others stay until the gaps are filled.
 //! 3. The key ranges without a leaf are recorded in the pool. If their loss is accepted, the last step frees that record.
 //! 4. [`rebuild`] gives each of these ranges an empty leaf, and writes the [`inner_levels`] anew.
 //!
@@ -159,7 +159,7 @@ async fn repair_pool(
 
     tracing::info!("reading all surviving nodes");
     let nodes = recovery.run_exclusively(async |it| survey_pool(fabric, it, true).await).await?;
-    let Survey { mut tables, leaves, unlinked, old_record, lost_ranges, entry_count } =
+    let Survey { mut tables, leaves, unlinked, overlapping, old_record, lost_ranges, entry_count } =
         nodes.select_leaves(fabric)?;
     let free_unlinked = async |survivors: &Survivors| {
         // The inner nodes prove that claimed leaves are linked, until the tables say so.
@@ -198,6 +198,9 @@ async fn repair_pool(
     let entry_count = entry_count + builder.unsurveyed_entry_count;
     let mut children = builder.level;
     drop(leaves);
+    if !overlapping.is_empty() {
+        run_step(fabric, recovery, async |it| tables.free_nodes(it, &overlapping).await).await?;
+    }
     for plan in plan_inner_levels(&children, tables.collect_free_nodes(configuration)) {
         let mut builder =
             Builder::new(&configuration.checksum_key, &mut tables, plan.parents.len());

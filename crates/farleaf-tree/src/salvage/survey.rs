@@ -19,13 +19,13 @@ use farleaf_fabric::{Fabric, LeaseId, SeededBug};
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{RecoveryError, Survivors, UnrevokedLeases};
 use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
-use farleaf_pool::table::{NodeState, Table, TableEntry};
+use farleaf_pool::table::{LeaseTag, NodeState, Table, TableEntry};
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::read_loss_record;
 use super::tables::Tables;
-use super::uncertain::{has_earlier_claim, list_uncertain_leaves};
+use super::uncertain::Overlaps;
 use crate::format::image::Image;
 use crate::format::node::{Child, ROOT};
 use crate::format::overflow;
@@ -38,6 +38,7 @@ const GROUP_CONCURRENCY: usize = 16;
 const NODES_PER_READ: usize = 64;
 
 /// What the rebuild needs to know of a leaf.
+#[derive(Clone)]
 pub(super) struct Leaf {
     pub(super) child: Child,
     pub(super) span: Span,
@@ -51,12 +52,30 @@ pub(super) struct Leaf {
     /// See [`Table::get_removal_epoch`].
     pub(super) removal_epoch: u32,
     pub(super) is_from_former_backup: bool,
+    /// See [`Table::get_lock_holder`].
+    pub(super) lock_holder: Option<LeaseTag>,
 }
 
 impl Leaf {
     /// Returns whether its absorption would have changed its `state` first.
     fn has_reliable_state(&self) -> bool {
         !self.is_frozen || self.entry_count > 0
+    }
+
+    /// Returns whether its table proves that it is linked.
+    pub(super) fn is_in_use(&self) -> bool {
+        self.state == NodeState::InUse && self.has_reliable_state()
+    }
+
+    /// Returns a key that orders leaves by their high fences.
+    pub(super) fn get_sort_key(&self) -> (bool, Bytes, Pointer) {
+        (self.span.high.is_empty(), self.span.high.clone(), self.child.pointer)
+    }
+
+    /// Gives up its entries below `low`.
+    pub(super) fn raise_low_fence(&mut self, low: &Bytes) {
+        self.references.retain(|(key, _)| key >= low);
+        (self.span.low, self.left, self.entry_count) = (low.clone(), None, 0);
     }
 
     /// Returns its share of [`Survey::entry_count`].
@@ -85,6 +104,7 @@ struct GroupNodes {
 /// The same for all groups.
 struct ValidNodes {
     leaves: FxHashMap<Pointer, Leaf>,
+    overlaps: Overlaps,
     posted_leaves: FxHashSet<Pointer>,
     overflow_nodes: FxHashSet<Pointer>,
 }
@@ -105,8 +125,10 @@ pub(super) struct Survey {
     pub(super) tables: Tables,
     /// The current leaves, in key order.
     pub(super) leaves: Vec<Leaf>,
-    /// The allocated nodes that do not stay.
+    /// The allocated nodes that do not stay, apart from `overlapping`.
     pub(super) unlinked: Vec<Pointer>,
+    /// The leaves that do not stay and overlap another. Until the gaps are filled, another run needs them to select the same entries.
+    pub(super) overlapping: Vec<Pointer>,
     pub(super) old_record: Vec<Pointer>,
     pub(super) lost_ranges: LostRanges,
     /// It omits the leaves whose low fence has been raised.
@@ -150,7 +172,8 @@ pub(super) async fn survey_pool(
         };
         for (first, images) in runs {
             for (node, image) in (first.0..).map(NodeId).zip(images.chunks(NODE_BYTES)) {
-                nodes.add_node(&configuration.checksum_key, node, table.get_entry(node), image);
+                let (entry, holder) = (table.get_entry(node), table.get_lock_holder(node));
+                nodes.add_node(&configuration.checksum_key, node, entry, holder, image);
             }
         }
         nodes.leaves.shrink_to_fit();
@@ -174,6 +197,7 @@ impl GroupNodes {
         checksum_key: &ChecksumKey,
         node: NodeId,
         entry: TableEntry,
+        lock_holder: Option<LeaseTag>,
         image: &[u8],
     ) {
         let pointer = Pointer { node, generation: entry.generation };
@@ -208,6 +232,7 @@ impl GroupNodes {
             state: entry.state,
             removal_epoch: self.removal_epoch,
             is_from_former_backup: self.is_from_former_backup,
+            lock_holder,
             span: Span { low: node.low, high: node.high },
         };
         self.posted_leaves.extend(leaf.left.filter(|_| leaf.is_frozen));
@@ -220,6 +245,7 @@ impl ValidNodes {
         let leaf_count = groups.values().map(|group| group.leaves.len()).sum();
         let mut nodes = Self {
             leaves: FxHashMap::with_capacity_and_hasher(leaf_count, Default::default()),
+            overlaps: Overlaps::default(),
             posted_leaves: FxHashSet::default(),
             overflow_nodes: FxHashSet::default(),
         };
@@ -228,46 +254,31 @@ impl ValidNodes {
             nodes.posted_leaves.extend(group.posted_leaves);
             nodes.overflow_nodes.extend(group.overflow_nodes);
         }
+        nodes.overlaps = Overlaps::from_leaves(&nodes.leaves);
         nodes
     }
 
-    /// Removes the leaves that stay, and returns them. The uncertain ones get that state.
+    /// Removes all leaves, and returns those that stay. The uncertain ones get that state.
     fn take_kept_leaves(
         &mut self,
         has_bug: impl Fn(SeededBug) -> bool,
         leases: &UnrevokedLeases,
         has_all_groups: bool,
     ) -> Vec<Leaf> {
-        let uncertain = list_uncertain_leaves(self.leaves.values(), leases, has_all_groups);
+        if has_all_groups {
+            self.overlaps.remove_incomplete_splits(&mut self.leaves);
+        }
         let restored: Vec<_> =
             self.leaves.extract_if(|_, leaf| leaf.state == NodeState::UNCERTAIN).collect();
         let mut leaves = self.take_linked_leaves(has_bug);
         leaves.extend(self.take_claimed_leaves(&leaves, &leases.latest));
         self.leaves.extend(restored);
-        let mut take_uncertain =
-            |pointer| Some(Leaf { state: NodeState::UNCERTAIN, ..self.leaves.remove(&pointer)? });
-        let (whole, overlapped): (Vec<_>, Vec<_>) =
-            uncertain.into_iter().partition(|it| it.overlapping.is_none());
-        leaves.extend(whole.iter().filter_map(|it| take_uncertain(it.pointer)));
-        // Another run finds the same overlap only if the overlapping leaf stays.
-        let mut overlapping: FxHashSet<_> =
-            overlapped.iter().filter_map(|it| it.overlapping).collect();
-        overlapping.extend(overlapped.iter().flat_map(|it| &it.unlinked).flatten());
-        let high_fences: FxHashMap<_, _> = (leaves.iter())
-            .filter(|leaf| overlapping.contains(&leaf.child.pointer))
-            .map(|leaf| (leaf.child.pointer, leaf.span.high.clone()))
-            .collect();
-        leaves.extend(overlapped.iter().filter_map(|it| {
-            let is_kept = |pointer| high_fences.contains_key(pointer);
-            if it.unlinked.as_ref().is_some_and(|unlinked| !unlinked.iter().any(is_kept)) {
-                return take_uncertain(it.pointer);
-            }
-            let low = high_fences.get(&it.overlapping?)?;
-            let mut leaf = take_uncertain(it.pointer)?;
-            leaf.references.retain(|(key, _)| key >= low);
-            (leaf.span.low, leaf.left, leaf.entry_count) = (low.clone(), None, 0);
-            Some(leaf)
-        }));
+        leaves.extend(self.overlaps.take_uncertain_leaves(
+            &mut self.leaves,
+            &leaves,
+            leases,
+            has_all_groups,
+        ));
         leaves
     }
 
@@ -302,17 +313,17 @@ impl ValidNodes {
     ) -> Vec<Leaf> {
         let is_candidate =
             |leaf: &&Leaf| leaf.get_claimant().is_some_and(|id| unrevoked_leases.contains(&id));
-        let get_sort_key =
-            |leaf: &Leaf| (leaf.span.high.is_empty(), leaf.span.high.clone(), leaf.child.pointer);
         let mut pending: BinaryHeap<_> =
-            self.leaves.values().filter(is_candidate).map(get_sort_key).collect();
+            self.leaves.values().filter(is_candidate).map(Leaf::get_sort_key).collect();
         let mut leaves = Vec::<Leaf>::new();
         while let Some((.., pointer)) = pending.pop() {
             let Some(leaf) = self.leaves.remove(&pointer) else { continue };
             let index = linked.partition_point(|it| it.span.low < leaf.span.low);
             let neighbors = linked[index.saturating_sub(1)..].iter().take(2);
             if !neighbors.chain(leaves.last()).any(|it| it.span.overlaps(&leaf.span)) {
-                pending.extend(leaf.left.and_then(|left| self.leaves.get(&left)).map(get_sort_key));
+                pending.extend(
+                    leaf.left.and_then(|left| self.leaves.get(&left)).map(Leaf::get_sort_key),
+                );
                 leaves.push(leaf);
             }
         }
@@ -329,12 +340,6 @@ impl PoolContents {
         let has_bug = |bug| fabric.has_bug(bug);
         let mut leaves =
             nodes.take_kept_leaves(has_bug, &self.unrevoked_leases, self.has_all_groups);
-        // Another run would keep these once the leaves that overlap them are erased.
-        let is_candidate =
-            |leaf: &&Leaf| has_earlier_claim(leaf, &self.unrevoked_leases, self.has_all_groups);
-        for leaf in nodes.leaves.values().filter(is_candidate) {
-            tables.take_over_claim(leaf.child.pointer);
-        }
         let uncertain = leaves.iter().filter(|leaf| leaf.state == NodeState::UNCERTAIN);
         let mut lost_spans = old_ranges.get_spans().to_vec();
         lost_spans.extend(uncertain.clone().map(|leaf| leaf.span.clone()));
@@ -359,12 +364,13 @@ impl PoolContents {
             });
             entry_count += leaf.count_kept_entries();
         }
-        let unlinked = tables.list_allocated().filter(|it| !kept.contains(it)).collect();
+        let discarded = tables.list_allocated().filter(|it| !kept.contains(it));
+        let (overlapping, unlinked) = discarded.partition(|&it| nodes.overlaps.has_leaf(it));
         // Until the loss is recorded, only their state tells another run that their ranges are lost.
         uncertain_pointers.iter().for_each(|pointer| _ = kept.remove(pointer));
         kept.into_iter().for_each(|pointer| tables.mark_linked(pointer));
         let lost_ranges = LostRanges::from_spans(lost_spans);
-        Ok(Survey { tables, leaves, unlinked, old_record, lost_ranges, entry_count })
+        Ok(Survey { tables, leaves, unlinked, overlapping, old_record, lost_ranges, entry_count })
     }
 }
 
@@ -395,7 +401,7 @@ mod tests {
             (Pointer { node: node_id, generation: 1 }, Layout::plan_any_size(node));
         let mut bytes = Image::encode(&checksum_key, pointer, node, layout.unwrap()).bytes;
         bytes.resize(NODE_BYTES, 0);
-        group.add_node(&checksum_key, node_id, TableEntry { generation: 1, state }, &bytes);
+        group.add_node(&checksum_key, node_id, TableEntry { generation: 1, state }, None, &bytes);
     }
 
     const EARLIER_LEASE: LeaseId = LeaseId(8);
@@ -422,9 +428,10 @@ mod tests {
     /// As [`list_uncertain_fences`]. Each of `leaves` has its fences and its state, and a later removal epoch than the one before.
     fn list_kept_fences(leaves: &[(&str, &str, NodeState)], has_all_groups: bool) -> Vec<String> {
         let mut group = GroupNodes::default();
-        for (node_id, &(low, high, state)) in (1..).map(NodeId).zip(leaves) {
+        for (epoch, &(low, high, state)) in (1..).zip(leaves) {
             let [low, high] = [low, high].map(|fence| Bytes::from_slice(fence.as_bytes()));
-            group.removal_epoch = node_id.0;
+            group.removal_epoch = epoch;
+            let node_id = NodeId(ROOT.node.0 + epoch);
             add_node(&mut group, node_id, &Node { low, high, ..Node::default() }, state);
         }
         list_uncertain_fences(group, has_all_groups)
@@ -442,7 +449,7 @@ mod tests {
             ("f", "", NodeState::UNCERTAIN),
             ("g", "h", NodeState::UNCERTAIN),
         ];
-        assert_eq!(list_kept_fences(&leaves, true), ["", "e"]);
+        assert_eq!(list_kept_fences(&leaves, true), ["", "c", "e", "f"]);
         assert_eq!(list_kept_fences(&leaves, false), [""; 0]);
     }
 
@@ -462,7 +469,7 @@ mod tests {
     fn an_uncertain_leaf_stays_beside_another_unless_that_one_was_writable_for_longer() {
         let [old, new] = [("", "c", NodeState::UNCERTAIN), ("", "b", NodeState::UNCERTAIN)];
         assert_eq!(list_kept_fences(&[new, old], true), [""]);
-        assert_eq!(list_kept_fences(&[old, new], true), [""; 0]);
+        assert_eq!(list_kept_fences(&[old, new], true), ["b"]);
     }
 
     #[test]
@@ -486,7 +493,7 @@ mod tests {
         assert_eq!(list_kept_fences(&[new, old], true), ["", "b"]);
         assert_eq!(list_kept_fences(&[new], false), [""; 0]);
         // The removal epoch of `old` is 3, so it was writable in epoch 2.
-        assert_eq!(list_kept_fences(&[new, ("c", "", NodeState::InUse), old], true), [""; 0]);
+        assert_eq!(list_kept_fences(&[new, ("c", "", NodeState::InUse), old], true), ["b"]);
         assert_eq!(list_kept_fences(&[new, ("", "c", NodeState::InUse)], true), [""; 0]);
     }
 
@@ -504,15 +511,65 @@ mod tests {
     }
 
     #[test]
-    fn a_leaf_of_a_former_backup_stays_beside_a_claimed_one_unless_that_is_frozen() {
-        for (is_from_former_backup, is_frozen, expected_count) in
-            [(true, false, 1), (true, true, 0), (false, false, 0)]
-        {
+    fn a_claimed_leaf_can_have_a_later_write_only_beside_a_former_primary_that_its_lease_may_have_locked()
+     {
+        for (is_from_former_backup, lock_holder, is_frozen, expected_fences) in [
+            (true, None, false, &[""][..]),
+            (true, None, true, &[""]),
+            (false, None, false, &["b"]),
+            (false, Some(LeaseId(9)), false, &["", "b"]),
+            (false, Some(LeaseId(10)), false, &[""]),
+            (false, None, true, &[""]),
+        ] {
             let mut group = GroupNodes { is_from_former_backup, ..GroupNodes::default() };
             let claimed = Node { is_frozen, high: Bytes::from_slice(b"b"), ..Node::default() };
             add_node(&mut group, NodeId(1), &claimed, NodeState::Claimed(LeaseId(9)));
             add_node(&mut group, NodeId(2), &Node::default(), NodeState::UNCERTAIN);
-            assert_eq!(list_uncertain_fences(group, true).len(), expected_count);
+            group.leaves[1].lock_holder = lock_holder.map(LeaseTag::from);
+            assert_eq!(list_uncertain_fences(group, true), expected_fences);
+        }
+    }
+
+    #[test]
+    fn a_linked_leaf_stays_beside_a_lost_group_only_if_it_is_from_a_former_backup() {
+        for is_from_former_backup in [true, false] {
+            let mut group = GroupNodes { is_from_former_backup, ..GroupNodes::default() };
+            let leaf = Node { high: Bytes::from_slice(b"b"), ..Node::default() };
+            add_node(&mut group, NodeId(1), &leaf, NodeState::UNCERTAIN);
+            let right =
+                Node { low: leaf.high, left: Some(group.leaves[0].child), ..Node::default() };
+            add_node(&mut group, NodeId(2), &right, NodeState::InUse);
+            assert_eq!(
+                list_uncertain_fences(group, false).len(),
+                usize::from(is_from_former_backup)
+            );
+        }
+    }
+
+    #[test]
+    fn an_uncertain_leaf_stays_whole_if_its_split_has_not_written_every_new_leaf() {
+        let (old, claimed) = (("", "", NodeState::UNCERTAIN), NodeState::Claimed(EARLIER_LEASE));
+        assert_eq!(list_kept_fences(&[old, ("b", "c", claimed)], true), [""]);
+        let mut group = GroupNodes::default();
+        add_node(&mut group, ROOT.node, &Node::default(), NodeState::UNCERTAIN);
+        let new = Node { high: Bytes::from_slice(b"b"), ..Node::default() };
+        add_node(&mut group, NodeId(2), &new, claimed);
+        assert_eq!(list_uncertain_fences(group, true), [""]);
+    }
+
+    #[test]
+    fn a_frozen_leaf_stays_beside_the_new_leaf_of_its_uncommitted_absorption() {
+        for (new_high, expected_fences) in [("b", &["", "b", "c"][..]), ("d", &["", "c"])] {
+            let mut group = GroupNodes { is_from_former_backup: true, ..GroupNodes::default() };
+            let [high, fence] = [new_high, "c"].map(|it| Bytes::from_slice(it.as_bytes()));
+            let frozen = Node { is_frozen: true, high: fence.clone(), ..Node::default() };
+            for (id, mut node) in [(2, frozen), (3, Node { high, ..Node::default() })] {
+                node.entries.push(b"a", b"value");
+                add_node(&mut group, NodeId(id), &node, NodeState::Claimed(LeaseId(9)));
+            }
+            let right = Node { low: fence, left: Some(group.leaves[0].child), ..Node::default() };
+            add_node(&mut group, NodeId(4), &right, NodeState::UNCERTAIN);
+            assert_eq!(list_uncertain_fences(group, true), expected_fences);
         }
     }
 

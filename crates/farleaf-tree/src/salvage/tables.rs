@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::CONCURRENCY;
 
 /// The claimant of new nodes. No session sees it, since a finished recovery leaves no claim.
-const CLAIMANT: LeaseId = LeaseId(2);
+pub(super) const CLAIMANT: LeaseId = LeaseId(2);
 
 pub(super) struct Tables {
     tables: BTreeMap<NodeId, Table>,
@@ -57,15 +57,14 @@ impl Tables {
         Ok(())
     }
 
-    /// Returns the nodes that are not free, the uncertain ones first.
+    /// Returns the nodes that are not free.
     pub(super) fn list_allocated(&self) -> impl Iterator<Item = Pointer> {
         let entries = self.tables.iter().flat_map(|(&node, table)| {
             Table::list_nodes(node).map(|node| (node, table.get_entry(node)))
         });
-        let uncertain = entries.clone().filter(|(_, entry)| entry.state == NodeState::UNCERTAIN);
-        let others = entries
-            .filter(|(_, entry)| !matches!(entry.state, NodeState::Free | NodeState::UNCERTAIN));
-        uncertain.chain(others).map(|(node, entry)| Pointer { node, generation: entry.generation })
+        entries
+            .filter(|(_, entry)| entry.state != NodeState::Free)
+            .map(|(node, entry)| Pointer { node, generation: entry.generation })
     }
 
     fn set_state(&mut self, Pointer { node, generation }: Pointer, state: NodeState) {
@@ -80,10 +79,6 @@ impl Tables {
         self.set_state(pointer, NodeState::InUse);
     }
 
-    pub(super) fn take_over_claim(&mut self, pointer: Pointer) {
-        self.set_state(pointer, NodeState::Claimed(CLAIMANT));
-    }
-
     pub(super) fn claim_node(&mut self) -> Result<Pointer, RecoveryError> {
         let queue = self.candidates.iter_mut().find(|queue| !queue.is_empty());
         let queue = queue.ok_or(RecoveryError::PoolFull)?;
@@ -96,24 +91,17 @@ impl Tables {
         let node =
             Table::list_nodes(table_node).find(is_free).expect("a candidate has a free node");
         let pointer = Pointer { node, generation: table.get_entry(node).get_next_generation() };
-        self.take_over_claim(pointer);
+        self.set_state(pointer, NodeState::Claimed(CLAIMANT));
         Ok(pointer)
     }
 
-    /// Frees nodes, and erases them first, since workers may still have pointers to them. The uncertain
-    /// ones must lead `pointers`.
+    /// Frees nodes, and erases them first, since workers may still have pointers to them.
     pub(super) async fn free_nodes(
         &mut self,
         survivors: &Survivors,
         pointers: &[Pointer],
     ) -> Result<(), RecoveryError> {
-        // Another run would keep an uncertain leaf if the leaf that overlaps it were erased first.
-        let is_uncertain = |it: &&Pointer| {
-            self.tables[&it.node.get_table()].get_entry(it.node).state == NodeState::UNCERTAIN
-        };
-        let (uncertain, others) =
-            pointers.split_at(pointers.iter().take_while(is_uncertain).count());
-        for batch in uncertain.chunks(CONCURRENCY).chain(others.chunks(CONCURRENCY)) {
+        for batch in pointers.chunks(CONCURRENCY) {
             try_join_all(batch.iter().map(|it| survivors.write_node(it.node, &[]))).await?;
             batch.iter().for_each(|&pointer| self.set_state(pointer, NodeState::Free));
         }
@@ -128,19 +116,5 @@ impl Tables {
         let write_table = |node| survivors.write_node(node, self.tables[&node].as_bytes());
         let writes = stream::iter(changed).map(write_table).buffer_unordered(CONCURRENCY);
         Ok(writes.try_collect().await?)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn uncertain_nodes_precede_the_other_allocated_nodes() {
-        let mut tables = Tables::new([(NodeId(0), Table::default())].into());
-        let [linked, uncertain] = [1, 2].map(|id| Pointer { node: NodeId(id), generation: 1 });
-        tables.mark_linked(linked);
-        tables.set_state(uncertain, NodeState::UNCERTAIN);
-        assert_eq!(Vec::from_iter(tables.list_allocated()), [uncertain, linked]);
     }
 }

@@ -2,100 +2,199 @@
 //!
 //! Such a leaf had all of them at some time, and no write since then has gone to a lost group. A later write to its
 //! range is therefore in another leaf that overlaps it, whether that one is provably current or not.
+//!
+//! A *restored* leaf has the state [`NodeState::UNCERTAIN`], and has taken no write since the removal of its member.
+//!
+//! - On a former backup it lacks no commit. If it has one that was rolled back, the leaves which that commit
+//!   links have taken no write either.
+//! - On a former primary it may lack a split, whose new leaves have taken writes, or the absorption of frozen leaves.
+
+use std::cmp::Reverse;
 
 use farleaf_pool::cluster::UnrevokedLeases;
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::table::NodeState;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::survey::Leaf;
+use super::tables::CLAIMANT;
+use crate::format::node::ROOT;
 
-/// A leaf whose range counts as lost, and whose entries stay.
-pub(super) struct UncertainLeaf {
-    pub(super) pointer: Pointer,
-    /// The overlapping leaf with the highest fence. Only the entries from that fence on can stay.
-    pub(super) overlapping: Option<Pointer>,
-    /// All overlapping leaves that may have a later write, if this leaf proves that none of them is linked.
-    pub(super) unlinked: Option<Vec<Pointer>>,
+type Leaves = FxHashMap<Pointer, Leaf>;
+
+/// The valid leaves that overlap another.
+#[derive(Default)]
+pub(super) struct Overlaps {
+    leaves: Leaves,
+    others: FxHashMap<Pointer, Vec<Pointer>>,
 }
 
-/// Returns whether one of `leases` has claimed `leaf` in an earlier epoch, after which no lost group has taken a write.
-pub(super) fn has_earlier_claim(
-    leaf: &Leaf,
-    leases: &UnrevokedLeases,
-    has_all_groups: bool,
-) -> bool {
-    leaf.get_claimant().is_some_and(|id| {
-        leases.earlier.contains(&id) || has_all_groups && leases.oldest.contains_key(&id)
-    })
-}
-
-/// Returns the uncertain ones of all valid `leaves`.
-pub(super) fn list_uncertain_leaves<'a>(
-    leaves: impl Iterator<Item = &'a Leaf> + Clone,
-    leases: &UnrevokedLeases,
-    has_all_groups: bool,
-) -> Vec<UncertainLeaf> {
-    let is_restored = |leaf: &Leaf| has_all_groups && leaf.state == NodeState::UNCERTAIN;
-    let is_claimed = |leaf: &Leaf| has_earlier_claim(leaf, leases, has_all_groups);
-    if !leaves.clone().any(|leaf| is_restored(leaf) || is_claimed(leaf)) {
-        return Vec::new();
+impl Overlaps {
+    /// Finds the overlaps among `leaves`, unless none of them can be uncertain.
+    pub(super) fn from_leaves(leaves: &Leaves) -> Self {
+        let (mut overlaps, mut previous) = (Self::default(), Vec::<&Leaf>::new());
+        if leaves.values().all(|leaf| leaf.state == NodeState::InUse) {
+            return overlaps;
+        }
+        let mut sorted = Vec::from_iter(leaves.values());
+        sorted.sort_unstable_by_key(|&leaf| (&leaf.span.low, leaf.child.pointer));
+        for leaf in sorted {
+            previous.retain(|other| other.span.overlaps(&leaf.span));
+            for (a, b) in previous.iter().flat_map(|&other| [(leaf, other), (other, leaf)]) {
+                overlaps.leaves.entry(a.child.pointer).or_insert_with(|| a.clone());
+                overlaps.others.entry(a.child.pointer).or_default().push(b.child.pointer);
+            }
+            previous.push(leaf);
+        }
+        overlaps
     }
-    let mut leaves: Vec<_> = leaves.collect();
-    leaves.sort_unstable_by_key(|&leaf| (&leaf.span.low, leaf.child.pointer));
-    let mut uncertain = find_overlaps(&leaves, is_restored, |_, _| false);
-    // Whether `other` is a restored leaf whose group has taken no write after the epoch of the claim of `leaf`.
-    let is_unchanged = |leaf: &Leaf, other: &Leaf| {
-        let claim_epoch = leaf.get_claimant().and_then(|id| leases.oldest.get(&id));
-        other.state == NodeState::UNCERTAIN
-            && claim_epoch.is_none_or(|epoch| u64::from(other.removal_epoch) <= epoch.0 + 1)
-    };
-    let claimed = find_overlaps(&leaves, is_claimed, is_unchanged).into_iter();
-    uncertain.extend(claimed.filter(|leaf| leaf.overlapping.is_none()));
-    uncertain
+
+    pub(super) fn has_leaf(&self, pointer: Pointer) -> bool {
+        self.others.contains_key(&pointer)
+    }
+
+    fn list_others(&self, leaf: &Leaf) -> impl Iterator<Item = &Leaf> + Clone + use<'_> {
+        self.others
+            .get(&leaf.child.pointer)
+            .into_iter()
+            .flatten()
+            .filter_map(|it| self.leaves.get(it))
+    }
+
+    /// Removes the new leaves of each split of a restored leaf that has not written all of them, and so was
+    /// not committed. Every group must have a copy.
+    pub(super) fn remove_incomplete_splits(&mut self, leaves: &mut Leaves) {
+        let mut unlinked = Vec::new();
+        for source in self.leaves.values().filter(|leaf| leaf.is_restored()) {
+            let get_left = |leaf: &&Leaf| leaves.get(&leaf.left?);
+            let is_complete = |leaf: &Leaf| {
+                std::iter::successors(leaves.get(&leaf.child.pointer), get_left)
+                    .any(|left| left.span.low <= source.span.low || left.is_in_use())
+            };
+            let others = self.list_others(source).filter(|it| !it.span.ends_after(&source.span));
+            let is_lower = |leaf: &&Leaf| source.span.ends_after(&leaf.span);
+            // The root moves all of its entries to new leaves.
+            let is_whole_root = source.child.pointer == ROOT
+                && !others
+                    .clone()
+                    .any(|leaf| leaf.is_in_use() || !is_lower(&leaf) && is_complete(leaf));
+            let incomplete = others.filter(|it| is_whole_root || is_lower(it) && !is_complete(it));
+            unlinked.extend(incomplete.map(|leaf| leaf.child.pointer));
+        }
+        for pointer in unlinked {
+            self.leaves.remove(&pointer);
+            leaves.remove(&pointer);
+        }
+    }
+
+    /// Removes the uncertain leaves that stay from `leaves`, which has none of the `current` ones, and returns them.
+    pub(super) fn take_uncertain_leaves(
+        &self,
+        leaves: &mut Leaves,
+        current: &[Leaf],
+        leases: &UnrevokedLeases,
+        has_all_groups: bool,
+    ) -> Vec<Leaf> {
+        // Whether an unrevoked lease has claimed `leaf` in an epoch after which no lost group has taken a write.
+        let has_earlier_claim = |leaf: &Leaf| {
+            leaf.get_claimant().is_some_and(|id| {
+                leases.earlier.contains(&id) || has_all_groups && leases.oldest.contains_key(&id)
+            })
+        };
+        // Whether `other` is a restored leaf whose group has taken no write after the epoch of that claim.
+        let is_unchanged = |leaf: &Leaf, other: &Leaf| {
+            let claim_epoch = leaf.get_claimant().and_then(|id| leases.oldest.get(&id));
+            other.is_restored()
+                && claim_epoch.is_none_or(|epoch| u64::from(other.removal_epoch) <= epoch.0 + 1)
+        };
+        let claimed = leaves.extract_if(|_, leaf| {
+            has_earlier_claim(leaf) && self.list_others(leaf).all(|other| is_unchanged(leaf, other))
+        });
+        let mut uncertain = Vec::from_iter(claimed.map(|(_, leaf)| leaf));
+        let kept_leaves = current.iter().chain(&uncertain);
+        let kept: FxHashSet<_> =
+            kept_leaves.map(|it| it.child.pointer).filter(|&it| self.has_leaf(it)).collect();
+        // The leaves that had every acknowledged write to their range when they last changed.
+        let mut linked: FxHashSet<_> = (current.iter())
+            .chain(uncertain.iter().filter(|_| has_all_groups))
+            .filter_map(|leaf| leaf.left.filter(|left| leaves.contains_key(left)))
+            .collect();
+        let restored = leaves.values().filter(|leaf| leaf.is_restored());
+        let first_removal_epoch = restored.map(|leaf| leaf.removal_epoch).min().unwrap_or_default();
+
+        let mut remaining = Vec::from_iter(leaves.drain().map(|(_, leaf)| leaf));
+        remaining.sort_by_cached_key(|leaf| Reverse(leaf.get_sort_key()));
+        let claimed_count = uncertain.len();
+        for mut leaf in remaining {
+            let others = self.list_others(&leaf);
+            let is_valid = linked.contains(&leaf.child.pointer)
+                || has_all_groups
+                    && leaf.is_restored()
+                    && others.clone().all(|other| leaf.span.ends_after(&other.span));
+            // The removal of a former primary that may lack a commit which has moved entries of `leaf`.
+            let move_epoch = match leaf.is_frozen {
+                true => Some(first_removal_epoch),
+                false => Some(leaf.removal_epoch)
+                    .filter(|_| leaf.is_restored() && !leaf.is_from_former_backup),
+            };
+            let is_covered =
+                uncertain[claimed_count..].last().is_some_and(|it| it.span.overlaps(&leaf.span));
+            if !is_valid || is_covered || move_epoch.is_some() && !has_all_groups {
+                continue;
+            }
+            let is_kept = |other: &Leaf| kept.contains(&other.child.pointer);
+            // The highest leaf that `leaf` has split off is never frozen, and keeps the claim of its lock holder until it is settled.
+            let is_of_lock_holder = |other: &Leaf| {
+                let claimant =
+                    other.get_claimant().filter(|_| !leaf.is_frozen && !other.is_restored())?;
+                Some(leaf.lock_holder? == claimant.into())
+            };
+            // A leaf that ends after `leaf` also overlaps the one that links `leaf`, and has been rejected there.
+            let successors = others.filter(|other| {
+                is_kept(other)
+                    || move_epoch.is_some_and(|epoch| other.may_have_write_after(epoch))
+                        && !other.span.ends_after(&leaf.span)
+                        && !other.is_frozen
+                        && is_of_lock_holder(other) != Some(false)
+            });
+            if let Some(highest) = successors.clone().max_by_key(|other| other.get_sort_key()) {
+                // Such a leaf is of the last commit of `leaf`, or of the commit that has absorbed it.
+                let is_of_last_commit = is_of_lock_holder(highest) == Some(true)
+                    || has_earlier_claim(highest) && is_unchanged(highest, &leaf)
+                    || !leaf.is_restored()
+                        && leaf.get_claimant().is_some_and(|id| highest.get_claimant() == Some(id));
+                if is_of_last_commit
+                    && successors.filter(|other| other.span.high == highest.span.high).count() == 1
+                {
+                    linked.insert(highest.child.pointer);
+                }
+                if !leaf.span.ends_after(&highest.span) {
+                    continue;
+                }
+                leaf.raise_low_fence(&highest.span.high);
+            }
+            linked.extend(leaf.left);
+            uncertain.push(leaf);
+        }
+        uncertain.iter_mut().for_each(|leaf| leaf.state = NodeState::UNCERTAIN);
+        uncertain
+    }
 }
 
-/// Returns whether `other`, which overlaps the uncertain `leaf`, is of a split that was never committed. A former
-/// backup lacks no commit, and only a frozen leaf is absorbed.
-fn is_unlinked_split(leaf: &Leaf, other: &Leaf) -> bool {
-    leaf.is_from_former_backup
-        && !leaf.is_frozen
-        && !other.is_frozen
-        && other.state != NodeState::UNCERTAIN
-        && other.get_claimant().is_some()
-}
+impl Leaf {
+    fn is_restored(&self) -> bool {
+        self.state == NodeState::UNCERTAIN
+    }
 
-/// Returns each leaf that `is_selected`, unless another overlaps its upper end. `leaves` are ordered by their low fences.
-/// An overlap does not count if `is_ignored` holds for the selected leaf and the other one.
-fn find_overlaps(
-    leaves: &[&Leaf],
-    is_selected: impl Fn(&Leaf) -> bool,
-    is_ignored: impl Fn(&Leaf, &Leaf) -> bool,
-) -> Vec<UncertainLeaf> {
-    let (mut uncertain, mut previous) = (Vec::new(), Vec::<&Leaf>::new());
-    for (index, &leaf) in leaves.iter().enumerate() {
-        let overlaps = |other: &&Leaf| other.span.overlaps(&leaf.span);
-        previous.retain(overlaps);
-        if is_selected(leaf) {
-            let following = leaves[index + 1..].iter().copied().take_while(overlaps);
-            let others =
-                following.chain(previous.iter().copied()).filter(|other| !is_ignored(leaf, other));
-            if others.clone().all(|other| leaf.span.ends_after(&other.span)) {
-                let may_have_later_write = |other: &&Leaf| {
-                    other.state != NodeState::UNCERTAIN || other.removal_epoch > leaf.removal_epoch
-                };
-                let others = others.filter(may_have_later_write);
-                let unlinked = (others.clone().all(|other| is_unlinked_split(leaf, other)))
-                    .then(|| others.clone().map(|other| other.child.pointer).collect());
-                let highest = others.max_by_key(|&other| &other.span.high);
-                let overlapping = highest.map(|other| other.child.pointer);
-                uncertain.push(UncertainLeaf {
-                    pointer: leaf.child.pointer,
-                    overlapping,
-                    unlinked,
-                });
+    /// Returns whether it may have taken a write after the removal of a restored leaf in `epoch`.
+    /// An earlier `removal_epoch` of any other leaf can be that of an earlier recovery.
+    fn may_have_write_after(&self, epoch: u32) -> bool {
+        match self.is_restored() {
+            true => self.removal_epoch > epoch,
+            false => {
+                self.state != NodeState::Claimed(CLAIMANT)
+                    && (self.removal_epoch != epoch || epoch == 0)
             }
         }
-        previous.push(leaf);
     }
-    uncertain
 }

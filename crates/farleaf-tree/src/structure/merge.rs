@@ -70,6 +70,7 @@ impl Structure {
     /// Merges each of `nodes`, which are at `level` and in key order, into its right sibling. It
     /// skips those that have changed their parent. Returns whether it merged any.
     pub(crate) async fn merge_nodes(self: &Rc<Self>, level: u8, nodes: &[Separator]) -> bool {
+        let nodes = self.select_freezable_nodes(level, nodes).await;
         let Some((_, first_high)) = nodes.first() else { return false };
         let Ok(mut parent) = self.acquire_node(level + 1, Probe::below(first_high)).await else {
             return false;
@@ -88,6 +89,26 @@ impl Structure {
         self.finish_merges(level, &marked).await.is_ok()
     }
 
+    /// Omits each leaf of `nodes` whose right sibling may lack its last commit on a former primary. A recovery
+    /// from there takes a frozen leaf that the sibling overlaps for an absorbed one.
+    async fn select_freezable_nodes(
+        self: &Rc<Self>,
+        level: u8,
+        nodes: &[Separator],
+    ) -> Vec<Separator> {
+        if level > 0 || !self.session.may_have_divergent_replica() {
+            return nodes.to_vec();
+        }
+        let mut selected = Vec::new();
+        for node in nodes.iter().filter(|(_, high)| !high.is_empty()) {
+            let right = Box::pin(self.lock_covering_node(0, Probe::at(&node.1))).await;
+            if !self.session.may_have_primary_behind(right.get_state().pointer.node) {
+                selected.push(node.clone());
+            }
+        }
+        selected
+    }
+
     /// Runs steps 2 to 5 for marked nodes at `level`, in key order.
     pub(crate) async fn finish_merges(
         self: &Rc<Self>,
@@ -96,7 +117,9 @@ impl Structure {
     ) -> Result<(), NoWritableNode> {
         let frozen = join_all(marked.iter().map(|&(pointer, _)| self.freeze_node(pointer))).await;
         let frozen = frozen.into_iter().collect::<Result<Vec<_>, _>>()?;
-        self.absorb_nodes(frozen.into_iter().flatten().collect()).await?;
+        if !self.absorb_nodes(frozen.into_iter().flatten().collect()).await? {
+            return Err(NoWritableNode);
+        }
         self.allocator.free_nodes(&marked.iter().map(|node| node.0).collect::<Vec<_>>()).await;
         let mut remaining = marked;
         while let Some((_, high)) = remaining.last() {
@@ -223,14 +246,16 @@ impl Structure {
         if result.is_err() {
             self.session.back_off(u32::MAX).await;
         }
-        result
+        result.map(drop)
     }
 
-    /// Absorbs frozen nodes of one level, in key order. Adjacent ones take a single commit.
+    /// Absorbs frozen nodes of one level, in key order. Adjacent ones take a single commit. Returns whether they
+    /// may be freed, which is not so if a former primary may lack the absorption of a leaf.
     async fn absorb_nodes(
         self: &Rc<Self>,
         mut frozen: Vec<(Pointer, Node)>,
-    ) -> Result<(), NoWritableNode> {
+    ) -> Result<bool, NoWritableNode> {
+        let mut may_free = true;
         while let Some((pointer, last)) = frozen.last() {
             let mut right = self.lock_covering_node(last.level, Probe::at(&last.high)).await;
             if right.node.is_frozen {
@@ -240,6 +265,8 @@ impl Structure {
                 continue;
             }
             if right.node.left.map(|left| left.pointer) != Some(*pointer) {
+                may_free &= last.level > 0
+                    || !self.session.may_have_primary_behind(right.get_state().pointer.node);
                 frozen.pop();
                 continue;
             }
@@ -269,7 +296,7 @@ impl Structure {
                 self.locks.compactions.add_node(node.level - 1, node.high);
             }
         }
-        Ok(())
+        Ok(may_free)
     }
 }
 

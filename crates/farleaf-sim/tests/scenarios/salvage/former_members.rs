@@ -3,6 +3,7 @@
 mod commit_marks;
 mod large_values;
 mod previews;
+mod random_commits;
 mod repeated_stops;
 mod uncertain_leaves;
 mod witnesses;

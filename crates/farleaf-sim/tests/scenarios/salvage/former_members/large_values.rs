@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use farleaf_fabric::control::Call;
 use farleaf_pool::cluster::add_server;
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, Cut, Direction, ServerId};
@@ -27,13 +28,19 @@ fn create_unequal_pool(capacities_mib: [u64; 2]) -> Cluster {
 }
 
 /// Stops a member during overwrites, and crashes another after their settlement. Returns how many keys are
-/// absent after the loss is accepted.
-fn count_absent_keys(mut cluster: Cluster, stopped: ServerId, crashed: ServerId) -> u64 {
+/// absent after the loss is accepted. If `is_released`, the lease of the overwrites loses its scratch slots first.
+fn count_absent_keys(
+    mut cluster: Cluster,
+    stopped: ServerId,
+    crashed: ServerId,
+    is_released: bool,
+) -> u64 {
     let create_puts =
         |byte| (0..KEY_COUNT).map(move |it| create_put(&create_key(it), &[byte; 2000]));
     let worker = cluster.connect_worker();
     cluster.run_for(Duration::from_secs(5));
     execute_all(&mut cluster, worker, create_puts(1));
+    let lease = cluster.get_lease(worker).unwrap();
     let commit_count = cluster.get_statistics(worker).commits;
     create_puts(2).for_each(|put| _ = cluster.submit(worker, put));
     cluster.wait_until(|cluster| cluster.get_statistics(worker).commits > commit_count + 40);
@@ -44,6 +51,16 @@ fn count_absent_keys(mut cluster: Cluster, stopped: ServerId, crashed: ServerId)
     cluster.run_for(Duration::from_secs(10));
     cluster.network.heal_cut(cut);
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    if is_released {
+        for server in [0, 1, 3, 4].map(ServerId).into_iter().filter(|&it| it != stopped) {
+            cluster.run_task(async move |fabric| {
+                let link = fabric.connect(&server.get_address());
+                link.call(&Call::Release { lease }).await.unwrap();
+            });
+        }
+        cluster.run_for(Duration::from_secs(60));
+        assert!(cluster.network.get_event_count("orphaned_claims_found") > 0);
+    }
     [crashed, ServerId(2)].into_iter().for_each(|it| cluster.network.restart_server(it));
     cluster.network.resume_server(stopped, image.as_ref());
     accept_loss(&mut cluster);
@@ -53,7 +70,17 @@ fn count_absent_keys(mut cluster: Cluster, stopped: ServerId, crashed: ServerId)
 #[test]
 fn an_accepted_loss_keeps_the_large_values_of_a_former_primary() {
     let counts = [([6, 11], 1, 4), ([10, 7], 4, 3)].map(|(capacities_mib, stopped, crashed)| {
-        count_absent_keys(create_unequal_pool(capacities_mib), ServerId(stopped), ServerId(crashed))
+        count_absent_keys(
+            create_unequal_pool(capacities_mib),
+            ServerId(stopped),
+            ServerId(crashed),
+            false,
+        )
     });
     assert_eq!(counts, [0, 0]);
+}
+
+#[test]
+fn the_sweep_keeps_the_large_values_that_a_former_primary_links() {
+    assert_eq!(count_absent_keys(create_unequal_pool([6, 11]), ServerId(1), ServerId(4), true), 0);
 }
