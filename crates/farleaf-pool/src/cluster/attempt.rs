@@ -416,7 +416,13 @@ impl<'a> Attempt<'a> {
                     self.check_starts(&lease).await?;
                 }
                 let get_error = || self.get_error(suspect);
-                lease.run_vote(self.joiner, suspect, get_error, wait_until_open()).await?;
+                let have_resumed = self.starts.borrow().iter().flatten().all(Starts::has_resumed);
+                let was_unverified = have_resumed
+                    && !self.fabric.has_bug(SeededBug("evict-verifying-member"))
+                    && lease.check_unverified_images(&get_error()).await?;
+                lease
+                    .run_vote(self.joiner, suspect, was_unverified, get_error, wait_until_open())
+                    .await?;
             }
         }
         self.start_session().await

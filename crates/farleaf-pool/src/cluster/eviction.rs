@@ -39,10 +39,13 @@ impl PartialLease {
     ///
     /// If `cancellation` completes first, it withdraws the report. A ballot is never cancelled, because
     /// the other workers would wait for the proposer of an accepted change.
+    ///
+    /// If `was_unverified`, only an answer of `suspect` can permit its eviction, and that answer outdates the report.
     pub(super) async fn run_vote<T>(
         &self,
         joiner: &Joiner,
         suspect: usize,
+        was_unverified: bool,
         get_error: impl Fn() -> JoinError,
         cancellation: impl Future<Output = T>,
     ) -> Result<T, JoinError> {
@@ -87,6 +90,10 @@ impl PartialLease {
                 error = JoinError::CannotEvict(ChangeError::NoMajority { address });
             } else if tally.has_quorum && is_turn {
                 match self.prepare_eviction(suspect, &error).await {
+                    Ok(_) if was_unverified && !matches!(error, JoinError::Restarted { .. }) => {
+                        joiner.clear_suspect();
+                        return Err(JoinError::Reconfiguring);
+                    }
                     Ok(change) => self.install_next(joiner, Some(&change)).await?,
                     Err(refusal @ JoinError::CannotEvict(_)) => {
                         error = refusal;

@@ -55,6 +55,11 @@ impl Starts {
         Self(starts.iter().map(encode).collect())
     }
 
+    /// Returns whether the server runs from an image.
+    pub(super) fn has_resumed(&self) -> bool {
+        self.0.len() > 1
+    }
+
     pub(super) fn get_latest(&self) -> u64 {
         self.0[self.0.len() - 1]
     }
@@ -322,7 +327,7 @@ impl PartialLease {
         let checks = self.list_links().map(async |(_, link)| {
             let (word, (_, starts)) =
                 futures::try_join!(read_word(link, VERIFIED_START_WORD), describe_server(link))?;
-            Ok::<_, JoinError>(starts.0.len() > 1 && word != starts.get_latest())
+            Ok::<_, JoinError>(starts.has_resumed() && word != starts.get_latest())
         });
         Ok(!try_join_all(checks).await?.contains(&false))
     }

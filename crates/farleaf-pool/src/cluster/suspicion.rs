@@ -113,7 +113,7 @@ impl Suspicion<'_> {
         self.joiner.open_spare_links(self.others);
         let time_limit = timeout / 2 + VOTE_ROUND_TRIPS * fabric.get_round_trip();
         let end = fabric.run_with_timeout(time_limit, reply);
-        let vote = self.others.run_vote(self.joiner, self.suspect, || loss.clone(), end);
+        let vote = self.others.run_vote(self.joiner, self.suspect, false, || loss.clone(), end);
         vote.await.ok().flatten().unwrap_or(Verdict::LeaseLost)
     }
 

@@ -4,7 +4,7 @@ mod newer_servers;
 
 use std::time::Duration;
 
-use farleaf_fabric::Incarnation;
+use farleaf_fabric::{Incarnation, SeededBug};
 use farleaf_pool::cluster::{RecoveryRisk, add_server};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, HostId, Image, RequiredEvent, ServerId, Slowdown};
@@ -113,6 +113,33 @@ fn a_member_is_evicted_after_a_restart_of_all_if_it_has_answered_or_is_empty() {
         let worker = cluster.connect_worker();
         assert!(check_old_value(&mut cluster, worker));
     }
+}
+
+/// Restarts all members, the last one later, and runs `status` at once. Returns how many members are evicted.
+fn count_evictions_after_late_start(delay_ms: u64, bug: Option<SeededBug>) -> u64 {
+    let mut cluster = create_pool(4);
+    cluster.network.options.seeded_bug = bug;
+    let last_image = cluster.network.stop_server(ServerId(3));
+    for server in [0, 1, 2].map(ServerId) {
+        let image = cluster.network.stop_server(server);
+        cluster.network.resume_server(server, image.as_ref());
+    }
+    let workers = [(); 3].map(|()| cluster.start_worker());
+    cluster.run_for(Duration::from_millis(delay_ms));
+    cluster.network.resume_server(ServerId(3), last_image.as_ref());
+    cluster.get_status().unwrap();
+    cluster.run_for(SETTLE_TIME);
+    assert!(workers.into_iter().all(|worker| check_old_value(&mut cluster, worker)));
+    cluster.network.get_event_count("eviction_chosen")
+}
+
+#[test]
+fn the_member_that_starts_last_is_not_evicted_once_it_has_answered() {
+    let count_evictions = |bug| -> u64 {
+        (3000..3800).step_by(50).map(|it| count_evictions_after_late_start(it, bug)).sum()
+    };
+    assert_eq!(count_evictions(None), 0);
+    assert_ne!(count_evictions(Some(SeededBug("evict-verifying-member"))), 0);
 }
 
 #[test]
