@@ -7,7 +7,7 @@
 | --- | --- |
 | A message of 1 MiB was posted at once, and heartbeats waited behind it. A member seemed silent, or the lease expired. | A message starts at 128 KiB. It doubles while it takes at most 100 ms longer than the fastest one, and halves otherwise. |
 | Each message went to the next worker. That one had the timeouts of an idle link, and could have to delegate its values to the previous one. | A call stays with one worker. |
-| A write counted as possibly applied during the transfer of its value, which precedes its commit. | If the session ends during that transfer, the write runs again. |
+| A write counted as possibly applied during the transfer of its value, which precedes its commit. | If the session ends during that transfer, the write runs again, [once](bug-transfer-ends-every-session.md). |
 | One write that timed out behind the others ended the call. | If it was not applied and another has succeeded, it is repeated. A message that takes a quarter of the timeout halves the number of writes in the next. |
 
 With the first three fixes, none of 40 copies failed. Repeating a write with an unknown outcome was rejected: it could take effect twice, around the write of another client.

@@ -58,6 +58,8 @@ struct PendingRequest {
     may_have_applied: bool,
     /// Its commit waits for the transfer of large values, so it has no effect if the session ends now.
     is_transferring: bool,
+    /// A session has ended during its transfer. The transfer may be the cause, so it is repeated only once.
+    was_transfer_interrupted: bool,
     refusal_count: u8,
 }
 
@@ -176,6 +178,7 @@ impl PendingTable {
             running: None,
             may_have_applied: false,
             is_transferring: false,
+            was_transfer_interrupted: false,
             refusal_count: 0,
         };
         let index = state.requests.insert(pending);
@@ -403,7 +406,10 @@ impl PendingTable {
     pub(crate) fn reset_running(&self) -> [Vec<RequestId>; 2] {
         self.flush_results();
         for pending in self.state.borrow_mut().requests.values_mut() {
-            pending.may_have_applied &= !std::mem::take(&mut pending.is_transferring);
+            if std::mem::take(&mut pending.is_transferring) {
+                pending.may_have_applied &= pending.was_transfer_interrupted;
+                pending.was_transfer_interrupted = true;
+            }
         }
         let uncertain = self.state.borrow().list_ids(|pending| pending.may_have_applied);
         if !self.fabric.has_bug(SeededBug("rerun-uncertain-writes")) {

@@ -63,6 +63,30 @@ fn a_write_runs_again_if_its_lease_ends_during_the_transfer_of_its_value() {
     cluster.finish();
 }
 
+#[test]
+fn a_write_whose_transfer_ends_every_session_runs_again_only_once() {
+    let mut options = create_options(None, 16);
+    options.engine.timeout = Duration::from_secs(60);
+    let mut cluster = Cluster::new(1, options);
+    let (worker, value) = (cluster.connect_worker(), vec![7; 64 << 10]);
+    execute_all(&mut cluster, worker, [create_put(b"other", &value)]);
+    let servers = cluster.get_servers();
+    for &server in &servers {
+        cluster.network.set_frame_limit(server, Some((Direction::Requests, 20_000)));
+    }
+    let tag = cluster.submit(worker, create_put(b"parcel", &value));
+    for _ in 0..2 {
+        cluster.run_for(Duration::from_millis(300));
+        assert!(cluster.is_pending(tag));
+        servers.iter().for_each(|&server| cluster.network.reset_connections(worker, server));
+    }
+    cluster.run_for(Duration::from_millis(300));
+    assert_eq!(cluster.get_statistics(worker).sessions_lost, 2);
+    assert!(!cluster.is_pending(tag), "the write runs a third time");
+    servers.iter().for_each(|&server| cluster.network.set_frame_limit(server, None));
+    cluster.finish();
+}
+
 /// A stall lengthens the silence timeout of a worker, and its requests keep renewing its lease.
 #[test]
 fn a_worker_that_loses_its_replies_after_a_stall_frees_its_locks() {
