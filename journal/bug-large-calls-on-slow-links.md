@@ -25,5 +25,6 @@ bytes, although each small write can move a whole leaf. Sizing each message by t
 **Cost.** A batch takes one round per 256 keys instead of 4,096. A `put_many` of 500,000 ascending keys took 2.1 to 3.2 s instead of 1.7 to 1.8, in a test build on a busy host.
 A `get_many` that includes an unavailable key among others fails after two timeouts.
 A link must still carry 1 MiB to both copies within the timeout, besides its other traffic. With 8 workers on 1 MiB/s, 256 lookups of absent keys took 1 to over 3 s.
+The expected failure `a_get_many_of_large_values_ends_at_256_kib_per_second` shows that limit.
 
 **Tests.** `library/slow_links.rs`. Each failed before its fix. The scan above also passed 3 of 3 runs with a rate limit of the kernel.

@@ -16,16 +16,16 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const VALUE_COUNT: u32 = 256;
 const LINK_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 
-/// One direction of a link, with the time at which it is idle again. `None` is an unlimited rate.
-type Throttle = Arc<Mutex<Option<Instant>>>;
+/// One direction of a link, with its bytes per second and the time at which it is idle again. `None` is an unlimited rate.
+type Throttle = Arc<Mutex<Option<(f64, Instant)>>>;
 
 fn forward_bytes(mut input: &TcpStream, mut output: &TcpStream, link: &Throttle) -> io::Result<()> {
     output.set_nodelay(true)?;
     let mut buffer = [0; 16 << 10];
     while let byte_count @ 1.. = input.read(&mut buffer)? {
-        let arrival_time = link.lock().unwrap().as_mut().map(|idle_at| {
-            *idle_at = Instant::now().max(*idle_at)
-                + Duration::from_secs_f64(byte_count as f64 / LINK_BYTES_PER_SECOND);
+        let arrival_time = link.lock().unwrap().as_mut().map(|(rate, idle_at)| {
+            *idle_at =
+                Instant::now().max(*idle_at) + Duration::from_secs_f64(byte_count as f64 / *rate);
             *idle_at
         });
         thread::sleep(arrival_time.map_or(Duration::ZERO, |time| time - Instant::now()));
@@ -63,6 +63,10 @@ fn run_on_slow_link(prepare: impl FnOnce(&Client), action: impl FnOnce(&Client))
     if crate::run_test_in_child_process() {
         return;
     }
+    run_at_link_rate(LINK_BYTES_PER_SECOND, prepare, action);
+}
+
+fn run_at_link_rate(rate: f64, prepare: impl FnOnce(&Client), action: impl FnOnce(&Client)) {
     let cluster =
         TestCluster::start_unformatted(3, |server| server.memory.capacity_bytes = 64 << 20);
     let links: [Throttle; 2] = Default::default();
@@ -71,7 +75,7 @@ fn run_on_slow_link(prepare: impl FnOnce(&Client), action: impl FnOnce(&Client))
     admin::format_pool(&options).unwrap();
     let client = Client::connect(&options).unwrap();
     prepare(&client);
-    links.iter().for_each(|link| *link.lock().unwrap() = Some(Instant::now()));
+    links.iter().for_each(|link| *link.lock().unwrap() = Some((rate, Instant::now())));
     action(&client);
 }
 
@@ -135,6 +139,17 @@ fn a_get_many_of_large_values_ends_on_a_slow_link() {
         let values = client.get_many(create_entries().map(|(key, _)| key)).unwrap();
         let values = values.into_iter().map(|value| value.unwrap().to_vec());
         assert!(values.eq(create_entries().map(|(_, value)| value)));
+    });
+}
+
+/// At 1 MiB/s the call fails only sometimes.
+#[test]
+#[should_panic(expected = "known issue: a get_many times out on a very slow link")]
+fn a_get_many_of_large_values_ends_at_256_kib_per_second() {
+    run_at_link_rate(f64::from(256 << 10), load_entries, |client| {
+        let values = client.get_many(create_entries().map(|(key, _)| key));
+        let values = values.expect("known issue: a get_many times out on a very slow link");
+        assert_eq!(values.len(), VALUE_COUNT as usize);
     });
 }
 
