@@ -17,7 +17,7 @@ use crate::format::overflow::{
     MAX_INLINE_BYTES, decode_reference, encode_reference, get_chunk_capacity,
 };
 use crate::format::split::{SplitHint, split_node};
-use crate::key::{Probe, compare_keys};
+use crate::key::{Probe, compare_keys, count_common_bytes};
 use crate::locks::Guard;
 use crate::pending::RequestId;
 use crate::request::{Bytes, Request, Response};
@@ -102,8 +102,15 @@ impl Load {
     fn find_budget_end(&self, input: &Entries, indexes: Range<usize>) -> usize {
         let mut budget = self.structure.admission.get_load_budget();
         let entries = input.iterate_stored(indexes.clone());
-        indexes.start
-            + entries.take_while(|(key, value)| budget.admit_entry(key, value.bytes)).count()
+        let is_dense = self.structure.worker.options.loads_densely;
+        let mut previous_key = &[][..];
+        let admitted_entries = entries.take_while(|&(key, value)| {
+            // Each commit can leave a partial leaf, so a dense one does not count the prefixes that leaves omit.
+            let previous_key = std::mem::replace(&mut previous_key, key);
+            let prefix_length = if is_dense { count_common_bytes(previous_key, key) } else { 0 };
+            budget.admit_entry(&key[prefix_length..], value.bytes)
+        });
+        indexes.start + admitted_entries.count()
     }
 
     async fn store_all(&self) -> Result<(), Interruption> {

@@ -22,15 +22,10 @@ fn randomize_end(mut key: Vec<u8>, byte_count: usize, seed: u64) -> Vec<u8> {
 
 /// Writes entries until the pool is full, and restores its dump into a pool of the same size.
 fn check_full_pool(create_entry: impl Fn(u64) -> Entry) {
-    check_modified_full_pool(create_entry, |_| {});
+    check_restore(|client| fill_pool(client, create_entry));
 }
 
-fn check_modified_full_pool(
-    create_entry: impl Fn(u64) -> Entry,
-    modify_pool: impl FnOnce(&farleaf::blocking::Client),
-) {
-    let source = start_cluster(8);
-    let client = connect_client(&source.get_options());
+fn fill_pool(client: &Client, create_entry: impl Fn(u64) -> Entry) {
     for start in (0..).step_by(BATCH_SIZE as usize) {
         let results = client.put_many((start..start + BATCH_SIZE).map(&create_entry));
         if let Err(failure) = results {
@@ -41,7 +36,13 @@ fn check_modified_full_pool(
             break;
         }
     }
-    modify_pool(&client);
+}
+
+/// Returns the usage of the restored pool.
+fn check_restore(write_entries: impl FnOnce(&Client)) -> f64 {
+    let source = start_cluster(8);
+    let client = connect_client(&source.get_options());
+    write_entries(&client);
     let expected = collect_entries(client.scan(..));
     drop(client);
     let directory = tempfile::tempdir().unwrap();
@@ -52,7 +53,8 @@ fn check_modified_full_pool(
 
     let target = start_cluster(8);
     let result = admin::restore(&target.get_options().with_threads(4), &path, |_| {});
-    eprintln!("usage: {source_usage:.3} in the source, {:.3} restored", get_usage(&target));
+    let usage = get_usage(&target);
+    eprintln!("usage: {source_usage:.3} in the source, {usage:.3} restored");
     assert_eq!(result.unwrap().entry_count, expected.len() as u64);
     let result = admin::restore(&target.get_options().with_threads(4), &path, |_| {});
     assert_eq!(result.expect("the repetition has failed").entry_count, expected.len() as u64);
@@ -60,6 +62,7 @@ fn check_modified_full_pool(
     assert_pool_is_clean(&target, expected.len());
     connect_client(&target.get_options()).delete_range(..).unwrap();
     assert_pool_is_clean(&target, 0);
+    usage
 }
 
 #[test]
@@ -135,7 +138,8 @@ fn a_full_pool_with_small_entries_between_large_ones_fits() {
         let is_large = index < 40_000 && Rng::with_seed(!index).bool();
         (randomize_end(vec![0; 8], 8, index), vec![1; if is_large { 1000 } else { 8 }])
     };
-    check_modified_full_pool(create_entry, |client| {
+    check_restore(|client| {
+        fill_pool(client, create_entry);
         for start in (0..120_000).step_by(BATCH_SIZE as usize) {
             let entries = (start..start + BATCH_SIZE).map(create_entry);
             let puts = entries.map(|(key, value)| client.as_async().put(key, value));
@@ -154,6 +158,18 @@ fn a_full_pool_with_one_cluster_of_large_values_fits() {
             (format!("{index:0250}").into(), vec![1; value_length])
         });
     }
+}
+
+/// A leaf holds over 1,000 of these keys, and the last leaf of the pool only about 760.
+#[test]
+fn keys_with_a_long_common_prefix_take_less_space_than_after_a_load() {
+    let usage = check_restore(|client| {
+        let entries =
+            (0..).map(|it| (format!("{it:0250}"), vec![1; if it < 1200 { 1025 } else { 0 }]));
+        let error = client.bulk_load(entries).unwrap_err().error;
+        assert!(matches!(error, Error::PoolFull | Error::Incomplete(Cause::PoolFull)), "{error}");
+    });
+    assert!(usage < 0.95, "usage is {usage}");
 }
 
 /// Both pools have the same leaves, and the source has taken its last inner nodes from the reserve.
