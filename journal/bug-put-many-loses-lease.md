@@ -12,6 +12,9 @@
 
 With the first three fixes, none of 40 copies failed. Repeating a write with an unknown outcome was rejected: it could take effect twice, around the write of another client.
 
+A model-run test then found that messages of small values doubled the limit too, so a call with large values after them failed in 9 of 12 runs at 768 KiB/s. The limit now grows only
+to twice the size of a fast message (`small_messages_do_not_raise_the_limit`). At 512 KiB/s even the second message takes too long, and the call fails.
+
 **Cost.** Up to three more messages per call, and a copy of each entry. A call that includes an unavailable key can fail one timeout later.
 
 **Tests.** `a_write_runs_again_if_its_lease_ends_during_the_transfer_of_its_value`, `the_size_of_messages_follows_the_rate_of_the_link_and_not_its_latency` and `library/slow_links.rs`.

@@ -83,7 +83,7 @@ impl Client {
             let requests = message.iter().cloned().map(Request::Write).collect();
             let started_at = Instant::now();
             let outcomes = call.submit_batch(thread_index, requests).await;
-            limit.record_duration(started_at.elapsed());
+            limit.record_duration(message.iter().map(measure_write).sum(), started_at.elapsed());
             let outcomes = outcomes.unwrap_or_else(|error| vec![Err(error)]);
             may_have_applied |= outcomes
                 .iter()
@@ -129,12 +129,18 @@ impl MessageLimit {
         Self { max_bytes: MIN_MESSAGE_BYTES, shortest_duration: Duration::MAX }
     }
 
-    fn record_duration(&mut self, duration: Duration) {
+    /// A message of few bytes does not show that the link carries many.
+    fn record_duration(&mut self, byte_count: usize, duration: Duration) {
         self.shortest_duration = self.shortest_duration.min(duration);
         let is_slow = duration - self.shortest_duration > MAX_TRANSFER_TIME;
-        let max_bytes = if is_slow { self.max_bytes / 2 } else { self.max_bytes * 2 };
+        let max_bytes =
+            if is_slow { self.max_bytes / 2 } else { self.max_bytes.max(byte_count * 2) };
         self.max_bytes = max_bytes.clamp(MIN_MESSAGE_BYTES, MAX_MESSAGE_BYTES);
     }
+}
+
+fn measure_write(write: &Write) -> usize {
+    write.key.len() + write.value.as_ref().map_or(0, Bytes::len)
 }
 
 /// Removes as many of `writes` as one message holds.
@@ -148,7 +154,7 @@ fn take_message(
         && byte_count < max_bytes
         && let Some(write) = writes.pop_front()
     {
-        byte_count += write.key.len() + write.value.as_ref().map_or(0, Bytes::len);
+        byte_count += measure_write(&write);
         message.push(write);
     }
     message
@@ -190,11 +196,19 @@ mod tests {
         let send_message = |_| {
             let byte_count = limit.max_bytes;
             limit.record_duration(
+                byte_count,
                 latency + Duration::from_secs(byte_count as u64) / bytes_per_second,
             );
             byte_count
         };
         (0..20).map(send_message).max()
+    }
+
+    #[test]
+    fn small_messages_do_not_raise_the_limit() {
+        let mut limit = MessageLimit::new();
+        (0..3).for_each(|_| limit.record_duration(5000, Duration::from_millis(7)));
+        assert_eq!(limit.max_bytes, MIN_MESSAGE_BYTES);
     }
 
     #[test]
