@@ -28,7 +28,7 @@ Of 200 simulated runs, 7 lost keys without a revocation, and none does now. On r
   rolled it back and written to the old leaf. The range of the new leaf is dropped, unless a settlement has found it linked. A fix needs a lock word that names both leases, and was not built.
 - A third loss leaves a group without a copy. A leaf of a former primary may have been split into that group, whose writes are gone, so keeping it could serve replaced values.
 
-A leaf of a former primary also loses the range of a leaf that a later eviction has made uncertain. Only a unit test reaches that.
+A leaf of a former primary also loses the range of a leaf that a later eviction has made uncertain [before its settlement](bug-leaves-of-two-evictions-exclude-each-other.md).
 
 **Tests.** `former_members/random_commits.rs` and the unit tests of `salvage/survey.rs`. `an_accepted_loss_keeps_the_entries_of_splits_that_were_being_rolled_back` is expected to fail,
 and `a_lost_group_discards_the_locked_leaves` shows the third loss.

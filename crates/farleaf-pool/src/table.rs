@@ -3,7 +3,7 @@
 //! Word 0 counts the nodes that are not free, and in its high half those that are claimed, so that a search for
 //! free nodes reads one word per table. Word 1 has the epoch of the last reset, and in its high half the removal epoch and a flag. Node `i` of the group has its generation and its
 //! state at byte `16 * i`.
-//! The high half of the generation word of an uncertain node has the tag of its lock holder. A table of zeros is valid and describes nodes that were never used.
+//! The high half of the generation word of an uncertain node has the tag of its lock holder and a flag. A table of zeros is valid and describes nodes that were never used.
 
 use farleaf_fabric::{Epoch, LeaseId};
 
@@ -16,6 +16,8 @@ pub const GROUP_CAPACITY: u32 = GROUP_NODES - 1;
 
 /// The flag beside the removal epoch. See [`Table::is_from_former_backup`].
 const FORMER_BACKUP_BIT: u32 = 1 << 31;
+/// The flag beside the tag of a lock holder. See [`Table::was_in_use`].
+const IN_USE_BIT: u32 = 1 << 31;
 
 const _: () = assert!(GROUP_NODES as usize * ENTRY_BYTES == NODE_BYTES);
 
@@ -42,7 +44,7 @@ pub struct LeaseTag(u32);
 
 impl From<LeaseId> for LeaseTag {
     fn from(id: LeaseId) -> Self {
-        Self((id.0 ^ id.0 >> 32) as u32)
+        Self((id.0 ^ id.0 >> 32) as u32 & !IN_USE_BIT)
     }
 }
 
@@ -136,14 +138,26 @@ impl Table {
 
     /// Returns the tag of the lease that had locked the uncertain `node` on a former primary, unless it was rolling it back.
     pub fn get_lock_holder(&self, node: NodeId) -> Option<LeaseTag> {
-        let tag = u32::from_le_bytes(self.0[get_entry_offset(node)..].as_chunks().0[1]);
+        let tag = self.get_uncertainty_bits(node) & !IN_USE_BIT;
         (tag != 0).then_some(LeaseTag(tag))
     }
 
-    /// The tag stays until the next [`Table::set_entry`] of `node`.
-    pub fn set_lock_holder(&mut self, node: NodeId, holder: LeaseId) {
-        self.0[get_entry_offset(node)..].as_chunks_mut().0[1] =
-            LeaseTag::from(holder).0.to_le_bytes();
+    /// Returns whether the uncertain `node` had the state [`NodeState::InUse`] on its former member.
+    pub fn was_in_use(&self, node: NodeId) -> bool {
+        self.get_uncertainty_bits(node) & IN_USE_BIT != 0
+    }
+
+    fn get_uncertainty_bits(&self, node: NodeId) -> u32 {
+        u32::from_le_bytes(self.0[get_entry_offset(node)..].as_chunks().0[1])
+    }
+
+    /// Makes the allocated `node` uncertain. Its tag and its flag stay until its next [`Table::set_entry`].
+    pub fn mark_uncertain(&mut self, node: NodeId, lock_holder: Option<LeaseId>) {
+        let entry = self.get_entry(node);
+        let flag = if entry.state == NodeState::InUse { IN_USE_BIT } else { 0 };
+        let tag = lock_holder.map_or(0, |id| LeaseTag::from(id).0);
+        self.set_entry(node, TableEntry { state: NodeState::UNCERTAIN, ..entry });
+        self.0[get_entry_offset(node)..].as_chunks_mut().0[1] = (tag | flag).to_le_bytes();
     }
 
     /// Returns the entry of `node`, which must be in this group.

@@ -323,14 +323,9 @@ impl<'a> Evidence<'a> {
         for node in list_used_nodes(table, &entries).into_iter().filter(may_differ) {
             match entries.get_entry(node) {
                 TableEntry { state: NodeState::Free, .. } => free_nodes.push(node),
-                entry => {
-                    entries.set_entry(node, TableEntry { state: NodeState::UNCERTAIN, ..entry });
-                    let lock_word = get_lock_word(&node);
-                    if let Some(holder) = get_lock_holder(lock_word)
-                        && lock_word & ROLLBACK_BIT == 0
-                    {
-                        entries.set_lock_holder(node, holder);
-                    }
+                _ => {
+                    let lock_word = Some(get_lock_word(&node)).filter(|it| it & ROLLBACK_BIT == 0);
+                    entries.mark_uncertain(node, lock_word.and_then(get_lock_holder));
                 }
             }
         }

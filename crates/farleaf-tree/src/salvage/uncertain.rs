@@ -159,7 +159,8 @@ impl Overlaps {
             });
             if let Some(highest) = successors.clone().max_by_key(|other| other.get_sort_key()) {
                 // Such a leaf is of the last commit of `leaf`, or of the commit that has absorbed it.
-                let is_of_last_commit = is_of_lock_holder(highest) == Some(true)
+                let is_of_last_commit = highest.was_in_use
+                    || is_of_lock_holder(highest) == Some(true)
                     || has_earlier_claim(highest) && is_unchanged(highest, &leaf)
                     || !leaf.is_restored()
                         && leaf.get_claimant().is_some_and(|id| highest.get_claimant() == Some(id));
