@@ -38,3 +38,16 @@ The same runs with 0e68dce, on a host whose other guests delayed both commits:
 | RESP insert p99, ms | 3.17, 2.75, 2.69 | 3.42, 3.36, 3.13 |
 
 The overload completed 7% less in the median, which is within the noise. The RESP p99 was higher in all three pairs, by 22% in the median.
+
+## All fixes
+
+| Figure | b4c00d9 | 861e8fe |
+| --- | --- | --- |
+| Lookup p99 at 5M, ms | 3.81, 3.20, 5.05 | 4.48, 3.81, 3.97 |
+| Insert p99 at 5M, ms | 6.78, 5.95, 8.57 | 8.06, 6.78, 7.04 |
+| Scan p99 at 5M, ms | 4.22, 3.71, 5.25 | 4.86, 4.35, 4.35 |
+| Completed of 12M, million per second | 8.47, 8.47, 8.20 | 8.01, 7.76, 8.17 |
+| RESP lookup p99, ms | 1.63, 1.58, 1.68 | 1.84, 1.71, 1.77 |
+| RESP insert p99, ms | 2.62, 2.53, 2.69 | 2.98, 2.78, 2.98 |
+
+The overload completed 5% less in the median. The RESP p99 was higher in all three pairs, by 9% for lookups and 14% for inserts. The latencies at 5M are within the noise.
