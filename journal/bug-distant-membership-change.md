@@ -9,3 +9,5 @@
 **Fix.** Only an error that has occurred, or the timeout, ends the join. No other caller substitutes an error before its timeout.
 
 **Test.** `a_drain_succeeds_with_a_round_trip_of_100_ms`.
+
+**What remains.** In one run each, `restore` timed out at a round trip of 300 ms, and `add` called its server unreachable at 600 ms. Neither was traced, and neither has a test.

@@ -19,6 +19,9 @@ The cost is one test of an empty map per applied write.
 
 A delete, a compare-and-swap whose condition holds, and a put among writes that return the previous value all have an effect that the next write shows. They still time out.
 
+A model-run test showed that for the put even if the slow workers are the majority: four threads with 60 or 100 ms of delay failed most of their `SET`s beside a near `SET ... GET`.
+On b4c00d9 they succeed, and the near writes take up to 1.07 s instead.
+
 The holder must know that their call has not returned. It can learn that in two ways only, and we rejected both:
 
 - It blocks the key for one round trip of the slow worker. Each such write then stalls all others, which is [another bug](bug-slow-holders.md).

@@ -496,6 +496,36 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a frozen leaf yields to a rolled-back split")]
+    fn a_frozen_leaf_keeps_the_range_of_an_earlier_rolled_back_split() {
+        let list_fences = |is_frozen| {
+            let (mut group, node_id) = (GroupNodes::default(), NodeId(ROOT.node.0 + 1));
+            let create_leaf = |low: &[u8], high: &[u8]| Node {
+                low: Bytes::from_slice(low),
+                high: Bytes::from_slice(high),
+                ..Node::default()
+            };
+            let left = Some(Child::new(Pointer { node: node_id, generation: 1 }, None));
+            let leaves = [
+                (Node { is_frozen, ..create_leaf(b"", b"c") }, UNCERTAIN_IN_USE),
+                (create_leaf(b"", b"b"), NodeState::Claimed(LeaseId(5))),
+                (Node { left, ..create_leaf(b"c", b"") }, NodeState::InUse),
+            ];
+            for (index, (leaf, state)) in (0..).zip(&leaves) {
+                group.removal_epoch = if index == 0 { 4 } else { 0 };
+                add_node(&mut group, NodeId(node_id.0 + index), leaf, *state);
+            }
+            list_uncertain_fences(group, true)
+        };
+        assert_eq!(list_fences(false), [""]);
+        assert_eq!(
+            list_fences(true),
+            [""],
+            "known issue: a frozen leaf yields to a rolled-back split"
+        );
+    }
+
+    #[test]
     fn a_leaf_of_an_earlier_lease_stays_only_if_no_leaf_can_have_a_later_write() {
         let claimed = NodeState::Claimed(EARLIER_LEASE);
         let leaves = [
