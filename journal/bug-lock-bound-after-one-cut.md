@@ -30,3 +30,6 @@ Any takeover needs some round trips, so no protocol keeps a bound in seconds on 
 ## Tests
 
 `inserts_finish_within_2_s_of_a_cut_at_a_round_trip_of_20_ms` passes with 1.6 s, and the same test at 60 ms is the expected failure. The audit is unchanged.
+
+**On real processes.** In 30 minutes of `chaos` on 861e8fe with seed 4066866776, a write waited more than 2 s after 2 of 277 faults: a cut of a compute server at 728 s, and one of a link 7 s later.
+Other programs overloaded the host at that time. The cause was not traced. No write was lost, and no answer was wrong.

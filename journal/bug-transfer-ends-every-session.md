@@ -6,6 +6,6 @@
 
 **Cause.** The heartbeats waited behind the values of one commit, so the transfer itself ended the session. The next session posted the same values.
 
-**Fix.** A write runs again only once. At such a rate the pipeline still fails, as it does on b4c00d9.
+**Fix.** A write runs again only once. At such a rate the pipeline still fails, as it does on b4c00d9, and with an unknown outcome although no commit has begun.
 
 **Test.** `a_write_whose_transfer_ends_every_session_runs_again_only_once`.
