@@ -6,7 +6,7 @@ mod recovery;
 use std::collections::BTreeSet;
 
 use farleaf_fabric::control::ServerInfo;
-use farleaf_fabric::{Epoch, Incarnation};
+use farleaf_fabric::{Epoch, FormatLevel, Incarnation};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::recovery::{MAX_SUCCESSORS, Successor};
@@ -98,6 +98,8 @@ impl Configuration {
         }
         let capacities: Vec<_> = servers.iter().map(|(_, info)| info.capacity_bytes).collect();
         let mut configuration = Self {
+            level: FormatLevel::LATEST,
+            level3_body: None,
             epoch: Epoch(1),
             pool_id,
             checksum_key,
@@ -127,8 +129,7 @@ impl Configuration {
 
     /// Returns the next configuration. A proposer proposes only a change that this accepts.
     pub(super) fn apply(&self, change: &Change) -> Result<Self, ChangeError> {
-        let mut next = self.clone();
-        next.epoch = self.get_next_epoch();
+        let mut next = Self { epoch: self.get_next_epoch(), level3_body: None, ..self.clone() };
         match change {
             Change::Evict { address } => next.evict_member(address)?,
             Change::Reinstate => next.reinstate_member(),

@@ -1,7 +1,9 @@
 //! The members of a pool and the replicas of its shards, in one epoch.
 
+use std::sync::Arc;
+
 use farleaf_fabric::control::ServerInfo;
-use farleaf_fabric::{Epoch, Incarnation};
+use farleaf_fabric::{Epoch, FormatLevel, Incarnation};
 use serde::{Deserialize, Serialize};
 
 use super::transfers::Progress;
@@ -248,6 +250,11 @@ pub struct LossRecord {
 /// The members and the placement of a pool in one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Configuration {
+    /// The formats that workers may write.
+    pub level: FormatLevel,
+    /// The stored bytes, if Farleaf 0.5.0 has chosen this configuration. All copies of a record must be equal.
+    #[serde(skip)]
+    pub(super) level3_body: Option<Arc<[u8]>>,
     /// The number of this configuration. The first is 1.
     pub epoch: Epoch,
     /// The identity of the pool, which never changes.

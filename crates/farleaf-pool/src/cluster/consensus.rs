@@ -19,7 +19,7 @@ use super::error::JoinError;
 use super::joiner::Joiner;
 use super::lease::PartialLease;
 use super::metadata::{
-    ACCEPTOR_WORD, PROPOSAL_SLOT_COUNT, Record, RecordSlot, read_word, wait_for_verb,
+    ACCEPTOR_WORD, PROPOSAL_SLOT_COUNT, Proposal, Record, RecordSlot, read_word, wait_for_verb,
 };
 
 type Promise<'a> = (&'a Rc<Link>, AcceptorState);
@@ -41,7 +41,7 @@ impl PartialLease {
         let reads = states.filter(|(_, state)| state.has_accepted()).map(|((_, link), state)| {
             RecordSlot::for_proposal(self.configuration.epoch, state.accepted).read(link)
         });
-        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+        Ok(try_join_all(reads).await?.into_iter().flatten().map(|it: Proposal| it.change).collect())
     }
 
     /// Returns whether a member has accepted a change. Such a change is completed promptly.
@@ -70,16 +70,20 @@ impl PartialLease {
         change: Option<&Change>,
     ) -> Result<Option<Rc<Configuration>>, JoinError> {
         let (stored, words) = try_join(self.read_stored_next(), self.read_acceptor_words()).await?;
-        let next = match stored {
+        // Farleaf 0.5.0 may have stored its result on so few members that another one is chosen.
+        let has_accepted = words
+            .iter()
+            .any(|&it| AcceptorState::decode(it, self.configuration.epoch).has_accepted());
+        let next = match stored.filter(|it| it.level3_body.is_none() || !has_accepted) {
             Some(next) => next,
             None => {
                 let Some(chosen) = self.run_ballot(change, words).await? else {
                     self.fabric.count_event("ballot_preempted");
                     return Ok(None);
                 };
-                let next = self.configuration.apply(&chosen).expect("its proposer validated it");
-                tracing::info!(epoch = next.epoch.0, change = ?chosen, "chose a configuration");
-                self.fabric.count_event(get_event_name(&chosen));
+                let next = self.find_result(&chosen).await?;
+                tracing::info!(epoch = next.epoch.0, change = ?chosen.change, "chose a configuration");
+                self.fabric.count_event(get_event_name(&chosen.change));
                 next
             }
         };
@@ -97,33 +101,71 @@ impl PartialLease {
         Ok(next.await?.inspect(|_| self.fabric.count_event("stored_configuration_adopted")))
     }
 
-    /// Returns the change that a majority has accepted in a new ballot. `words` are the acceptor words.
+    /// Returns the next configurations that the open members have stored.
+    async fn read_all_stored_next(&self) -> Result<Vec<Configuration>, JoinError> {
+        let slot = RecordSlot::for_configuration(self.configuration.get_next_epoch());
+        let reads = self.list_links().map(|(_, link)| slot.read(link));
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+
+    /// Returns the configuration that the proposer of `proposal` has computed. If this release computes another,
+    /// it is only available once a worker has stored it.
+    async fn find_result(&self, proposal: &Proposal) -> Result<Configuration, JoinError> {
+        let is_result = |next: &Configuration| {
+            proposal
+                .result_checksum
+                .is_none_or(|it| it == Record::from_configuration(next).checksum)
+        };
+        let computed = self.configuration.apply(&proposal.change).ok().filter(is_result);
+        let stored = match proposal.result_checksum.and(computed.as_ref()) {
+            Some(_) => None,
+            None => self.read_all_stored_next().await?.into_iter().find(is_result),
+        };
+        stored.or(computed).ok_or_else(|| {
+            self.fabric.count_event("proposal_result_mismatch");
+            JoinError::ResultMismatch { epoch: self.configuration.get_next_epoch() }
+        })
+    }
+
+    fn create_proposal(&self, change: &Change) -> Proposal {
+        let next = self.configuration.apply(change).expect("the caller has validated the change");
+        let result_checksum = Some(Record::from_configuration(&next).checksum);
+        Proposal { change: change.clone(), result_checksum }
+    }
+
+    /// Returns the proposal that a majority has accepted in a new ballot. `words` are the acceptor words.
     async fn run_ballot(
         &self,
         change: Option<&Change>,
         words: Vec<u64>,
-    ) -> Result<Option<Change>, JoinError> {
+    ) -> Result<Option<Proposal>, JoinError> {
         let epoch = self.configuration.epoch;
         let quorum_size = self.configuration.get_quorum_size().min(self.list_links().count());
         let Some((ballot, promises)) = self.collect_promises(words).await? else { return Ok(None) };
         if promises.len() < quorum_size {
             return Ok(None);
         }
-        let change = match find_latest_accepted(&promises) {
+        let proposal = match find_latest_accepted(&promises) {
             Some((link, state)) => {
                 self.fabric.count_event("accepted_change_adopted");
                 RecordSlot::for_proposal(epoch, state.accepted).read(link).await?
             }
-            None => change.filter(|it| !it.excludes_session() || ballot < SESSION_BALLOT).cloned(),
+            None => change
+                .filter(|it| !it.excludes_session() || ballot < SESSION_BALLOT)
+                .map(|it| self.create_proposal(it)),
         };
-        let Some(change) = change else { return Ok(None) };
-        let record = RecordSlot::for_proposal(epoch, ballot).encode(&change);
+        let Some(mut proposal) = proposal else { return Ok(None) };
+        if proposal.result_checksum.is_none() {
+            let next = self.find_result(&proposal).await?;
+            proposal.result_checksum = Some(Record::from_configuration(&next).checksum);
+        }
+        let record = RecordSlot::for_proposal(epoch, ballot).encode(&proposal);
         let acceptances = promises.iter().map(|&(link, state)| {
             record.write(link);
             swap_word(link, state.encode(epoch), state.accept_promised().encode(epoch))
         });
         let accepted_count = try_join_all(acceptances).await?.into_iter().filter(|&x| x).count();
-        Ok((accepted_count >= quorum_size).then_some(change))
+        Ok((accepted_count >= quorum_size).then_some(proposal))
     }
 
     /// Returns a new ballot and the members that have promised it to this proposer.

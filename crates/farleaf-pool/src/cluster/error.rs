@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use farleaf_fabric::{Epoch, Link, LinkError};
+use farleaf_fabric::{Epoch, FormatLevel, Link, LinkError};
 
 use super::configuration::{MAX_ADDRESS_BYTES, MAX_MEMBERS, MIN_MEMBERS};
-use super::metadata::{MAX_SCRATCH_SLOTS, POOL_FORMAT_VERSION};
+use super::metadata::MAX_SCRATCH_SLOTS;
 use super::risk::RecoveryRisk;
 
 const SILENCE_REASON: &str = "no reply";
@@ -25,10 +25,18 @@ pub enum JoinError {
     #[error("memory server {address} is not formatted: run `farleaf init`")]
     NotFormatted { address: String },
     #[error(
-        "memory server {address} has pool format version {version}, and this program needs version \
-         {POOL_FORMAT_VERSION}"
+        "the pool of memory server {address} has format level {version}, and this program supports levels \
+         {} to {}: use the release that the pool runs",
+        FormatLevel::LEVEL_3,
+        FormatLevel::LATEST
     )]
     FormatVersion { address: String, version: u32 },
+    #[error(
+        "this program cannot compute the configuration that another release has proposed for epoch {}: \
+         start a compute server of that release",
+        epoch.0
+    )]
+    ResultMismatch { epoch: Epoch },
     #[error("memory server {address} has no valid configuration for epoch {}", epoch.0)]
     DamagedConfiguration { address: String, epoch: Epoch },
     #[error("memory server {address} belongs to another pool")]

@@ -1,16 +1,15 @@
-//! The layout of the metadata region, and its checksummed records.
+//! The layout of the metadata region.
+
+mod level3;
+mod record;
 
 use farleaf_fabric::wire::{METADATA_REGION_BYTES, WORD_BYTES};
-use farleaf_fabric::{Address, Epoch, Link, Region, ReplyData, Ticket};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use farleaf_fabric::{Address, Link, Region, ReplyData, Ticket};
 
-use super::configuration::{Configuration, MAX_EXTENTS};
+pub(super) use self::record::{Proposal, Record, RecordSlot};
+use super::configuration::MAX_EXTENTS;
 use super::error::JoinError;
 
-/// Version of everything that a pool stores: metadata, tables, nodes and scratch slots.
-pub(super) const POOL_FORMAT_VERSION: u32 = 3;
 pub(super) const MAX_SCRATCH_SLOTS: u32 = 32_768;
 pub(super) const PROPOSAL_SLOT_COUNT: u32 = 256;
 /// The default number of scratch slots. With more, one certificate can replace another.
@@ -107,98 +106,4 @@ pub(super) fn post_probe_read(link: &Link, byte_count: usize) -> Ticket {
 /// Reads the word at `address`.
 pub(super) async fn read_word(link: &Link, address: Address) -> Result<u64, JoinError> {
     Ok(wait_for_verb(link, link.read(address, WORD_BYTES)).await?.get_word(0))
-}
-
-/// The tag, then the format version and the body length, then the checksum of the body.
-const HEADER_BYTES: usize = 3 * WORD_BYTES;
-
-/// The location and the expected tag of a record.
-#[derive(Clone, Copy)]
-pub(super) struct RecordSlot {
-    address: Address,
-    capacity_bytes: usize,
-    tag: u64,
-}
-
-impl RecordSlot {
-    pub(super) fn for_configuration(epoch: Epoch) -> Self {
-        let offset = epoch.0 % CONFIGURATION_SLOT_COUNT * CONFIGURATION_SLOT_BYTES as u64;
-        let address = CONFIGURATIONS.add_offset(offset);
-        Self { address, capacity_bytes: CONFIGURATION_SLOT_BYTES, tag: epoch.0 }
-    }
-
-    pub(super) fn for_proposal(epoch: Epoch, ballot: u32) -> Self {
-        let offset = u64::from(ballot % PROPOSAL_SLOT_COUNT) * PROPOSAL_SLOT_BYTES as u64;
-        let tag = epoch.0 << 24 | u64::from(ballot);
-        Self { address: PROPOSALS.add_offset(offset), capacity_bytes: PROPOSAL_SLOT_BYTES, tag }
-    }
-
-    /// Returns whether [`RecordSlot::encode`] accepts `value`.
-    pub(super) fn can_store(self, value: &impl Serialize) -> bool {
-        let body = postcard::to_stdvec(value).expect("a Vec accepts every write");
-        HEADER_BYTES + body.len() <= self.capacity_bytes
-    }
-
-    pub(super) fn encode(self, value: &impl Serialize) -> Record {
-        let mut body = postcard::to_stdvec(value).expect("a Vec accepts every write");
-        body.resize(body.len().next_multiple_of(WORD_BYTES), 0);
-        assert!(HEADER_BYTES + body.len() <= self.capacity_bytes, "a record exceeds its slot");
-        let size_word = u64::from(POOL_FORMAT_VERSION) | (body.len() as u64) << 32;
-        let words = [self.tag, size_word, xxh3_64_with_seed(&body, self.tag)];
-        Record { address: self.address, header: words.map(u64::to_le_bytes).concat(), body }
-    }
-
-    /// Returns the record, or `None` if the slot holds another tag or a damaged record.
-    pub(super) async fn read<T: DeserializeOwned>(
-        self,
-        link: &Link,
-    ) -> Result<Option<T>, JoinError> {
-        let header = wait_for_verb(link, link.read(self.address, HEADER_BYTES)).await?;
-        let (version, length) = (header.get_word(1) as u32, (header.get_word(1) >> 32) as usize);
-        if header.get_word(0) != self.tag || version == 0 {
-            return Ok(None);
-        }
-        if version != POOL_FORMAT_VERSION {
-            return Err(JoinError::FormatVersion { address: link.get_address().into(), version });
-        }
-        if length > self.capacity_bytes - HEADER_BYTES || !length.is_multiple_of(WORD_BYTES) {
-            return Ok(None);
-        }
-        let body_address = self.address.add_offset(HEADER_BYTES as u64);
-        let body = wait_for_verb(link, link.read(body_address, length)).await?;
-        let is_intact = xxh3_64_with_seed(&body, self.tag) == header.get_word(2);
-        Ok(is_intact.then(|| postcard::from_bytes(&body).ok()).flatten())
-    }
-}
-
-/// An encoded record. All writers of one tag write the same bytes, so they may overlap.
-pub(super) struct Record {
-    address: Address,
-    header: Vec<u8>,
-    body: Vec<u8>,
-}
-
-impl Record {
-    pub(super) fn from_configuration(configuration: &Configuration) -> Self {
-        RecordSlot::for_configuration(configuration.epoch).encode(configuration)
-    }
-
-    /// Posts the body and then the header, so that a header implies its body.
-    pub(super) fn write(&self, link: &Link) -> Ticket {
-        link.write(self.address.add_offset(HEADER_BYTES as u64), &self.body);
-        link.write(self.address, &self.header)
-    }
-
-    /// Writes the record unless its header is present.
-    pub(super) async fn write_if_absent(&self, link: &Link) -> Result<(), JoinError> {
-        if !self.check_present(link).await? {
-            wait_for_verb(link, self.write(link)).await?;
-        }
-        Ok(())
-    }
-
-    /// Returns whether the server of `link` has the header of the record.
-    pub(super) async fn check_present(&self, link: &Link) -> Result<bool, JoinError> {
-        Ok(*wait_for_verb(link, link.read(self.address, HEADER_BYTES)).await? == *self.header)
-    }
 }

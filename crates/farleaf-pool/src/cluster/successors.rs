@@ -11,7 +11,7 @@ use super::configuration::{MAX_ADDRESS_BYTES, Member};
 use super::contact::Contact;
 use super::error::{ChangeError, JoinError};
 use super::lease::PartialLease;
-use super::metadata::RecordSlot;
+use super::metadata::Proposal;
 
 impl PartialLease {
     /// Returns the result of `create_change` for the restarted servers at the addresses of the members
@@ -40,7 +40,7 @@ impl PartialLease {
             .filter(|it| configuration.find_address(it).is_none() && it.len() <= MAX_ADDRESS_BYTES);
         loop {
             let change = create_change(successors.clone());
-            if !RecordSlot::for_proposal(configuration.epoch, 0).can_store(&change) {
+            if !Proposal::can_store(&change) {
                 return Err(ChangeError::NoRoomForLostShards);
             }
             let Err(error) = configuration.apply(&change) else { return Ok(change) };

@@ -85,7 +85,7 @@ fn change_configuration_word(pool: &Pool, server: ServerId, index: usize, addend
     let memory = pool.network.get_memory(server).unwrap();
     let words = memory.get_words(Address { region: Region::Metadata, offset: 0 }, 2 << 20).unwrap();
     // The header is the epoch, and then a word whose low half is the format version.
-    let is_header = |pair: &[_]| matches!(pair, [a, b] if load(a) == 1 && load(b) as u32 == 3);
+    let is_header = |pair: &[_]| matches!(pair, [a, b] if load(a) == 1 && load(b) as u32 == 4);
     words[words.windows(2).position(is_header).unwrap() + index].fetch_add(addend, Relaxed);
 }
 
@@ -99,7 +99,7 @@ fn another_format_version_is_a_permanent_error() {
     pool.servers.iter().for_each(|&server| change_configuration_word(&pool, server, 1, 1));
     let addresses = pool.get_addresses();
     let error = get_join_error(&mut pool.network, &addresses).unwrap();
-    assert!(error.is_permanent() && error.to_string().contains("pool format version 4"), "{error}");
+    assert!(error.is_permanent() && error.to_string().contains("has format level 5"), "{error}");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use farleaf_fabric::Incarnation;
 use fastrand::Rng;
 
 use super::*;
-use crate::cluster::metadata::{Record, RecordSlot};
+use crate::cluster::metadata::{Proposal, Record};
 use crate::table::Table;
 
 fn describe_server(index: usize, capacity_bytes: u64) -> (String, ServerInfo) {
@@ -41,7 +41,7 @@ fn create_eviction(configuration: &Configuration, member: usize) -> Change {
 fn apply_checked(old: &Configuration, change: &Change) -> Result<Configuration, ChangeError> {
     let new = old.apply(change)?;
     Record::from_configuration(&new);
-    RecordSlot::for_proposal(old.epoch, 1).encode(change);
+    assert!(Proposal::can_store(change));
     let identify = |it: &Configuration, replica: Replica| {
         let member = &it.members[replica.get_member_index()];
         assert!(replica.extent < member.extent_count && replica.extent < member.clean_extent_start);

@@ -1,0 +1,28 @@
+//! The format levels of a pool.
+
+use serde::{Deserialize, Serialize};
+
+/// Selects the formats that the programs of a pool may write. A pool has one level, which only an
+/// upgrade raises. A release supports two consecutive levels, so it runs beside the previous release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FormatLevel(pub u32);
+
+impl FormatLevel {
+    /// The level of the pools that Farleaf 0.5.0 has created.
+    pub const LEVEL_3: Self = Self(3);
+    /// The first level with rolling upgrades.
+    pub const LEVEL_4: Self = Self(4);
+    /// The highest level that this release supports, and that of its new pools.
+    pub const LATEST: Self = Self::LEVEL_4;
+
+    /// Returns the level that an upgrade from this one reaches.
+    pub fn get_next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl std::fmt::Display for FormatLevel {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
