@@ -19,5 +19,5 @@ Each program ran once, with 32 test threads on six cores of a busy host.
 
 The tests also compete for cores. With 32 test threads on three busy cores, and pauses of the process of 50 to 150 ms, one test lost its lease and one had no `MGET` finish in time.
 
-**Fix.** `.ci/run-test-program` runs at most three tests at once in every crate that reads a clock. That reduces the contention, and changes no workload, limit or assertion.
+**Fix.** CI runs each test in a process of its own, and at most four at once in the crates that read a clock. An earlier runner script allowed three in one process. That reduces the contention, and changes no workload, limit or assertion.
 One at a time would remove it, but `library`, `server` and `commands` then took 764 s together on six shared cores.
