@@ -171,7 +171,7 @@ def test_dump_and_restore_carry_every_entry_both_ways(
         cluster.run_program(EXECUTABLE, "restore", path)
         assert_entries_equal(cluster, EXECUTABLE, expected)
         assert_lookups_equal(cluster, expected)
-        cluster.run_program(EXECUTABLE, "dump", "--format-version", "1", path)
+        cluster.run_program(EXECUTABLE, "dump", "--overwrite", "--format-version", "1", path)
     with start_cluster(None, old_executable) as cluster:
         cluster.run_program(old_executable, "restore", path)
         assert_entries_equal(cluster, old_executable, expected)
@@ -195,7 +195,7 @@ def test_repeated_upgrades_on_the_same_ports_keep_the_images_and_revive_no_key(
             assert_entries_equal(cluster, executable, expected)
             cluster.run_program(executable, "delete", "abcd"[index])
             del expected["abcd"[index].encode()]
-            options = ["--format-version", "1"] if executable == EXECUTABLE else []
+            options = ["--overwrite", "--format-version", "1"] if executable == EXECUTABLE else []
             cluster.run_program(executable, "dump", *options, path)
 
         images = read_images(directory)

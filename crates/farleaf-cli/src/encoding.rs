@@ -4,6 +4,7 @@
 //! another invisible one, and no printed key starts with `-`.
 
 use std::ffi::OsStr;
+use std::fmt::{self, Display};
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::str::FromStr;
@@ -75,6 +76,19 @@ impl FromStr for KeyFormat {
             return Err("only the last field can have the type hex".to_owned());
         }
         Ok(Self::Tuple(types))
+    }
+}
+
+impl Display for KeyFormat {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let text = match self {
+            Self::Plain(encoding) => format!("{encoding:?}"),
+            Self::Tuple(types) => {
+                let names: Vec<_> = types.iter().map(|it| format!("{it:?}")).collect();
+                format!("tuple:{}", names.join(","))
+            }
+        };
+        formatter.write_str(&text.to_lowercase())
     }
 }
 
@@ -345,6 +359,7 @@ mod tests {
         #[test]
         fn printed_keys_are_safe_and_can_be_pasted_back(key in generate_key()) {
             for format in ["text", "hex", "tuple:str,i8", "tuple:str,hex", "tuple:i8,u64,hex"] {
+                prop_assert_eq!(format.parse::<KeyFormat>().unwrap().to_string(), format);
                 let text = print_key(format, &key);
                 prop_assert!(!text.starts_with('-') && !text.contains(char::is_control), "{text}");
                 prop_assert_eq!(&parse_key(format, &text).unwrap()[..], &key[..]);

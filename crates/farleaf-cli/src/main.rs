@@ -7,6 +7,7 @@ mod commands;
 mod data_directory;
 mod encoding;
 mod logging;
+mod loss_report;
 mod memory_reserve;
 mod output;
 mod output_queue;
@@ -14,6 +15,7 @@ mod panics;
 mod pool;
 mod secrets;
 mod signals;
+mod standard_streams;
 
 use std::io;
 use std::process::ExitCode;

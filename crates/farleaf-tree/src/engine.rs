@@ -409,7 +409,9 @@ fn start_joining(joiner: &Rc<Joiner>, worker: &Rc<WorkerState>) -> Phase {
         loop {
             let lease = joiner.join().await;
             if let Ok(lost_ranges) = worker.loss_record.load_ranges(&lease).await {
-                worker.pending.set_lost_ranges(lost_ranges);
+                let (access, phase) = (worker.options.restore, lease.configuration.restore.phase);
+                let lost_ranges = lost_ranges.filter(|_| !access.enters_lost_ranges);
+                worker.pending.set_refusals(lost_ranges, phase.get_owner() != access.owner);
                 return lease;
             }
             lease.release().await;

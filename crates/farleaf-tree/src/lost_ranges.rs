@@ -52,7 +52,7 @@ impl LostRanges {
         &self.0[start..end.max(start)]
     }
 
-    fn contains_key(&self, key: &[u8]) -> bool {
+    pub(crate) fn contains_key(&self, key: &[u8]) -> bool {
         let index = self.0.partition_point(|lost| Probe::at(key).is_after(&lost.high));
         self.0.get(index).is_some_and(|lost| *lost.low <= *key)
     }

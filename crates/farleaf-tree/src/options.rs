@@ -5,6 +5,8 @@ use std::time::Duration;
 use farleaf_pool::cluster::PoolIdentity;
 use serde::{Deserialize, Serialize};
 
+use crate::RestoreAccess;
+
 /// What a writer does when the leaf that it needs is locked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -49,6 +51,8 @@ pub struct EngineOptions {
     /// the space (journal/bug-restore-needs-more-space.md). It is off because loads are slower, and later
     /// lookups read more bytes. `restore` turns it on if the pool is tight.
     pub loads_densely: bool,
+    /// The rights of the workers of a restore. Other workers have none.
+    pub restore: RestoreAccess,
     /// Splits nodes above this many entries, at least 4, so that tests reach deep trees with few
     /// keys (journal/review.md). It wastes memory, so leave it `None` otherwise.
     pub max_node_entries: Option<usize>,
@@ -69,6 +73,7 @@ impl Default for EngineOptions {
             outcome_timeout: None,
             max_pending: 1 << 18,
             loads_densely: false,
+            restore: RestoreAccess::default(),
             max_node_entries: None,
             avoids_random_members: false,
         }

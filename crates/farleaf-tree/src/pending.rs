@@ -95,6 +95,8 @@ struct State {
     running_weights: [usize; 2],
     /// Those of the current session.
     lost_ranges: Option<Rc<LostRanges>>,
+    /// Whether the current session refuses every request, because of a restore by another process.
+    awaits_restore: bool,
 }
 
 impl State {
@@ -134,8 +136,9 @@ impl PendingTable {
         Self { fabric, timeout, outcome_timeout, earliest_write_start, state }
     }
 
-    pub(crate) fn set_lost_ranges(&self, lost_ranges: Option<Rc<LostRanges>>) {
-        self.state.borrow_mut().lost_ranges = lost_ranges;
+    pub(crate) fn set_refusals(&self, lost_ranges: Option<Rc<LostRanges>>, awaits_restore: bool) {
+        let state = &mut *self.state.borrow_mut();
+        (state.lost_ranges, state.awaits_restore) = (lost_ranges, awaits_restore);
     }
 
     pub(crate) fn get_request_count(&self) -> usize {
@@ -195,9 +198,13 @@ impl PendingTable {
     }
 
     /// Hands a request to the current session. Returns `false` if it is no longer pending, or its
-    /// keys are lost.
+    /// keys are lost or await a restore.
     #[inline]
     pub(crate) fn mark_running(&self, id: RequestId) -> bool {
+        if self.state.borrow().awaits_restore {
+            self.fail(id, Cause::Restoring);
+            return false;
+        }
         let state = &mut *self.state.borrow_mut();
         if let Some(lost_ranges) = &state.lost_ranges
             && state.find(id).is_some_and(|pending| lost_ranges.refuses_request(&pending.request))

@@ -274,6 +274,8 @@ pub enum Cause {
     PoolLost,
     #[error("the key range is lost: `farleaf recover` lists such ranges")]
     DataLost,
+    #[error("a restore has exclusive use of the pool: wait for it, or repeat it if it has stopped")]
+    Restoring,
     #[error("the client is closed")]
     Closed,
     #[error("the operation was cancelled, because its client has left or the server stops")]

@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use farleaf_fabric::Fabric;
 use farleaf_pool::ChecksumKey;
-use farleaf_pool::cluster::{self, FormatError};
-use farleaf_pool::layout::{NodeId, Pointer};
+use farleaf_pool::cluster::{self, FormatError, JoinError, Lease};
+use farleaf_pool::layout::{NODE_BYTES, NodeId, Pointer};
 use farleaf_pool::table::{NodeState, Table, TableEntry};
 
 use crate::format::image::{Image, Layout};
@@ -28,9 +28,26 @@ fn encode_empty_tree(checksum_key: &ChecksumKey) -> Vec<(NodeId, Vec<u8>)> {
             pointer.node,
             TableEntry { generation: pointer.generation, state: NodeState::InUse },
         );
-        let layout = Layout::plan_any_size(&node).expect("an empty node fits");
-        nodes.push((pointer.node, Image::encode(checksum_key, pointer, &node, layout).bytes));
+        nodes.push((pointer.node, encode_first_image(checksum_key, pointer, &node)));
     }
     nodes.push((ROOT.node.get_table(), table.as_bytes().to_vec()));
     nodes
+}
+
+/// Returns an image that no commit produces, since a commit pads its blocks with zeros.
+fn encode_first_image(checksum_key: &ChecksumKey, pointer: Pointer, node: &Node) -> Vec<u8> {
+    let layout = Layout::plan_any_size(node).expect("an empty node fits");
+    let mut image = Image::encode(checksum_key, pointer, node, layout);
+    image.fill_block_padding(0xa5);
+    image.bytes
+}
+
+/// Returns whether the tree has taken a write since [`format_pool`]. The first one commits the first leaf.
+pub(crate) async fn check_written(lease: &Lease) -> Result<bool, JoinError> {
+    let cluster::Configuration { checksum_key, geometry, shards, .. } = &*lease.configuration;
+    let primary = shards[geometry.get_shard(FIRST_LEAF.node)].primary;
+    let address = geometry.locate_image(primary.extent, FIRST_LEAF.node);
+    let read = lease.links[usize::from(primary.member)].read(address, NODE_BYTES);
+    let bytes = read.await.map_err(|_| JoinError::Reconfiguring)?;
+    Ok(!bytes.starts_with(&encode_first_image(checksum_key, FIRST_LEAF, &Node::default())))
 }

@@ -8,7 +8,8 @@ use super::cluster::COMPUTE_SERVER_COUNT;
 use crate::encoding::{ALL_KEYS, Key, Namespace, ValueId};
 use crate::history::{Clock, Operation, Outcome, Request};
 
-const HEADER: &[u8] = b"FARLEAF-DUMP\x02\0\0\0";
+const HEADER: &[u8] = b"FARLEAF-DUMP\x03\0\0\0";
+const ORIGIN_BYTES: usize = 32;
 const CHECKSUM_BYTES: usize = 8;
 
 /// Runs `command`, which dumps the pool to `path`, and returns the dump as a scan of all keys.
@@ -34,6 +35,7 @@ pub fn record_dump(
 /// Returns the entries of the dump file `bytes`.
 fn parse_dump(bytes: &[u8], namespace: Namespace) -> Result<Vec<(Key, ValueId)>> {
     let mut input = bytes.strip_prefix(HEADER).context("the dump has a wrong header")?;
+    take_bytes(&mut input, ORIGIN_BYTES + CHECKSUM_BYTES)?;
     let mut entries = Vec::new();
     loop {
         let payload_length = take_integer(&mut input, 4)?;

@@ -1,11 +1,9 @@
 //! `farleaf get`, `put`, `delete` and `scan`
 
 use std::ffi::OsString;
-use std::fs::File;
 use std::io::{self, Read, Write};
 use std::num::NonZeroUsize;
 use std::ops::Bound;
-use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -16,6 +14,7 @@ use crate::arguments::UsageError;
 use crate::encoding::{Encoding, KeyFormat};
 use crate::output::print_outcome;
 use crate::pool::PoolArguments;
+use crate::standard_streams::open_input;
 
 /// A shorter scan ends before its pages are large enough to be read in parallel.
 const MIN_PARALLEL_ENTRIES: usize = 50_000;
@@ -174,13 +173,8 @@ fn add_outcome(error: anyhow::Error) -> anyhow::Error {
 }
 
 fn read_value(path: &Path) -> Result<Bytes> {
-    // `Stdin` takes `EBADF` for the end of the input.
-    let input = match path == "-" {
-        true => File::from(io::stdin().as_fd().try_clone_to_owned()?),
-        false => File::open(path)?,
-    };
     let mut value = Vec::new();
-    input.take(MAX_VALUE_BYTES as u64 + 1).read_to_end(&mut value)?;
+    open_input(path)?.take(MAX_VALUE_BYTES as u64 + 1).read_to_end(&mut value)?;
     ensure!(value.len() <= MAX_VALUE_BYTES, "it exceeds the limit of {MAX_VALUE_BYTES} bytes");
     Ok(Bytes::from_vec(value))
 }

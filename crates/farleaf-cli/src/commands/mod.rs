@@ -42,9 +42,9 @@ pub(crate) enum Command {
     Check(check::Arguments),
     /// Make a stopped pool serve again from its surviving copies, and list the lost key ranges
     Recover(recover::Arguments),
-    /// Write every entry to a file
+    /// Write every entry to a file or to standard output
     Dump(dump::DumpArguments),
-    /// Verify a dump, and store its entries
+    /// Store the entries of a dump in a new pool, or in lost key ranges
     Restore(dump::RestoreArguments),
     /// Add a memory server, and move its share of the data to it
     Add(membership::AddArguments),

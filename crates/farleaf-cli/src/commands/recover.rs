@@ -47,6 +47,10 @@ struct PrintedReport {
     lost_shards: u64,
     entries: Option<u64>,
     lost_ranges: Vec<PrintedRange>,
+    key_format: String,
+    /// In hexadecimal, since many JSON readers round a number of 64 bits.
+    pool_id: String,
+    loss_epoch: u64,
 }
 
 impl Arguments {
@@ -59,6 +63,8 @@ impl Arguments {
             entries,
             lost_ranges,
             is_acceptance_deferred,
+            pool_id,
+            loss_epoch,
             ..
         } = admin::recover_pool(&self.pool.create_options()?, options)?;
         let needs_loss = refusal.as_ref().is_some_and(|risk| risk.may_serve_old_data());
@@ -76,6 +82,9 @@ impl Arguments {
             lost_shards,
             entries,
             lost_ranges: lost_ranges.iter().map(|range| self.print_range(range)).collect(),
+            key_format: self.key_format.to_string(),
+            pool_id: format!("{pool_id:016x}"),
+            loss_epoch,
         };
         self.output.print_verdict(&report, describe_report(&report, needs_loss), report.ok)
     }
@@ -115,7 +124,8 @@ fn describe_report(report: &PrintedReport, needs_loss: bool) -> String {
              data, stop them, remove their images, and repeat with --force."
         ),
         (None, false) => "LOST: the pool serves all other keys. Requests for the lost ranges fail \
-                          until `farleaf recover --accept-loss` makes them usable."
+                          until `farleaf recover --accept-loss` makes them usable. Before that, \
+                          `farleaf restore --ranges` can fill them from a dump."
             .to_owned(),
         (None, true) => "ok: the pool serves every key".to_owned(),
     });

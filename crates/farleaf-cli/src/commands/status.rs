@@ -34,7 +34,8 @@ impl Arguments {
         let options = self.pool.create_options()?;
         let Some(interval) = self.watch else {
             let status = admin::get_status(&options)?;
-            let has_all_data = status.lost_ranges == 0 && !status.is_stopped;
+            let has_all_data =
+                status.lost_ranges == 0 && !status.is_stopped && !status.is_restoring;
             return self.output.print_verdict(&status, StatusText(&status), has_all_data);
         };
         let separator = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
@@ -60,6 +61,12 @@ impl Display for StatusText<'_> {
                 formatter,
                 "service      STOPPED: restart the missing memory servers, and then run `farleaf \
                  recover` if this remains"
+            )?;
+        }
+        if status.is_restoring {
+            writeln!(
+                formatter,
+                "service      RESTORING: repeat `farleaf restore` if it has stopped"
             )?;
         }
         if status.lost_ranges > 0 {

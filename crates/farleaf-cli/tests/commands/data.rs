@@ -153,7 +153,7 @@ fn a_dump_that_is_killed_before_its_rename_leaves_only_the_earlier_file() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("index.dump");
     fs::write(&path, "earlier").unwrap();
-    let mut command = pool.create_command(&["dump", "index.dump"]);
+    let mut command = pool.create_command(&["dump", "--overwrite", "index.dump"]);
     kill_at_rename(command.current_dir(&directory));
     assert_eq!(command.output().unwrap().status.signal(), Some(libc::SIGSYS));
     assert_eq!(fs::read_to_string(path).unwrap(), "earlier");

@@ -1,6 +1,7 @@
 //! Tests of the `farleaf` executable, with one process per node on loopback.
 
 mod abandonment;
+mod backups;
 mod bench;
 mod chaos;
 mod data;

@@ -73,8 +73,10 @@ fn a_write_that_is_refused_says_that_it_is_not_applied() {
 fn a_change_that_is_applied_succeeds_although_its_output_is_full() {
     let (pool, directory) = (Pool::start(3), tempfile::tempdir().unwrap());
     pool.run(&["put", "key", "value"]);
-    for arguments in [["dump", "index.dump"], ["delete", "key"], ["restore", "index.dump"]] {
-        let mut command = pool.create_command(&arguments);
+    for arguments in
+        [&["dump", "index.dump"][..], &["delete", "key"], &["restore", "--overwrite", "index.dump"]]
+    {
+        let mut command = pool.create_command(arguments);
         command.current_dir(&directory).stdout(File::create("/dev/full").unwrap()).expect_success();
     }
 }

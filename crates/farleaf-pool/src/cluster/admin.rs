@@ -25,7 +25,7 @@ use super::upkeep::Upkeep;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What an operation needs from the current configuration.
-enum Step {
+pub(super) enum Step {
     Propose(Change),
     Wait,
     Done,
@@ -184,7 +184,7 @@ fn plan_drain(lease: &Lease, address: &str) -> Result<Step, AdminError> {
 }
 
 /// Holds one lease per epoch, and consults `plan_step` in each once its transfers are complete.
-async fn run_steps(
+pub(super) async fn run_steps(
     joiner: &Joiner,
     mut plan_step: impl AsyncFnMut(&Lease) -> Result<Step, AdminError>,
 ) -> Result<(), AdminError> {
@@ -224,7 +224,8 @@ async fn run_steps(
     }
 }
 
-async fn join_with_timeout(joiner: &Joiner) -> Result<Rc<Lease>, JoinError> {
+/// Returns a lease that takes no node lock, or why the pool has been unavailable for 10 s.
+pub async fn join_with_timeout(joiner: &Joiner) -> Result<Rc<Lease>, JoinError> {
     let deadline = joiner.fabric.get_time() + JOIN_TIMEOUT;
     let mut join = pin!(joiner.join_provisionally());
     loop {

@@ -17,6 +17,7 @@ use super::configuration::{
 use super::error::ChangeError;
 use super::metadata::MAX_SCRATCH_SLOTS;
 use super::placement::{Extents, Load, PlannedMove, choose_geometry};
+use super::restore_state::RestoreState;
 use crate::ChecksumKey;
 
 /// Bounds the time that one plan takes to compute.
@@ -68,6 +69,8 @@ pub(super) enum Change {
     ContinueRecovery { loss_record: Option<LossRecord>, is_finished: bool },
     /// Gives each member index the address with the other index, among the members and then the evicted servers.
     Relocate { moves: Vec<(u8, u8)> },
+    /// A step of a restore from a dump.
+    SetRestoreState(RestoreState),
 }
 
 impl Change {
@@ -118,6 +121,7 @@ impl Configuration {
             former_members: Vec::new(),
             is_rebalancing: false,
             is_growing: false,
+            restore: RestoreState::default(),
         };
         for (address, info) in servers {
             configuration.add_member(address, info)?;
@@ -172,6 +176,7 @@ impl Configuration {
                 }
             }
             Change::Relocate { moves } => next.relocate_members(moves),
+            &Change::SetRestoreState(state) => next.restore = state,
             Change::Stop { address } => next.newer_server = Some(address.clone()),
             Change::Recover {
                 owner,

@@ -6,6 +6,7 @@ use farleaf_fabric::control::ServerInfo;
 use farleaf_fabric::{Epoch, FormatLevel, Incarnation};
 use serde::{Deserialize, Serialize};
 
+use super::restore_state::RestoreState;
 use super::transfers::Progress;
 use crate::ChecksumKey;
 use crate::layout::Geometry;
@@ -286,6 +287,8 @@ pub struct Configuration {
     pub(super) is_rebalancing: bool,
     /// Whether shards are staged after rebalancing, to use the capacity of an added server.
     pub(super) is_growing: bool,
+    /// The progress of restores from a dump.
+    pub restore: RestoreState,
 }
 
 impl Configuration {

@@ -222,6 +222,7 @@ fn get_event_name(change: &Change) -> &'static str {
         Change::Advance | Change::Grow | Change::StartMoves { .. } => "advance_chosen",
         Change::Relocate { .. } => "relocation_chosen",
         Change::Stop { .. } => "stop_chosen",
+        Change::SetRestoreState(_) => "restore_step_chosen",
         Change::Recover { .. } | Change::ContinueRecovery { .. } => "recovery_step_chosen",
     }
 }

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Fabric, Link, ReplyData, SeededBug};
+use farleaf_fabric::{Epoch, Fabric, Link, ReplyData, SeededBug};
 use futures::future::try_join_all;
 
 use super::attempt::{Attempt, Mode};
@@ -195,6 +195,11 @@ impl Recovery {
             }
         };
         self.propose_changes(plan_change).await
+    }
+
+    /// Returns [`Configuration::salvage_epoch`] as the last step has seen it.
+    pub fn get_salvage_epoch(&self) -> Epoch {
+        self.configuration.borrow().as_ref().map_or(Epoch(0), |it| it.salvage_epoch)
     }
 
     fn verify_acceptance(&self, risk: RecoveryRisk) -> Result<(), RecoveryRisk> {

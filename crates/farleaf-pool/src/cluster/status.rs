@@ -83,6 +83,8 @@ pub struct Status {
     pub lost_ranges: u64,
     /// Whether the pool serves nothing until a member returns or `farleaf recover` runs.
     pub is_stopped: bool,
+    /// Whether the pool serves nothing until a restore from a dump has finished.
+    pub is_restoring: bool,
     /// Degraded shards for which no member has room. They take no writes until one is added.
     pub shards_without_backup: u64,
     /// Shards whose new backup is incomplete.
@@ -226,6 +228,7 @@ async fn read_status(
         lost_shards,
         lost_ranges: configuration.loss_record.map_or(0, |record| record.range_count),
         is_stopped: lost_shards > 0 || !can_evict || configuration.is_recovering(),
+        is_restoring: configuration.restore.phase.get_owner().is_some(),
         shards_without_backup: shards.iter().filter(|shard| !shard.has_backup()).count() as u64,
         copying_shards,
         copied_shards,

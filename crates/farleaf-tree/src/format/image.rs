@@ -81,6 +81,14 @@ impl Image {
         (0..last).all(fits).then_some(layout)
     }
 
+    /// Sets the bytes between the end of each block and the next word boundary to `byte`.
+    pub(crate) fn fill_block_padding(&mut self, byte: u8) {
+        for slot in 0..self.layout.get_block_count() {
+            let end = self.layout.geometry.get_offset(slot) + self.get_block(slot).len();
+            self.bytes[end..end.next_multiple_of(8)].fill(byte);
+        }
+    }
+
     /// Returns the reference to this node.
     pub(crate) fn create_child(&self, pointer: Pointer) -> Child {
         self.layout.create_child(pointer)

@@ -204,10 +204,11 @@ impl Load {
             return Ok((indexes.start, false));
         }
         structure.session.wait_until_writable(node).await;
+        let keeps_existing = structure.worker.options.restore.keeps_existing_values;
         let (merge, end, leaf_end) = self.with_input(|input| {
             let leaf_end = input.count_below_fence(&guard.node.high);
             let end = self.find_budget_end(input, indexes.start..leaf_end.min(indexes.end));
-            (Merge::new(&guard.node, input, indexes.start..end), end, leaf_end)
+            (Merge::new(&guard.node, input, indexes.start..end, keeps_existing), end, leaf_end)
         })?;
         _ = structure.worker.pending.set_may_have_applied(self.id, true);
         self.commit_merge(&mut guard, merge).await?;
@@ -273,8 +274,9 @@ impl Load {
 }
 
 impl Merge {
-    /// Merges the entries of `input` at `indexes`, which `leaf` covers, with those of `leaf`.
-    fn new(leaf: &Node, input: &Entries, indexes: Range<usize>) -> Self {
+    /// Merges the entries of `input` at `indexes`, which `leaf` covers, with those of `leaf`. A key
+    /// that both have gets the value of `input`, unless `keeps_existing` is set.
+    fn new(leaf: &Node, input: &Entries, indexes: Range<usize>, keeps_existing: bool) -> Self {
         let (old, mut replaced_indexes) = (&leaf.entries, Vec::new());
         let byte_count = input.get_byte_count().div_ceil(input.len()) * indexes.len();
         let mut entries =
@@ -285,8 +287,9 @@ impl Merge {
         let (mut new_start, mut new_index) = (indexes.start, indexes.start);
         while old_index < old.len() && new_index < indexes.end {
             let ordering = compare_keys(old.get_key(old_index), input.get_key(new_index));
-            if ordering.is_lt() {
+            if ordering.is_lt() || ordering.is_eq() && keeps_existing {
                 entries.extend_from(input, new_start..new_index);
+                new_index += usize::from(ordering.is_eq());
                 (new_start, old_index) = (new_index, old_index + 1);
                 continue;
             }

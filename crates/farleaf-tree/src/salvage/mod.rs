@@ -67,6 +67,10 @@ pub struct RecoveryReport {
     /// Requests for `lost_ranges` still fail in spite of `accept_loss`, since they may include keys that
     /// no earlier report has listed. Another call accepts them.
     pub is_acceptance_deferred: bool,
+    /// The identity of the pool.
+    pub pool_id: u64,
+    /// The epoch of the last recovery that may have lost entries, or 0. It identifies `lost_ranges`.
+    pub loss_epoch: u64,
 }
 
 /// Makes the pool that `addresses` lead to serve again from its surviving copies. A pool that has all
@@ -89,6 +93,7 @@ pub async fn recover_pool(
         refusal: damage.risk.filter(|risk| !recovery.accepts_risk(risk)),
         missing_servers: damage.missing_servers,
         lost_shards: damage.lost_shard_count,
+        pool_id: configuration.pool_id,
         ..RecoveryReport::default()
     };
     if report.refusal.is_some() {
@@ -116,11 +121,12 @@ pub async fn recover_pool(
             result => result,
         }?;
     }
+    report.loss_epoch = recovery.get_salvage_epoch().0;
     report.lost_ranges = lost_ranges.get_spans().iter().map(convert_span).collect();
     Ok(report)
 }
 
-fn convert_span(Span { low, high }: &Span) -> KeyRange {
+pub(crate) fn convert_span(Span { low, high }: &Span) -> KeyRange {
     let mut high = high.clone();
     // The span of a single key ends at that key and a zero byte, which can be too long for a request.
     if high.len() > MAX_KEY_BYTES {

@@ -10,7 +10,10 @@ use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MAGIC: [u8; 12] = *b"FARLEAF-DUMP";
-const FILE_HEADER_BYTES: u64 = 16;
+/// The magic and the version.
+const PREAMBLE_BYTES: u64 = 16;
+/// From version 3 on, the four words of a [`DumpOrigin`] and their checksum follow the preamble.
+const ORIGIN_BYTES: usize = 32;
 /// Payload length and entry count, 4 bytes each.
 const BLOCK_HEADER_BYTES: usize = 8;
 const CHECKSUM_BYTES: usize = 8;
@@ -20,15 +23,17 @@ const ENTRY_HEADER_BYTES: usize = 6;
 const TARGET_BLOCK_BYTES: usize = 1 << 20;
 const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 
-/// The format version of a dump file. The versions differ only in their checksum.
+/// The format version of a dump file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum DumpVersion {
     /// The only one that Farleaf 0.4.1 and earlier read. Chosen values can hide damage from its checksum.
     Version1 = 1,
-    /// Its checksum is SHA-256.
-    #[default]
+    /// The latest one that Farleaf 0.5.0 reads. Its checksum is SHA-256.
     Version2 = 2,
+    /// As version 2, and it names the pool that it comes from.
+    #[default]
+    Version3 = 3,
 }
 
 impl TryFrom<u32> for DumpVersion {
@@ -38,6 +43,7 @@ impl TryFrom<u32> for DumpVersion {
         match number {
             1 => Ok(Self::Version1),
             2 => Ok(Self::Version2),
+            3 => Ok(Self::Version3),
             _ => Err(DumpFileError::UnsupportedVersion(number)),
         }
     }
@@ -47,11 +53,42 @@ impl DumpVersion {
     fn compute_checksum(self, previous_checksum: u64, block: &[u8]) -> u64 {
         match self {
             Self::Version1 => xxh3_64_with_seed(block, previous_checksum),
-            Self::Version2 => {
+            Self::Version2 | Self::Version3 => {
                 let hasher = Sha256::new_with_prefix(previous_checksum.to_le_bytes());
                 u64::from_le_bytes(hasher.chain_update(block).finalize().as_chunks().0[0])
             }
         }
+    }
+}
+
+/// The pool that a dump comes from, as it was when the dump began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct DumpOrigin {
+    pub(super) pool_id: u64,
+    /// See [`PoolHistory::loss_epoch`](farleaf_tree::PoolHistory::loss_epoch).
+    pub(super) loss_epoch: u64,
+    /// The size of the allocated nodes in one replica.
+    pub(super) node_bytes: u64,
+    /// Whether the dump covers only some key ranges.
+    pub(super) is_partial: bool,
+}
+
+impl DumpOrigin {
+    fn encode(&self) -> Vec<u8> {
+        let words = [self.pool_id, self.loss_epoch, self.node_bytes, self.is_partial.into()];
+        words.map(u64::to_le_bytes).concat()
+    }
+
+    /// Reads the origin that follows the preamble, and moves `position` past it.
+    fn read_from(input: &mut impl Read, position: &mut Position) -> Result<Self, DumpFileError> {
+        let mut words = [[0; 8]; (ORIGIN_BYTES + CHECKSUM_BYTES) / 8];
+        input.read_exact(words.as_flattened_mut()).map_err(|it| describe_read_error(it, 0))?;
+        let [pool_id, loss_epoch, node_bytes, flags, checksum] = words.map(u64::from_le_bytes);
+        if checksum != position.advance(&words.as_flattened()[..ORIGIN_BYTES], 0) {
+            let reason = "the checksum of the header does not match";
+            return Err(DumpFileError::Damaged { offset: 0, reason });
+        }
+        Ok(Self { pool_id, loss_epoch, node_bytes, is_partial: flags & 1 == 1 })
     }
 }
 
@@ -62,7 +99,7 @@ impl DumpVersion {
 pub enum DumpFileError {
     #[error("not a Farleaf dump")]
     WrongMagic,
-    #[error("the dump has format version {0}, and this program reads versions 1 and 2")]
+    #[error("the dump has format version {0}, and this program reads versions 1 to 3")]
     UnsupportedVersion(u32),
     #[error("the dump is truncated in the block at byte {offset}")]
     Truncated { offset: u64 },
@@ -70,6 +107,13 @@ pub enum DumpFileError {
     Damaged { offset: u64, reason: &'static str },
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+fn describe_read_error(error: io::Error, offset: u64) -> DumpFileError {
+    match error.kind() {
+        ErrorKind::UnexpectedEof => DumpFileError::Truncated { offset },
+        _ => error.into(),
+    }
 }
 
 /// The start of a block, with what a reader needs to resume there.
@@ -84,7 +128,7 @@ pub(super) struct Position {
 
 impl Position {
     fn create_first(version: DumpVersion) -> Self {
-        Self { offset: FILE_HEADER_BYTES, entry_count: 0, previous_checksum: 0, version }
+        Self { offset: PREAMBLE_BYTES, entry_count: 0, previous_checksum: 0, version }
     }
 
     /// Moves past `block`, which is a block header and its payload, and returns its checksum.
@@ -104,11 +148,22 @@ pub(super) struct DumpWriter<W> {
 }
 
 impl<W: Write> DumpWriter<W> {
-    pub(super) fn new(mut output: W, version: DumpVersion) -> io::Result<Self> {
+    /// Writes the file header, which has `origin` from version 3 on.
+    pub(super) fn new(
+        mut output: W,
+        version: DumpVersion,
+        origin: &DumpOrigin,
+    ) -> io::Result<Self> {
         output.write_all(&MAGIC)?;
         output.write_all(&(version as u32).to_le_bytes())?;
+        let mut position = Position::create_first(version);
+        if version == DumpVersion::Version3 {
+            let origin = origin.encode();
+            output.write_all(&origin)?;
+            output.write_all(&position.advance(&origin, 0).to_le_bytes())?;
+        }
         let block = vec![0; BLOCK_HEADER_BYTES];
-        Ok(Self { output, position: Position::create_first(version), block, block_entry_count: 0 })
+        Ok(Self { output, position, block, block_entry_count: 0 })
     }
 
     /// Appends an entry. Keys must ascend strictly.
@@ -129,6 +184,7 @@ impl<W: Write> DumpWriter<W> {
         }
         self.block.extend_from_slice(&self.position.entry_count.to_le_bytes());
         self.write_block()?;
+        self.output.flush()?;
         Ok(self.position)
     }
 
@@ -150,30 +206,41 @@ pub(super) struct DumpReader<R> {
     pub(super) position: Position,
     block: Vec<u8>,
     last_key: Option<Vec<u8>>,
+    /// It is `None` before version 3, and in a resumed reader.
+    pub(super) origin: Option<DumpOrigin>,
 }
 
 impl<R: Read> DumpReader<R> {
     /// Reads the file header.
     pub(super) fn new(mut input: R) -> Result<Self, DumpFileError> {
         let mut header = Vec::new();
-        input.by_ref().take(FILE_HEADER_BYTES).read_to_end(&mut header)?;
+        input.by_ref().take(PREAMBLE_BYTES).read_to_end(&mut header)?;
         let version = header.strip_prefix(&MAGIC).ok_or(DumpFileError::WrongMagic)?;
         let version = version.try_into().map_err(|_| DumpFileError::Truncated { offset: 0 })?;
-        Ok(Self::resume(input, Position::create_first(u32::from_le_bytes(version).try_into()?)))
+        let mut position = Position::create_first(u32::from_le_bytes(version).try_into()?);
+        let origin = (position.version == DumpVersion::Version3)
+            .then(|| DumpOrigin::read_from(&mut input, &mut position))
+            .transpose()?;
+        Ok(Self { origin, ..Self::resume(input, position) })
     }
 
     /// Continues with `input`, which is at `position`.
     pub(super) fn resume(input: R, position: Position) -> Self {
-        Self { input, position, block: Vec::new(), last_key: None }
+        Self { input, position, block: Vec::new(), last_key: None, origin: None }
     }
 
-    /// Returns the entries of the next block, or `None` after a valid end of the file.
+    /// Returns the entries of the next block whose keys `is_selected` accepts, or `None` after a valid end of the file.
     pub(super) fn read_entries(
         &mut self,
         expected_count: usize,
+        is_selected: impl Fn(&[u8]) -> bool,
     ) -> Result<Option<Entries>, DumpFileError> {
         let mut entries = Entries::with_capacity(expected_count, TARGET_BLOCK_BYTES);
-        let is_data = self.visit_block(|key, value| entries.push(key, value))?;
+        let is_data = self.visit_block(|key, value| {
+            if is_selected(key) {
+                entries.push(key, value);
+            }
+        })?;
         Ok(is_data.then_some(entries))
     }
 
@@ -185,10 +252,7 @@ impl<R: Read> DumpReader<R> {
     ) -> Result<bool, DumpFileError> {
         let offset = self.position.offset;
         let describe_damage = |reason| DumpFileError::Damaged { offset, reason };
-        let describe_failure = |error: io::Error| match error.kind() {
-            ErrorKind::UnexpectedEof => DumpFileError::Truncated { offset },
-            _ => error.into(),
-        };
+        let describe_failure = |error| describe_read_error(error, offset);
         let mut header = [[0; 4]; 2];
         self.input.read_exact(header.as_flattened_mut()).map_err(describe_failure)?;
         let [payload_length, entry_count] = header.map(u32::from_le_bytes);
@@ -269,6 +333,28 @@ mod tests {
         \x03\0\0\0\0\0\0\0\
         \x0d\xe4\x74\x49\xdc\xac\x1e\x73";
 
+    const ORIGIN: DumpOrigin = DumpOrigin {
+        pool_id: 0x0807_0605_0403_0201,
+        loss_epoch: 9,
+        node_bytes: 4096,
+        is_partial: true,
+    };
+
+    const VERSION_3_FILE: &[u8] = b"FARLEAF-DUMP\x03\0\0\0\
+        \x01\x02\x03\x04\x05\x06\x07\x08\
+        \x09\0\0\0\0\0\0\0\
+        \0\x10\0\0\0\0\0\0\
+        \x01\0\0\0\0\0\0\0\
+        \x42\xf9\x63\xb4\x5f\xcb\xcc\xa5\
+        \x1a\0\0\0\x03\0\0\0\
+        \0\0\0\0\0\0\
+        \x01\0\x03\0\0\0aone\
+        \x03\0\x01\0\0\0a\0\xff\0\
+        \xde\xa2\x45\xe5\x5d\xa7\x47\xf8\
+        \x08\0\0\0\0\0\0\0\
+        \x03\0\0\0\0\0\0\0\
+        \x1d\x3d\xae\xd0\x21\x57\x14\xba";
+
     fn create_fixture_entries() -> Entries {
         let mut entries = Entries::default();
         entries.push(b"", b"");
@@ -283,7 +369,7 @@ mod tests {
 
     fn write_version(entries: &Entries, version: DumpVersion) -> Vec<u8> {
         let mut file = Vec::new();
-        let mut writer = DumpWriter::new(&mut file, version).unwrap();
+        let mut writer = DumpWriter::new(&mut file, version, &ORIGIN).unwrap();
         entries.iter().for_each(|(key, value)| writer.write_entry(key, value).unwrap());
         assert_eq!(writer.finish().unwrap().offset, file.len() as u64);
         file
@@ -297,11 +383,13 @@ mod tests {
     }
 
     #[test]
-    fn reads_and_writes_both_versions() {
+    fn reads_and_writes_every_version() {
         let entries = create_fixture_entries();
         assert_eq!(write_version(&entries, DumpVersion::Version1), VERSION_1_FILE);
-        assert_eq!(write_file(&entries), VERSION_2_FILE);
-        for file in [VERSION_1_FILE, VERSION_2_FILE] {
+        assert_eq!(write_version(&entries, DumpVersion::Version2), VERSION_2_FILE);
+        assert_eq!(write_file(&entries), VERSION_3_FILE);
+        assert_eq!(DumpReader::new(VERSION_3_FILE).unwrap().origin, Some(ORIGIN));
+        for file in [VERSION_1_FILE, VERSION_2_FILE, VERSION_3_FILE] {
             assert_eq!(read_file(file).unwrap(), entries);
         }
         assert_eq!(read_file(&write_file(&Entries::default())).unwrap(), Entries::default());
@@ -327,7 +415,7 @@ mod tests {
 
     #[test]
     fn refuses_every_truncation_bit_flip_and_extension() {
-        for file in [VERSION_1_FILE, VERSION_2_FILE] {
+        for file in [VERSION_1_FILE, VERSION_2_FILE, VERSION_3_FILE] {
             for length in 0..file.len() {
                 let error = read_file(&file[..length]).unwrap_err();
                 assert!(length < MAGIC.len() || matches!(error, DumpFileError::Truncated { .. }));
@@ -335,8 +423,8 @@ mod tests {
             assert_eq!(count_accepted_bit_flips(file), 0);
             assert!(read_file(&[file, b"\n"].concat()).is_err());
         }
-        let error = read_file(b"FARLEAF-DUMP\x03\0\0\0").unwrap_err();
-        assert!(matches!(error, DumpFileError::UnsupportedVersion(3)));
+        let error = read_file(b"FARLEAF-DUMP\x04\0\0\0").unwrap_err();
+        assert!(matches!(error, DumpFileError::UnsupportedVersion(4)));
     }
 
     #[test]
@@ -347,11 +435,11 @@ mod tests {
         assert_eq!(read_file(&file).unwrap(), entries);
 
         let mut reader = DumpReader::new(&file[..]).unwrap();
-        reader.read_entries(0).unwrap();
+        reader.read_entries(0, |_| true).unwrap();
         let second = reader.position;
-        let expected = reader.read_entries(0).unwrap();
+        let expected = reader.read_entries(0, |_| true).unwrap();
         let (head, tail) = file.split_at(second.offset as usize);
-        assert_eq!(DumpReader::resume(tail, second).read_entries(0).unwrap(), expected);
+        assert_eq!(DumpReader::resume(tail, second).read_entries(0, |_| true).unwrap(), expected);
         assert!(read_file(&[head, &file[reader.position.offset as usize..]].concat()).is_err());
     }
 
@@ -362,7 +450,7 @@ mod tests {
         let mut accepted_count = 0;
         for _ in 0..200_000 {
             let mut file = Vec::new();
-            let mut writer = DumpWriter::new(&mut file, DumpVersion::default()).unwrap();
+            let mut writer = DumpWriter::new(&mut file, DumpVersion::default(), &ORIGIN).unwrap();
             for (key, value) in create_fixture_entries().iter() {
                 writer.write_entry(key, value).unwrap();
             }

@@ -1,7 +1,8 @@
 //! The file of a dump, which replaces its target only when it is complete.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt as _;
 use std::path::{Path, PathBuf};
 
@@ -56,6 +57,30 @@ impl DumpTarget {
             }
         }
     }
+}
+
+/// Returns the absolute path to rename a finished dump to. A rename would replace a symbolic link or
+/// a device instead of writing to it.
+pub(super) fn resolve_target(path: &Path) -> io::Result<PathBuf> {
+    match require_regular_file(path) {
+        Ok(()) => path.canonicalize(),
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        // The volume of its target may not be mounted.
+        Err(_) if path.is_symlink() => {
+            Err(io::Error::other("the target of the symbolic link does not exist"))
+        }
+        // `Path` ignores the `/` or `/.` at the end of the name of a directory.
+        Err(error) => match path.file_name() {
+            Some(name) if path.as_os_str().as_bytes().ends_with(name.as_bytes()) => {
+                std::path::absolute(path)
+            }
+            _ => Err(error),
+        },
+    }
+}
+
+pub(super) fn require_regular_file(path: &Path) -> io::Result<()> {
+    if path.metadata()?.is_file() { Ok(()) } else { Err(io::Error::other("not a regular file")) }
 }
 
 #[cfg(test)]

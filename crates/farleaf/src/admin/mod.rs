@@ -14,10 +14,12 @@
 mod dump;
 mod dump_format;
 mod dump_target;
+mod restore;
 mod restore_plan;
+mod restore_target;
 
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 use std::{io, panic, thread};
@@ -28,16 +30,18 @@ pub use farleaf_pool::cluster::{
     AdminError as MembershipError, ChangeError, FormatError, MemberState, MemberStatus,
     RecoveryError, RecoveryRisk, Status,
 };
-use farleaf_tree::CheckOptions;
+use farleaf_tree::{CheckOptions, PoolHistory};
 pub use farleaf_tree::{CheckReport, Problem, ProblemKind, RecoveryOptions, RecoveryReport};
 
 pub use self::dump::{
-    DumpSize, RestoreProgress, dump, dump_cancellable, dump_with_version, restore,
+    DumpOptions, DumpRefusal, DumpSize, dump, dump_cancellable, dump_to_writer, dump_with_options,
 };
 pub use self::dump_format::{DumpFileError, DumpVersion};
+pub use self::restore::{RestoreProgress, restore, restore_from_reader, restore_with_options};
+pub use self::restore_target::{LossReport, RestoreOptions, RestoreRefusal, abandon_restore};
 use crate::options::validate_address;
 use crate::transport::Driver;
-use crate::{ConnectError, Error, Options, OptionsError};
+use crate::{ConnectError, Error, Options, OptionsError, blocking};
 
 const FORMAT_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// An allocation table covers 1 MiB of each copy.
@@ -67,6 +71,31 @@ pub enum AdminError {
         /// The cause.
         error: DumpFileError,
     },
+    /// A dump has left the file at `path` unchanged.
+    #[error("{}: {refusal}. Choose another name, or pass --overwrite to replace it", path.display())]
+    DumpRefused {
+        /// The path that the caller gave.
+        path: PathBuf,
+        /// The cause.
+        refusal: DumpRefusal,
+    },
+    /// A restore has left the pool unchanged.
+    #[error("nothing was restored, because {0}")]
+    RestoreRefused(RestoreRefusal),
+    /// The stream of a dump cannot be written.
+    #[error("the dump is incomplete, because its output has failed: {0}")]
+    Output(io::Error),
+    /// The stream of a restore is invalid at its start, and the pool is unchanged.
+    #[error("nothing was restored, because the input cannot be used: {0}")]
+    Input(DumpFileError),
+    /// The stream of a restore is invalid after some entries were stored.
+    #[error("the restore is incomplete, and must be repeated with an intact dump: {0}")]
+    InterruptedInput(DumpFileError),
+    /// Another restore has changed the state of the pool during this one.
+    #[error(
+        "the restore is incomplete, because another one has taken the pool over or abandoned it"
+    )]
+    Superseded,
     /// A dump could not read the pool.
     #[error("no dump was written, because the scan failed: {0}")]
     Scan(Error),
@@ -81,6 +110,13 @@ pub enum AdminError {
 impl From<OptionsError> for AdminError {
     fn from(error: OptionsError) -> Self {
         Self::Connect(error.into())
+    }
+}
+
+/// The refusal is no source of the error, whose message already has it.
+impl From<RestoreRefusal> for AdminError {
+    fn from(refusal: RestoreRefusal) -> Self {
+        Self::RestoreRefused(refusal)
     }
 }
 
@@ -203,6 +239,19 @@ pub fn recover_pool(
     run_on_fabric(options, async |fabric, addresses| {
         farleaf_tree::recover_pool(fabric, addresses, recovery_options).await
     })
+}
+
+fn read_pool_history(options: &Options) -> Result<PoolHistory, AdminError> {
+    run_on_fabric(options, farleaf_tree::read_pool_history)
+}
+
+fn connect_for_bulk_transfer(mut options: Options) -> Result<blocking::Client, AdminError> {
+    options.uses_flow_control = true;
+    Ok(blocking::Client::connect(&options)?)
+}
+
+fn describe_file_error(path: &Path, error: impl Into<DumpFileError>) -> AdminError {
+    AdminError::File { path: path.to_owned(), error: error.into() }
 }
 
 /// Runs `operation` on a new driver, with the addresses of `options`.

@@ -1,6 +1,6 @@
 //! How a restore trades speed for space, so that a dump fits into a pool of the size that it came from.
 
-use super::AdminError;
+use super::{AdminError, estimate_status};
 use crate::Options;
 
 /// A worker packs the leaves of one range while it waits for the commit of the other.
@@ -17,13 +17,14 @@ pub(super) struct RestorePlan {
 }
 
 impl RestorePlan {
-    /// Plans a restore into `free_bytes` of one replica. `estimate_bytes` returns the space that the dump takes
+    /// Plans a restore into the free space of the pool. `estimate_bytes` returns the space that the dump takes
     /// with or without dense packing.
     pub(super) fn new(
         options: &Options,
-        free_bytes: u64,
         estimate_bytes: impl Fn(bool) -> Result<u64, AdminError>,
     ) -> Result<Self, AdminError> {
+        let status = estimate_status(options)?;
+        let free_bytes = status.capacity_bytes.saturating_sub(status.used_bytes) / 2;
         let exceeds_share = |is_dense: bool, share: f64| {
             estimate_bytes(is_dense).map(|byte_count| byte_count as f64 > share * free_bytes as f64)
         };

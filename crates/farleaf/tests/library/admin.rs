@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
-use farleaf::admin::{self, AdminError, FormatError, RestoreProgress};
+use farleaf::admin::{self, AdminError, DumpOptions, FormatError, RestoreProgress, RestoreRefusal};
 use farleaf::{MAX_KEY_BYTES, MAX_VALUE_BYTES, keys};
 use farleaf_pool::cluster::estimate_status;
 
@@ -18,6 +18,10 @@ fn load_entries(client: &Client) -> Vec<Entry> {
     entries.extend((1..10).map(|byte| (vec![byte; MAX_KEY_BYTES], vec![byte; MAX_VALUE_BYTES])));
     client.bulk_load(entries.clone()).unwrap();
     entries
+}
+
+fn create_overwriting_dump() -> DumpOptions {
+    DumpOptions { overwrite: true, ..DumpOptions::default() }
 }
 
 /// Runs `run_operation` while another client inserts ascending keys with the prefix `FF`. Returns
@@ -95,6 +99,40 @@ fn a_dump_of_version_0_4_1_is_restored() {
 }
 
 #[test]
+fn a_write_that_leaves_no_entry_still_makes_a_restore_need_overwrite() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/library/fixtures/version-0.4.1.dump");
+    for (key, value_length) in [("", 0), ("a", 1), ("\u{ffff}", 500), ("key", MAX_VALUE_BYTES)] {
+        for write_mode in WRITE_MODES {
+            let cluster = TestCluster::start();
+            let options = cluster.get_options().with_threads(1).with_write_mode(write_mode);
+            // The write comes after the first check of the pool.
+            let mut client = Some(connect_client(&options));
+            let result = admin::restore(&options, path.as_ref(), |_| {
+                if let Some(client) = client.take() {
+                    client.put(key, vec![0xa5; value_length]).unwrap();
+                    client.delete(key).unwrap();
+                }
+            });
+            assert!(
+                matches!(result, Err(AdminError::RestoreRefused(RestoreRefusal::PoolWritten))),
+                "{key:?}: {result:?}"
+            );
+            assert_eq!(collect_entries(connect_client(&options).scan(..)), []);
+        }
+    }
+}
+
+#[test]
+fn a_client_that_only_reads_does_not_prevent_a_restore() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/library/fixtures/version-0.4.1.dump");
+    let cluster = TestCluster::start();
+    let client = connect_client(&cluster.get_options());
+    assert!(client.get("").unwrap().is_none() && collect_entries(client.scan(..)).is_empty());
+    admin::restore(&cluster.get_options(), path.as_ref(), |_| {}).unwrap();
+    assert_eq!(collect_entries(client.scan(..)).len(), 5);
+}
+
+#[test]
 fn a_damaged_dump_changes_nothing() {
     let (source, target) = (start_cluster(64), TestCluster::start());
     let directory = tempfile::tempdir().unwrap();
@@ -143,7 +181,13 @@ fn a_dump_that_is_cancelled_after_its_last_page_keeps_the_previous_file() {
     let (cluster, directory) = (TestCluster::start(), tempfile::tempdir().unwrap());
     let path = directory.path().join("index.dump");
     fs::write(&path, "previous").unwrap();
-    let result = admin::dump_cancellable(&cluster.get_options(), &path, &true.into(), |_| {});
+    let result = admin::dump_with_options(
+        &cluster.get_options(),
+        &path,
+        create_overwriting_dump(),
+        &true.into(),
+        |_| {},
+    );
     assert!(matches!(result, Err(AdminError::Cancelled)), "{result:?}");
     assert_eq!(fs::read(&path).unwrap(), b"previous");
 }
@@ -169,8 +213,14 @@ fn a_failed_dump_keeps_the_previous_file() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("index.dump");
     fs::write(&path, "previous").unwrap();
-    let result =
-        admin::dump(&options, &path, |_| (0..3).for_each(|index| cluster.stop_server(index)));
+    let stop_servers = |_| (0..3).for_each(|index| cluster.stop_server(index));
+    let result = admin::dump_with_options(
+        &options,
+        &path,
+        create_overwriting_dump(),
+        &false.into(),
+        stop_servers,
+    );
     assert!(matches!(result, Err(AdminError::Scan(_))), "{result:?}");
     assert_eq!(fs::read(&path).unwrap(), b"previous");
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
@@ -239,7 +289,7 @@ fn blocking_functions_work_inside_an_executor() {
         client.put("key", "value").unwrap();
         admin::dump(&options, &path, |_| {}).unwrap();
         client.delete("key").unwrap();
-        admin::restore(&options, &path, |_| {}).unwrap();
+        restore_with_overwrite(&options, &path);
         assert_eq!(collect_entries(client.scan(..)), [(b"key".to_vec(), b"value".to_vec())]);
     });
 }

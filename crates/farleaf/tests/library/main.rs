@@ -12,9 +12,11 @@ mod restore_space;
 mod slow_links;
 mod space;
 
+use std::path::Path;
 use std::process::Command;
 use std::{env, thread};
 
+use farleaf::admin::{DumpSize, RestoreOptions};
 use farleaf::blocking::Client;
 use farleaf::testing::TestCluster;
 use farleaf::{Options, WriteMode};
@@ -44,6 +46,12 @@ fn run_test_in_child_process() -> bool {
 
 fn connect_client(options: &Options) -> Client {
     Client::connect(options).unwrap()
+}
+
+#[track_caller]
+fn restore_with_overwrite(options: &Options, path: &Path) -> DumpSize {
+    let restore_options = RestoreOptions { overwrite: true, ..RestoreOptions::default() };
+    farleaf::admin::restore_with_options(options, path, &restore_options, |_| {}).unwrap()
 }
 
 fn collect_entries(scan: farleaf::blocking::Scan) -> Vec<Entry> {

@@ -56,8 +56,8 @@ fn check_restore(write_entries: impl FnOnce(&Client)) -> f64 {
     let usage = get_usage(&target);
     eprintln!("usage: {source_usage:.3} in the source, {usage:.3} restored");
     assert_eq!(result.unwrap().entry_count, expected.len() as u64);
-    let result = admin::restore(&target.get_options().with_threads(4), &path, |_| {});
-    assert_eq!(result.expect("the repetition has failed").entry_count, expected.len() as u64);
+    let repeated_size = restore_with_overwrite(&target.get_options().with_threads(4), &path);
+    assert_eq!(repeated_size.entry_count, expected.len() as u64);
     assert!(collect_entries(connect_client(&target.get_options()).scan(..)) == expected);
     assert_pool_is_clean(&target, expected.len());
     connect_client(&target.get_options()).delete_range(..).unwrap();
@@ -81,9 +81,36 @@ fn a_restore_into_a_nearly_full_pool_replaces_the_large_values_that_have_changed
         client.put(key, [&value[..8999 + index % 2], &[2]].concat()).unwrap();
     }
     drop(client);
-    admin::restore(&cluster.get_options(), &path, |_| {}).unwrap();
+    restore_with_overwrite(&cluster.get_options(), &path);
     assert!(collect_entries(connect_client(&cluster.get_options()).scan(..)) == expected);
     assert_pool_is_clean(&cluster, expected.len());
+}
+
+#[test]
+fn a_full_pool_fits_as_a_stream_and_after_an_interrupted_restore() {
+    let (source, mut dump) = (start_cluster(8), Vec::new());
+    let client = connect_client(&source.get_options());
+    fill_pool(&client, |index| create_parcel(1100, index));
+    let expected = collect_entries(client.scan(..));
+    admin::dump_to_writer(&source.get_options(), &mut dump, Default::default(), |_| {}).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, &dump).unwrap();
+    for is_stream in [false, true] {
+        let target = start_cluster(8);
+        let options = target.get_options();
+        let restore_bytes =
+            |bytes| admin::restore_from_reader(&options, bytes, &Default::default(), |_| {});
+        let result = restore_bytes(&dump[..dump.len() - 1]);
+        assert!(matches!(result, Err(admin::AdminError::InterruptedInput(_))), "{result:?}");
+        if is_stream {
+            restore_bytes(&dump)
+        } else {
+            admin::restore(&options, file.path(), |_| {})
+        }
+        .unwrap();
+        assert!(collect_entries(connect_client(&options).scan(..)) == expected);
+        assert_pool_is_clean(&target, expected.len());
+    }
 }
 
 fn get_usage(cluster: &TestCluster) -> f64 {

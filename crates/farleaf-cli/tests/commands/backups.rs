@@ -1,0 +1,329 @@
+//! `dump` and `restore` never damage a backup or newer data, unless they are told to.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+type Entries = BTreeMap<String, String>;
+
+/// A pool whose commands run in a directory of their own.
+struct Site {
+    pool: Pool,
+    directory: TempDir,
+}
+
+impl Site {
+    fn start(server_count: usize, entries: &Entries) -> Self {
+        let site = Self { pool: Pool::start(server_count), directory: TempDir::new().unwrap() };
+        let client = site.pool.connect_client();
+        client.put_many(entries).unwrap();
+        client.close();
+        site
+    }
+
+    fn create_command(&self, line: &str) -> Command {
+        let mut command = self.pool.create_command(&line.split(' ').collect::<Vec<_>>());
+        command.current_dir(&self.directory);
+        command
+    }
+
+    /// Returns a command whose shell applies the redirections in `line`.
+    fn create_shell_command(&self, line: &str) -> Command {
+        let (program, mut command) = (self.create_command(""), Command::new("sh"));
+        command.args(["-c", &format!("exec \"$0\" {line}")]).arg(program.get_program());
+        command.envs(program.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        command.current_dir(&self.directory);
+        command
+    }
+
+    #[track_caller]
+    fn run(&self, line: &str) -> String {
+        self.create_command(line).expect_success()
+    }
+
+    #[track_caller]
+    fn expect_refusal(&self, line: &str, expected_text: &str) {
+        self.create_command(line).expect_failure(1, expected_text);
+    }
+
+    fn read_file(&self, name: &str) -> Vec<u8> {
+        fs::read(self.directory.path().join(name)).unwrap()
+    }
+
+    fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
+        fs::write(self.directory.path().join(name), content).unwrap();
+    }
+
+    #[track_caller]
+    fn assert_entries(&self, expected: &Entries) {
+        let listing = self.run("scan");
+        let entries: BTreeMap<_, _> = listing.lines().flat_map(|it| it.split_once('\t')).collect();
+        let is_wrong =
+            |(key, value): &(&String, &String)| entries.get(key.as_str()) != Some(&value.as_str());
+        assert_eq!((entries.len(), expected.iter().filter(is_wrong).count()), (expected.len(), 0));
+    }
+
+    /// Destroys two servers, and saves the report of the recovery as `name`. Returns a test for lost keys.
+    fn lose_servers(&mut self, name: &str) -> impl Fn(&str) -> bool + use<> {
+        self.pool.nodes[..2].iter_mut().for_each(|node| node.kill());
+        self.pool.nodes[..2].iter_mut().for_each(|node| node.restart().unwrap());
+        let output = run_to_exit(&mut self.create_command("recover --json"), 1).stdout;
+        self.write_file(name, &output);
+        let report: Value = serde_json::from_slice(&output).unwrap();
+        let ranges = report["lost_ranges"].as_array().unwrap().clone();
+        assert!(!ranges.is_empty() && report["refusal"].is_null(), "{report}");
+        move |key| {
+            ranges.iter().any(|range| {
+                range["from"].as_str().is_none_or(|from| from <= key)
+                    && range["before"].as_str().is_none_or(|before| key < before)
+            })
+        }
+    }
+}
+
+fn create_entries(count: usize, value_length: usize) -> Entries {
+    (0..count).map(|index| (format!("key:{index:06}"), format!("{index:0value_length$}"))).collect()
+}
+
+/// Returns a pool with a dump in `old.dump`, the entries of that dump, and those after later
+/// corrections and deletes. Large values are on all servers, so that two of those share some.
+fn start_changed_site() -> (Site, Entries, Entries) {
+    let mut dumped = create_entries(6000, 100);
+    dumped.values_mut().step_by(15).for_each(|value| *value = value.repeat(200));
+    let site = Site::start(4, &dumped);
+    site.run("dump old.dump");
+    let (client, mut current) = (site.pool.connect_client(), dumped.clone());
+    for (index, key) in dumped.keys().enumerate().step_by(7) {
+        if index % 2 == 0 {
+            current.remove(key);
+            client.delete(key).unwrap();
+        } else {
+            current.insert(key.clone(), "corrected".to_owned());
+            client.put(key, "corrected").unwrap();
+        }
+    }
+    client.close();
+    (site, dumped, current)
+}
+
+fn merge_entries(dumped: &Entries, current: &Entries, is_lost: impl Fn(&str) -> bool) -> Entries {
+    let restored = dumped.iter().filter(|(key, _)| is_lost(key));
+    let kept = current.iter().filter(|(key, _)| !is_lost(key));
+    restored.chain(kept).map(|(key, value)| (key.clone(), value.clone())).collect()
+}
+
+#[test]
+fn a_repair_before_the_acceptance_changes_only_the_lost_ranges() {
+    let (mut site, dumped, current) = start_changed_site();
+    let is_lost = site.lose_servers("lost.json");
+    let lost_key = dumped.keys().find(|key| is_lost(key)).unwrap();
+    site.expect_refusal("restore old.dump", "has been written to");
+    site.expect_refusal("dump rest.dump", "the key range is lost");
+    site.run("dump --skip-lost rest.dump");
+    let copy = Site::start(3, &Entries::new());
+    copy.write_file("rest.dump", site.read_file("rest.dump"));
+    copy.run("restore rest.dump");
+    copy.assert_entries(&merge_entries(&Entries::new(), &current, &is_lost));
+    site.expect_refusal("restore --ranges lost.json rest.dump", "taken after the loss");
+
+    let mut wider: Value = serde_json::from_slice(&site.read_file("lost.json")).unwrap();
+    wider["lost_ranges"] = serde_json::json!([{"from": null, "before": null}]);
+    site.write_file("wider.json", wider.to_string());
+    site.expect_refusal("restore --ranges wider.json old.dump", "last loss");
+    site.run("restore --ranges lost.json old.dump");
+    site.create_shell_command("restore --ranges lost.json - <old.dump").expect_success();
+    site.expect_refusal(&format!("delete {lost_key}"), "the key range is lost");
+    site.run("recover --accept-loss");
+    let mut expected = merge_entries(&dumped, &current, &is_lost);
+    site.assert_entries(&expected);
+
+    site.run(&format!("delete {lost_key}"));
+    site.expect_refusal("restore --ranges lost.json old.dump", "restored already");
+    expected.remove(lost_key);
+    site.assert_entries(&expected);
+    site.run("check");
+}
+
+#[test]
+fn a_repair_after_the_acceptance_keeps_later_writes_and_its_dump() {
+    let (mut site, dumped, current) = start_changed_site();
+    let is_lost = site.lose_servers("lost.json");
+    site.run("recover --accept-loss");
+    let old_dump = site.read_file("old.dump");
+    site.expect_refusal("dump old.dump", "needed for the repair");
+    assert!(site.read_file("old.dump") == old_dump);
+
+    let mut expected = merge_entries(&dumped, &current, &is_lost);
+    let client = site.pool.connect_client();
+    for (key, value) in expected.iter_mut().filter(|(key, _)| is_lost(key)).step_by(2) {
+        *value = "written after the loss".to_owned();
+        client.put(key, value).unwrap();
+    }
+    client.close();
+    site.write_file("late.json", site.run("recover --json"));
+    site.expect_refusal("restore --ranges late.json old.dump", "lists no lost range");
+    site.run("restore --ranges lost.json old.dump");
+    site.assert_entries(&expected);
+    site.run("restore --ranges lost.json --overwrite old.dump");
+    site.assert_entries(&merge_entries(&dumped, &current, &is_lost));
+    site.run("check");
+    site.run("dump --overwrite old.dump");
+    site.run("dump old.dump");
+}
+
+#[test]
+fn a_repair_refuses_files_of_another_pool_or_loss() {
+    let ((mut site, ..), other) = (start_changed_site(), Site::start(3, &create_entries(1, 1)));
+    drop(site.lose_servers("first.json"));
+    other.run("dump other.dump");
+    site.write_file("other.dump", other.read_file("other.dump"));
+    site.expect_refusal("restore --ranges first.json other.dump", "dump is that of another pool");
+    other.write_file("first.json", site.read_file("first.json"));
+    other.expect_refusal("restore --ranges first.json --overwrite other.dump", "of another pool");
+    site.write_file("anonymous.json", r#"{"lost_ranges":[{"from":null,"before":null}]}"#);
+    site.expect_refusal("restore --ranges anonymous.json old.dump", "does not name its pool");
+
+    site.pool.wait_for_redundancy();
+    site.pool.nodes.rotate_left(2);
+    drop(site.lose_servers("second.json"));
+    site.expect_refusal("restore --ranges first.json old.dump", "last loss");
+    site.run("restore --ranges second.json old.dump");
+}
+
+#[test]
+fn a_restore_into_a_used_pool_needs_overwrite() {
+    let entries = create_entries(1000, 10);
+    let (site, copy) = (Site::start(3, &entries), Site::start(3, &Entries::new()));
+    site.run("dump --format-version 2 index.dump");
+    copy.write_file("index.dump", site.read_file("index.dump"));
+    copy.run("restore index.dump");
+    for site in [site, copy] {
+        site.run("delete key:000001");
+        site.create_command("init").expect_failure(1, "");
+        site.expect_refusal("restore index.dump", "--overwrite");
+        assert_eq!(site.run("delete --all"), "999\n");
+        site.expect_refusal("restore index.dump", "--overwrite");
+        site.assert_entries(&Entries::new());
+        site.run("restore --overwrite index.dump");
+        site.assert_entries(&entries);
+    }
+}
+
+#[test]
+fn a_dump_replaces_only_a_dump_of_its_pool() {
+    let (site, new_site) =
+        (Site::start(3, &create_entries(10, 1)), Site::start(3, &Entries::new()));
+    site.run("dump --format-version 2 old.dump");
+    site.write_file("index.dump", "");
+    site.run("dump index.dump");
+    site.run("dump index.dump");
+    for (content, expected_text) in [
+        (site.read_file("index.dump"), "another pool"),
+        (site.read_file("old.dump"), "does not name its pool"),
+        (b"notes".to_vec(), "not a dump"),
+    ] {
+        new_site.write_file("index.dump", &content);
+        new_site.expect_refusal("dump index.dump", expected_text);
+        assert_eq!(new_site.read_file("index.dump"), content);
+        new_site.run("dump --overwrite index.dump");
+    }
+}
+
+#[test]
+fn a_dump_streams_into_another_pool() {
+    let entries = create_entries(5000, 1000);
+    let (source, target) = (Site::start(3, &entries), Site::start(3, &Entries::new()));
+    let mut command = source.create_command("dump -");
+    let mut dump = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let output =
+        run_to_exit(target.create_command("restore -").stdin(dump.stdout.take().unwrap()), 0);
+    assert!(output.stdout.is_empty() && output.stderr.starts_with(b"restored 5000 entries"));
+    let output = dump.wait_with_output().unwrap();
+    assert!(output.status.success() && output.stderr.starts_with(b"dumped 5000 entries"));
+    target.assert_entries(&entries);
+    assert_eq!(fs::read_dir(&source.directory).unwrap().count(), 0);
+}
+
+#[test]
+fn a_stream_that_cannot_take_or_give_a_dump_is_an_error() {
+    let site = Site::start(3, &create_entries(1, 1));
+    for (line, code, expected_text) in [
+        ("dump - >&-", 1, "standard output is closed"),
+        ("dump - >/dev/full", 1, "the dump is incomplete"),
+        ("dump - >/dev/ptmx", 2, "is a terminal"),
+        ("restore - </dev/ptmx", 2, "is a terminal"),
+        ("restore - <&-", 1, "standard input is closed"),
+        ("restore - </dev/null", 1, "not a Farleaf dump"),
+        ("restore --ranges - index.dump <&-", 1, "standard input is closed"),
+        ("put key:000000 --value-file - <&-", 1, "standard input is closed"),
+        ("put key:000000 --value-file /dev/stdin <&-", 1, "cannot read a value"),
+    ] {
+        site.create_shell_command(line).expect_failure(code, expected_text);
+    }
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    site.create_command("dump -").stdout(writer).expect_failure(1, "the dump is incomplete");
+    site.assert_entries(&create_entries(1, 1));
+    site.create_shell_command("put key:000000 --value-file - </dev/null").expect_success();
+    assert_eq!(site.run("get key:000000"), "\n");
+}
+
+#[test]
+fn an_interrupted_restore_excludes_other_clients_until_it_is_repeated() {
+    let entries = create_entries(5000, 1000);
+    let (source, target) = (Site::start(3, &entries), Site::start(3, &Entries::new()));
+    source.run("dump index.dump");
+    let dump = source.read_file("index.dump");
+    let mut damaged = dump.clone();
+    damaged[4 << 20] ^= 1;
+    target.write_file("input", &dump[..1000]);
+    target.create_shell_command("restore - <input").expect_failure(1, "nothing was restored");
+    target.run("status");
+    for (content, expected_text) in [(&dump[..dump.len() - 1], "truncated"), (&damaged, "damaged")]
+    {
+        target.write_file("input", content);
+        target.create_shell_command("restore - <input").expect_failure(1, expected_text);
+    }
+    for line in ["get key:004999", "put key:000000 newer", "delete key:000001", "dump new.dump"] {
+        target.expect_refusal(line, "a restore has exclusive use of the pool");
+    }
+    let status = run_to_exit(&mut target.create_command("status"), 1).stdout;
+    assert!(String::from_utf8(status).unwrap().contains("RESTORING"));
+
+    // The repetition has a later dump, and must leave nothing of the earlier one.
+    source.run("delete --before key:000100");
+    source.run("dump index.dump");
+    target.write_file("index.dump", source.read_file("index.dump"));
+    target.run("restore index.dump");
+    target.assert_entries(&entries.into_iter().skip(100).collect());
+    target.run("check");
+}
+
+#[test]
+fn a_restore_that_is_abandoned_stores_no_further_entry() {
+    let (source, target) =
+        (Site::start(3, &create_entries(8000, 1000)), Site::start(3, &Entries::new()));
+    source.run("dump index.dump");
+    let dump = source.read_file("index.dump");
+    let mut command = target.create_command("restore -");
+    let mut restore = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut input = restore.stdin.take().unwrap();
+    // The restore reads its fourth block only after it has stored its second.
+    input.write_all(&dump[..4 << 20]).unwrap();
+    target.run("restore --abandon");
+    assert_eq!(target.run("delete key:000000"), "1\n");
+    target.run("put key:007999 newer");
+    input.write_all(&dump[4 << 20..]).ok();
+    drop(input);
+    assert_eq!(restore.wait().unwrap().code(), Some(1));
+    assert_eq!(target.run("get key:007999"), "newer\n");
+    target.expect_refusal("restore --abandon", "no unfinished restore");
+    target.write_file("index.dump", dump);
+    target.expect_refusal("restore index.dump", "--overwrite");
+}

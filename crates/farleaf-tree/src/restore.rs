@@ -1,0 +1,92 @@
+//! What a dump or a restore needs from the tree.
+
+use std::rc::Rc;
+
+use farleaf_fabric::Fabric;
+use farleaf_pool::cluster::{JoinError, Joiner, Lease, RestoreState, join_with_timeout};
+
+use crate::lost_ranges::{LostRanges, read_current_record};
+use crate::request::KeyRange;
+use crate::salvage::convert_span;
+use crate::setup::check_written;
+
+/// The number of times that [`read_pool_history`] starts again because its lease has ended.
+const MAX_RESTARTS: u32 = 16;
+
+/// How the workers of a restore differ from others.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestoreAccess {
+    /// Requests run while the [`RestorePhase`](farleaf_pool::cluster::RestorePhase) has this owner, and only then.
+    pub owner: Option<u64>,
+    /// Requests for lost ranges run, although their loss is not accepted.
+    pub enters_lost_ranges: bool,
+    /// Loads store only the keys that are absent.
+    pub keeps_existing_values: bool,
+}
+
+/// The state of a pool that decides whether a dump or a restore is safe.
+#[derive(Clone, Debug)]
+pub struct PoolHistory {
+    /// The identity of the pool.
+    pub pool_id: u64,
+    /// The epoch of the last recovery that may have lost entries, or 0.
+    pub loss_epoch: u64,
+    /// The lost ranges whose loss is not accepted, in ascending order.
+    pub lost_ranges: Vec<KeyRange>,
+    /// The progress of restores.
+    pub restore: RestoreState,
+    /// Whether the tree has taken a write since the pool was formatted.
+    pub is_written: bool,
+}
+
+/// Returns the history of the pool that `addresses` lead to.
+pub async fn read_pool_history(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+) -> Result<PoolHistory, JoinError> {
+    fabric.enable_flow_control();
+    let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
+    for _ in 0..MAX_RESTARTS {
+        let lease = join_with_timeout(&joiner).await?;
+        if let Ok(history) = read_and_release(&lease).await {
+            return Ok(history);
+        }
+    }
+    Err(JoinError::Reconfiguring)
+}
+
+async fn read_and_release(lease: &Lease) -> Result<PoolHistory, JoinError> {
+    let reads = async { futures::try_join!(read_current_record(lease), check_written(lease)) };
+    let result = lease.run_with_heartbeats(reads).await;
+    lease.release().await;
+    let (record, is_written) = result??;
+    let configuration = &lease.configuration;
+    Ok(PoolHistory {
+        pool_id: configuration.pool_id,
+        loss_epoch: configuration.salvage_epoch.0,
+        lost_ranges: record.decode_ranges().get_spans().iter().map(convert_span).collect(),
+        restore: configuration.restore,
+        is_written,
+    })
+}
+
+/// A union of key ranges.
+pub struct KeyRangeSet(LostRanges);
+
+impl KeyRangeSet {
+    /// Returns the union of `ranges`, which may overlap and be in any order.
+    pub fn new<'a>(ranges: impl IntoIterator<Item = &'a KeyRange>) -> Self {
+        Self(LostRanges::from_spans(ranges.into_iter().filter_map(KeyRange::to_span).collect()))
+    }
+
+    /// Returns whether one of the ranges has `key`.
+    pub fn contains_key(&self, key: &[u8]) -> bool {
+        self.0.contains_key(key)
+    }
+}
+
+impl PartialEq for KeyRangeSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.get_spans() == other.0.get_spans()
+    }
+}
