@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farleaf_fabric::LeaseId;
-use farleaf_pool::cluster::{MemberState, Status, get_status, observe};
+use farleaf_pool::cluster::{MemberState, MemberStatus, Status, get_status, observe};
 use farleaf_pool::layout::NodeId;
 use farleaf_tree::{CheckOptions, CheckReport, EngineOptions, EngineState, check_pool};
 
@@ -49,7 +49,12 @@ impl Cluster {
             EngineState::Ready { epoch, .. } => epoch.0 == status.epoch,
             _ => false,
         };
-        status.memory_servers.iter().all(|member| member.state == MemberState::Up)
+        let is_healthy = |member: &MemberStatus| {
+            let server = ServerId::from_address(&member.address);
+            let has_stalls = server.is_some_and(|server| self.network.has_stalls(server));
+            member.state == MemberState::Up || (member.state == MemberState::Slow && has_stalls)
+        };
+        status.memory_servers.iter().all(is_healthy)
             && status.evicted_servers.is_empty()
             && status.degraded_shards == 0
             && !status.is_reconfiguring

@@ -24,6 +24,7 @@ mod fault;
 mod health;
 mod load;
 mod network;
+mod noise;
 mod plan;
 pub mod requests;
 mod required_event;
@@ -44,7 +45,7 @@ pub use health::LOCK_RECOVERY_TIME;
 pub use load::Load;
 pub use network::{
     Crash, Cut, Direction, HostId, Image, LinkSpeed, LinkVariation, LockWord, Network,
-    NetworkOptions, ServerId, Slowdown,
+    NetworkOptions, ServerId, Slowdown, Stalls,
 };
 pub use required_event::RequiredEvent;
 pub use run::{RunReport, run_seed};

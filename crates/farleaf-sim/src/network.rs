@@ -8,6 +8,7 @@ mod image;
 mod link_speed;
 mod processor;
 mod server;
+mod stalls;
 
 use std::cell::Cell;
 use std::cmp::Reverse;
@@ -27,6 +28,8 @@ use self::host::Host;
 pub use self::image::Image;
 pub use self::link_speed::{LinkSpeed, LinkVariation, Slowdown};
 use self::server::Server;
+use self::stalls::StallSchedule;
+pub use self::stalls::Stalls;
 
 /// [`Network::run_task`] fails after this much virtual time.
 const TASK_TIMEOUT: Duration = Duration::from_secs(120);
@@ -67,6 +70,9 @@ pub struct NetworkOptions {
     /// Points, per thousand, at which hosts that start from now on leave ready tasks for a later poll.
     /// Their frames leave meanwhile.
     pub task_interruption_permille: u32,
+    /// The work of hosts that start from now on takes this percentage of its time on a real core.
+    /// Without one it takes no time.
+    pub processor_percent: Option<u64>,
     /// Hosts hold frames back as the TCP driver does. Otherwise every frame leaves at once.
     pub batches_frames: bool,
     /// Without one, messages never queue.
@@ -88,9 +94,9 @@ impl Default for NetworkOptions {
             interleave_permille: 0,
             torn_permille: 0,
             task_interruption_permille: 0,
+            processor_percent: None,
             batches_frames: false,
             server_link: None,
-
             memory: MemoryOptions {
                 capacity_bytes: 4 << 20,
                 scratch_slot_count: 64,
@@ -153,6 +159,7 @@ pub struct Network {
     cuts: Vec<Cut>,
     /// With the time at which it was set.
     link_variation: Option<(LinkVariation, Timestamp)>,
+    server_stalls: BTreeMap<ServerId, StallSchedule>,
     fencing: FencingMonitor,
     fingerprint: u64,
 }
@@ -171,6 +178,7 @@ impl Network {
             pipes: Slab::new(),
             cuts: Vec::new(),
             link_variation: None,
+            server_stalls: BTreeMap::new(),
             fencing: FencingMonitor::default(),
             fingerprint: 0,
         };
@@ -219,7 +227,10 @@ impl Network {
         self.now = time;
         match event {
             Event::RunHost(host) => self.run_host(host),
-            Event::Serve(pipe) => self.serve_pipe(pipe),
+            Event::Serve(pipe) => match self.find_server_stall_end(pipe) {
+                Some(stall_end) => self.schedule(stall_end, event),
+                None => self.serve_pipe(pipe),
+            },
             Event::Deliver(pipe) => self.deliver_replies(pipe),
             Event::CheckLeases => self.check_leases(),
         }

@@ -3,22 +3,28 @@
 use std::time::Duration;
 
 use farleaf_memory::MemoryOptions;
-use farleaf_tree::{EngineOptions, WriteMode};
+use farleaf_tree::EngineOptions;
 use fastrand::Rng;
 
 use crate::cluster::ClusterOptions;
 use crate::network::{LinkSpeed, NetworkOptions};
+use crate::noise::Noise;
 use crate::workload::KeyOrder::{Ascending, Descending, Random};
 use crate::workload::{WorkloadShape, choose};
 
 /// The history checker is fast up to this many overlapping writes of one key.
 const MAX_REQUESTS_PER_KEY: usize = 12;
+const SMALL_FLEETS: &[usize] = &[1, 2, 2, 3, 3, 4, 6];
+/// Workers treat contended leaves differently from 8 workers on. These seeds take longer.
+const LARGE_FLEETS: &[usize] = &[8, 8, 10, 12, 16, 24, 32, 64];
 
 /// Everything about a run that is fixed before it starts.
 #[derive(Clone, Debug)]
 pub struct Plan {
     /// The servers, the network and the options of the workers.
     pub cluster: ClusterOptions,
+    /// The differences between the machines.
+    pub(crate) noise: Noise,
     /// The requests.
     pub workload: WorkloadShape,
     /// The number of workers. One that exits is replaced.
@@ -39,35 +45,32 @@ impl Plan {
         let defaults = NetworkOptions::default();
         let free_value_count = (random.u8(..8) == 0).then(|| random.u16(..8));
         let capacities_mib: &[u64] = if free_value_count.is_some() { &[3] } else { &[4, 5, 7, 10] };
-        let write_modes = [WriteMode::Spin, WriteMode::Handover];
-        let write_mode = write_modes.get(random.usize(..8)).copied().unwrap_or_default();
-        // The baselines poll the lock of a dead holder once per round trip, for a second.
-        let round_trips_us = [2, 100, 500, 1000, 2000, 5000];
-        let round_trips_us =
-            &round_trips_us[if write_mode == WriteMode::Delegate { 0 } else { 2 }..];
+        let round_trip = Duration::from_micros(choose(random, &[2, 100, 500, 1000, 2000, 5000]));
+        let worker_counts = if random.u8(..6) == 0 { LARGE_FLEETS } else { SMALL_FLEETS };
+        let worker_count = choose(random, worker_counts);
         let network = NetworkOptions {
-            round_trip: Duration::from_micros(choose(random, round_trips_us)),
+            round_trip,
             jitter_percent: choose(random, &[0, 20, 100, 300]),
             late_permille: choose(random, &[0, 0, 5, 30]),
             interleave_permille: choose(random, &[0, 20, 100, 300]),
             torn_permille: choose(random, &[0, 20, 100, 300]),
+            processor_percent: choose(random, &[None, None, Some(100), Some(1000)]),
             batches_frames: choose(random, &[true, true, false]),
             memory: MemoryOptions {
                 capacity_bytes: choose(random, capacities_mib) << 20,
+                scratch_slot_count: defaults.memory.scratch_slot_count.max(8 * worker_count as u32),
                 ..defaults.memory
             },
             ..defaults
         };
         let mut engine = EngineOptions {
             preload_cache: true,
-            write_mode,
             cache_bytes: choose(random, &[0, 4 << 10, 1 << 20, 1 << 20]),
             timeout: Duration::from_millis(choose(random, &[5000, 5000, 5000, 400])),
-            max_node_entries: [4, 4, 5, 8, 16, 40].get(random.usize(..8)).copied(),
+            max_node_entries: [4, 4, 5, 8, 16, 40].get(random.usize(..14)).copied(),
             ..EngineOptions::default()
         };
         let mut workload = WorkloadShape::generate(random);
-        let worker_count = choose(random, &[1, 2, 2, 3, 3, 4, 6]);
         let mut concurrency = choose(random, &[1, 3, 8, 24]);
         let mut burst_size = 200;
         if free_value_count.is_none() && random.u8(..12) == 0 {
@@ -78,9 +81,10 @@ impl Plan {
             (workload.max_value_bytes, workload.large_value_percent) = (24, 0);
             workload.weights[2] = 150;
         }
-        if let Random(key_count) = workload.key_order {
+        if let Random(key_count) = &mut workload.key_order {
+            *key_count = (*key_count).max(worker_count as u32);
             concurrency =
-                concurrency.min(MAX_REQUESTS_PER_KEY * key_count as usize / 4 / worker_count);
+                concurrency.min(MAX_REQUESTS_PER_KEY * *key_count as usize / 4 / worker_count);
         }
         let server_count = choose(random, &[3, 3, 4, 5]);
         let episode_count = random.usize(1..=3);
@@ -96,6 +100,7 @@ impl Plan {
                 server_count,
                 engine,
             },
+            noise: Noise::generate(random, round_trip),
             workload,
             worker_count,
             concurrency,

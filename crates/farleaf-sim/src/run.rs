@@ -79,6 +79,7 @@ pub fn run_seed(seed: u64, seeded_bug: Option<SeededBug>) -> RunReport {
     };
     run.load.overwrites_unknown_outcomes = true;
     (0..plan.worker_count).for_each(|_| _ = run.cluster.start_worker());
+    plan.noise.apply(&mut run.cluster, &mut run.random);
     if let Some(free_value_count) = plan.free_value_count {
         let worker = run.cluster.get_workers()[0];
         let keys = run.cluster.fill_pool(worker);

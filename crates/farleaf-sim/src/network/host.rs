@@ -12,6 +12,7 @@ use futures::future::LocalBoxFuture;
 
 use super::clock::Clock;
 use super::processor::Processor;
+use super::stalls::StallSchedule;
 use super::{Channel, Direction, Event, HostId, Network, Pipe, ServerId};
 
 /// A program that wakes itself this often while no time passes is in a busy loop.
@@ -45,6 +46,7 @@ pub(super) struct Host {
     pub(super) pipes: Vec<usize>,
     pub(super) executed_verb_count: u64,
     pub(super) rejected_frame_count: u64,
+    pub(super) stalls: Option<StallSchedule>,
     /// Without one, the program takes no time.
     processor: Option<Processor>,
     /// The frames of the last poll wait for the end of its processor time.
@@ -57,9 +59,10 @@ pub(super) struct Host {
 }
 
 impl Host {
-    /// Returns the end of the current work, if that is after `now`.
-    fn get_busy_time(&self, now: Timestamp) -> Option<Timestamp> {
-        self.processor.as_ref().map(|it| it.busy_until).filter(|&time| time > now)
+    /// Returns the end of the current work or stall, if that is after `now`.
+    fn get_busy_time(&mut self, now: Timestamp) -> Option<Timestamp> {
+        let work_end = self.processor.as_ref().map(|it| it.busy_until).filter(|&time| time > now);
+        work_end.max(self.stalls.as_mut().and_then(|stalls| stalls.find_stall_end(now)))
     }
 }
 
@@ -84,6 +87,7 @@ impl Network {
             pipes: Vec::new(),
             executed_verb_count: 0,
             rejected_frame_count: 0,
+            stalls: None,
             processor: None,
             has_unsent_frames: false,
             wake_flag: Arc::default(),
@@ -91,6 +95,7 @@ impl Network {
             polls: (self.now, 0),
         });
         let host = HostId(self.hosts.len() - 1);
+        self.set_processor_time(host, self.options.processor_percent);
         self.wake_host(host);
         host
     }
@@ -252,10 +257,10 @@ impl Network {
             self.pipes[index].replies.messages.clear();
             return self.remove_if_closed(index);
         };
-        let host = &self.hosts[id.0];
-        if host.is_paused || self.is_cut(id, server, Direction::Replies) {
+        if self.hosts[id.0].is_paused || self.is_cut(id, server, Direction::Replies) {
             return;
         }
+        let host = &mut self.hosts[id.0];
         if let Some(busy_until) = host.get_busy_time(self.now) {
             self.pipes[index].replies.is_scheduled = true;
             return self.schedule(busy_until, Event::Deliver(index));

@@ -19,6 +19,7 @@ use super::combiner::Combiner;
 use crate::context::{Context, deref_to_context};
 use crate::entries::StoredValue;
 use crate::format::geometry::HEADER_BYTES;
+use crate::format::image::decode_node;
 use crate::format::leaf_part::{LeafPart, PartDifference};
 use crate::format::overflow::MAX_INLINE_BYTES;
 use crate::format::view::View;
@@ -90,7 +91,6 @@ impl BlockWriter {
     #[inline]
     pub(super) fn accepts_write(&self, write: &Write) -> bool {
         write.value.as_ref().is_none_or(|value| value.len() <= MAX_INLINE_BYTES)
-            && self.worker.options.max_node_entries.is_none()
     }
 
     /// Queues a write for [`BlockWriter::start_writes`].
@@ -309,7 +309,7 @@ impl BlockWriter {
         let (session, node) = (&self.session, lock.get_node());
         let Some(write) = self.worker.pending.get_write(request.id) else { return };
         let is_alone = !latch.state.is_reserved.get() && session.can_commit(node);
-        let edit = is_alone.then(|| {
+        let edit = (is_alone && self.is_below_entry_limit(window, bytes)).then(|| {
             edit_blocks(header, &window.create_view(session.get_checksum_key(), bytes), &write)
         });
         drop(write);
@@ -328,6 +328,16 @@ impl BlockWriter {
             None => (session.get_replica_links(node)[0].ping(), Step::Finish(result)),
         };
         self.add_write(session.get_backup_index(node), BlockWrite { request, ticket, step });
+    }
+
+    /// Returns whether `bytes` of `window` show that a further entry does not exceed `max_node_entries`.
+    #[inline]
+    fn is_below_entry_limit(&self, window: Window, bytes: &[u8]) -> bool {
+        self.worker.options.max_node_entries.is_none_or(|max| {
+            window.is_whole_node()
+                && decode_node(self.session.get_checksum_key(), window.child.pointer, bytes)
+                    .is_some_and(|node| node.entries.len() < max)
+        })
     }
 
     /// Reads the whole leaf, or passes it on with its lock if `bytes` is that already.
