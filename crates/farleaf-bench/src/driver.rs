@@ -13,7 +13,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use farleaf::{Completion, Options, Request, WriteMode};
+use farleaf::{Completion, Metrics, Options, Request, WriteMode};
 use serde::{Deserialize, Serialize};
 
 use crate::plan::Plan;
@@ -57,6 +57,11 @@ pub(crate) trait Driver {
 
     /// Returns totals since the connection began, among them `sent_bytes` and `received_bytes`.
     fn get_counters(&self) -> Counters;
+
+    /// Returns the metrics of the worker, if the calling thread is one.
+    fn get_metrics(&self) -> Option<Metrics> {
+        None
+    }
 
     fn close(self: Box<Self>) {}
 }

@@ -9,6 +9,7 @@ use serde::Serialize;
 use crate::units::parse_duration;
 
 const DEFAULT_PAUSE: Duration = Duration::from_secs(3);
+const MAX_STALL: Duration = Duration::from_millis(110);
 const MAX_HOLD: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
@@ -21,6 +22,7 @@ pub(crate) enum FaultKind {
     MemoryRestart,
     MemoryPause,
     MemoryDelay,
+    MemoryStalls,
 }
 
 impl FaultKind {
@@ -28,11 +30,20 @@ impl FaultKind {
         matches!(self, Self::ComputeKill | Self::ComputePause | Self::ComputeThrottle)
     }
 
-    /// Returns for how long a slow process is stopped, and for how long it then runs, in turn.
-    pub(crate) fn get_duty_cycle(self) -> Option<[Duration; 2]> {
+    /// Returns how many of `server_count` memory servers the fault hits.
+    pub(crate) fn count_memory_targets(self, server_count: usize) -> usize {
+        match self {
+            Self::MemoryStalls => server_count.div_ceil(3).max(1),
+            _ => usize::from(!self.is_compute_fault()),
+        }
+    }
+
+    /// Returns for how long a slow process is stopped next, and for how long it then runs.
+    pub(crate) fn choose_duty_cycle(self) -> Option<[Duration; 2]> {
         match self {
             Self::ComputeThrottle => Some([80, 20].map(Duration::from_millis)),
             Self::MemoryDelay => Some([100, 5].map(Duration::from_millis)),
+            Self::MemoryStalls => Some([(); 2].map(|()| MAX_STALL.mul_f64(fastrand::f64()))),
             _ => None,
         }
     }
@@ -68,7 +79,7 @@ pub(crate) fn parse_fault(text: &str) -> Result<Fault, String> {
         }
         (Some((start, hold)), _) => (start, parse_time(hold)?),
         (None, FaultKind::ComputePause | FaultKind::MemoryPause) => (times, DEFAULT_PAUSE),
-        (None, FaultKind::ComputeThrottle | FaultKind::MemoryDelay) => (times, MAX_HOLD),
+        (None, _) if kind.choose_duty_cycle().is_some() => (times, MAX_HOLD),
         (None, _) => (times, Duration::ZERO),
     };
     if hold > MAX_HOLD {

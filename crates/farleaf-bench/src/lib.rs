@@ -31,6 +31,7 @@ mod scenario;
 mod search;
 mod secondary;
 pub mod simulation;
+mod trace;
 mod unfinished;
 pub mod units;
 mod view;

@@ -66,8 +66,8 @@ pub(crate) struct LocalArguments {
     #[arg(long)]
     ramp: bool,
     /// Inject a fault START after the warm-up and measure the recovery. KIND is compute-kill,
-    /// compute-pause, compute-throttle, memory-kill, memory-restart, memory-pause or memory-delay.
-    /// Repeatable
+    /// compute-pause, compute-throttle, memory-kill, memory-restart, memory-pause, memory-delay or
+    /// memory-stalls. Repeatable
     #[arg(long = "fault", value_name = "KIND@START[+HOLD]", value_parser = parse_fault)]
     faults: Vec<Fault>,
     /// The number of generator processes [default: half the cores, at least 2]
@@ -145,10 +145,11 @@ impl LocalArguments {
             (compute_count as u64) < plan.process_count,
             "{compute_count} compute faults need more --compute-servers than that"
         );
-        let memory_count = self.faults.len() - compute_count;
+        let server_count = self.cluster.count_local_servers();
+        let memory_counts = self.faults.iter().map(|it| it.kind.count_memory_targets(server_count));
         ensure!(
-            memory_count <= self.cluster.count_local_servers(),
-            "each memory fault needs a local memory server of its own"
+            memory_counts.sum::<usize>() <= server_count,
+            "each memory fault needs local memory servers of its own"
         );
         (plan.tolerates_faults, plan.records_intervals) = (true, true);
         plan.write_timeout = self.run.write_timeout.unwrap_or(FAULT_WRITE_TIMEOUT);

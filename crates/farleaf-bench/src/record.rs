@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::histogram::Histogram;
 use crate::scenario::Kind;
+use crate::trace::TraceRecord;
 use crate::unfinished::StopPoint;
 use crate::view::{Problem, Violation};
 
@@ -116,6 +117,8 @@ pub(crate) struct KindRecord {
 pub(crate) struct SecondRecord {
     pub(crate) latency_us: Histogram<3>,
     pub(crate) failure_count: u64,
+    #[serde(default)]
+    pub(crate) trace: TraceRecord,
 }
 
 /// The reads or the writes that were due in one [`INTERVAL`].
@@ -209,9 +212,10 @@ impl Record {
         }
         let length = self.timeline.len().max(other.timeline.len());
         self.timeline.resize_with(length, SecondRecord::default);
-        for (second, added) in self.timeline.iter_mut().zip(&other.timeline) {
+        for (second, added) in self.timeline.iter_mut().zip(other.timeline) {
             second.latency_us.merge(&added.latency_us);
             second.failure_count += added.failure_count;
+            second.trace.merge(added.trace);
         }
         let length = self.intervals.len().max(other.intervals.len());
         self.intervals.resize_with(length, IntervalRecord::default);

@@ -17,6 +17,7 @@ use crate::plan::Plan;
 use crate::record::{KindRecord, Record};
 use crate::scenario::Kind;
 use crate::search::Measurement;
+use crate::trace::TraceReport;
 pub(crate) use fault::{FaultReport, Injection, measure_faults};
 
 pub(crate) type ByKind = BTreeMap<Kind, f64>;
@@ -57,6 +58,8 @@ pub(crate) struct SecondReport {
     failures: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     used_bytes: Option<u64>,
+    #[serde(flatten)]
+    trace: Option<TraceReport>,
 }
 
 /// The timed period of one step.
@@ -134,6 +137,7 @@ fn list_seconds(record: &Record, used_bytes: &[Option<u64>]) -> Vec<SecondReport
         max_ms: convert_to_ms(record.latency_us.get_quantile(1.0)),
         failures: record.failure_count,
         used_bytes: used_bytes.get(second).copied().flatten(),
+        trace: record.trace.summarize(),
     });
     seconds.collect()
 }

@@ -9,6 +9,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
+use farleaf::Metrics;
 use farleaf_fabric::{Fabric, Sleep};
 use farleaf_tree::{Completion, Engine, EngineOptions, EngineState, Request, Statistics};
 use futures::FutureExt;
@@ -20,6 +21,7 @@ use crate::pace::Step;
 use crate::plan::Plan;
 use crate::record::{Counters, KindRecord, Record, SecondRecord};
 use crate::scenario::Kind;
+use crate::trace::TraceTables;
 use crate::workload::{Mix, Workload};
 
 pub use crate::pace::RAMP_SHARES;
@@ -95,6 +97,8 @@ pub struct CommandSummary {
     pub operations: BTreeMap<String, OperationSummary>,
     /// Each second of a step, warm-up included.
     pub timeline: Vec<SecondSummary>,
+    /// The tables of the queues and the links in those seconds.
+    pub trace: String,
     /// The entries that were loaded or scanned.
     pub entry_count: u64,
     /// Attempts that failed. Writes are repeated.
@@ -185,7 +189,10 @@ impl SimulatedFleet {
         );
         let summaries =
             Kind::COUNTED.map(|kind| (kind.to_string(), summarize_kind(record.get_kind(kind))));
+        let traces: Vec<_> = record.timeline.iter().map(|it| it.trace.summarize()).collect();
+        let traces = traces.iter().enumerate().filter_map(|it| Some((it.0, it.1.as_ref()?)));
         Ok(CommandSummary {
+            trace: TraceTables(traces.collect()).to_string(),
             operations: summaries.into_iter().filter(|(_, summary)| summary.count > 0).collect(),
             timeline: record.timeline.iter().map(summarize_second).collect(),
             entry_count: record.entry_count,
@@ -319,6 +326,10 @@ impl Driver for EngineDriver {
         let completion = self.next_completion.take().or_else(pop_next)?;
         self.member.completed_count.update(|count| count + u64::from(completion.result.is_ok()));
         Some(completion)
+    }
+
+    fn get_metrics(&self) -> Option<Metrics> {
+        Some(Metrics::collect(&self.member.engine.borrow(), &self.member.fabric))
     }
 
     /// The simulator reads the counters of all fabrics at one instant instead.

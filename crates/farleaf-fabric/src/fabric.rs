@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::link::{Link, LinkShared};
 use crate::pace::PaceSuspension;
 use crate::purpose::{Purpose, PurposeTraffic};
-use crate::queueing::PathDelay;
+use crate::queueing::{LinkStatistics, PathDelay};
 use crate::time::{Clock, Sleep, Timestamp};
 use crate::time_slice::TimeSlice;
 
@@ -177,6 +177,12 @@ impl Fabric {
     /// Returns the traffic totals.
     pub fn get_traffic(&self) -> Traffic {
         *self.shared.traffic.borrow()
+    }
+
+    /// Returns the statistics of each address that this fabric has connected to.
+    pub fn list_link_statistics(&self) -> BTreeMap<String, LinkStatistics> {
+        let paths = self.paths.borrow();
+        paths.iter().map(|(address, path)| (address.clone(), path.get_statistics())).collect()
     }
 
     /// Returns the traffic of every purpose. Once each frame has its reply, the sums equal

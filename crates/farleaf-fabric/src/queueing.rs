@@ -3,10 +3,28 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use serde::Serialize;
+
 use crate::time::Timestamp;
 
 /// The shortest round trip is that of one to two such periods, so it follows a changed route.
 const BASE_PERIOD: Duration = Duration::from_secs(300);
+
+/// The traffic of one worker to one memory server, over all of its connections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct LinkStatistics {
+    /// The frames of verbs that have a reply. The sums cover these.
+    pub frame_count: u64,
+    /// Their bytes, each frame counted in its longer direction.
+    pub byte_count: u64,
+    /// The sum of the times from sending a frame to its reply.
+    pub round_trip_sum: Duration,
+    /// The sum of the times from posting the first verb of a frame to sending the frame.
+    pub send_wait_sum: Duration,
+    /// The moving average of the round trip beyond the shortest recent one.
+    pub queueing_delay: Duration,
+}
 
 /// The delay of the path to one server. It outlasts a connection, since the next one may be opened
 /// while the path is congested, and would take that delay for the distance.
@@ -16,6 +34,7 @@ pub(crate) struct PathDelay {
     shortest_ns: Cell<[u64; 2]>,
     /// The moving average of the time beyond those.
     queueing_ns: Cell<u64>,
+    totals: Cell<LinkStatistics>,
 }
 
 impl Default for PathDelay {
@@ -24,6 +43,7 @@ impl Default for PathDelay {
             period_start: Cell::default(),
             shortest_ns: Cell::new([u64::MAX; 2]),
             queueing_ns: Cell::new(0),
+            totals: Cell::default(),
         }
     }
 }
@@ -39,6 +59,20 @@ impl PathDelay {
         self.shortest_ns.set([previous, current]);
         let sample_ns = round_trip_ns - current.min(previous);
         self.queueing_ns.update(|average_ns| (average_ns * 3 + sample_ns) / 4);
+    }
+
+    /// Adds an answered frame to the totals.
+    pub(crate) fn count_frame(&self, byte_count: usize, send_wait: Duration, round_trip: Duration) {
+        let mut totals = self.totals.get();
+        totals.frame_count += 1;
+        totals.byte_count += byte_count as u64;
+        totals.send_wait_sum += send_wait;
+        totals.round_trip_sum += round_trip;
+        self.totals.set(totals);
+    }
+
+    pub(crate) fn get_statistics(&self) -> LinkStatistics {
+        LinkStatistics { queueing_delay: self.get_queueing_delay(), ..self.totals.get() }
     }
 
     /// Returns the shortest round trip. There must have been a sample.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
+use farleaf::Metrics;
 use farleaf::admin::{MemberState, Status};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
@@ -12,6 +14,7 @@ use prometheus_client::registry::Registry;
 
 use crate::metrics::{Histogram, OperationCounters, Snapshot};
 use crate::scheduler::OperationKind;
+use crate::worker_metrics::{LINK_COUNTERS, WORKER_AVERAGES, WORKER_COUNTS, WORKER_TIMES};
 
 const OPERATION_LABELS: [(OperationKind, &str); 4] = [
     (OperationKind::Get, "get"),
@@ -28,8 +31,6 @@ const MEMBER_STATE_LABELS: [(MemberState, &str); 6] = [
     (MemberState::Unreachable, "unreachable"),
     (MemberState::Restarted, "restarted"),
 ];
-/// The fields of the worker's statistics that can decrease. The others are counters.
-const STATISTICS_GAUGES: [&str; 1] = ["cache_bytes"];
 
 /// Returns the body of `/metrics`. `status` is `None` if the pool did not answer.
 pub(crate) fn encode_metrics(snapshots: Vec<Arc<Snapshot>>, status: Option<Arc<Status>>) -> String {
@@ -51,6 +52,7 @@ impl Collector for Scrape {
         self.encode_operations(&mut encoder)?;
         self.encode_connections(&mut encoder)?;
         self.encode_workers(&mut encoder)?;
+        self.encode_links(&mut encoder)?;
         self.encode_pool(&mut encoder)
     }
 }
@@ -58,6 +60,10 @@ impl Collector for Scrape {
 impl Scrape {
     fn sum_threads(&self, get_value: impl Fn(&Snapshot) -> u64) -> u64 {
         self.snapshots.iter().map(|snapshot| get_value(snapshot)).sum()
+    }
+
+    fn iter_workers(&self) -> impl Iterator<Item = &Metrics> {
+        self.snapshots.iter().map(|snapshot| &snapshot.worker)
     }
 
     fn iter_operations(&self, kind: OperationKind) -> impl Iterator<Item = &OperationCounters> {
@@ -136,31 +142,25 @@ impl Scrape {
         encode_gauge(encoder, "workers", "Worker threads.", self.snapshots.len() as u64)?;
         let value = self.sum_threads(|snapshot| snapshot.is_ready.into());
         encode_gauge(encoder, "ready_workers", "Worker threads that have a lease.", value)?;
-        let total_ns = self.sum_threads(|snapshot| snapshot.worker.round_trip.as_nanos() as u64);
-        let help = "Moving average of the round trip to the memory servers.";
-        encoder
-            .encode_descriptor("frame_round_trip_seconds", help, None, MetricType::Gauge)?
-            .encode_gauge(&(total_ns as f64 / self.snapshots.len() as f64 / 1e9))?;
-
-        // The serialized fields are the metric names, so a new field needs no change here.
-        let (mut fields, mut events) =
-            (BTreeMap::<String, u64>::new(), BTreeMap::<&str, u64>::new());
-        for Snapshot { worker, .. } in self.snapshots.iter().map(Arc::as_ref) {
-            for object in [serde_json::json!(worker.statistics), serde_json::json!(worker.traffic)]
-            {
-                for (name, value) in object.as_object().into_iter().flatten() {
-                    *fields.entry(name.clone()).or_default() += value.as_u64().unwrap_or(0);
-                }
-            }
-            for (name, count) in &worker.event_counts {
-                *events.entry(name).or_default() += count;
-            }
+        let thread_count = self.snapshots.len() as f64;
+        for (name, help, get_value) in WORKER_AVERAGES {
+            let sum: Duration = self.iter_workers().map(get_value).sum();
+            let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            metric.encode_gauge(&(sum.as_secs_f64() / thread_count))?;
         }
-        for (field, value) in fields {
-            let encode =
-                if STATISTICS_GAUGES.contains(&&*field) { encode_gauge } else { encode_counter };
-            let name = format!("worker_{}", field.replace("_count", "s"));
-            encode(encoder, &name, &format!("Sum of {field} over the worker threads."), value)?;
+        let value = self.sum_threads(|snapshot| snapshot.worker.statistics.cache_bytes);
+        encode_gauge(encoder, "worker_cache_bytes", "Size of the caches of inner nodes.", value)?;
+        for &(name, help, get_value) in WORKER_COUNTS {
+            encode_counter(encoder, name, help, self.iter_workers().map(get_value).sum())?;
+        }
+        for (name, help, get_us) in WORKER_TIMES {
+            let seconds = self.iter_workers().map(get_us).sum::<u64>() as f64 / 1e6;
+            let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+            metric.encode_counter::<NoLabelSet, f64, u64>(&seconds, None)?;
+        }
+        let mut events = BTreeMap::<&str, u64>::new();
+        for (name, count) in self.iter_workers().flat_map(|worker| &worker.event_counts) {
+            *events.entry(name).or_default() += count;
         }
         let help = "Retries, lost leases and recovery steps, by cause.";
         let mut family = encoder.encode_descriptor("events", help, None, MetricType::Counter)?;
@@ -169,6 +169,22 @@ impl Scrape {
                 .encode_family(&[("event", event)])?
                 .encode_counter::<NoLabelSet, u64, u64>(&count, None)
         })
+    }
+
+    fn encode_links(&self, encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
+        for (name, help, get_value) in LINK_COUNTERS {
+            let mut sums = BTreeMap::<String, f64>::new();
+            for (address, link) in self.iter_workers().flat_map(|worker| &worker.links) {
+                *sums.entry(sanitize_label(address)).or_default() += get_value(link);
+            }
+            let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+            for (address, sum) in sums {
+                family
+                    .encode_family(&[("address", address.as_str())])?
+                    .encode_counter::<NoLabelSet, f64, u64>(&sum, None)?;
+            }
+        }
+        Ok(())
     }
 
     fn encode_pool(&self, encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
@@ -208,8 +224,7 @@ fn encode_member_states(encoder: &mut DescriptorEncoder<'_>, status: &Status) ->
         encoder.encode_descriptor("pool_member_state", help, None, MetricType::Gauge)?;
     let members = status.memory_servers.iter().map(|member| (&member.address, Some(member.state)));
     for (address, current) in members.chain(status.evicted_servers.iter().map(|it| (it, None))) {
-        // The encoder does not escape label values.
-        let address = address.replace(|it: char| matches!(it, '"' | '\\') || it.is_control(), "_");
+        let address = sanitize_label(address);
         let states = MEMBER_STATE_LABELS.iter().map(|&(state, label)| (Some(state), label));
         for (state, label) in states.chain([(None, "evicted")]) {
             family
@@ -218,6 +233,11 @@ fn encode_member_states(encoder: &mut DescriptorEncoder<'_>, status: &Status) ->
         }
     }
     Ok(())
+}
+
+/// The encoder does not escape label values.
+fn sanitize_label(value: &str) -> String {
+    value.replace(|it: char| matches!(it, '"' | '\\') || it.is_control(), "_")
 }
 
 fn encode_gauge(

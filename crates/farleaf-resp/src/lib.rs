@@ -38,5 +38,6 @@ mod reservation;
 mod scheduler;
 mod server;
 mod session;
+mod worker_metrics;
 
 pub use server::{PASSWORD_VARIABLE, Server, ServerOptions, StartError};

@@ -10,7 +10,7 @@ use farleaf_pool::cluster::Status;
 
 use crate::cluster::{Cluster, ClusterOptions};
 use crate::cost::StepCost;
-use crate::network::{LinkSpeed, LinkVariation, Network, ServerId, Slowdown};
+use crate::network::{LinkSpeed, LinkVariation, Network, ServerId, Slowdown, Stalls};
 use crate::runner::WorkloadRunner;
 
 /// The round trip of the phases that are not measured.
@@ -28,6 +28,9 @@ pub enum NetworkProfile {
     Slow,
     /// As slow, with 24 memory servers whose rates vary between 0.15 and 0.93 GB/s.
     Uneven,
+    /// As slow, with 24 memory servers of 0.93 GB/s. A third of them stall for up to 110 ms at a time, for
+    /// half of the time.
+    Noisy,
 }
 
 /// A fault of one memory server.
@@ -74,6 +77,8 @@ pub struct BenchmarkOptions {
     pub link_speed: LinkSpeed,
     /// Without one, every link has `link_speed`.
     pub link_variation: Option<LinkVariation>,
+    /// The stalls of every third memory server.
+    pub server_stalls: Option<Stalls>,
     /// Whether the workers fill their caches before the first step.
     pub preloads_cache: bool,
     /// The processor time of the workers, as a percentage of that on a real core. Without one they take none.
@@ -119,6 +124,7 @@ impl BenchmarkOptions {
             round_trip: Duration::from_micros(600),
             link_speed: create_speed(2, 3_000_000_000),
             link_variation: None,
+            server_stalls: None,
             preloads_cache: true,
             processor_percent: None,
             rate: 7e6,
@@ -147,6 +153,7 @@ impl BenchmarkOptions {
         };
         let variation =
             LinkVariation { min_fraction: 0.15 / 0.93, interval: Duration::from_secs(2), seed: 0 };
+        let mean_stall = Duration::from_millis(55);
         match network {
             NetworkProfile::Fast => fast,
             NetworkProfile::Slow => slow,
@@ -154,6 +161,12 @@ impl BenchmarkOptions {
                 server_count: 24,
                 link_speed: create_speed(25, 930_000_000),
                 link_variation: Some(variation),
+                ..slow
+            },
+            NetworkProfile::Noisy => Self {
+                server_count: 24,
+                link_speed: create_speed(25, 930_000_000),
+                server_stalls: Some(Stalls { mean_stall, mean_gap: mean_stall, seed: 0 }),
                 ..slow
             },
         }
@@ -177,6 +190,9 @@ impl BenchmarkOptions {
         cluster.network.options.round_trip = self.round_trip;
         cluster.network.options.server_link = Some(self.link_speed);
         cluster.network.set_link_variation(self.link_variation);
+        for server in cluster.get_servers().into_iter().step_by(3) {
+            cluster.network.set_server_stalls(server, self.server_stalls);
+        }
         for &host in runner.get_hosts() {
             cluster.network.set_processor_time(host, self.processor_percent);
         }

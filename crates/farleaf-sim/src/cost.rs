@@ -142,6 +142,7 @@ impl fmt::Display for StepCost {
                 writeln!(formatter, "{index:<8}{count:9}{p99_ms:9}{max_ms:9}")?;
             }
         }
+        formatter.write_str(&self.summary.trace)?;
 
         for (title, counts) in
             [("Statistic", &self.counters.statistics), ("Event", &self.counters.events)]

@@ -107,6 +107,8 @@ pub struct Engine {
     /// When a full pool has last refused a request.
     refused_at: Option<Timestamp>,
     timeout_check: Option<Sleep>,
+    /// The time of the last poll in microseconds, and the result of `get_queue_lengths` after it.
+    queue_sample: (u64, [usize; 5]),
     cancellation_source: Option<Box<dyn FnMut() -> Vec<u64>>>,
     /// Each task that lists fences owns a reference.
     fence_tasks: Rc<()>,
@@ -144,6 +146,7 @@ impl Engine {
             waiting: RequestQueues::default(),
             refused_at: None,
             timeout_check: None,
+            queue_sample: Default::default(),
             cancellation_source: None,
             fence_tasks: Rc::default(),
             previous_lease: None,
@@ -257,6 +260,39 @@ impl Engine {
         }
         self.check_timeouts(context);
         while self.poll_phase(context).is_ready() {}
+        self.add_queue_times();
+    }
+
+    /// Returns the lengths that `add_queue_times` integrates, in its order.
+    fn get_queue_lengths(&self) -> [usize; 5] {
+        let pending = &self.worker.pending;
+        [
+            self.waiting.get_length(Lane::Read),
+            self.waiting.get_length(Lane::Write),
+            pending.get_running_weight(Lane::Read),
+            pending.get_running_weight(Lane::Write),
+            match &self.phase {
+                Phase::Running(session) => session.layers.get_unanswered_count(),
+                _ => 0,
+            },
+        ]
+    }
+
+    /// Adds the time since the last poll to the statistics, once for each request that was in a queue.
+    fn add_queue_times(&mut self) {
+        let sample = (self.fabric.get_time().0 / 1000, self.get_queue_lengths());
+        let (polled_at_us, lengths) = std::mem::replace(&mut self.queue_sample, sample);
+        let statistics = &mut *self.worker.statistics.borrow_mut();
+        let sums = [
+            &mut statistics.waiting_read_us,
+            &mut statistics.waiting_write_us,
+            &mut statistics.running_read_us,
+            &mut statistics.running_write_us,
+            &mut statistics.delegated_us,
+        ];
+        for (sum, length) in sums.into_iter().zip(lengths) {
+            *sum += length as u64 * (sample.0 - polled_at_us);
+        }
     }
 
     /// Returns `Ready` after a change of the phase.

@@ -155,6 +155,11 @@ impl Layers {
         self.outbox.flush(context);
     }
 
+    /// Returns the number of operations of other workers that await an answer.
+    pub(crate) fn get_unanswered_count(&self) -> usize {
+        self.responder.get_unanswered_count()
+    }
+
     /// Starts a group of requests, whose cache misses overlap.
     pub(crate) fn start_requests(&self, ids: &[RequestId]) {
         let pending = &self.worker.pending;

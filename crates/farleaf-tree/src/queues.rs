@@ -54,6 +54,12 @@ impl RequestQueues {
         Some(queue.drain(..queue.len().min(PREFETCH_GROUP)).collect())
     }
 
+    #[inline]
+    pub(crate) fn get_length(&self, lane: Lane) -> usize {
+        let urgent_count = if lane == Lane::Write { self.urgent_deletes.len() } else { 0 };
+        self.queues[lane as usize].len() + urgent_count
+    }
+
     /// Replaces the queues with `ids`, which is indexed by [`Lane`].
     pub(crate) fn replace_requests(&mut self, ids: [Vec<RequestId>; 2]) {
         self.queues = ids.map(VecDeque::from);

@@ -26,4 +26,15 @@ pub struct Statistics {
     pub delegated_frames: u64,
     /// Sessions that ended by a failure or a change of the configuration.
     pub sessions_lost: u64,
+    /// The sum of the times that reads have waited for admission. Its increase per microsecond is the
+    /// mean number of waiting reads, and the same holds for the next four fields.
+    pub waiting_read_us: u64,
+    /// The sum of the times that writes have waited for admission.
+    pub waiting_write_us: u64,
+    /// The sum of the times that reads have run. A scan counts once more per 32 entries of its limit.
+    pub running_read_us: u64,
+    /// The sum of the times that writes have run.
+    pub running_write_us: u64,
+    /// The sum of the times that operations of other workers have waited here for their answers.
+    pub delegated_us: u64,
 }

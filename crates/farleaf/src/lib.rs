@@ -42,7 +42,7 @@ pub mod transport;
 mod worker;
 
 pub use client::{BulkLoadError, Client, Mismatch, Scan};
-pub use farleaf_fabric::{Purpose, PurposeTraffic, Traffic};
+pub use farleaf_fabric::{LinkStatistics, Purpose, PurposeTraffic, Traffic};
 pub use farleaf_pool::cluster::JoinError;
 pub use farleaf_tree::{
     Bytes, Cause, Completion, Condition, EngineState, Entries, Error, KeyRange, MAX_KEY_BYTES,

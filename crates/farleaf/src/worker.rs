@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 use std::{io, iter};
 
-use farleaf_fabric::{Purpose, PurposeTraffic, Traffic};
+use farleaf_fabric::{Fabric, LinkStatistics, Purpose, PurposeTraffic, Traffic};
 use farleaf_pool::cluster::JoinError;
 use farleaf_tree::{Bytes, Completion, Engine, EngineState, KeyRange, Request, Statistics};
 use futures::channel::oneshot;
@@ -53,6 +53,26 @@ pub struct Metrics {
     pub event_counts: BTreeMap<&'static str, u64>,
     /// The moving average of the frame round trip.
     pub round_trip: Duration,
+    /// The moving average of the time that a link leaves between its frames.
+    pub pace: Duration,
+    /// The traffic and the delay of each memory server, by address.
+    pub links: BTreeMap<String, LinkStatistics>,
+}
+
+impl Metrics {
+    /// Returns the counters of `engine`, which runs on `fabric`.
+    #[doc(hidden)]
+    pub fn collect(engine: &Engine, fabric: &Fabric) -> Self {
+        Self {
+            statistics: engine.get_statistics(),
+            traffic: fabric.get_traffic(),
+            traffic_by_purpose: fabric.get_traffic_by_purpose(),
+            event_counts: fabric.get_event_counts(),
+            round_trip: fabric.get_frame_round_trip(),
+            pace: fabric.get_pace(),
+            links: fabric.list_link_statistics(),
+        }
+    }
 }
 
 /// A compute server on the calling thread, with no hand-off between threads.
@@ -227,14 +247,7 @@ impl Worker {
 
     /// Returns the counters.
     pub fn get_metrics(&self) -> Metrics {
-        let fabric = self.driver.get_fabric();
-        Metrics {
-            statistics: self.engine.get_statistics(),
-            traffic: fabric.get_traffic(),
-            traffic_by_purpose: fabric.get_traffic_by_purpose(),
-            event_counts: fabric.get_event_counts(),
-            round_trip: fabric.get_frame_round_trip(),
-        }
+        Metrics::collect(&self.engine, &self.driver.get_fabric())
     }
 
     /// Finishes the pending requests, releases all locks and leaves the pool.

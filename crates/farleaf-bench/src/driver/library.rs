@@ -50,7 +50,11 @@ impl Driver for Worker {
     }
 
     fn get_counters(&self) -> Counters {
-        list_counters(&self.get_metrics())
+        list_counters(&Worker::get_metrics(self))
+    }
+
+    fn get_metrics(&self) -> Option<Metrics> {
+        Some(Worker::get_metrics(self))
     }
 
     fn close(self: Box<Self>) {

@@ -20,6 +20,7 @@ use crate::pace::{Pace, Step, StepClock};
 use crate::record::{Counters, Record, SecondRecord};
 use crate::request::{check_response, create_request};
 use crate::scenario::{Kind, Operation, Scan, WriteId};
+use crate::trace::{Sample, TraceRecord};
 use crate::unfinished::StopPoint;
 use crate::view::{LogPosition, View, Violation};
 use crate::workload::Mix;
@@ -120,6 +121,8 @@ struct StepRunner<'a> {
     repeated_tags: FxHashSet<usize>,
     reads: ReadGenerations,
     samples: SampleBuffer,
+    /// From the start of the last second of the timeline.
+    trace_start: Option<Sample>,
     record: Record,
 }
 
@@ -157,6 +160,7 @@ pub(super) async fn run_step(generator: &mut Generator, step: &Step) -> Result<R
         runner.generator.driver.run_turn(get_poll_timeout(timeout)).await?;
     }
     runner.flush_samples();
+    runner.record_trace();
     runner.record_stop_point();
     let mut record = runner.record;
     let Some((initial_counters, initial_cpu_seconds)) = baseline else { return Ok(record) };
@@ -174,7 +178,11 @@ fn get_poll_timeout(seconds: f64) -> Duration {
 }
 
 pub(crate) fn get_process_cpu_seconds() -> f64 {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
+    get_cpu_seconds(ClockId::ProcessCPUTime)
+}
+
+fn get_cpu_seconds(clock: ClockId) -> f64 {
+    let time = clock_gettime(clock);
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
@@ -217,6 +225,7 @@ impl<'a> StepRunner<'a> {
             repeated_tags: FxHashSet::default(),
             reads: ReadGenerations::default(),
             samples: SampleBuffer::default(),
+            trace_start: None,
             record: Record::default(),
             generator,
         }
@@ -228,10 +237,31 @@ impl<'a> StepRunner<'a> {
         if STOP_FLAG.load(Ordering::Relaxed) {
             self.deadline = self.deadline.min(self.now);
         }
-        if self.samples.is_full() || self.now as usize >= self.record.timeline.len() {
+        let is_new_second = self.now as usize >= self.record.timeline.len();
+        if self.samples.is_full() || is_new_second {
             self.flush_samples();
+        }
+        if is_new_second {
+            self.record_trace();
             self.record.timeline.resize_with(self.now as usize + 1, SecondRecord::default);
         }
+    }
+
+    /// Completes the trace of the last second of the timeline, and begins the next.
+    #[cold]
+    fn record_trace(&mut self) {
+        let Generator { driver, own_writes, .. } = &*self.generator;
+        let Some(metrics) = driver.get_metrics() else { return };
+        // In virtual time, all generators share one thread.
+        let is_real = driver.get_virtual_time().is_none();
+        let cpu_seconds = if is_real { get_cpu_seconds(ClockId::ThreadCPUTime) } else { 0.0 };
+        let lag = self.now - self.pace.get_wall_time(self.issued_before);
+        let lag = if self.has_started_all() { 0.0 } else { lag };
+        let end = Sample { time: self.now, cpu_seconds, lag, metrics };
+        if let (Some(start), Some(second)) = (&self.trace_start, self.record.timeline.last_mut()) {
+            second.trace = TraceRecord::new(own_writes.share.index, start, &end);
+        }
+        self.trace_start = Some(end);
     }
 
     fn flush_samples(&mut self) {

@@ -1,5 +1,5 @@
-//! The injection of faults into the processes of a local benchmark. Each fault has a thread and a
-//! process of its own.
+//! The injection of faults into the processes of a local benchmark. Each process that a fault hits
+//! has a thread of its own.
 
 use std::thread;
 use std::time::{Duration, SystemTime};
@@ -32,16 +32,20 @@ pub(super) fn inject_faults<'a>(
     memory_servers: &mut [Node],
 ) -> Result<Vec<Injection>> {
     let injector = &Injector { step, options };
+    let server_count = memory_servers.len();
     let mut memory_servers = memory_servers.iter_mut();
     let mut injections = thread::scope(|scope| {
         let start_thread = |&fault: &Fault| {
             if fault.kind.is_compute_fault() {
                 let process = compute_servers.next().expect("each fault has a compute server");
-                scope.spawn(move || Ok(injector.inject_compute_fault(fault, process)))
-            } else {
-                let node = memory_servers.next().expect("each fault has a memory server");
-                scope.spawn(move || injector.inject_memory_fault(fault, node))
+                return scope.spawn(move || Ok(injector.inject_compute_fault(fault, process)));
             }
+            let node = memory_servers.next().expect("each fault has a memory server");
+            let further_count = fault.kind.count_memory_targets(server_count) - 1;
+            for node in memory_servers.by_ref().take(further_count) {
+                scope.spawn(move || injector.slow_down_process(fault, node));
+            }
+            scope.spawn(move || injector.inject_memory_fault(fault, node))
         };
         let threads: Vec<_> = faults.iter().map(start_thread).collect();
         let results = threads.into_iter().map(|it| it.join().expect("no injection panics"));
@@ -71,14 +75,11 @@ impl Injector<'_> {
     }
 
     /// Stops and continues `process` in turn, until the end of `fault` or of the step.
-    fn slow_down_process(
-        &self,
-        fault: Fault,
-        [stop_time, run_time]: [Duration; 2],
-        process: &mut Process,
-    ) -> Injection {
+    fn slow_down_process(&self, fault: Fault, process: &mut Process) -> Injection {
         let start = self.disrupt_process(fault, process);
-        while self.get_time() < self.step.get_length().min(start + fault.hold) {
+        while self.get_time() < self.step.get_length().min(start + fault.hold)
+            && let Some([stop_time, run_time]) = fault.kind.choose_duty_cycle()
+        {
             process.pause();
             thread::sleep(stop_time);
             process.resume();
@@ -89,8 +90,8 @@ impl Injector<'_> {
     }
 
     fn inject_compute_fault(&self, fault: Fault, process: &mut Process) -> Injection {
-        if let Some(cycle) = fault.kind.get_duty_cycle() {
-            return self.slow_down_process(fault, cycle, process);
+        if fault.kind.choose_duty_cycle().is_some() {
+            return self.slow_down_process(fault, process);
         }
         let start = self.disrupt_process(fault, process);
         sleep_until(self.step.wall_start + start + fault.hold);
@@ -99,8 +100,8 @@ impl Injector<'_> {
     }
 
     fn inject_memory_fault(&self, fault: Fault, node: &mut Node) -> Result<Injection> {
-        if let Some(cycle) = fault.kind.get_duty_cycle() {
-            return Ok(self.slow_down_process(fault, cycle, node));
+        if fault.kind.choose_duty_cycle().is_some() {
+            return Ok(self.slow_down_process(fault, node));
         }
         let (address, restore_cores) = (node.get_address().to_owned(), preserve_cores(node)?);
         let start = self.disrupt_process(fault, node);

@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 
 use super::{FaultReport, PassReport, Report, StepReport};
 use crate::fault::FaultKind;
+use crate::trace::TraceTables;
 use crate::units::format_count;
 
 impl Display for PassReport {
@@ -120,7 +121,8 @@ impl StepReport {
                 "{second:>6}{operations:>9}{p99_ms:>9.2}{max_ms:>9.2}{failures:>10}  {used}"
             )?;
         }
-        Ok(())
+        let traces = self.timeline.iter().filter_map(|it| Some((it.second, it.trace.as_ref()?)));
+        TraceTables(traces.collect()).fmt(output)
     }
 }
 
@@ -157,7 +159,7 @@ impl Display for FaultReport {
             self.p99_final_ms, self.failed_operations
         );
         write_field(output, "  Latency", latencies)?;
-        if self.kind.is_compute_fault() {
+        if self.kind.is_compute_fault() || self.kind == FaultKind::MemoryStalls {
             return Ok(());
         }
         let format_time = |name, time: Option<f64>| match time {

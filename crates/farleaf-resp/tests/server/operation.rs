@@ -70,6 +70,8 @@ fn metrics_sum_all_threads_and_hold_no_key() {
         "farleaf_connections 2\n",
         "farleaf_ready_workers 2\n",
         "# TYPE farleaf_worker_cache_bytes gauge\n",
+        "# TYPE farleaf_worker_waiting_read_seconds counter\n",
+        "\nfarleaf_link_round_trip_seconds_total{address=\"127.0.0.1:",
         "farleaf_pool_memory_servers 3\n",
         "farleaf_pool_degraded_shards 0\n",
         "farleaf_pool_has_reserve 1\n",

@@ -31,6 +31,7 @@ mod lookup_starvation;
 mod mailbox_rings;
 mod mailbox_streams;
 mod moving_tail;
+mod noisy_hosts;
 mod overload;
 mod parcel_costs;
 mod polling;
