@@ -49,7 +49,7 @@ mod upkeep;
 mod veto;
 
 pub(crate) use self::contact::sleep_randomly;
-pub use admin::{add_server, drain_server, join_with_timeout, replace_server};
+pub use admin::{add_server, drain_server, join_with_timeout, replace_server, restore_backups};
 pub use avoidance::Avoidance;
 pub use configuration::{Configuration, LossRecord, Member, Replica, Shard};
 pub use error::{AdminError, ChangeError, FormatError, JoinError, RecoveryError, SessionEnd};

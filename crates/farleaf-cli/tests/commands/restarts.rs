@@ -1,6 +1,7 @@
 //! Graceful restarts of memory servers, and the images that they save.
 
 mod common_causes;
+mod degraded;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -32,12 +33,16 @@ struct SavingPool {
 
 impl SavingPool {
     fn start(server_count: u16) -> Self {
+        Self::start_with_capacity(server_count, 64 << 20)
+    }
+
+    fn start_with_capacity(server_count: u16, capacity_bytes: u64) -> Self {
         let (directory, base_port) = (TempDir::new().unwrap(), find_free_ports(2 * server_count));
         let start_node = |port| {
             let settings = MemorySettings {
                 data_directory: Some(directory.path().into()),
                 extra_arguments: vec![format!("--metrics=127.0.0.1:{}", port + server_count)],
-                ..MemorySettings::new(64 << 20)
+                ..MemorySettings::new(capacity_bytes)
             };
             create_launcher().start_memory_servers(1, &settings, Some(port)).unwrap().remove(0)
         };

@@ -12,8 +12,9 @@ use std::time::Duration;
 use farleaf_fabric::{Epoch, Fabric};
 use futures::future::{Either, select};
 
-use super::admission::{check_usable_link, prepare_admission};
+use super::admission::{check_usable_link, prepare_admission, prepare_readmission};
 use super::change::Change;
+use super::configuration::{Configuration, EvictedServer};
 use super::contact::Contact;
 use super::error::{AdminError, ChangeError, JoinError};
 use super::heartbeat::TICK;
@@ -105,6 +106,38 @@ pub async fn replace_server(
             true => plan_drain(lease, old_address),
             false => Ok(wait_for_plan(lease)),
         }
+    };
+    run_steps(&joiner, plan_step).await
+}
+
+/// Readmits the evicted servers that answer, for as long as a shard has no backup, and returns when the
+/// new backups are complete. A pool in which every shard has a backup is not changed.
+///
+/// Compute servers do the same. A recovery needs it since none may run, and since a rebuild of the tree
+/// outdates the replicas on the former members, which were the second copies of those shards.
+pub async fn restore_backups(fabric: &Rc<Fabric>, addresses: &[String]) -> Result<(), AdminError> {
+    let joiner = Joiner::new(fabric.clone(), addresses.to_vec());
+    let lease = join_with_timeout(&joiner).await?;
+    lease.release().await;
+    if lease.configuration.has_all_backups() {
+        return Ok(());
+    }
+    // A server that is evicted again must not keep this call from returning.
+    let last_epoch = lease.configuration.epoch;
+    let plan_step = async |lease: &Lease| {
+        let Configuration { evicted_servers, .. } = &*lease.configuration;
+        let is_needed = |evicted: &&EvictedServer| {
+            evicted.epoch <= last_epoch && !lease.configuration.has_all_backups()
+        };
+        for evicted in evicted_servers.iter().filter(is_needed) {
+            let location = joiner.locate_evicted(lease, evicted).await;
+            if check_usable_link(lease, &location).await == Ok(true)
+                && let Ok(change) = prepare_readmission(lease, &evicted.address, &location).await
+            {
+                return Ok(Step::Propose(change));
+            }
+        }
+        Ok(Step::Done)
     };
     run_steps(&joiner, plan_step).await
 }

@@ -9,7 +9,7 @@ use farleaf_fabric::{Epoch, Link, SeededBug};
 use futures::future::{try_join, try_join_all};
 
 use super::change::Change;
-use super::configuration::{FormerMember, Shard};
+use super::configuration::FormerMember;
 use super::contact::{Contact, limit_request, send_call};
 use super::copy::CHUNK_NODES;
 use super::error::{AdminError, ChangeError, JoinError};
@@ -32,7 +32,7 @@ const PROBE_ROUND_TRIPS: u32 = 8;
 /// within the timeout. Otherwise the workers would take it for silent when they join or copy to it.
 pub(super) async fn check_usable_link(lease: &Lease, address: &str) -> Result<bool, JoinError> {
     let (fabric, started_at) = (&lease.fabric, lease.fabric.get_time());
-    let timeout = match lease.configuration.shards.iter().all(Shard::has_backup) {
+    let timeout = match lease.configuration.has_all_backups() {
         true => PROBE_TIMEOUT,
         false => URGENT_PROBE_TIMEOUT,
     } + PROBE_ROUND_TRIPS * fabric.get_round_trip();

@@ -1,5 +1,6 @@
 //! The values that consensus chooses, and the configuration that follows from each.
 
+mod backups;
 mod former;
 mod recovery;
 
@@ -164,7 +165,7 @@ impl Configuration {
                 if let Some(member) = drained {
                     next.remove_member(member);
                 }
-                if !next.shards.iter().all(Shard::has_backup) {
+                if !next.has_all_backups() {
                     // The extents that have become free go to the backups first.
                     next.transfers.clear();
                 }
@@ -290,7 +291,7 @@ impl Configuration {
         if self.members.len() < MIN_MEMBERS {
             return Err(ChangeError::TooFewMembers { member_count: self.members.len() });
         }
-        if !self.shards.iter().all(Shard::has_backup) {
+        if !self.has_all_backups() {
             return Err(ChangeError::NoRoom { address: address.to_owned() });
         }
         self.evicted_servers.retain(|evicted| evicted.address != address);
@@ -378,32 +379,6 @@ impl Configuration {
             self.transfers.push(Transfer { shard, purpose, target, epoch: self.epoch, is_dirty });
         }
         target
-    }
-
-    /// Gives each shard without a backup an incomplete one, as far as there is room. A shard that is
-    /// being reset has no source for it yet, so its destination only stays free.
-    fn assign_backups(&mut self) {
-        let filled: BTreeSet<_> = self.transfers.iter().map(|transfer| transfer.shard).collect();
-        let (reset_shards, shards): (Vec<_>, Vec<_>) = (0..self.shards.len())
-            .filter(|&shard| !self.shards[shard].has_backup())
-            .partition(|shard| filled.contains(shard));
-        let primaries: Vec<_> = (shards.iter().chain(&reset_shards))
-            .map(|&shard| self.shards[shard].primary.get_member_index())
-            .collect();
-        let choose_destinations =
-            |primaries| Load::new(self).choose_destinations(primaries, self.find_draining());
-        let mut destinations = choose_destinations(&primaries);
-        if !reset_shards.is_empty() && destinations[..shards.len()].contains(&None) {
-            // Not all backups fit, and the shards that have kept their data take precedence.
-            destinations = choose_destinations(&primaries[..shards.len()]);
-        }
-        let mut extents = Extents::new(self);
-        for (shard, destination) in shards.into_iter().zip(destinations) {
-            if let Some(member) = destination {
-                self.shards[shard].backup =
-                    self.add_transfer(&mut extents, shard, Purpose::Replicate, member);
-            }
-        }
     }
 
     /// Continues the drain, else the rebalancing, else the growth.

@@ -302,6 +302,11 @@ impl Configuration {
         self.recovery.is_some_and(|state| state.needs_salvage)
     }
 
+    /// Returns whether every shard has a second replica, which may be incomplete.
+    pub fn has_all_backups(&self) -> bool {
+        self.shards.iter().all(Shard::has_backup)
+    }
+
     /// Returns a complete replica of each shard, unless all are on members for which `is_missing`
     /// holds. `progress` is that of the transfers.
     pub(super) fn find_sources(

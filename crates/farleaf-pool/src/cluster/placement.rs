@@ -149,7 +149,7 @@ impl Load {
 
     /// Chooses a member for one more replica of each of some shards, whose other replicas are on
     /// `partners`. It finds one for all of them whenever that is possible.
-    pub(super) fn choose_destinations(
+    fn choose_destinations(
         mut self,
         partners: &[usize],
         excluded: Option<usize>,
@@ -180,6 +180,30 @@ impl Load {
             destination
         };
         partners.iter().map(choose_destination).collect()
+    }
+
+    /// As [`Load::choose_destinations`]. If not all replicas fit, none takes the room that an earlier one needs.
+    pub(super) fn choose_prioritized_destinations(
+        self,
+        partners: &[usize],
+        excluded: Option<usize>,
+    ) -> Vec<Option<usize>> {
+        let get_free_count =
+            |member| if Some(member) == excluded { 0 } else { self.get_free_count(member) };
+        let mut remaining_total: u64 = self.list_members().map(get_free_count).sum();
+        // By member: the free extents of the others, which the shards with a replica on it share.
+        let mut remaining_counts: Vec<_> =
+            self.list_members().map(|member| remaining_total - get_free_count(member)).collect();
+        let reserve_extent = |&partner: &usize| {
+            let has_room = remaining_total > 0 && remaining_counts[partner] > 0;
+            remaining_total -= u64::from(has_room);
+            remaining_counts[partner] -= u64::from(has_room);
+            has_room.then_some(partner)
+        };
+        let selected: Vec<_> = partners.iter().map(reserve_extent).collect();
+        let fitting: Vec<_> = selected.iter().flatten().copied().collect();
+        let mut destinations = self.choose_destinations(&fitting, excluded).into_iter();
+        selected.iter().map(|partner| partner.and_then(|_| destinations.next()?)).collect()
     }
 
     /// Returns whether the other members have room for the replicas of `member`.

@@ -14,8 +14,7 @@ use super::report::{Report, read_reports};
 
 /// Returns whether `configuration` survives the loss of a member once its transfers are complete.
 pub(super) fn tolerates_loss(configuration: &Configuration) -> bool {
-    configuration.members.len() >= MIN_MEMBERS
-        && configuration.shards.iter().all(|shard| shard.has_backup())
+    configuration.members.len() >= MIN_MEMBERS && configuration.has_all_backups()
 }
 
 impl PartialLease {

@@ -15,7 +15,7 @@ use super::acceptor::AcceptorState;
 use super::admission::{check_usable_link, prepare_readmission};
 use super::avoidance::Avoidance;
 use super::change::Change;
-use super::configuration::{Configuration, EvictedServer, Shard, Transfer};
+use super::configuration::{Configuration, EvictedServer, Transfer};
 use super::contact::{count_live_leases, sleep_randomly};
 use super::error::{AdminError, JoinError, SessionEnd};
 use super::heartbeat::{TICK, wait_for_tick};
@@ -209,11 +209,11 @@ impl Upkeep {
         let table = self.transfers.lease_tables.get_table(0).await?;
         let (live_count, epoch_count) =
             (count_live_leases(&table), if self.has_moves { 2 } else { 4 });
-        let Configuration { epoch, shards, .. } = &*self.lease.configuration;
+        let configuration = &self.lease.configuration;
         // Leases of this epoch may keep ending, and claims in a shard without a backup are settled only
         // after an admission. Waiting for either would never end.
-        if table.leases.iter().any(|lease| lease.epoch < *epoch)
-            && shards.iter().all(Shard::has_backup)
+        if table.leases.iter().any(|lease| lease.epoch < configuration.epoch)
+            && configuration.has_all_backups()
             && table.leases.len() + epoch_count * live_count
                 > self.lease.scratch_slot_count as usize
         {
@@ -276,7 +276,7 @@ impl Upkeep {
             self.propose_unless_proposing(change);
         }
         // The next step of a plan stops the writes anyway, and would end each of the waits below.
-        let lacks_backup = !configuration.shards.iter().all(Shard::has_backup);
+        let lacks_backup = !configuration.has_all_backups();
         let is_urgent = lacks_backup || configuration.has_unfinished_plan();
         if !is_urgent {
             fabric.sleep(READMISSION_DELAY).await;

@@ -232,12 +232,21 @@ pub fn replace_server(
 /// Makes a stopped pool serve again from its surviving copies, and reports the key ranges that have
 /// none. Requests for those fail with [`Error::DataLost`] until a call accepts the loss. A pool that
 /// has all of its members and shards is not changed.
+///
+/// If shards then have no room for a backup, it readmits the evicted servers that answer.
 pub fn recover_pool(
     options: &Options,
     recovery_options: RecoveryOptions,
 ) -> Result<RecoveryReport, AdminError> {
     run_on_fabric(options, async |fabric, addresses| {
-        farleaf_tree::recover_pool(fabric, addresses, recovery_options).await
+        let report = farleaf_tree::recover_pool(fabric, addresses, recovery_options).await?;
+        // The pool serves again, so the caller needs the report in any case.
+        if report.refusal.is_none()
+            && let Err(error) = cluster::restore_backups(fabric, addresses).await
+        {
+            tracing::warn!(%error, "the pool is recovered, and some shards may have no backup");
+        }
+        Ok::<_, RecoveryError>(report)
     })
 }
 

@@ -256,6 +256,30 @@ fn a_readmission_forgets_the_earlier_replicas_of_its_shards_only_if_its_own_are_
 }
 
 #[test]
+fn backups_go_first_to_the_shards_without_a_copy_on_a_former_member() {
+    let mut pool = create_pool(&[64 << 20; 5]);
+    for _ in 0..2 {
+        pool = apply_checked(&pool, &create_eviction(&pool, 0)).unwrap();
+    }
+    for index in [5, 6] {
+        pool = apply_checked(&pool, &create_admission(index, 8 << 20, false)).unwrap();
+    }
+    pool = apply_checked(&pool, &Change::Advance).unwrap();
+    let list_shards = |pool: &Configuration, member| -> Vec<_> {
+        (0..pool.shards.len()).filter(|&it| pool.shards[it].get_role(member).is_some()).collect()
+    };
+    // Member 3 may have an image, and member 4 restarts empty.
+    let expected = list_shards(&pool, 4);
+    assert!(!expected.is_empty() && !pool.shards.iter().all(Shard::has_backup));
+    for member in [4, 3] {
+        pool = apply_checked(&pool, &create_eviction(&pool, member)).unwrap();
+    }
+    let (address, info) = (describe_server(6, 0).0, describe_server(7, 8 << 20).1);
+    pool = apply_checked(&pool, &Change::Admit { address, info, adds_shards: false }).unwrap();
+    assert_eq!(list_shards(&pool, 3), expected);
+}
+
+#[test]
 fn a_relocation_gives_a_former_member_the_address_that_the_moved_member_has_left() {
     let pool = evict_two_members();
     let next = pool.apply(&Change::Relocate { moves: vec![(0, 3)] }).unwrap();

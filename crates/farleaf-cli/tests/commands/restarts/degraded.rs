@@ -1,0 +1,40 @@
+//! Crashes in a pool whose shards have no room for all backups.
+
+use serde_json::Value;
+
+use super::SavingPool;
+use crate::support::*;
+
+const LARGE_VALUE_COUNT: usize = 900;
+
+fn get_status(pool: &SavingPool) -> Value {
+    let output = pool.pool.create_command(&["status", "--json"]).output().unwrap();
+    serde_json::from_slice(&output.stdout).unwrap_or_default()
+}
+
+#[test]
+fn recover_readmits_the_evicted_servers_so_that_the_next_crash_loses_no_key() {
+    let mut pool = SavingPool::start_with_capacity(5, 16 << 20);
+    let client = pool.pool.connect_client();
+    // These values leave no shard empty.
+    let entries = (0..LARGE_VALUE_COUNT).map(|index| (format!("large:{index}"), [7; 20_000]));
+    client.put_many(entries).unwrap();
+    for index in [0, 1] {
+        pool.stop_servers(&[index]);
+        wait_until("every backup that has room is complete", || {
+            let status = get_status(&pool);
+            status["evicted_servers"][index].is_string()
+                && status["degraded_shards"] == status["shards_without_backup"]
+        });
+    }
+    assert_ne!(get_status(&pool)["shards_without_backup"], 0);
+    client.close();
+    pool.start_servers(&[0, 1]);
+    for crashed_index in [2, 3] {
+        pool.start_servers(&[crashed_index]);
+        pool.pool.run(&["recover"]);
+    }
+    pool.assert_entries("first");
+    let count = pool.pool.run(&["scan", "--prefix=large:", "--count"]);
+    assert_eq!(count.trim(), LARGE_VALUE_COUNT.to_string());
+}
