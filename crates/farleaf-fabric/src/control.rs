@@ -11,6 +11,15 @@ pub struct Incarnation(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StartId(pub u64);
 
+/// One start of a memory server, in the list of those from which its contents descend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    /// Its identity.
+    pub id: StartId,
+    /// The log position up to which it has the changes of the previous start. It is 0 without a log.
+    pub position: u64,
+}
+
 /// A configuration number. A new server is at epoch 0.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -61,7 +70,7 @@ pub enum Call {
 #[allow(missing_docs)]
 pub enum Answer {
     /// With the starts that have led to its contents, in order. The last is the running process.
-    Server(ServerInfo, Vec<StartId>),
+    Server(ServerInfo, Vec<Start>),
     Opened {
         slot: u32,
     },

@@ -20,6 +20,11 @@ use crate::time_slice::TimeSlice;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SeededBug(pub &'static str);
 
+impl SeededBug {
+    /// Whether any bug can be enabled in this build.
+    pub const ARE_COMPILED: bool = cfg!(feature = "seeded-bugs");
+}
+
 /// Totals over all links of a [`Fabric`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
@@ -204,7 +209,7 @@ impl Fabric {
     /// Returns whether `bug` is enabled. It is constant `false` without the `seeded-bugs` feature.
     #[inline]
     pub fn has_bug(&self, bug: SeededBug) -> bool {
-        cfg!(feature = "seeded-bugs") && self.enabled_bug.get() == Some(bug)
+        SeededBug::ARE_COMPILED && self.enabled_bug.get() == Some(bug)
     }
 
     /// Enables `bug`.

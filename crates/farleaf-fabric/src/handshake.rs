@@ -84,6 +84,9 @@ fn describe_migration(peer_version: u32) -> &'static str {
              their executable. Then start memory servers of this version on other ports and with \
              another --data-dir, and run `farleaf init` and `farleaf restore FILE` with this version"
         }
+        3 => {
+            ". It runs Farleaf 0.5.0. Stop all processes of the pool, and start them with this version"
+        }
         _ => "",
     }
 }

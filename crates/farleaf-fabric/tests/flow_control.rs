@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use farleaf_fabric::wire::{PACKET_BYTES, ReplyHeader, RequestHeader, Verb, WORD_BYTES};
+use farleaf_fabric::wire::{
+    PACKET_BYTES, ReplyHeader, ReplyStatus, RequestHeader, Verb, WORD_BYTES,
+};
 use farleaf_fabric::{Address, Fabric, Link, Region, Ticket};
 use fastrand::Rng;
 
@@ -30,8 +32,11 @@ fn execute_request(memory: &mut [u8], request: &[u8]) -> Vec<u8> {
     while !body.is_empty() {
         results.extend(execute_verb(memory, Verb::decode(&mut body).unwrap()));
     }
-    let header =
-        ReplyHeader { body_length: results.len(), is_rejected: false, lease_table_version: 0 };
+    let header = ReplyHeader {
+        body_length: results.len(),
+        status: ReplyStatus::Final,
+        lease_table_version: 0,
+    };
     [&header.encode(), &results[..]].concat()
 }
 

@@ -81,7 +81,7 @@ fn another_protocol_or_version_is_named() {
 
 #[test]
 fn earlier_versions_are_refused_with_the_migration_steps() {
-    for version in 1..WIRE_VERSION as u8 {
+    for version in 1..3 {
         let error = run_handshake("", "", |_, message| message[8] = version).unwrap_err();
         let message = error.to_string();
         assert!(message.contains("`farleaf dump FILE` with their executable"), "{message}");

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call};
-use farleaf_fabric::wire::{MAX_BODY_BYTES, MAX_VERB_BYTES, ReplyHeader};
+use farleaf_fabric::wire::{MAX_BODY_BYTES, MAX_VERB_BYTES, ReplyHeader, ReplyStatus};
 use farleaf_fabric::{Address, Fabric, Link, LinkError, Purpose, Region, Ticket, Traffic};
 use futures::FutureExt;
 
@@ -15,7 +15,8 @@ fn create_link() -> Rc<Link> {
 }
 
 fn encode_reply(body: &[u8], is_rejected: bool) -> Vec<u8> {
-    let header = ReplyHeader { body_length: body.len(), is_rejected, lease_table_version: 7 };
+    let status = if is_rejected { ReplyStatus::Rejected } else { ReplyStatus::Final };
+    let header = ReplyHeader { body_length: body.len(), status, lease_table_version: 7 };
     [&header.encode(), body].concat()
 }
 

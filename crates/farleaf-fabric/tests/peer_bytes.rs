@@ -1,8 +1,8 @@
 //! Seeded property tests: no bytes from a peer cause a panic, and none of them authenticate.
 
-use farleaf_fabric::control::{Answer, Call, LeaseInfo, LeaseTable, ServerInfo};
+use farleaf_fabric::control::{Answer, Call, LeaseInfo, LeaseTable, ServerInfo, Start};
 use farleaf_fabric::handshake::{ClientHandshake, Message, ServerHandshake};
-use farleaf_fabric::wire::ReplyHeader;
+use farleaf_fabric::wire::{ReplyHeader, ReplyStatus, encode_notice};
 use farleaf_fabric::{Epoch, Fabric, Incarnation, LeaseId, StartId, Token};
 use fastrand::Rng;
 use futures::FutureExt;
@@ -52,7 +52,7 @@ fn a_corrupted_answer_completes_its_call() {
         is_retained: true,
     };
     let answers = [
-        Answer::Server(info, vec![StartId(1); 3]),
+        Answer::Server(info, vec![Start { id: StartId(1), position: 300 }; 3]),
         Answer::Leases(LeaseTable { version: 1, leases: vec![row; 3] }),
         Answer::Opened { slot: 7 },
     ];
@@ -62,14 +62,19 @@ fn a_corrupted_answer_completes_its_call() {
         let answer = link.call(&Call::Describe);
         link.take_request().unwrap();
         let body = postcard::to_stdvec(&answers[random.usize(..answers.len())]).unwrap();
-        let header =
-            ReplyHeader { body_length: body.len(), is_rejected: false, lease_table_version: 1 };
+        let header = ReplyHeader {
+            body_length: body.len(),
+            status: ReplyStatus::Final,
+            lease_table_version: 1,
+        };
         let mut reply = [&header.encode()[..], &body].concat();
         corrupt_bytes(&mut reply, &mut random);
         if random.u8(..4) == 0 {
             reply.truncate(random.usize(..reply.len()));
         }
         link.deliver_reply(reply);
+        // A corrupted status can make the reply provisional.
+        link.deliver_reply(encode_notice(u64::MAX).to_vec());
         decoded_count += usize::from(answer.now_or_never().expect("the call is complete").is_ok());
     }
     assert!((1000..19_000).contains(&decoded_count), "{decoded_count}");

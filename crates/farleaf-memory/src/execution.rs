@@ -9,7 +9,7 @@ use farleaf_fabric::wire::{
 use farleaf_fabric::{Address, Timestamp};
 use fastrand::Rng;
 
-use crate::connection::{Connection, Request};
+use crate::connection::{Connection, Request, execute_verbs};
 use crate::memory::Memory;
 
 /// The result of [`Execution::step`].
@@ -65,7 +65,8 @@ impl Execution {
     /// Executes one verb, one packet of a `WRITE`, or a control call.
     ///
     /// With `tearing`, a step of a `READ` or `WRITE` copies a random, non-empty subset of the
-    /// remaining words. Without it, the step copies all of them.
+    /// remaining words. Without it, the step copies all of them. A server with a log tears no packet
+    /// of a `WRITE`, because one record holds the packet.
     pub fn step(
         &mut self,
         connection: &mut Connection,
@@ -84,14 +85,19 @@ impl Execution {
         };
         self.reply.resize(self.reply.len().max(ReplyHeader::BYTES), 0);
 
-        let memory = &connection.memory;
+        let Connection { memory, dependencies, .. } = connection;
         let mut rest = &self.frame[self.verb_start..];
         match Verb::decode(&mut rest).expect("the frame has another verb") {
             Verb::Write { address, data } => {
                 let packet_end = data.len().min(self.packet_start + PACKET_BYTES);
                 let address = address.add_offset(self.packet_start as u64);
                 let packet = &data[self.packet_start..packet_end];
-                if !store_packet(memory, address, packet, &mut access.unstored_words, tearing) {
+                let tearing = tearing.filter(|_| memory.get_log().is_none());
+                if tearing.is_none() && access.unstored_words.is_empty() {
+                    let verb = Verb::Write { address, data: packet };
+                    execute_verbs(memory, dependencies, [verb], &mut self.reply);
+                } else if !tear_packet(memory, address, packet, &mut access.unstored_words, tearing)
+                {
                     return Step::Torn;
                 }
                 self.packet_start = if packet_end < data.len() { packet_end } else { 0 };
@@ -116,20 +122,27 @@ impl Execution {
                 if !self.unloaded_words.is_empty() {
                     return Step::Torn;
                 }
+                if let Some(log) = memory.get_log() {
+                    dependencies.add_result(
+                        log,
+                        address,
+                        self.reply.len() - length..self.reply.len(),
+                    );
+                }
             }
-            verb => memory.execute_verb(verb, &mut self.reply),
+            verb => execute_verbs(memory, dependencies, [verb], &mut self.reply),
         }
         self.verb_start = self.frame.len() - rest.len();
         if !rest.is_empty() {
             return Step::Advanced;
         }
-        connection.write_reply_header(&mut self.reply, false);
+        connection.finish_reply(&mut self.reply, 0, false);
         Step::Finished(std::mem::take(&mut self.reply))
     }
 }
 
-/// Starts or continues a packet, and returns whether it is complete.
-fn store_packet(
+/// Starts or continues a torn packet, and returns whether it is complete.
+fn tear_packet(
     memory: &Memory,
     address: Address,
     data: &[u8],
@@ -137,10 +150,6 @@ fn store_packet(
     tearing: Option<&mut Rng>,
 ) -> bool {
     if unstored_words.is_empty() {
-        if tearing.is_none() {
-            memory.execute_verb(Verb::Write { address, data }, &mut Vec::new());
-            return true;
-        }
         let words = data.as_chunks().0.iter().copied().map(u64::from_le_bytes);
         unstored_words.extend(iterate_addresses(address).zip(words));
     }

@@ -25,6 +25,7 @@ mod installation;
 mod joiner;
 mod lease;
 mod lease_tables;
+mod log_positions;
 mod lone_member;
 mod metadata;
 mod placement;

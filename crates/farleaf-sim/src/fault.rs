@@ -21,7 +21,7 @@ pub(crate) enum FaultClass {
     Memory,
     /// A planned change of the members.
     Membership,
-    /// Memory servers stop gracefully and resume. Any number may overlap.
+    /// Memory servers stop or crash, and resume from their disks. Any number may overlap.
     Restart,
 }
 
@@ -44,6 +44,10 @@ pub(crate) enum Fault {
     StopServer(ServerId),
     /// The same for every member at once.
     StopAllServers,
+    /// The members whose index has its bit in the mask lose power, and resume when healed.
+    CrashServers(u64),
+    /// The server runs, and none of its syncs completes.
+    StallDisk(ServerId),
     PauseServer(ServerId),
     /// The worker and the server reach only each other.
     IsolatePair(HostId, ServerId),
@@ -69,7 +73,12 @@ impl Fault {
         let server = choose(random, &cluster.get_servers());
         let (crash, direction) = (choose(random, &CRASHES), choose(random, &DIRECTIONS));
         let speed_percent = choose(random, &CLOCK_SPEEDS_PERCENT);
+        let has_disks = cluster.network.options.disk.is_some();
         let faults: &[Self] = match class {
+            FaultClass::Restart if has_disks && random.u8(..4) > 0 => {
+                &[Self::CrashServers(u64::MAX), Self::CrashServers(random.u64(..))]
+            }
+            FaultClass::Memory if has_disks && random.u8(..6) == 0 => &[Self::StallDisk(server)],
             FaultClass::Compute => &[
                 Self::KillWorker(worker, crash),
                 Self::KillWorker(worker, crash),
@@ -152,6 +161,14 @@ impl Fault {
                     }
                 }
             }
+            Self::CrashServers(mask) => {
+                for (index, server) in servers.into_iter().enumerate() {
+                    if mask >> index & 1 == 1 && network.get_memory(server).is_some() {
+                        injection.images.push((server, network.crash_server(server)));
+                    }
+                }
+            }
+            Self::StallDisk(server) => network.set_disk_stalled(server, true),
             Self::PauseServer(server) => network.set_server_paused(server, true),
             Self::IsolatePair(worker, server) => {
                 injection.cuts = Cut::isolate_pair(worker, server, &workers, &servers);
@@ -188,6 +205,7 @@ impl Fault {
             Self::SkewWorkerClock(worker, _) => network.set_host_clock_speed(worker, 100),
             Self::SkewServerClock(server, _) => network.set_server_clock_speed(server, 100),
             Self::KillServer(server) | Self::LoseMachine(server) => network.restart_server(server),
+            Self::StallDisk(server) => network.set_disk_stalled(server, false),
             Self::PauseServer(server) => network.set_server_paused(server, false),
             _ => {}
         }

@@ -44,7 +44,7 @@ pub use farleaf_bench::simulation::{CommandSummary, FleetOptions};
 pub use health::LOCK_RECOVERY_TIME;
 pub use load::Load;
 pub use network::{
-    Crash, Cut, Direction, HostId, Image, LinkSpeed, LinkVariation, LockWord, Network,
+    Crash, Cut, Direction, DiskOptions, HostId, Image, LinkSpeed, LinkVariation, LockWord, Network,
     NetworkOptions, ServerId, Slowdown, Stalls,
 };
 pub use required_event::RequiredEvent;

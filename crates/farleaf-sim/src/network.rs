@@ -1,6 +1,7 @@
 //! Virtual time, and the hosts, memory servers and connections that live in it.
 
 mod clock;
+mod disk;
 mod faults;
 mod fencing;
 mod host;
@@ -21,6 +22,7 @@ use farleaf_memory::{Connection, Execution, MemoryOptions};
 use fastrand::Rng;
 use slab::Slab;
 
+pub use self::disk::DiskOptions;
 pub use self::faults::{Crash, Cut, Direction};
 use self::fencing::FencingMonitor;
 pub use self::fencing::LockWord;
@@ -79,6 +81,8 @@ pub struct NetworkOptions {
     pub server_link: Option<LinkSpeed>,
     /// The options of servers that start from now on.
     pub memory: MemoryOptions,
+    /// With one, the servers that start from now on have a redo log.
+    pub disk: Option<DiskOptions>,
     /// The bug that is enabled on hosts that start from now on.
     pub seeded_bug: Option<SeededBug>,
     /// Each new link to this server fails for lack of a descriptor on its host.
@@ -103,9 +107,17 @@ impl Default for NetworkOptions {
                 scratch_slot_bytes: 256 << 10,
                 ..MemoryOptions::default()
             },
+            disk: None,
             seeded_bug: None,
             server_without_socket: None,
         }
+    }
+}
+
+impl NetworkOptions {
+    /// Returns the usual time from a write to its confirmation.
+    pub fn get_write_time(&self) -> Duration {
+        self.round_trip + self.disk.map_or(Duration::ZERO, |disk| 2 * disk.sync_time)
     }
 }
 
@@ -141,6 +153,7 @@ enum Event {
     /// Names a pipe.
     Deliver(usize),
     CheckLeases,
+    FinishSync(ServerId),
 }
 
 /// A simulated network. The same seed and the same calls give the same run.
@@ -233,6 +246,7 @@ impl Network {
             },
             Event::Deliver(pipe) => self.deliver_replies(pipe),
             Event::CheckLeases => self.check_leases(),
+            Event::FinishSync(server) => self.finish_sync(server),
         }
         true
     }

@@ -7,7 +7,7 @@ use farleaf_tree::EngineOptions;
 use fastrand::Rng;
 
 use crate::cluster::ClusterOptions;
-use crate::network::{LinkSpeed, NetworkOptions};
+use crate::network::{DiskOptions, LinkSpeed, NetworkOptions};
 use crate::noise::Noise;
 use crate::workload::KeyOrder::{Ascending, Descending, Random};
 use crate::workload::{WorkloadShape, choose};
@@ -94,9 +94,18 @@ impl Plan {
         let server_link = (random.u8(..6) == 0).then_some(slow_link);
         engine.avoids_random_members = random.u8(..3) == 0;
         let task_interruption_permille = choose(random, &[0, 0, 50, 400]);
+        let disk = random.bool().then(|| DiskOptions {
+            sync_time: Duration::from_micros(choose(random, &[20, 300, 300, 2000])),
+            log_bytes: choose(random, &[64 << 10, 256 << 10, 4 << 20]),
+        });
         Self {
             cluster: ClusterOptions {
-                network: NetworkOptions { server_link, task_interruption_permille, ..network },
+                network: NetworkOptions {
+                    server_link,
+                    task_interruption_permille,
+                    disk,
+                    ..network
+                },
                 server_count,
                 engine,
             },

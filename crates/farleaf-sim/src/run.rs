@@ -33,6 +33,7 @@ const EPISODES: &[&[FaultClass]] = &[
     &[Restart, Compute],
     &[Restart, Restart, Restart],
     &[Membership, Restart],
+    &[Restart],
 ];
 /// The requests that must succeed after the last fault.
 const FINAL_REQUESTS: usize = 100;
@@ -199,7 +200,7 @@ impl Run {
     fn run_to_random_verb(&mut self) {
         self.load.budget = self.burst_size;
         let mut step_count = self.random.usize(..6 * self.burst_size);
-        let timeout = 300 * self.cluster.network.options.round_trip;
+        let timeout = 300 * self.cluster.network.options.get_write_time();
         let _ = self.load.run_until(&mut self.cluster, timeout, |_| {
             step_count = step_count.saturating_sub(1);
             step_count == 0
@@ -267,7 +268,7 @@ impl Run {
         self.load.completions.clear();
         self.load.run_requests(&mut self.cluster, FINAL_REQUESTS);
         // On a slow network, a contended request can exceed a short timeout without any fault.
-        let may_time_out = timeout < 4000 * self.cluster.network.options.round_trip;
+        let may_time_out = timeout < 4000 * self.cluster.network.options.get_write_time();
         let mut timeout_count = 0;
         for completion in &self.load.completions {
             match completion.result {

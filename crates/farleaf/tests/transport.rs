@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use farleaf::transport::Driver;
 use farleaf_fabric::control::{Answer, Call};
 use farleaf_fabric::handshake::{ServerHandshake, Token};
-use farleaf_fabric::wire::{MAX_VERB_BYTES, ReplyHeader, RequestHeader};
+use farleaf_fabric::wire::{MAX_VERB_BYTES, ReplyHeader, ReplyStatus, RequestHeader};
 use farleaf_fabric::{Address, LinkError, Region};
 use futures::future::{join, try_join_all};
 
@@ -59,7 +59,7 @@ fn read_request(stream: &mut TcpStream) -> Vec<u8> {
 
 fn encode_reply(body: &[u8]) -> Vec<u8> {
     let header =
-        ReplyHeader { body_length: body.len(), is_rejected: false, lease_table_version: 0 };
+        ReplyHeader { body_length: body.len(), status: ReplyStatus::Final, lease_table_version: 0 };
     [&header.encode(), body].concat()
 }
 
@@ -103,7 +103,8 @@ fn sends_frames_that_exceed_the_socket_buffer() {
 
 #[test]
 fn fails_the_link_on_a_bad_reply() {
-    let rejection = ReplyHeader { body_length: 0, is_rejected: true, lease_table_version: 0 };
+    let rejection =
+        ReplyHeader { body_length: 0, status: ReplyStatus::Rejected, lease_table_version: 0 };
     let cases = [
         (rejection.encode().to_vec(), "the lease has ended"),
         (encode_reply(&[0; 16]), "malformed reply"),

@@ -63,7 +63,10 @@ fn an_image_has_the_regions_the_leases_and_the_revocations() {
         panic!("wrong answer")
     };
     assert_eq!((info.incarnation, info.epoch), (INCARNATION, Epoch(3)));
-    assert_eq!(starts, [StartId(INCARNATION.0), StartId(NEW_START)]);
+    assert_eq!(
+        starts.iter().map(|start| start.id).collect::<Vec<_>>(),
+        [StartId(INCARNATION.0), StartId(NEW_START)]
+    );
     assert!(!memory.is_ready());
     for id in [1, 2] {
         assert_eq!(connect(&memory).open_lease(id), Answer::Refused(Refusal::LeaseUnavailable));

@@ -4,6 +4,7 @@ mod barriers;
 mod control_calls;
 mod frame_parser;
 mod images;
+mod redo;
 mod steps;
 mod support;
 mod tcp;

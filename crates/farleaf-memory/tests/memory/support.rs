@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use farleaf_fabric::control::{Answer, Call, LeaseTable};
 use farleaf_fabric::handshake::{ClientHandshake, HandshakeError, MESSAGE_BYTES};
-use farleaf_fabric::wire::{ReplyHeader, RequestHeader, Verb};
+use farleaf_fabric::wire::{ReplyHeader, ReplyStatus, RequestHeader, Verb};
 use farleaf_fabric::{Address, Incarnation, LeaseId, Region, Timestamp, Token};
 use farleaf_memory::{Connection, Memory, MemoryOptions, Server};
 
@@ -51,7 +51,7 @@ pub fn decode_reply(reply: &[u8]) -> Option<Vec<u8>> {
     let (header, body) = reply.split_first_chunk().unwrap();
     let header = ReplyHeader::decode(header).unwrap();
     assert_eq!(header.body_length, body.len());
-    (!header.is_rejected).then(|| body.to_vec())
+    (header.status != ReplyStatus::Rejected).then(|| body.to_vec())
 }
 
 pub fn wait_until(mut condition: impl FnMut() -> bool) {

@@ -448,7 +448,8 @@ impl<'a> Attempt<'a> {
             lease.confirm_starts(&self.starts.borrow());
         }
         self.joiner.record_member_addresses(&lease);
-        Ok(Lease { is_changing, ..lease.to_complete().expect("no member is missing") })
+        let starts = self.starts.borrow().iter().flatten().map(Starts::get_latest).collect();
+        Ok(Lease { is_changing, starts, ..lease.to_complete().expect("no member is missing") })
     }
 
     /// Waits until there is evidence against `member`, gathered while all others were reachable.

@@ -151,7 +151,7 @@ pub(super) async fn reject_other_history(
         return Ok(());
     }
     let records = limit_request(fabric, link.get_address(), read_start_records(link)).await?;
-    match lagging.iter().any(|(starts, slot)| starts.lacks(records.get_word(usize::from(*slot)))) {
+    match lagging.iter().any(|(starts, slot)| starts.is_refuted_by(&records, *slot)) {
         true => Err(JoinError::OtherPool { address: link.get_address().to_owned() }),
         false => Ok(()),
     }

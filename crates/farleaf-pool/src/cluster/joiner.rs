@@ -53,7 +53,7 @@ pub(super) struct Discovery {
 pub struct Joiner {
     pub(super) fabric: Rc<Fabric>,
     seed_addresses: Vec<String>,
-    identity: PoolIdentity,
+    pub(super) identity: PoolIdentity,
     configuration: RefCell<Option<Rc<Configuration>>>,
     installed_epoch: Cell<Epoch>,
     pub(super) known_starts: KnownStarts,

@@ -36,6 +36,8 @@ pub struct Lease {
     pub scratch_slot_bytes: u32,
     /// Whether the next configuration was already accepted when the lease opened.
     pub(super) is_changing: bool,
+    /// The record word of the start of each member. An observer has none.
+    pub(super) starts: Vec<u64>,
 }
 
 impl Lease {
@@ -139,6 +141,7 @@ impl PartialLease {
             scratch_slot_count: self.configuration.scratch_slot_count,
             scratch_slot_bytes: self.configuration.scratch_slot_bytes,
             is_changing: false,
+            starts: Vec::new(),
         })
     }
 

@@ -9,12 +9,13 @@ use farleaf_fabric::{Address, Link, Region, ReplyData, Ticket};
 pub(super) use self::record::{Proposal, Record, RecordSlot};
 use super::configuration::MAX_EXTENTS;
 use super::error::JoinError;
+use super::log_positions::PositionRecord;
 
 pub(super) const MAX_SCRATCH_SLOTS: u32 = 32_768;
 pub(super) const PROPOSAL_SLOT_COUNT: u32 = 256;
 /// The default number of scratch slots. With more, one certificate can replace another.
 pub(super) const CERTIFICATE_COUNT: u32 = 4096;
-pub(super) const ROLLBACK_RECORD_COUNT: usize = 3584;
+pub(super) const ROLLBACK_RECORD_COUNT: usize = 3072;
 /// Per extent: the marker word, then the copy lock word.
 pub(super) const TRANSFER_ENTRY_BYTES: usize = 16;
 
@@ -35,6 +36,9 @@ const PROBE_AREA: Address = CLAIM_WORD.add_offset(1536);
 const PROBE_AREA_BYTES: usize = 512;
 /// One word for each `start_slot`.
 const START_RECORDS: Address = CLAIM_WORD.add_offset(2048);
+/// One [`PositionRecord`] for each `start_slot`, at the end of the region.
+const POSITION_RECORDS: Address =
+    CLAIM_WORD.add_offset(METADATA_REGION_BYTES - (1 << u8::BITS) * PositionRecord::BYTES as u64);
 const PROPOSALS: Address = CLAIM_WORD.add_offset(4096);
 const REPORTS: Address =
     PROPOSALS.add_offset(PROPOSAL_SLOT_COUNT as u64 * PROPOSAL_SLOT_BYTES as u64);
@@ -49,7 +53,7 @@ const ROLLBACK_RECORDS: Address =
     CERTIFICATES.add_offset(CERTIFICATE_COUNT as u64 * WORD_BYTES as u64);
 
 const _: () =
-    assert!(locate_rollback_record(ROLLBACK_RECORD_COUNT).offset <= METADATA_REGION_BYTES);
+    assert!(locate_rollback_record(ROLLBACK_RECORD_COUNT).offset <= POSITION_RECORDS.offset);
 
 pub(super) const fn locate_rollback_record(index: usize) -> Address {
     ROLLBACK_RECORDS.add_offset((index * WORD_BYTES) as u64)
@@ -67,6 +71,10 @@ pub(super) fn locate_report(slot: u32) -> Address {
 
 pub(super) fn locate_start_record(start_slot: u8) -> Address {
     START_RECORDS.add_offset(u64::from(start_slot) * WORD_BYTES as u64)
+}
+
+pub(super) fn locate_position_record(start_slot: u8) -> Address {
+    POSITION_RECORDS.add_offset(u64::from(start_slot) * PositionRecord::BYTES as u64)
 }
 
 pub(super) fn locate_marker(extent: u32) -> Address {

@@ -7,6 +7,8 @@
 //! A member with the record of a former member is a *witness* for it, and has all of its rollback records. A later
 //! member gets both from a witness, before any vote or session.
 //!
+//! A start can also end before its last confirmed write, which [`log_positions`](super::log_positions) detects.
+//!
 //! If all members that answer have resumed from images, only a missing one can have such a record. So
 //! that one is not evicted unless it has lost its data.
 
@@ -14,16 +16,20 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use farleaf_fabric::control::Start;
 use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Address, Incarnation, Link, ReplyData, SeededBug, StartId};
-use futures::future::{try_join, try_join_all};
+use farleaf_fabric::{Address, Incarnation, Link, ReplyData, SeededBug};
+use futures::future::{OptionFuture, try_join, try_join_all};
 
 use super::commit_log::copy_certificates;
 use super::configuration::{Configuration, Member};
 use super::contact::{Contact, describe_server};
 use super::error::JoinError;
 use super::lease::{Lease, PartialLease};
-use super::metadata::{VERIFIED_START_WORD, locate_start_record, read_word, wait_for_verb};
+use super::log_positions::PositionRecord;
+use super::metadata::{
+    VERIFIED_START_WORD, locate_position_record, locate_start_record, read_word, wait_for_verb,
+};
 use super::pool_identity::PoolIdentity;
 
 /// The bits of a record that come from the incarnation. They tell it from the record of an earlier
@@ -44,14 +50,43 @@ fn encode_unused_record(incarnation: Incarnation) -> u64 {
     (incarnation.0 | 1 << 63) >> 1
 }
 
-/// The starts of one server as record words, oldest first. It is never empty.
+/// The records on one server, by `start_slot`.
+pub(super) struct RecordTable {
+    starts: ReplyData,
+    /// A server without a log is no witness of positions.
+    positions: Option<ReplyData>,
+}
+
+impl RecordTable {
+    async fn read(link: &Link, slot_count: usize) -> Result<Self, JoinError> {
+        let starts = link.read(locate_start_record(0), slot_count * WORD_BYTES);
+        let positions = (link.get_durable_position() > 0)
+            .then(|| link.read(locate_position_record(0), slot_count * PositionRecord::BYTES));
+        let starts = wait_for_verb(link, starts).await?;
+        let positions =
+            OptionFuture::from(positions.map(|it| wait_for_verb(link, it))).await.transpose()?;
+        Ok(Self { starts, positions })
+    }
+
+    fn get_start(&self, start_slot: u8) -> u64 {
+        self.starts.get_word(start_slot.into())
+    }
+
+    fn get_position(&self, start_slot: u8) -> Option<PositionRecord> {
+        let (words, first_index) = (self.positions.as_ref()?, 2 * usize::from(start_slot));
+        Some(PositionRecord::decode([0, 1].map(|index| words.get_word(first_index + index))))
+    }
+}
+
+/// The starts of one server, oldest first: the record word of each, and the log position from which it has
+/// resumed. It is never empty.
 #[derive(Clone)]
-pub(super) struct Starts(Rc<[u64]>);
+pub(super) struct Starts(Rc<[(u64, u64)]>);
 
 impl Starts {
-    pub(super) fn new(incarnation: Incarnation, starts: &[StartId]) -> Self {
+    pub(super) fn new(incarnation: Incarnation, starts: &[Start]) -> Self {
         let tag = encode_tag(incarnation);
-        let encode = |start: &StartId| tag | start.0 & !INCARNATION_MASK;
+        let encode = |start: &Start| (tag | start.id.0 & !INCARNATION_MASK, start.position);
         Self(starts.iter().map(encode).collect())
     }
 
@@ -61,7 +96,7 @@ impl Starts {
     }
 
     pub(super) fn get_latest(&self) -> u64 {
-        self.0[self.0.len() - 1]
+        self.0[self.0.len() - 1].0
     }
 
     /// Returns whether neither server descends from the other, although they have one incarnation.
@@ -72,7 +107,27 @@ impl Starts {
     /// Returns whether `record` names a start of this incarnation from which the server does not
     /// descend.
     pub(super) fn lacks(&self, record: u64) -> bool {
-        (record ^ self.get_latest()) & INCARNATION_MASK == 0 && !self.0.contains(&record)
+        (record ^ self.get_latest()) & INCARNATION_MASK == 0 && !self.contains(record)
+    }
+
+    fn contains(&self, record: u64) -> bool {
+        self.0.iter().any(|start| start.0 == record)
+    }
+
+    /// Returns each earlier start with the position up to which the server has its changes.
+    fn list_ends(&self) -> impl Iterator<Item = PositionRecord> {
+        self.0.windows(2).map(|pair| PositionRecord { start: pair[0].0, position: pair[1].1 })
+    }
+
+    /// Returns whether the server lacks changes that one of its starts had confirmed, according to `record`.
+    fn ends_before(&self, record: PositionRecord) -> bool {
+        self.list_ends().any(|end| end.start == record.start && end.position < record.position)
+    }
+
+    /// Returns whether `table` proves that the server with `start_slot` runs from old data.
+    pub(super) fn is_refuted_by(&self, table: &RecordTable, start_slot: u8) -> bool {
+        self.lacks(table.get_start(start_slot))
+            || table.get_position(start_slot).is_some_and(|record| self.ends_before(record))
     }
 
     /// Returns whether the open members of `lease` prove that the former member with `start_slot` has
@@ -82,9 +137,9 @@ impl Starts {
         lease: &PartialLease,
         start_slot: u8,
     ) -> Result<bool, JoinError> {
-        let records = lease.read_records_of_slot(start_slot).await?;
-        Ok(records.iter().any(|it| self.0.contains(it))
-            && !records.iter().any(|&it| self.lacks(it)))
+        let tables = lease.read_tables(usize::from(start_slot) + 1).await?;
+        Ok(tables.iter().any(|table| self.contains(table.get_start(start_slot)))
+            && !tables.iter().any(|table| self.is_refuted_by(table, start_slot)))
     }
 }
 
@@ -125,7 +180,39 @@ impl KnownStarts {
                 .borrow()
                 .get(&contact.info.incarnation)
                 .is_some_and(|&it| contact.starts.lacks(it))
-        })
+        }) || self.has_short_log(&contact.starts)
+    }
+
+    /// Returns whether a start is known to have confirmed changes that the server with `starts` lacks.
+    fn has_short_log(&self, starts: &Starts) -> bool {
+        starts.list_ends().any(|end| end.position < self.identity.get_position(end.start))
+    }
+
+    /// Learns the positions in `tables`, which has the records of each open member of `lease`.
+    fn load_positions(&self, lease: &PartialLease, tables: &[RecordTable]) {
+        for member in lease.list_recorded_members() {
+            let records = tables.iter().filter_map(|table| table.get_position(member.start_slot));
+            let records = records.filter(|record| is_record_of(record.start, member));
+            records.for_each(|record| self.identity.add_position(record));
+        }
+    }
+
+    /// Gives the open members of `lease` the last known position of each missing or former member, whose
+    /// positions no session records any more.
+    fn post_final_positions(&self, lease: &PartialLease, tables: &[RecordTable]) {
+        let is_open = |index| lease.members.get(index).is_some_and(Option::is_some);
+        for (_, member) in lease.list_recorded_members().enumerate().filter(|it| !is_open(it.0)) {
+            let mut starts = tables.iter().map(|table| table.get_start(member.start_slot));
+            let Some(start) = starts.find(|&start| is_record_of(start, member)) else { continue };
+            let record = PositionRecord { start, position: self.identity.get_position(start) };
+            for (table, (_, link)) in tables.iter().zip(lease.list_links()) {
+                if record.position > 0
+                    && table.get_position(member.start_slot).is_some_and(|it| it != record)
+                {
+                    record.post(link, member.start_slot);
+                }
+            }
+        }
     }
 
     /// Returns whether the server of `contact` has the contents of `incarnation`, as far as is known.
@@ -142,23 +229,20 @@ impl KnownStarts {
         &self,
         lease: &'a PartialLease,
         starts: &[Option<Starts>],
-    ) -> Result<Vec<OutdatedRecord<'a>>, JoinError> {
+    ) -> Result<(Vec<OutdatedRecord<'a>>, Vec<RecordTable>), JoinError> {
         let members = &lease.configuration.members;
-        let former_members = lease.configuration.former_members.iter().map(|it| &it.member);
-        let slot_count = members
-            .iter()
-            .chain(former_members)
+        let slot_count = lease
+            .list_recorded_members()
             .map(|it| usize::from(it.start_slot) + 1)
             .max()
             .unwrap_or(0);
-        let tables = try_join_all(lease.list_links().map(|(_, link)| {
-            wait_for_verb(link, link.read(locate_start_record(0), slot_count * WORD_BYTES))
-        }));
-        let (mut outdated, mut has_mismatch) = (Vec::new(), false);
-        let tables = tables.await?;
+        let tables = lease.read_tables(slot_count).await?;
+        self.load_positions(lease, &tables);
+        let mut has_mismatch = starts.iter().flatten().any(|starts| self.has_short_log(starts));
+        let mut outdated = Vec::new();
         for (table, (_, link)) in tables.iter().zip(lease.list_links()) {
             for (index, member) in members.iter().enumerate() {
-                let get_record = |table: &ReplyData| table.get_word(member.start_slot.into());
+                let get_record = |table: &RecordTable| table.get_start(member.start_slot);
                 let (address, word) = (locate_start_record(member.start_slot), get_record(table));
                 // A new member may become the only witness for one that is about to be evicted.
                 if lease.members[index].is_none()
@@ -183,7 +267,7 @@ impl KnownStarts {
             return Err(JoinError::Reconfiguring);
         }
         outdated.extend(lease.list_missing_former_records(&tables));
-        Ok(outdated)
+        Ok((outdated, tables))
     }
 
     /// Verifies the open members of `lease`, and records their running starts on all of them. The
@@ -199,7 +283,8 @@ impl KnownStarts {
             let is_recorded = [word, latest].contains(&swap.await?.get_word(0));
             is_recorded.then_some(()).ok_or(JoinError::Reconfiguring)
         };
-        let outdated = self.verify(lease, starts).await?;
+        let (outdated, tables) = self.verify(lease, starts).await?;
+        self.post_final_positions(lease, &tables);
         let pairs = outdated.iter().filter_map(|record| Some((record.witness?, record.link)));
         let pairs: BTreeMap<_, _> =
             pairs.map(|it| ((it.0.get_address(), it.1.get_address()), it)).collect();
@@ -259,15 +344,11 @@ impl PartialLease {
 
     /// Returns the records of former members that some open members lack, and on which the others agree.
     /// `tables` has the records of each open member.
-    fn list_missing_former_records(&self, tables: &[ReplyData]) -> Vec<OutdatedRecord<'_>> {
-        let Configuration { members, former_members, .. } = &*self.configuration;
-        // A slot belongs to its latest user.
-        let mut by_slot: BTreeMap<_, _> =
-            former_members.iter().map(|it| (it.member.start_slot, &it.member)).collect();
-        members.iter().for_each(|member| _ = by_slot.remove(&member.start_slot));
+    fn list_missing_former_records(&self, tables: &[RecordTable]) -> Vec<OutdatedRecord<'_>> {
         let mut missing = Vec::new();
-        for (slot, former) in by_slot {
-            let words = tables.iter().map(|table| table.get_word(slot.into()));
+        for former in self.list_recorded_members().skip(self.members.len()) {
+            let slot = former.start_slot;
+            let words = tables.iter().map(|table| table.get_start(slot));
             let records: Vec<_> = self.list_links().map(|(_, link)| &**link).zip(words).collect();
             let mut starts = records.iter().filter(|it| is_record_of(it.1, former));
             let unused = records.iter().find(|it| it.1 == encode_unused_record(former.incarnation));
@@ -286,6 +367,20 @@ impl PartialLease {
             }
         }
         missing
+    }
+
+    /// Returns the members, and then the former members whose `start_slot` no member has taken.
+    fn list_recorded_members(&self) -> impl Iterator<Item = &Member> {
+        let Configuration { members, former_members, .. } = &*self.configuration;
+        // A slot belongs to its latest user.
+        let mut by_slot: BTreeMap<_, _> =
+            former_members.iter().map(|it| (it.member.start_slot, &it.member)).collect();
+        members.iter().for_each(|member| _ = by_slot.remove(&member.start_slot));
+        members.iter().chain(by_slot.into_values())
+    }
+
+    async fn read_tables(&self, slot_count: usize) -> Result<Vec<RecordTable>, JoinError> {
+        try_join_all(self.list_links().map(|(_, link)| RecordTable::read(link, slot_count))).await
     }
 
     async fn read_records_of_slot(&self, start_slot: u8) -> Result<Vec<u64>, JoinError> {
@@ -333,15 +428,15 @@ impl PartialLease {
     }
 }
 
-/// Returns the start records on the server of `link`, by `start_slot`.
-pub(super) async fn read_start_records(link: &Link) -> Result<ReplyData, JoinError> {
-    wait_for_verb(link, link.read(locate_start_record(0), (1 << u8::BITS) * WORD_BYTES)).await
+/// Returns all records on the server of `link`.
+pub(super) async fn read_start_records(link: &Link) -> Result<RecordTable, JoinError> {
+    RecordTable::read(link, 1 << u8::BITS).await
 }
 
 /// Returns whether the `records` of a former member prove that a member of `lease` runs from an old image.
 pub(super) async fn check_newer_records(
     lease: &Lease,
-    records: &ReplyData,
+    records: &RecordTable,
 ) -> Result<bool, JoinError> {
     let descriptions = try_join_all(lease.links.iter().map(describe_server)).await?;
     Ok(lease
@@ -349,17 +444,25 @@ pub(super) async fn check_newer_records(
         .members
         .iter()
         .zip(descriptions)
-        .any(|(member, (_, starts))| starts.lacks(records.get_word(member.start_slot.into()))))
+        .any(|(member, (_, starts))| starts.is_refuted_by(records, member.start_slot)))
 }
 
 #[cfg(test)]
 mod tests {
+    use farleaf_fabric::StartId;
+
     use super::*;
 
     #[test]
     fn the_record_of_a_similar_incarnation_proves_no_old_image() {
-        let earlier = Starts::new(Incarnation(0x775c_3983_b0bf_af7f), &[StartId(1)]);
-        let successor = Starts::new(Incarnation(0x775c_df5c_b56f_b81f), &[StartId(2)]);
+        let earlier = Starts::new(
+            Incarnation(0x775c_3983_b0bf_af7f),
+            &[Start { id: StartId(1), position: 0 }],
+        );
+        let successor = Starts::new(
+            Incarnation(0x775c_df5c_b56f_b81f),
+            &[Start { id: StartId(2), position: 0 }],
+        );
         assert!(!successor.lacks(earlier.get_latest()));
     }
 }

@@ -69,6 +69,7 @@ impl Network {
     /// Kills the process of `server`. Its connections are reset and new ones are refused. Add a
     /// [`Cut`] to lose the machine silently.
     pub fn kill_server(&mut self, server: ServerId) {
+        self.servers[server.0].disk = None;
         if self.servers[server.0].memory.take().is_some() {
             tracing::info!(time = self.now.0, ?server, "killing a server");
         }
@@ -88,6 +89,7 @@ impl Network {
     /// Pauses or resumes `server`, even in the middle of a verb.
     pub fn set_server_paused(&mut self, server: ServerId, is_paused: bool) {
         self.servers[server.0].is_paused = is_paused;
+        self.start_sync(server);
         self.schedule_all_channels();
     }
 
@@ -147,7 +149,7 @@ impl Network {
         })
     }
 
-    fn find_pipes(&self, predicate: impl Fn(&Pipe) -> bool) -> Vec<usize> {
+    pub(super) fn find_pipes(&self, predicate: impl Fn(&Pipe) -> bool) -> Vec<usize> {
         self.pipes.iter().filter(|(_, pipe)| predicate(pipe)).map(|(index, _)| index).collect()
     }
 

@@ -6,9 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use farleaf_fabric::control::Call;
 use farleaf_fabric::wire::{RequestHeader, Verb, WORD_BYTES};
 use farleaf_fabric::{Address, Incarnation, LeaseId, Region};
-use farleaf_memory::Memory;
+use farleaf_memory::{Memory, RedoLog};
 use farleaf_pool::is_commit_mark;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::{Network, ServerId};
 
@@ -51,7 +51,8 @@ impl Access {
 
 #[derive(Default)]
 pub(super) struct FencingMonitor {
-    revoked: FxHashSet<(Incarnation, LeaseId)>,
+    /// With the server, and the end of its log before the first revocation.
+    revoked: FxHashMap<(Incarnation, LeaseId), (ServerId, u64)>,
     /// Every word of a data region that a `CAS` has addressed. Only lock words and copy words are.
     lock_words: BTreeSet<(ServerId, u64)>,
 }
@@ -59,11 +60,16 @@ pub(super) struct FencingMonitor {
 impl FencingMonitor {
     /// Forgets the revocations on `incarnation`, which an old image may lack.
     pub(super) fn forget_revocations(&mut self, incarnation: Incarnation) {
-        self.revoked.retain(|(other, _)| *other != incarnation);
+        self.revoked.retain(|(other, _), _| *other != incarnation);
+    }
+
+    /// Forgets the revocations on `server` that a log with `end_position` may lack.
+    pub(super) fn forget_lost_revocations(&mut self, server: ServerId, end_position: u64) {
+        self.revoked.retain(|_, (other, position)| *other != server || *position < end_position);
     }
 
     /// Notes the leases that `frame`, which is about to execute on `memory`, must end.
-    pub(super) fn observe_frame(&mut self, memory: &Memory, frame: &[u8]) {
+    pub(super) fn observe_frame(&mut self, server: ServerId, memory: &Memory, frame: &[u8]) {
         let Some((header, body)) = frame.split_first_chunk() else { return };
         if !RequestHeader::decode(header).is_ok_and(|header| header.is_control) {
             return;
@@ -71,13 +77,16 @@ impl FencingMonitor {
         let info = memory.get_info();
         let call = postcard::from_bytes(body);
         tracing::trace!(?call);
+        let origin = (server, memory.get_log().map_or(0, RedoLog::get_end_position));
+        let mut add_lease =
+            |lease| _ = self.revoked.entry((info.incarnation, lease)).or_insert(origin);
         match call {
-            Ok(Call::Revoke { lease }) => self.revoked.extend([(info.incarnation, lease)]),
+            Ok(Call::Revoke { lease }) => add_lease(lease),
             Ok(Call::RaiseEpoch { incarnation, epoch })
                 if incarnation == info.incarnation && epoch > info.epoch =>
             {
                 let leases = memory.get_lease_table(Default::default()).leases;
-                self.revoked.extend(leases.iter().map(|lease| (incarnation, lease.id)));
+                leases.iter().for_each(|lease| add_lease(lease.id));
             }
             _ => {}
         }
@@ -103,7 +112,7 @@ impl Network {
     pub(super) fn check_fencing(&mut self, server: ServerId, lease: LeaseId, access: Access) {
         let info = self.get_memory(server).expect("the server executed a verb").get_info();
         assert!(
-            !self.fencing.revoked.contains(&(info.incarnation, lease)),
+            !self.fencing.revoked.contains_key(&(info.incarnation, lease)),
             "fencing: {server:?} executed {access:?} of the revoked {lease:?}"
         );
         let Access::CompareAndSwap { address, expected, .. } = access else { return };

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use farleaf_fabric::wire::ReplyHeader;
-use farleaf_fabric::{Incarnation, Timestamp};
-use farleaf_memory::{Connection, Execution, Memory, Step};
+use farleaf_fabric::Timestamp;
+use farleaf_fabric::wire::{ReplyHeader, ReplyStatus};
+use farleaf_memory::{Connection, Execution, Memory, RedoLog, Step};
 
 use super::clock::Clock;
+use super::disk::Disk;
 use super::fencing::Access;
 use super::link_speed::InboundLimit;
 use super::{Direction, Event, Network, Pipe, ServerId, Slowdown};
@@ -19,6 +20,10 @@ const MAX_STALL_ROUND_TRIPS: u32 = 6;
 pub(super) struct Server {
     /// `None` while the process is down.
     pub(super) memory: Option<Arc<Memory>>,
+    /// `None` without a redo log.
+    pub(super) disk: Option<Disk>,
+    /// Whether an [`Event::FinishSync`] is scheduled.
+    pub(super) is_syncing: bool,
     pub(super) clock: Clock,
     pub(super) is_paused: bool,
     pub(super) slowdown: Slowdown,
@@ -29,11 +34,19 @@ pub(super) struct Server {
     pub(super) inbound_limit: Option<InboundLimit>,
 }
 
+impl Server {
+    fn has_full_log(&self) -> bool {
+        self.memory.as_ref().and_then(|memory| memory.get_log()).is_some_and(RedoLog::is_full)
+    }
+}
+
 impl Network {
     /// Starts an empty server at a new address.
     pub fn add_server(&mut self) -> ServerId {
         self.servers.push(Server {
             memory: None,
+            disk: None,
+            is_syncing: false,
             clock: Clock::new(self.now),
             is_paused: false,
             slowdown: Slowdown::default(),
@@ -44,14 +57,6 @@ impl Network {
         let server = ServerId(self.servers.len() - 1);
         self.restart_server(server);
         server
-    }
-
-    /// Replaces the process at the address of `server`, if there is one, with an empty one.
-    pub fn restart_server(&mut self, server: ServerId) {
-        self.kill_server(server);
-        let memory = Memory::new(self.options.memory, Incarnation(self.random.u64(1..)));
-        self.servers[server.0].memory =
-            Some(memory.expect("the regions of a server can be mapped"));
     }
 
     /// Returns the memory of `server`, for inspection, unless it is down.
@@ -73,12 +78,14 @@ impl Network {
         }
         let is_idle = pipe.execution.is_none();
         if self.servers[server.0].is_paused
+            || (is_idle && self.servers[server.0].has_full_log())
             || (is_idle && self.is_cut(host, server, Direction::Requests))
         {
             return;
         }
         if !is_idle || self.start_frame(index) {
             self.execute_step(index);
+            self.start_sync(server);
         }
         self.schedule_channel(index, Direction::Requests);
     }
@@ -92,7 +99,7 @@ impl Network {
             return false;
         };
         pipe.connection.get_or_insert_with(|| Connection::new(memory.clone()));
-        self.fencing.observe_frame(memory, &frame);
+        self.fencing.observe_frame(pipe.server, memory, &frame);
         pipe.execution = Some(Execution::new(memory, frame).expect("hosts send valid frames"));
         true
     }
@@ -110,9 +117,9 @@ impl Network {
         tracing::trace!(time = self.now.0, ?host, ?server, ?access);
         let step = execution.step(connection, now, is_torn.then_some(&mut self.random));
         let was_admitted = match &step {
-            Step::Finished(reply) => reply
-                .first_chunk()
-                .is_some_and(|header| ReplyHeader::decode(header).is_ok_and(|it| !it.is_rejected)),
+            Step::Finished(reply) => reply.first_chunk().is_some_and(|header| {
+                ReplyHeader::decode(header).is_ok_and(|it| it.status != ReplyStatus::Rejected)
+            }),
             other => *other != Step::Interrupted,
         };
         if let (Some(access), Some(lease), true) = (access, lease, was_admitted) {
@@ -149,19 +156,24 @@ impl Network {
         if let Some(mut connection) = pipe.connection.take() {
             connection.close(now);
         }
+        let server = pipe.server;
         pipe.execution = None;
         if !std::mem::replace(&mut pipe.is_closed_by_server, true) {
             self.send(index, Direction::Replies, None);
         }
+        self.start_sync(server);
     }
 
     pub(super) fn check_leases(&mut self) {
         for (_, pipe) in &mut self.pipes {
             let server = &self.servers[pipe.server.0];
-            if let Some(connection) = pipe.connection.as_mut().filter(|_| !server.is_paused) {
+            let has_waiting_frame = server.has_full_log() && !pipe.requests.messages.is_empty();
+            let is_running = !server.is_paused && !has_waiting_frame;
+            if let Some(connection) = pipe.connection.as_mut().filter(|_| is_running) {
                 connection.check_lease(server.clock.get_local_time(self.now));
             }
         }
+        (0..self.servers.len()).for_each(|server| self.start_sync(ServerId(server)));
         self.schedule(self.now + LEASE_CHECK_INTERVAL, Event::CheckLeases);
     }
 }

@@ -14,6 +14,7 @@ mod moved_members;
 mod moves;
 mod partial_failures;
 mod pool_identity;
+mod power_loss;
 mod random;
 mod replacement;
 mod restarts;

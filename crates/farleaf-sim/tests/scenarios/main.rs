@@ -10,6 +10,7 @@ mod costs;
 mod crash_points;
 mod degraded;
 mod delegation;
+mod durability;
 mod empty_leaves;
 mod failover;
 mod fencing;

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind, Write};
 use std::mem;
 
 use farleaf_fabric::Link;
-use farleaf_fabric::wire::ReplyHeader;
+use farleaf_fabric::wire::{LogTrailer, ReplyHeader};
 use mio::net::TcpStream;
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
@@ -15,6 +15,9 @@ use rustix::net::{RecvFlags, recv};
 
 /// The first read for a reply of unknown length, which is the answer to a control call.
 const CONTROL_REPLY_CAPACITY: usize = 512;
+
+/// The room for a usual trailer and a notice, which keeps the read of a reply short.
+const TRAILER_CAPACITY: usize = 8 * LogTrailer::MIN_BYTES;
 
 /// The frames of one connection that are partly sent or partly received.
 #[derive(Default)]
@@ -60,7 +63,7 @@ impl Framing {
         while link.get_error().is_none() {
             let reply_length = self
                 .get_reply_length()?
-                .or(link.get_expected_reply_length())
+                .or(link.get_expected_reply_length().map(|length| length + TRAILER_CAPACITY))
                 .unwrap_or(CONTROL_REPLY_CAPACITY);
             if self.reply.capacity() == 0 {
                 self.reply = link.take_reply_buffer(reply_length);
@@ -83,7 +86,7 @@ impl Framing {
 
     fn deliver_complete_replies(&mut self, link: &Link) -> io::Result<()> {
         while let Some(length) = self.get_reply_length()?.filter(|&n| n <= self.reply.len()) {
-            // A read can reach into the next reply only if several frames are in flight.
+            // A read can reach into the next reply only if several frames are in flight, or after a notice.
             let rest = self.reply.split_off(length);
             link.deliver_reply(mem::replace(&mut self.reply, rest));
         }

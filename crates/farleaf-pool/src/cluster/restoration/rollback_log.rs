@@ -128,7 +128,7 @@ mod tests {
     use std::rc::Rc;
 
     use farleaf_fabric::control::ServerInfo;
-    use farleaf_fabric::wire::{ReplyHeader, RequestHeader, Verb};
+    use farleaf_fabric::wire::{ReplyHeader, ReplyStatus, RequestHeader, Verb};
     use farleaf_fabric::{Fabric, Incarnation};
     use futures::FutureExt;
 
@@ -191,8 +191,11 @@ mod tests {
                     _ => panic!("unexpected verb {verb:?}"),
                 }
             }
-            let header =
-                ReplyHeader { body_length: body.len(), is_rejected: false, lease_table_version: 0 };
+            let header = ReplyHeader {
+                body_length: body.len(),
+                status: ReplyStatus::Final,
+                lease_table_version: 0,
+            };
             link.deliver_reply([&header.encode()[..], &body].concat());
         }
     }

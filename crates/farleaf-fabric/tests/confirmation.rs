@@ -1,0 +1,103 @@
+//! Provisional replies and notices on a link, with the test as its driver and server.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::task::{Context, Waker};
+
+use farleaf_fabric::control::{Answer, Call};
+use farleaf_fabric::wire::{LogTrailer, ReplyHeader, ReplyStatus, encode_notice};
+use farleaf_fabric::{Address, Fabric, Link, LinkError, Region, Ticket};
+use futures::FutureExt;
+
+const ADDRESS: Address = Address { region: Region::Data, offset: 0 };
+
+fn create_link() -> Rc<Link> {
+    Fabric::new(1).connect("server")
+}
+
+/// Answers the next frame. `positions` are the required one and the durable one.
+fn answer_frame(link: &Link, results: &[u8], unsynced: Option<Range<usize>>, positions: [u64; 2]) {
+    let ([required_position, durable_position], mut body) = (positions, results.to_vec());
+    LogTrailer { required_position, durable_position, data_position: 0 }
+        .encode(unsynced.into_iter(), &mut body);
+    let header = ReplyHeader {
+        body_length: body.len(),
+        status: ReplyStatus::Logged,
+        lease_table_version: 0,
+    };
+    link.deliver_reply([&header.encode(), &body[..]].concat());
+}
+
+fn has_unordered_data(ticket: &Ticket) -> bool {
+    ticket.poll_unordered_data(&mut Context::from_waker(Waker::noop())).is_some()
+}
+
+#[test]
+fn a_provisional_reply_frees_the_link_and_completes_only_unordered_reads_of_durable_bytes() {
+    let link = create_link();
+    let reads = [0, 1, 2].map(|_| link.read(ADDRESS, 8));
+    let ping = link.ping();
+    link.take_request().unwrap();
+    answer_frame(&link, &[7; 24], Some(8..16), [100, 50]);
+    assert_eq!(reads.each_ref().map(has_unordered_data), [true, false, true]);
+    assert!(has_unordered_data(&ping) && link.is_ready());
+    assert!(reads.iter().all(|read| read.get_data().is_none()));
+    assert_eq!(
+        (link.get_reply_count(), link.get_byte_count(), link.get_in_flight_count()),
+        (0, 0, 1)
+    );
+    assert!(link.get_oldest_send_time().is_some());
+
+    link.deliver_reply(encode_notice(99).to_vec());
+    assert!(ping.get_data().is_none());
+    link.deliver_reply(encode_notice(100).to_vec());
+    assert!(reads.iter().all(|read| read.get_data() == Some(&[7; 8])));
+    assert_eq!(
+        (link.get_reply_count(), link.get_in_flight_count(), link.get_durable_position()),
+        (1, 0, 100)
+    );
+}
+
+#[test]
+fn a_later_reply_confirms_frames_and_control_calls_in_order() {
+    let link = create_link();
+    let write = link.write_word(ADDRESS, 1);
+    let mut call = Box::pin(link.call(&Call::Retain));
+    let ping = link.ping();
+    (0..3).for_each(|_| drop(link.take_request().unwrap()));
+    answer_frame(&link, &[], None, [10, 0]);
+    answer_frame(&link, &postcard::to_stdvec(&Answer::Done).unwrap(), None, [20, 10]);
+    assert!(write.get_data().is_some() && call.as_mut().now_or_never().is_none());
+    answer_frame(&link, &[], None, [20, 30]);
+    assert_eq!(call.now_or_never(), Some(Ok(Answer::Done)));
+    assert!(ping.get_data().is_some());
+}
+
+#[test]
+fn a_failure_of_the_link_fails_its_provisional_frames() {
+    let link = create_link();
+    let swap = link.compare_and_swap(ADDRESS, 0, 1);
+    link.take_request().unwrap();
+    answer_frame(&link, &[0; 8], Some(0..8), [10, 0]);
+    link.fail(LinkError::LeaseEnded);
+    link.deliver_reply(encode_notice(10).to_vec());
+    assert!(!has_unordered_data(&swap));
+    assert_eq!(swap.now_or_never().unwrap().err(), Some(LinkError::LeaseEnded));
+}
+
+#[test]
+fn the_unsynced_ranges_of_a_fragment_follow_the_results_of_earlier_fragments() {
+    let fabric = Fabric::new(1);
+    fabric.enable_flow_control();
+    let link = fabric.connect("server");
+    let reads: Vec<_> = (0..60).map(|_| link.read(ADDRESS, 4096)).collect();
+    let (mut expected, mut fragment_count) = (Vec::new(), 0);
+    while link.take_request().is_some() {
+        let length = link.get_expected_reply_length().unwrap() - ReplyHeader::BYTES;
+        answer_frame(&link, &vec![0; length], Some(0..8), [10, 0]);
+        expected.extend((0..length / 4096).map(|index| index > 0));
+        fragment_count += 1;
+    }
+    assert!(fragment_count > 1);
+    assert_eq!(reads.iter().map(has_unordered_data).collect::<Vec<_>>(), expected);
+}

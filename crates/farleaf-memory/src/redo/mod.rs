@@ -1,0 +1,204 @@
+//! The redo log, without its files.
+//!
+//! A *position* counts the bytes of all records since the log was created. A *driver*, which is the
+//! storage of a server or the simulator, takes the records in blocks, makes each block durable, and
+//! confirms its end position. Every reply tells the client which position it depends on, so a crash
+//! loses only changes that no client has relied on.
+
+mod checkpoint;
+mod pages;
+mod record;
+mod recorder;
+mod stamps;
+
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::{Condvar, Mutex, MutexGuard, OnceLock};
+use std::task::Waker;
+use std::time::Duration;
+
+use farleaf_fabric::{Region, SeededBug};
+
+pub use checkpoint::{Checkpoint, Replay};
+pub use pages::{DirtyPages, PAGE_BYTES};
+pub use record::MalformedLog;
+pub(crate) use record::{ControlRecord, Record};
+pub(crate) use recorder::{Dependencies, Recorder};
+use stamps::Stamps;
+
+const NO_PANIC: &str = "no thread panics with a lock of the log";
+
+/// The end of the log. Its lock covers a change and its record, so the log has the order of the memory.
+pub(crate) struct Tail {
+    /// The records that the driver has not taken.
+    records: Vec<u8>,
+    /// The position at the end of `records`.
+    position: u64,
+    /// The position after the last change of the data region.
+    data_position: u64,
+    dirty_pages: DirtyPages,
+    is_driver_waiting: bool,
+}
+
+impl Tail {
+    /// Returns the position after `record`.
+    #[inline]
+    pub(crate) fn append_record(&mut self, record: Record<'_>) -> u64 {
+        let earlier_length = self.records.len();
+        record.encode(&mut self.records);
+        self.dirty_pages.mark_record(record);
+        self.position += (self.records.len() - earlier_length) as u64;
+        if matches!(record, Record::Store { address, .. } if address.region == Region::Data) {
+            self.data_position = self.position;
+        }
+        self.position
+    }
+}
+
+/// Keeps a value that all threads read off the cache lines that they write.
+#[repr(align(128))]
+struct Aligned<T>(T);
+
+/// The positions of the [`Tail`] at the end of the latest frame or control record.
+struct FlushedPositions {
+    position: AtomicU64,
+    data_position: AtomicU64,
+}
+
+/// The records of one server that are not durable yet, and the positions that its replies depend on.
+pub struct RedoLog {
+    /// It is locked after the control state and after any lease.
+    tail: Aligned<Mutex<Tail>>,
+    appended: Condvar,
+    flushed: Aligned<FlushedPositions>,
+    durable_position: AtomicU64,
+    position_limit: AtomicU64,
+    wakers: Aligned<Mutex<Vec<Waker>>>,
+    stamps: Stamps,
+    enabled_bug: OnceLock<SeededBug>,
+}
+
+impl RedoLog {
+    fn new(position: u64, dirty_pages: DirtyPages) -> Self {
+        let tail = Tail {
+            records: Vec::new(),
+            position,
+            data_position: 0,
+            dirty_pages,
+            is_driver_waiting: false,
+        };
+        Self {
+            tail: Aligned(Mutex::new(tail)),
+            appended: Condvar::new(),
+            flushed: Aligned(FlushedPositions {
+                position: position.into(),
+                data_position: 0.into(),
+            }),
+            durable_position: position.into(),
+            position_limit: u64::MAX.into(),
+            wakers: Aligned(Mutex::default()),
+            stamps: Stamps::new(position),
+            enabled_bug: OnceLock::new(),
+        }
+    }
+
+    /// Returns the position after the last record. Bytes that were copied from the memory before this
+    /// call may be written to a checkpoint once that position is durable.
+    pub fn get_end_position(&self) -> u64 {
+        self.lock_tail().position
+    }
+
+    /// Returns the position of the last [`RedoLog::confirm_position`].
+    #[inline]
+    pub fn get_durable_position(&self) -> u64 {
+        self.durable_position.load(Acquire)
+    }
+
+    /// Replaces the contents of `block` with all records that were not taken yet, and returns their
+    /// positions. If there are none, it waits for up to `timeout`. The range is empty after that.
+    pub fn take_block(&self, block: &mut Vec<u8>, timeout: Duration) -> Range<u64> {
+        let mut tail = self.lock_tail();
+        if tail.records.is_empty() && !timeout.is_zero() {
+            tail.is_driver_waiting = true;
+            let is_waiting = |tail: &mut Tail| tail.is_driver_waiting;
+            tail = self.appended.wait_timeout_while(tail, timeout, is_waiting).expect(NO_PANIC).0;
+            tail.is_driver_waiting = false;
+        }
+        block.clear();
+        std::mem::swap(block, &mut tail.records);
+        tail.position - block.len() as u64..tail.position
+    }
+
+    /// Declares that every record up to `position` survives a power loss.
+    pub fn confirm_position(&self, position: u64) {
+        self.durable_position.store(position, Release);
+        self.wake_all();
+    }
+
+    /// Stops new frames while the end of the log is at or beyond `position`. There is no limit at first.
+    ///
+    /// The log can exceed the limit by [`MemoryOptions::get_max_log_overrun`](crate::MemoryOptions::get_max_log_overrun).
+    /// The driver itself must never wait for space, because a checkpoint waits for the driver.
+    pub fn set_position_limit(&self, position: u64) {
+        self.position_limit.store(position, Release);
+        self.wake_all();
+    }
+
+    /// Returns whether new frames must wait for a higher [`RedoLog::set_position_limit`].
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.flushed.0.position.load(Acquire) >= self.position_limit.load(Acquire)
+    }
+
+    /// Wakes `waker` once, after the next confirmation or the next limit. The caller
+    /// checks its condition after this call.
+    pub fn register_waker(&self, waker: &Waker) {
+        let mut wakers = self.wakers.0.lock().expect(NO_PANIC);
+        if !wakers.iter().any(|it| it.will_wake(waker)) {
+            wakers.push(waker.clone());
+        }
+    }
+
+    /// Enables `bug`, in a build for the simulator.
+    pub fn enable_bug(&self, bug: SeededBug) {
+        self.enabled_bug.get_or_init(|| bug);
+    }
+
+    #[inline]
+    pub(crate) fn has_bug(&self, bug: SeededBug) -> bool {
+        SeededBug::ARE_COMPILED && self.enabled_bug.get() == Some(&bug)
+    }
+
+    fn wake_all(&self) {
+        let wakers = std::mem::take(&mut *self.wakers.0.lock().expect(NO_PANIC));
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
+    #[inline]
+    pub(crate) fn lock_tail(&self) -> MutexGuard<'_, Tail> {
+        self.tail.0.lock().expect(NO_PANIC)
+    }
+
+    /// Offers the records of `tail` to the driver. A frame does this at its end, so that it needs one sync.
+    pub(crate) fn flush_tail(&self, mut tail: MutexGuard<'_, Tail>) {
+        self.flushed.0.position.store(tail.position, Release);
+        self.flushed.0.data_position.store(tail.data_position, Relaxed);
+        let needs_wake = std::mem::take(&mut tail.is_driver_waiting);
+        drop(tail);
+        if needs_wake {
+            self.appended.notify_one();
+        }
+    }
+
+    /// Appends `record` and calls `apply_change`, with no logged verb in between.
+    pub(crate) fn log_control(&self, record: ControlRecord, apply_change: impl FnOnce()) {
+        let mut tail = self.lock_tail();
+        let position = tail.append_record(Record::Control(record));
+        if record.may_zero_slot() {
+            self.stamps.raise_scratch_stamp(position);
+        }
+        apply_change();
+        self.flush_tail(tail);
+    }
+}

@@ -1,0 +1,165 @@
+//! Executes verbs on a server that has a log, and tracks what the replies of a connection depend on.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::MutexGuard;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farleaf_fabric::wire::{LogTrailer, MAX_UNSYNCED_RANGES, Verb, WORD_BYTES, encode_notice};
+use farleaf_fabric::{Address, Region, SeededBug};
+
+use super::{Record, RedoLog, Tail};
+use crate::memory::Memory;
+
+/// What the replies of one connection depend on.
+#[derive(Default)]
+pub(crate) struct Dependencies {
+    /// The highest position that the connection has written or observed.
+    position: u64,
+    /// The results of the current frame that are not durable, as ranges of the output buffer.
+    unsynced_results: Vec<Range<usize>>,
+    /// The positions of the replies that the client does not know to be durable, in ascending order.
+    awaited_positions: VecDeque<u64>,
+}
+
+impl Dependencies {
+    /// A control call can observe the effect of any other, and of every verb of a lease that has ended.
+    pub(crate) fn add_whole_log(&mut self, log: &RedoLog) {
+        if !log.has_bug(SeededBug("control-call-without-sync")) {
+            self.position = log.get_end_position();
+        }
+    }
+
+    /// It follows the load of the `result` of a verb from `address`.
+    #[inline]
+    pub(crate) fn add_result(&mut self, log: &RedoLog, address: Address, result: Range<usize>) {
+        if log.has_bug(SeededBug("read-without-stamp")) {
+            return;
+        }
+        let stamp = log.stamps.get_max_stamp(address, result.len());
+        self.position = self.position.max(stamp);
+        if stamp > log.get_durable_position() {
+            let is_at_limit = self.unsynced_results.len() == MAX_UNSYNCED_RANGES;
+            match self.unsynced_results.last_mut() {
+                Some(last) if is_at_limit || last.end == result.start => last.end = result.end,
+                _ => self.unsynced_results.push(result),
+            }
+        }
+    }
+
+    /// Ends the reply whose body starts at `body_start` of `output`.
+    pub(crate) fn append_trailer(
+        &mut self,
+        log: &RedoLog,
+        body_start: usize,
+        output: &mut Vec<u8>,
+    ) {
+        let durable_position = log.get_durable_position();
+        self.remove_awaited_positions(durable_position);
+        if self.position > self.awaited_positions.back().copied().unwrap_or(durable_position) {
+            self.awaited_positions.push_back(self.position);
+        }
+        let ranges = self.unsynced_results.drain(..);
+        let ranges = ranges.map(|range| range.start - body_start..range.end - body_start);
+        let required_position =
+            if log.has_bug(SeededBug("reply-before-sync")) { 0 } else { self.position };
+        let data_position = log.flushed.0.data_position.load(Relaxed);
+        LogTrailer { required_position, durable_position, data_position }.encode(ranges, output);
+    }
+
+    pub(crate) fn is_awaiting_sync(&self) -> bool {
+        !self.awaited_positions.is_empty()
+    }
+
+    /// Appends a notice if a reply has become durable.
+    pub(crate) fn append_notice(&mut self, log: &RedoLog, output: &mut Vec<u8>) {
+        let durable_position = log.get_durable_position();
+        if self.remove_awaited_positions(durable_position) {
+            output.extend_from_slice(&encode_notice(durable_position));
+        }
+    }
+
+    /// Returns whether it has removed any.
+    fn remove_awaited_positions(&mut self, durable_position: u64) -> bool {
+        let count = self.awaited_positions.partition_point(|&it| it <= durable_position);
+        self.awaited_positions.drain(..count);
+        count > 0
+    }
+}
+
+/// Executes consecutive verbs of one connection. Dropping it offers their records to the driver.
+pub(crate) struct Recorder<'a> {
+    memory: &'a Memory,
+    log: &'a RedoLog,
+    dependencies: &'a mut Dependencies,
+    /// It is held from a logged verb until the next other one.
+    tail: Option<MutexGuard<'a, Tail>>,
+    has_appended: bool,
+}
+
+impl<'a> Recorder<'a> {
+    pub(crate) fn new(
+        memory: &'a Memory,
+        log: &'a RedoLog,
+        dependencies: &'a mut Dependencies,
+    ) -> Self {
+        Self { memory, log, dependencies, tail: None, has_appended: false }
+    }
+
+    /// As [`Memory::execute_verb`].
+    #[inline]
+    pub(crate) fn execute_verb(&mut self, verb: Verb<'_>, output: &mut Vec<u8>) {
+        let ((address, length), result_start) = (verb.get_extent(), output.len());
+        if matches!(verb, Verb::Read { .. }) {
+            self.tail = None;
+        } else if self.memory.is_saved(address, length)
+            && !(self.log.has_bug(SeededBug("unlogged-lock-list"))
+                && address.region == Region::Scratch)
+        {
+            self.log_change(verb);
+        } else if !self.log.has_bug(SeededBug("mailbox-without-stamp")) {
+            // An answer in a mailbox acknowledges the commit that precedes it on this connection.
+            self.log.stamps.raise_stamps(address, length, self.dependencies.position);
+        }
+        self.memory.execute_verb(verb, output);
+        if output.len() > result_start {
+            self.dependencies.add_result(self.log, address, result_start..output.len());
+        }
+    }
+
+    /// Locks the tail, and appends the record of `verb` unless it changes nothing.
+    #[inline]
+    fn log_change(&mut self, verb: Verb<'_>) {
+        let (address, length) = verb.get_extent();
+        let tail = self.tail.get_or_insert_with(|| self.log.lock_tail());
+        let load_word = || self.memory.get_validated_words(address, length)[0].load(Relaxed);
+        let data: Option<&[u8]> = match verb {
+            Verb::Write { data, .. } => Some(data),
+            Verb::CompareAndSwap { expected, new, .. } if load_word() == expected => {
+                Some(&new.to_le_bytes())
+            }
+            Verb::FetchAndAdd { addend, .. } => {
+                Some(&load_word().wrapping_add(addend).to_le_bytes())
+            }
+            _ => None,
+        };
+        let is_change = |data: &&[u8]| length != WORD_BYTES || **data != load_word().to_le_bytes();
+        let position = &mut self.dependencies.position;
+        if let Some(data) = data.filter(is_change) {
+            *position = tail.append_record(Record::Store { address, data });
+            self.log.stamps.raise_stamps(address, length, *position);
+            self.has_appended = true;
+        } else {
+            // The client relies on the word, which an earlier verb has stored.
+            *position = self.log.stamps.get_max_stamp(address, length).max(*position);
+        }
+    }
+}
+
+impl Drop for Recorder<'_> {
+    fn drop(&mut self) {
+        if self.has_appended {
+            self.log.flush_tail(self.tail.take().unwrap_or_else(|| self.log.lock_tail()));
+        }
+    }
+}

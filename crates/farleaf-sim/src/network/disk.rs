@@ -1,0 +1,187 @@
+//! The driver of the redo logs: a disk that syncs one block at a time, and writes fuzzy checkpoints.
+
+use std::time::Duration;
+
+use farleaf_fabric::SeededBug;
+use farleaf_memory::{Checkpoint, Memory, PAGE_BYTES, RedoLog};
+
+use super::image::Image;
+use super::{Direction, Event, Network, ServerId};
+
+/// The disk of a server with a redo log.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskOptions {
+    /// The mean time of a sync. With `jitter_percent` above 0, a sync takes between none and twice that.
+    pub sync_time: Duration,
+    /// Frames wait while the log has this many bytes beyond the last checkpoint. A checkpoint starts at half of that.
+    pub log_bytes: u64,
+}
+
+/// A checkpoint copies this many pages per sync.
+const PAGES_PER_SYNC: usize = 4;
+
+pub(super) struct Disk {
+    options: DiskOptions,
+    /// What survives a power loss.
+    image: Image,
+    /// The block that is being written, with its start position.
+    block: Option<(u64, Vec<u8>)>,
+    checkpoint: Option<RunningCheckpoint>,
+    pub(super) is_stalled: bool,
+}
+
+struct RunningCheckpoint {
+    checkpoint: Checkpoint,
+    /// It is `None` until the image was cleared, if the checkpoint demands that.
+    uncopied_pages: Option<Vec<usize>>,
+    copies: Vec<(usize, Vec<u8>)>,
+    /// The position that must be durable before the next step.
+    required_position: u64,
+}
+
+impl Disk {
+    /// `memory` has a log that continues `image`.
+    pub(super) fn new(options: DiskOptions, image: Image, memory: &Memory) -> Self {
+        get_log(memory).set_position_limit(image.position + options.log_bytes);
+        Self { options, image, block: None, checkpoint: None, is_stalled: false }
+    }
+
+    /// Takes the next block, and returns whether there is anything to write.
+    fn start_block(&mut self, log: &RedoLog) -> bool {
+        let mut records = Vec::new();
+        let positions = log.take_block(&mut records, Duration::ZERO);
+        let has_work =
+            !records.is_empty() || self.checkpoint.is_some() || self.is_checkpoint_due(log);
+        self.block = has_work.then_some((positions.start, records));
+        has_work
+    }
+
+    /// Makes the block that is being written durable, and returns its end position.
+    fn store_block(&mut self) -> Option<u64> {
+        self.image.blocks.push(self.block.take()?);
+        Some(self.image.get_end_position())
+    }
+
+    fn is_checkpoint_due(&self, log: &RedoLog) -> bool {
+        log.get_end_position() - self.image.position >= self.options.log_bytes / 2
+    }
+
+    fn advance_checkpoint(&mut self, memory: &Memory, ignores_log: bool) {
+        let log = get_log(memory);
+        let Some(running) = &mut self.checkpoint else {
+            if self.is_checkpoint_due(log) {
+                let checkpoint = memory.begin_checkpoint();
+                let required_position = log.get_end_position();
+                let (uncopied_pages, copies) = Default::default();
+                self.checkpoint = Some(RunningCheckpoint {
+                    checkpoint,
+                    uncopied_pages,
+                    copies,
+                    required_position,
+                });
+            }
+            return;
+        };
+        if running.required_position > log.get_durable_position() && !ignores_log {
+            return;
+        }
+        let dirty_pages = &running.checkpoint.dirty_pages;
+        let uncopied_pages = running.uncopied_pages.get_or_insert_with(|| {
+            self.image.pages.retain(|_, _| !dirty_pages.is_cleared());
+            dirty_pages.list_pages().collect()
+        });
+        self.image.pages.extend(running.copies.drain(..));
+        if uncopied_pages.is_empty() {
+            let Checkpoint { position, state, .. } = self.checkpoint.take().unwrap().checkpoint;
+            self.image.commit_checkpoint(position, state);
+            return log.set_position_limit(position + self.options.log_bytes);
+        }
+        let pages = uncopied_pages.drain(uncopied_pages.len().saturating_sub(PAGES_PER_SYNC)..);
+        running.copies.extend(pages.map(|page_index| copy_page(memory, page_index)));
+        running.required_position = log.get_end_position();
+        if ignores_log {
+            self.image.pages.extend(running.copies.drain(..));
+        }
+    }
+
+    /// Returns the image after a graceful stop, which writes the whole log.
+    pub(super) fn flush_log(mut self, memory: &Memory) -> Image {
+        self.store_block();
+        self.start_block(get_log(memory));
+        self.cut_power(true)
+    }
+
+    /// Returns the image after a power loss. A torn block fails its checksum, so it is lost whole.
+    pub(super) fn cut_power(mut self, keeps_block: bool) -> Image {
+        if keeps_block {
+            self.store_block();
+        }
+        self.image
+    }
+
+    pub(super) fn get_image(&self) -> &Image {
+        &self.image
+    }
+}
+
+fn get_log(memory: &Memory) -> &RedoLog {
+    memory.get_log().expect("a server with a disk has a log")
+}
+
+pub(super) fn copy_page(memory: &Memory, page_index: usize) -> (usize, Vec<u8>) {
+    let mut bytes = Vec::new();
+    memory.copy_data((page_index * PAGE_BYTES) as u64, PAGE_BYTES, &mut bytes);
+    (page_index, bytes)
+}
+
+impl Network {
+    /// Stops or resumes the syncs of `server`, which must have a disk.
+    pub fn set_disk_stalled(&mut self, server: ServerId, is_stalled: bool) {
+        self.servers[server.0].disk.iter_mut().for_each(|disk| disk.is_stalled = is_stalled);
+        self.start_sync(server);
+    }
+
+    /// Starts to write the new records of `server`, unless its disk is busy.
+    pub(super) fn start_sync(&mut self, id: ServerId) {
+        let server = &mut self.servers[id.0];
+        let (Some(disk), Some(memory)) = (&mut server.disk, &server.memory) else { return };
+        if server.is_syncing || disk.is_stalled || server.is_paused {
+            return;
+        }
+        if disk.block.is_some() || disk.start_block(get_log(memory)) {
+            server.is_syncing = true;
+            let mut sync_time = disk.options.sync_time;
+            if self.options.jitter_percent > 0 {
+                let max_percent =
+                    if self.draw_permille(self.options.late_permille) { 2000 } else { 200 };
+                sync_time = sync_time * self.random.u32(..=max_percent) / 100;
+            }
+            self.schedule(self.now + sync_time, Event::FinishSync(id));
+        }
+    }
+
+    pub(super) fn finish_sync(&mut self, id: ServerId) {
+        let server = &mut self.servers[id.0];
+        server.is_syncing = false;
+        let (Some(disk), Some(memory)) = (&mut server.disk, &server.memory) else { return };
+        if !disk.is_stalled && !server.is_paused {
+            if let Some(position) = disk.store_block() {
+                get_log(memory).confirm_position(position);
+            }
+            let bug = Some(SeededBug("checkpoint-before-sync"));
+            disk.advance_checkpoint(memory, self.options.seeded_bug == bug);
+            for index in self.find_pipes(|pipe| pipe.server == id) {
+                let mut notice = Vec::new();
+                self.pipes[index]
+                    .connection
+                    .iter_mut()
+                    .for_each(|it| it.append_notice(&mut notice));
+                if !notice.is_empty() {
+                    self.send(index, Direction::Replies, Some(notice));
+                }
+                self.schedule_channel(index, Direction::Requests);
+            }
+        }
+        self.start_sync(id);
+    }
+}
