@@ -1,6 +1,7 @@
 //! The state that every layer of a session shares.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use farleaf_fabric::{Fabric, LeaseId, Notify, Spawner, Timestamp};
@@ -26,6 +27,8 @@ pub(crate) struct WorkerState {
     pub(crate) held_tails: RefCell<Vec<Pointer>>,
     /// The number of workers when `held_tails` was recorded.
     pub(crate) live_count: Cell<usize>,
+    /// The linked nodes whose downlinks were abandoned while a shard had no backup.
+    pub(crate) deferred_downlinks: RefCell<BTreeSet<Pointer>>,
     pub(crate) peak_delay: PeakDelay,
     pub(crate) statistics: RefCell<Statistics>,
 }

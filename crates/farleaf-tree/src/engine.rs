@@ -133,6 +133,7 @@ impl Engine {
             loss_record: Default::default(),
             held_tails: RefCell::default(),
             live_count: Cell::default(),
+            deferred_downlinks: RefCell::default(),
             peak_delay: Default::default(),
             statistics: RefCell::default(),
             options,

@@ -36,6 +36,7 @@ mod noisy_hosts;
 mod overload;
 mod parcel_costs;
 mod polling;
+mod quick_restarts;
 mod range_deletes;
 mod rare_branches;
 mod raw_peer;

@@ -7,6 +7,7 @@ use farleaf_fabric::{LeaseId, SeededBug};
 use farleaf_pool::Repairer;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use futures::future::{LocalBoxFuture, join_all};
+use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 
 use super::Compactor;
@@ -24,6 +25,8 @@ use crate::structure::{Structure, list_marked_children};
 /// for their locks would lose each race for them, and make all of those writes retry (journal/failover.md).
 const RELEASE_REQUEST_DELAY: Duration = Duration::from_secs(5);
 const MAX_CHECKED_LINKS: usize = 64;
+/// Bound on the deferred downlinks that are inserted at a time. Each takes locks.
+const REPAIR_CONCURRENCY: usize = 64;
 /// All workers together take about one step per interval.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Each step without work lengthens the shortest interval of one worker by this, up to the maximum.
@@ -124,6 +127,23 @@ impl TreeRepairer {
         spawner.spawn(session.clone().recover_leases(repairer.clone(), previous_lease));
         spawner.spawn(repairer.clone().sweep_periodically());
         spawner.spawn(repairer.clone().repair_unreadable_nodes());
+        if session.has_all_backups() {
+            spawner.spawn(repairer.clone().insert_deferred_downlinks());
+        }
+    }
+
+    /// Inserts the downlinks that earlier sessions of this worker have abandoned for lack of a backup. Their
+    /// claims have ended, so no lease recovery finds them, and the sweep of a large tree takes hours.
+    async fn insert_deferred_downlinks(self: Rc<Self>) {
+        let deferred = &self.worker.deferred_downlinks;
+        deferred.borrow_mut().retain(|pointer| self.session.has_node(pointer.node));
+        let mut pointers = Vec::from_iter(deferred.borrow().iter().copied());
+        let repairer = self.clone().plan_repairs(&mut pointers).await;
+        let repair = async |pointer| {
+            repairer.clone().repair_node(pointer).await;
+            deferred.borrow_mut().remove(&pointer);
+        };
+        stream::iter(pointers).for_each_concurrent(REPAIR_CONCURRENCY, repair).await;
     }
 
     /// Returns whether `leaf`, which is at `pointer`, is linked, unless a merge is in the way. It searches

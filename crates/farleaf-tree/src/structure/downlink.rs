@@ -4,7 +4,8 @@
 //! and a downlink never revives a node that a merge has removed.
 //!
 //! A downlink is *abandoned* if the pool is full or the shard of the parent has no backup. The node is
-//! then reached by left links until the sweep inserts it.
+//! then reached by left links. Its worker inserts the downlink once every shard has a backup again, and the
+//! sweep inserts any other.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -29,6 +30,9 @@ use crate::request::Bytes;
 const MAX_STALLED_LEAVES: usize = 8;
 /// The number of queued operations that are expected to split off one leaf.
 const OPERATIONS_PER_LEAF: usize = 64;
+
+/// A worker remembers at most this many nodes whose downlinks wait for a backup.
+const MAX_DEFERRED_COUNT: usize = 1 << 16;
 
 /// The leaves of a forecast wait this long, so that one commit of their parent takes several.
 const FORECAST_DELAY: Duration = Duration::from_millis(50);
@@ -132,8 +136,9 @@ impl Structure {
                 }
                 let frozen = parent.node.clone();
                 if self.help_merge(parent).await.is_err() {
-                    self.abandon_downlinks(&frozen, !self.session.has_all_backups());
-                    self.finish_downlinks(self.take_covered_downlinks(&frozen));
+                    let downlinks = self.take_covered_downlinks(&frozen);
+                    self.abandon_downlinks(&downlinks, &frozen, !self.session.has_all_backups());
+                    self.finish_downlinks(downlinks);
                 }
             }
         }
@@ -167,7 +172,7 @@ impl Structure {
                 continue;
             } else if !self.session.has_backup(current.pointer.node) {
                 // The node that this one replaces cannot be freed.
-                self.abandon_downlinks(node, true);
+                self.abandon_downlinks(std::slice::from_ref(downlink), node, true);
                 continue;
             } else {
                 // Two linked nodes of a level never share a high fence, so the other one has been
@@ -187,7 +192,7 @@ impl Structure {
                 .is_err()
         {
             let has_backup = self.session.has_backup(parent.get_state().pointer.node);
-            self.abandon_downlinks(&parent.node, !has_backup);
+            self.abandon_downlinks(&downlinks, &parent.node, !has_backup);
         }
         self.finish_downlinks(downlinks);
     }
@@ -205,9 +210,14 @@ impl Structure {
         self.downlinks.finished.notify_all();
     }
 
-    /// Records a failed downlink in `parent`. With `needs_backup`, every later one would fail too.
-    fn abandon_downlinks(&self, parent: &Node, needs_backup: bool) {
+    /// Records that `parent` has not taken `downlinks`. With `needs_backup`, every later one would fail too.
+    fn abandon_downlinks(&self, downlinks: &[Downlink], parent: &Node, needs_backup: bool) {
         self.fabric.count_event("post_abandoned");
+        if !self.session.has_all_backups() {
+            let mut deferred = self.worker.deferred_downlinks.borrow_mut();
+            let free_count = MAX_DEFERRED_COUNT - deferred.len();
+            deferred.extend(downlinks.iter().map(|it| it.child.pointer).take(free_count));
+        }
         self.downlinks.abandoned_count.update(|count| count + 1);
         if needs_backup || self.downlinks.is_blocked(parent) {
             let mut blocked_parents = self.downlinks.blocked_parents.borrow_mut();
