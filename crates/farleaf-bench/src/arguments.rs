@@ -82,6 +82,9 @@ pub(crate) struct RunArguments {
     /// The largest clock difference between processes [default: 1ms on one machine, else 100ms]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     clock_error: Option<Duration>,
+    /// Spread the clocks of the generators evenly over this time, so that their keys are that far apart
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
+    pub(crate) clock_skew: Duration,
     /// Count failed operations without failing the run. Failed writes are always retried
     #[arg(long)]
     tolerate_faults: bool,
@@ -116,6 +119,7 @@ impl RunArguments {
             ("--p99", self.p99, Duration::from_micros(1)),
             ("--write-timeout", write_timeout, Duration::from_millis(1)),
             ("--clock-error", clock_error, Duration::ZERO),
+            ("--clock-skew", self.clock_skew, Duration::ZERO),
         ] {
             ensure!(
                 (min..=MAX_DURATION).contains(&value),
@@ -149,7 +153,8 @@ impl RunArguments {
             process_count,
             thread_count: self.threads,
             write_timeout,
-            clock_error,
+            clock_error: clock_error + self.clock_skew,
+            clock_skew: self.clock_skew,
             warmup: self.warmup,
             duration: self.duration,
             p99_limit: self.p99,

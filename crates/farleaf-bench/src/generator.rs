@@ -95,7 +95,9 @@ impl Generator {
             Command::Clear => self.trim_depots(f64::INFINITY).await,
             Command::Load => self.load_entries().await,
             Command::Run(step) => {
-                let record = step::run_step(self, &step).await?;
+                let offset = self.plan.get_clock_offset(self.own_writes.share);
+                let wall_start = step.wall_start + offset;
+                let record = step::run_step(self, &Step { wall_start, ..step }).await?;
                 self.finish_step(&step);
                 Ok(record)
             }

@@ -24,7 +24,10 @@ pub(crate) struct Plan {
     /// Generators per process.
     pub(crate) thread_count: u64,
     pub(crate) write_timeout: Duration,
+    /// It includes `clock_skew`.
     pub(crate) clock_error: Duration,
+    /// The last generator runs each step this much later than the first.
+    pub(crate) clock_skew: Duration,
     pub(crate) warmup: Duration,
     pub(crate) duration: Duration,
     pub(crate) p99_limit: Duration,
@@ -64,6 +67,11 @@ impl Plan {
     /// Returns the number of operations for which a generator prepares its tables.
     pub(crate) fn get_table_capacity(&self) -> usize {
         self.max_outstanding.min(1 << 16)
+    }
+
+    /// Returns how much later than the first generator the one with `share` runs each step.
+    pub(crate) fn get_clock_offset(&self, share: Share) -> Duration {
+        self.clock_skew.mul_f64(share.index as f64 / (share.count - 1).max(1) as f64)
     }
 
     /// Returns the age at which a write is required, in wall-clock seconds.

@@ -43,6 +43,8 @@ pub struct FleetOptions {
     pub max_outstanding: usize,
     /// A read must see the writes of other generators that were due this long before it.
     pub write_timeout: Duration,
+    /// The last generator runs each step this much later than the first.
+    pub clock_skew: Duration,
     /// A generator that gets no reply collects due operations for this long. Each wake-up costs
     /// real time.
     pub batch_interval: Duration,
@@ -141,6 +143,7 @@ impl SimulatedFleet {
             mix.read_history_s.get_or_insert(entry_count as f64 / mix.event_rate);
         }
         arguments.write_timeout = Some(options.write_timeout);
+        arguments.clock_skew = options.clock_skew;
         let plan = arguments.create_plan(options.entry_count, options.worker_count, CLOCK_ERROR)?;
         let FleetOptions { max_outstanding, batch_interval, .. } = *options;
         let plan = Plan { max_outstanding, batch_interval, ..plan };

@@ -117,6 +117,7 @@ impl BenchmarkOptions {
                 worker_count: 24,
                 max_outstanding: 32_768,
                 write_timeout: Duration::from_millis(50),
+                clock_skew: Duration::ZERO,
                 batch_interval: Duration::from_micros(200),
             },
             server_count: 12,

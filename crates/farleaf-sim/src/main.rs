@@ -64,6 +64,9 @@ struct BenchmarkArguments {
     /// The time for which a generator collects due operations.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     batch_interval: Option<Duration>,
+    /// Spread the clocks of the generators evenly over this time, which the warm-up should exceed.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    clock_skew: Option<Duration>,
     /// Give the work of each compute server this percentage of its time on a real core [default: no time].
     #[arg(long, value_name = "PERCENT")]
     processor_time: Option<u64>,
@@ -108,6 +111,7 @@ impl BenchmarkArguments {
         link_speed.bytes_per_second = self.link_rate.unwrap_or(link_speed.bytes_per_second).max(1);
         link_speed.message_time = self.message_time.unwrap_or(link_speed.message_time);
         fleet.batch_interval = self.batch_interval.unwrap_or(fleet.batch_interval);
+        fleet.clock_skew = self.clock_skew.unwrap_or_default();
         options.rate = self.rate.map_or(options.rate, |rate| rate as f64);
         options.warmup = self.warmup.unwrap_or(options.warmup);
         options.duration = self.duration.unwrap_or(options.duration);

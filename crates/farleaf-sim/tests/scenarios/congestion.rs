@@ -46,6 +46,7 @@ fn an_overload_of_the_links_levels_off_and_ends_no_session() {
         worker_count: 24,
         max_outstanding: 4096,
         write_timeout: SECOND,
+        clock_skew: Duration::ZERO,
         batch_interval: 4 * MILLISECOND,
     };
     WorkloadRunner::load_history(&mut cluster, &fleet).unwrap();
