@@ -8,7 +8,7 @@ acquisition gives under 4,000 inserts per second and leaf, however many servers 
 
 ## Options
 
-All three modes share the commit path, and stay selectable.
+All three modes shared the commit path. Release 0.5.0 is the last in which the first two can be selected.
 
 | Mode | On a held lock | Inserts per commit |
 | --- | --- | --- |

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Command, FromArgMatches, ValueEnum, value_parser};
-use farleaf::WriteMode;
 
 use crate::driver::PoolSettings;
 use crate::parcel::Retention;
@@ -39,10 +38,6 @@ fn parse_workload(text: &str) -> Result<Workload, String> {
     Workload::load(Path::new(text)).map_err(|error| format!("{error:#}"))
 }
 
-fn parse_write_mode(text: &str) -> Result<WriteMode, String> {
-    serde_json::from_value(text.trim().to_lowercase().into()).map_err(|error| error.to_string())
-}
-
 #[derive(Clone, Debug, Args)]
 pub(crate) struct RunArguments {
     /// A workload file, or the name of a built-in workload
@@ -57,9 +52,6 @@ pub(crate) struct RunArguments {
     /// The limit on p99 of every operation type
     #[arg(long, value_name = "DURATION", default_value = "10ms", value_parser = parse_duration)]
     p99: Duration,
-    /// The reaction to a locked leaf: spin, handover or delegate
-    #[arg(long, value_name = "MODE", default_value = "delegate", value_parser = parse_write_mode)]
-    pub(crate) write_mode: WriteMode,
     /// How generators reach the index
     #[arg(long, default_value = "library", ignore_case = true)]
     pub(crate) driver: DriverName,
@@ -168,17 +160,12 @@ impl RunArguments {
     }
 
     pub(crate) fn create_pool_settings(&self, addresses: Vec<String>) -> PoolSettings {
-        PoolSettings {
-            addresses,
-            write_mode: self.write_mode,
-            cache_bytes: self.cache,
-            preload_cache: false,
-        }
+        PoolSettings { addresses, cache_bytes: self.cache, preload_cache: false }
     }
 
     pub(crate) fn describe_environment(&self, memory_servers: usize) -> Environment {
         let driver = format!("{:?}", self.driver).to_lowercase();
-        Environment { driver, write_mode: self.write_mode, memory_servers, cores: count_cores() }
+        Environment { driver, memory_servers, cores: count_cores() }
     }
 }
 

@@ -13,7 +13,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use farleaf::{Completion, Metrics, Options, Request, WriteMode};
+use farleaf::{Completion, Metrics, Options, Request};
 use serde::{Deserialize, Serialize};
 
 use crate::plan::Plan;
@@ -79,7 +79,6 @@ impl dyn Driver + '_ {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PoolSettings {
     pub(crate) addresses: Vec<String>,
-    pub(crate) write_mode: WriteMode,
     /// The cache bound of one process, or `None` for the default of the library in each generator.
     pub(crate) cache_bytes: Option<u64>,
     /// Whether to fill the cache while waiting for the start, as a running server has done.
@@ -90,7 +89,6 @@ impl PoolSettings {
     pub(crate) fn create_options(&self, token: Option<&[u8]>) -> Options {
         Options::new(&self.addresses)
             .with_token(token.unwrap_or_default())
-            .with_write_mode(self.write_mode)
             .with_cache_preload(self.preload_cache)
     }
 }

@@ -14,7 +14,6 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
-use farleaf::WriteMode;
 
 use crate::arguments::{DriverName, OutputArguments, RunArguments, UsageError, count_cores};
 use crate::driver::Target;
@@ -112,10 +111,6 @@ impl LocalArguments {
             self.run.driver != DriverName::Valkey
                 || !(self.check || self.cluster.has_existing_pool()),
             "--driver valkey allows neither --check nor --memory"
-        );
-        ensure!(
-            self.run.driver != DriverName::Resp || self.run.write_mode == WriteMode::default(),
-            "--driver resp allows only the default --write-mode"
         );
         Ok(plan)
     }

@@ -38,7 +38,6 @@ pub(crate) struct PlotArguments {
 struct ReportFields {
     workload: String,
     driver: String,
-    write_mode: String,
     compute_servers: f64,
     memory_servers: f64,
     ops_per_second: f64,
@@ -67,7 +66,7 @@ fn read_report(argument: &str) -> Result<(String, ReportFields)> {
     let path = labeled.map_or(argument, |(_, path)| path);
     let parse_file = || anyhow::Ok(serde_json::from_slice::<ReportFields>(&std::fs::read(path)?)?);
     let report = parse_file().with_context(|| format!("{path} is not a report from --json"))?;
-    let default_label = format!("{}, {}, {}", report.workload, report.driver, report.write_mode);
+    let default_label = format!("{}, {}", report.workload, report.driver);
     Ok((labeled.map_or(default_label, |(label, _)| label.to_owned()), report))
 }
 

@@ -28,7 +28,6 @@ pub(crate) type CpuSeconds = BTreeMap<&'static str, f64>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Environment {
     pub(crate) driver: String,
-    pub(crate) write_mode: farleaf::WriteMode,
     pub(crate) memory_servers: usize,
     /// The cores of this machine, or of the machines of all generator processes.
     pub(crate) cores: usize,

@@ -45,7 +45,7 @@ pub use engine::{Engine, EngineState};
 pub use entries::Entries;
 pub use farleaf_pool::cluster::{FormatError, JoinError};
 pub use maintenance::estimate_load_bytes;
-pub use options::{EngineOptions, WriteMode};
+pub use options::EngineOptions;
 pub use request::*;
 pub use restore::{KeyRangeSet, PoolHistory, RestoreAccess, read_pool_history};
 pub use salvage::{RecoveryOptions, RecoveryReport, recover_pool};

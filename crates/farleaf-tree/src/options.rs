@@ -3,24 +3,8 @@
 use std::time::Duration;
 
 use farleaf_pool::cluster::PoolIdentity;
-use serde::{Deserialize, Serialize};
 
 use crate::RestoreAccess;
-
-/// What a writer does when the leaf that it needs is locked.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum WriteMode {
-    /// Retries the lock, and commits one operation per acquisition. This is a published baseline,
-    /// for comparisons only: it collapses under contention (journal/hot-leaves.md).
-    Spin,
-    /// Commits all local operations for a leaf together, and backs off against other workers.
-    /// This is a published baseline, for comparisons only (journal/hot-leaves.md).
-    Handover,
-    /// As `Handover`, and sends its operations to the worker that holds the lock.
-    #[default]
-    Delegate,
-}
 
 /// The settings of an [`Engine`](crate::Engine).
 #[derive(Clone, Debug)]
@@ -30,8 +14,6 @@ pub struct EngineOptions {
     /// Engines that have clones of one identity use one pool. Without one, an engine stays with the
     /// first pool that it finds itself.
     pub pool_identity: Option<PoolIdentity>,
-    /// The reaction to a locked leaf.
-    pub write_mode: WriteMode,
     /// Bound on the cache of inner nodes.
     pub cache_bytes: usize,
     /// Fills the cache in the background after joining, until it is full. On a tree of 3 billion
@@ -66,7 +48,6 @@ impl Default for EngineOptions {
         Self {
             memory_servers: Vec::new(),
             pool_identity: None,
-            write_mode: WriteMode::default(),
             cache_bytes: 512 << 20,
             preload_cache: false,
             timeout: Duration::from_secs(5),

@@ -46,7 +46,7 @@ pub use farleaf_fabric::{LinkStatistics, Purpose, PurposeTraffic, Traffic};
 pub use farleaf_pool::cluster::JoinError;
 pub use farleaf_tree::{
     Bytes, Cause, Completion, Condition, EngineState, Entries, Error, KeyRange, MAX_KEY_BYTES,
-    MAX_VALUE_BYTES, Request, Response, Statistics, Write, WriteMode,
+    MAX_VALUE_BYTES, Request, Response, Statistics, Write,
 };
 pub use options::{MEMORY_VARIABLE, Options, OptionsError, TOKEN_VARIABLE};
 pub use range::IntoKeyRange;

@@ -4,7 +4,7 @@ use std::env::{self, VarError};
 use std::time::Duration;
 
 use farleaf_fabric::handshake::Token;
-use farleaf_tree::{EngineOptions, WriteMode};
+use farleaf_tree::EngineOptions;
 
 /// The environment variable that lists memory servers, separated by commas.
 pub const MEMORY_VARIABLE: &str = "FARLEAF_MEMORY";
@@ -138,13 +138,6 @@ impl Options {
     #[must_use]
     pub fn with_connect_timeout(mut self, connect_timeout: Duration) -> Self {
         self.connect_timeout = Some(connect_timeout);
-        self
-    }
-
-    /// Sets the reaction to a locked leaf. The default is [`WriteMode::Delegate`].
-    #[must_use]
-    pub fn with_write_mode(mut self, write_mode: WriteMode) -> Self {
-        self.engine.write_mode = write_mode;
         self
     }
 

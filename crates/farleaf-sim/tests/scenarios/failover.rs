@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, Network, RequiredEvent, ServerId};
-use farleaf_tree::WriteMode;
 
 use crate::support::{create_key, create_options, create_value, execute_all, load_entries};
 
@@ -121,9 +120,9 @@ fn reads_continue_through_a_readmission_and_its_moves() {
 fn a_readmission_waits_for_a_backlog_for_a_bounded_time() {
     let mut scenario = Scenario::start(2, Duration::from_micros(500));
     let cluster = &mut scenario.cluster;
-    // This mode commits one write at a time, so a queue at the tail is a backlog.
-    cluster.engine_options.write_mode = WriteMode::Spin;
     let (worker, mut key_indexes) = (cluster.connect_worker(), 1 << 32..);
+    // Its processor is so slow that its queue is a backlog.
+    cluster.network.set_processor_time(worker, Some(30_000));
     cluster.network.restart_server(LOST);
     let mut run_backlog = |cluster: &mut Cluster, duration| {
         let end = cluster.network.get_time() + duration;

@@ -3,6 +3,7 @@
 mod allocation;
 mod avoidance;
 mod blocked_reads;
+mod busy_leaves;
 mod checksums;
 mod concurrent_loads;
 mod congestion;
@@ -60,4 +61,3 @@ mod stalls;
 mod support;
 mod takeover;
 mod unposted_chains;
-mod write_modes;

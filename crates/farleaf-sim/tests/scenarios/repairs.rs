@@ -7,7 +7,7 @@ use farleaf_fabric::SeededBug;
 use farleaf_pool::layout::NodeId;
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent};
-use farleaf_tree::{Error, Request, Response, WriteMode};
+use farleaf_tree::{Error, Request, Response};
 
 use crate::support::{
     crash_after_mark, create_key, create_long_chain, create_options, execute_all, load_entries,
@@ -195,10 +195,7 @@ fn a_waiting_worker_replaces_a_recoverer_that_crashes() {
 /// Another worker could otherwise merge and free the leaf, and the downlink would then name a free node.
 #[test]
 fn a_write_does_not_unlock_a_leaf_that_waits_for_its_downlink() {
-    let mut options = create_options(Some(4), 4);
-    // This mode unlocks a leaf after each write.
-    options.engine.write_mode = WriteMode::Spin;
-    let mut cluster = Cluster::new(1, options);
+    let mut cluster = Cluster::new(1, create_options(Some(4), 4));
     let [writer, blocker] = cluster.connect_workers(2)[..] else { unreachable!() };
     let store_keys = |cluster: &mut Cluster, key_count| {
         for index in 0..key_count {

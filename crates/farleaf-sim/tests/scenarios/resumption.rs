@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, KeyOrder, Load, ServerId};
-use farleaf_tree::{EngineState, WriteMode};
+use farleaf_tree::EngineState;
 
 use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
 
@@ -68,23 +68,6 @@ fn a_read_overtakes_the_writes_of_a_backlog_and_no_request_starves() {
         execute_all(&mut cluster, worker, keys().map(|key| create_get(&key)));
         cluster.finish();
         assert_eq!(cluster.get_counts().not_applied + cluster.get_counts().unknown, 0);
-    }
-}
-
-#[test]
-fn a_worker_that_serves_no_delegation_locks_no_tail() {
-    for server in create_cluster().get_servers() {
-        let mut cluster = create_cluster();
-        cluster.engine_options.write_mode = WriteMode::Handover;
-        let worker = cluster.connect_worker();
-        let mut load = Load::from_inserts(KeyOrder::Ascending, 1, 16);
-        load.budget = usize::MAX;
-        load.run_for(&mut cluster, Duration::from_millis(500));
-        load.run_requests(&mut cluster, 0);
-        end_session(&mut cluster, worker, server);
-        cluster.run_for(Duration::from_millis(100));
-        cluster.finish();
-        assert_eq!(cluster.network.get_event_count("tail_reclaimed"), 0);
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farleaf_sim::requests::{ALL_KEYS, create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, HostId, RequiredEvent};
-use farleaf_tree::{Entries, Error, KeyRange, MAX_VALUE_BYTES, Request, WriteMode};
+use farleaf_tree::{Entries, Error, KeyRange, MAX_VALUE_BYTES, Request};
 
 use crate::support::{create_options, execute_all};
 
@@ -103,11 +103,10 @@ fn refusals_between_successful_inserts_wait_only_once_for_other_workers() {
 }
 
 /// Two workers insert values that do not fit, one after the other, while a paused one has claims. Returns the error
-/// of a small insert to the same leaf, which a third worker submits just after the first.
-fn insert_behind_refusals(write_mode: WriteMode) -> Option<Error> {
+/// of `small_insert` to the same leaf, which a third worker submits just after the first.
+fn insert_behind_refusals(small_insert: Request) -> Option<Error> {
     let (mut cluster, _) = create_nearly_full_pool(1);
     cluster.engine_options.timeout = Duration::from_millis(400);
-    cluster.engine_options.write_mode = write_mode;
     let workers = cluster.connect_workers(3);
     cluster.network.set_host_delay(workers[2], Duration::from_millis(2));
     // A new worker has not noticed the shortage, so it claims nodes ahead.
@@ -118,7 +117,7 @@ fn insert_behind_refusals(write_mode: WriteMode) -> Option<Error> {
     let large_tag = cluster.submit(workers[0], create_put(&[200, 0], &[1; MAX_VALUE_BYTES]));
     cluster.run_for(Duration::from_millis(10));
     assert!(cluster.is_pending(large_tag), "the first insert does not wait for nodes");
-    let tag = cluster.submit(workers[2], create_put(&[200, 2], b""));
+    let tag = cluster.submit(workers[2], small_insert);
     cluster.run_for(Duration::from_millis(230));
     cluster.submit(workers[1], create_put(&[200, 1], &[1; MAX_VALUE_BYTES]));
     cluster.wait_for_completion(tag).result.err()
@@ -126,12 +125,14 @@ fn insert_behind_refusals(write_mode: WriteMode) -> Option<Error> {
 
 #[test]
 fn a_delegated_write_outlasts_the_waits_of_other_workers() {
-    assert_eq!(insert_behind_refusals(WriteMode::Delegate), None);
+    assert_eq!(insert_behind_refusals(create_put(&[200, 2], b"")), None);
 }
 
 #[test]
 fn a_write_that_needs_the_lock_outlasts_the_waits_of_other_workers() {
-    assert_eq!(insert_behind_refusals(WriteMode::Spin), None);
+    let mut entries = Entries::default();
+    entries.push(&[200, 2], b"");
+    assert_eq!(insert_behind_refusals(Request::Load(entries)), None);
 }
 
 #[test]

@@ -33,7 +33,6 @@ use crate::format::geometry::HEADER_BYTES;
 use crate::format::image::Image;
 use crate::format::node::Node;
 use crate::key::Probe;
-use crate::options::WriteMode;
 use crate::range_map::RangeMap;
 use crate::request::{Bytes, Span};
 use crate::write_order::WriteOrder;
@@ -273,10 +272,8 @@ impl LockTable {
     /// Keeps a contended leaf locked after its queue has drained, as if it had an operation after `delay`.
     #[inline]
     pub(crate) fn cache_lock(&self, state: &NodeLockState, delay: Duration) {
-        if self.worker.options.write_mode == WriteMode::Delegate {
-            let deadline = self.fabric.get_time() + delay + self.admission.get_lock_cache_time();
-            state.cached_until.update(|until| until.max(deadline));
-        }
+        let deadline = self.fabric.get_time() + delay + self.admission.get_lock_cache_time();
+        state.cached_until.update(|until| until.max(deadline));
     }
 
     /// Keeps a leaf locked until a sender with `delay` has repeated its write. A new lock would need a

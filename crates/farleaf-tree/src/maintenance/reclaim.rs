@@ -11,7 +11,6 @@ use farleaf_pool::layout::Pointer;
 
 use crate::admission::MIN_CONTENDING_WORKERS;
 use crate::locks::{COMMIT_ROUND_TRIPS, HotRange, LockClass, LockOutcome, LockTable};
-use crate::options::WriteMode;
 
 /// Each reclaimed tail costs a read of the whole leaf.
 const MAX_RECLAIMED_COUNT: usize = 256;
@@ -56,9 +55,7 @@ pub(crate) async fn wait_for_rejoins(locks: &LockTable) {
 pub(crate) fn reclaim_tails(locks: &Rc<LockTable>) {
     for &tail in locks.worker.held_tails.borrow().iter() {
         // A sender whose shard has been copied would be declined until this worker has noticed that.
-        if locks.worker.options.write_mode == WriteMode::Delegate
-            && locks.session.is_writable(tail.node)
-        {
+        if locks.session.is_writable(tail.node) {
             locks.spawner.spawn(reclaim_tail(locks.clone(), tail));
         }
     }

@@ -25,16 +25,10 @@ use crate::format::view::View;
 use crate::key::OPEN_RANGE_POSITION;
 use crate::locks::{Guard, HotRange, LockClass, LockOutcome, NodeLockState};
 use crate::operation::{Operation, Origin, Redirect};
-use crate::options::WriteMode;
 use crate::request::{Bytes, Span};
 use crate::routes::LeftLink;
 use crate::structure::Structure;
 
-/// In `handover` mode, the lock is released after this many commits, so that other workers get it.
-const MAX_HANDOVERS: u32 = 8;
-const MAX_HANDOVER_BACKOFF: u32 = 4;
-/// The baselines ask for a lock only after this many attempts, which no baseline holder outlasts.
-const BASELINE_ATTEMPT_COUNT: u32 = 60;
 /// A first attempt on a lock expects to fail if this share of the recent ones have. At the start of a
 /// session all workers try every hot leaf at once.
 const MIN_BUSY_SHARE: f32 = 0.25;
@@ -50,7 +44,6 @@ const PREFETCHED_ENTRY_COUNT: usize = 20;
 #[derive(Default)]
 struct LeafQueue {
     operations: Vec<Operation>,
-    commit_count: u32,
     /// The lock word that the block writer has found, and its read of the start of the leaf.
     failed_attempt: Option<(u64, Ticket)>,
     /// The left link of the leaf, while the queue waits for a shard.
@@ -238,14 +231,6 @@ impl Combiner {
         let (mut batch, mut is_complete) = (None, true);
         if let Some(mut guard) = guard {
             (batch, is_complete) = self.commit_queue(&mut guard).await;
-            let commit_count = self.with_queue(&state, |queue| queue.commit_count);
-            match self.worker.options.write_mode {
-                // The lock table then yields. Otherwise the next attempt would follow the unlock in one frame.
-                _ if state.is_release_requested.get() => drop(guard),
-                WriteMode::Spin => guard.unlock(),
-                WriteMode::Handover if commit_count.is_multiple_of(MAX_HANDOVERS) => guard.unlock(),
-                _ => drop(guard),
-            }
         }
         if self.with_queue(&state, |queue| queue.operations.is_empty()) {
             self.queues.borrow_mut().remove(&state.pointer);
@@ -292,7 +277,7 @@ impl Combiner {
                 && is_lock_cached(word)
                 && let Some(holder) = get_lock_holder(word)
                 && self.session.directory.is_live(holder)
-                && self.can_delegate_to(holder)
+                && self.delegator.can_delegate_to(holder)
                 && let Some((image, high)) = header.get_data().zip(self.find_high_fence(state))
             {
                 let (span, link) =
@@ -362,11 +347,6 @@ impl Combiner {
             return None;
         }
         self.find_high_fence(state)
-    }
-
-    fn can_delegate_to(&self, holder: LeaseId) -> bool {
-        self.worker.options.write_mode == WriteMode::Delegate
-            && self.delegator.can_delegate_to(holder)
     }
 
     /// Returns the high fence of the leaf from the cache, unless its queue needs the exact low fence.
@@ -473,8 +453,8 @@ impl Combiner {
         (span, link): (Option<Span>, Option<LeftLink>),
         attempt: u32,
     ) -> bool {
-        let (waiter, mode) = (&self.structure.waiter, self.worker.options.write_mode);
-        let can_delegate = || self.can_delegate_to(holder);
+        let waiter = &self.structure.waiter;
+        let can_delegate = || self.delegator.can_delegate_to(holder);
         // A read has tried for long, and any receiver takes the lock for it.
         let needs_check = self.with_queue(state, |LeafQueue { operations, .. }| {
             operations.iter().all(Operation::is_write) && operations.iter().any(|it| !it.is_direct)
@@ -492,18 +472,7 @@ impl Combiner {
         if self.with_queue(state, |queue| queue.operations.is_empty()) {
             return true;
         }
-        let request_attempt = match mode {
-            WriteMode::Delegate => Some(attempt),
-            _ => (attempt % (BASELINE_ATTEMPT_COUNT + 4)).checked_sub(BASELINE_ATTEMPT_COUNT),
-        };
-        if let Some(attempt) = request_attempt {
-            return waiter.wait_for_holder(state.pointer, holder, attempt).await;
-        }
-        self.fabric.count_event("lock_retried");
-        if mode == WriteMode::Handover {
-            self.session.back_off(attempt.min(MAX_HANDOVER_BACKOFF)).await;
-        }
-        true
+        waiter.wait_for_holder(state.pointer, holder, attempt).await
     }
 
     /// Delegates the queue of a busy leaf to `holder`, and reroutes the operations left of it.
@@ -555,13 +524,9 @@ impl Combiner {
                 budget.admit_entry(&it.key, it.value.as_deref().unwrap_or_default())
             })
         };
-        self.with_queue(state, |LeafQueue { operations, commit_count, failed_attempt, .. }| {
+        self.with_queue(state, |LeafQueue { operations, failed_attempt, .. }| {
             *failed_attempt = None;
-            *commit_count += 1;
-            let count = match self.worker.options.write_mode {
-                WriteMode::Spin => operations.len().min(1),
-                _ => operations.iter().take_while(fits).count(),
-            };
+            let count = operations.iter().take_while(fits).count();
             match count == operations.len() {
                 true => (std::mem::take(operations), true),
                 false => (operations.drain(..count).collect(), false),

@@ -16,12 +16,10 @@ use std::path::Path;
 use std::process::Command;
 use std::{env, thread};
 
+use farleaf::Options;
 use farleaf::admin::{DumpSize, RestoreOptions};
 use farleaf::blocking::Client;
 use farleaf::testing::TestCluster;
-use farleaf::{Options, WriteMode};
-
-const WRITE_MODES: [WriteMode; 3] = [WriteMode::Spin, WriteMode::Handover, WriteMode::Delegate];
 
 type Entry = (Vec<u8>, Vec<u8>);
 

@@ -185,10 +185,10 @@ impl ModelTest {
 
 fn compare_with_model(configure: fn(Options) -> Options) {
     let first_seed = std::env::var("FARLEAF_TEST_SEED").map_or(0, |seed| seed.parse().unwrap());
-    for (seed, write_mode) in (first_seed..).zip(WRITE_MODES) {
-        println!("FARLEAF_TEST_SEED={first_seed}: seed {seed}, {write_mode:?}");
+    for seed in (first_seed..).take(3) {
+        println!("FARLEAF_TEST_SEED={first_seed}: seed {seed}");
         let cluster = start_cluster(64);
-        let options = configure(cluster.get_options().with_write_mode(write_mode));
+        let options = configure(cluster.get_options());
         let clients = [connect_client(&options), connect_client(&options)];
         let mut test = ModelTest {
             random: Rng::with_seed(seed),

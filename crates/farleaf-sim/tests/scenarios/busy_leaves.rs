@@ -1,31 +1,22 @@
-//! Workers of different write modes in one pool.
+//! A single write to a leaf that other workers keep busy.
 
 use std::time::Duration;
 
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, LOCK_RECOVERY_TIME};
-use farleaf_tree::WriteMode;
 
 use crate::support::{create_key, create_options};
 
-const MODES: [WriteMode; 3] = [WriteMode::Spin, WriteMode::Handover, WriteMode::Delegate];
 const ROUND_TRIP: Duration = Duration::from_micros(200);
 /// The pending writes of each busy worker.
 const CONCURRENCY: usize = 8;
 
-/// Returns the longest latency of the writes of one worker in `mode`, while `busy_count` workers in `busy_mode`
-/// keep the same leaf busy.
-fn measure_writes(
-    mode: WriteMode,
-    (busy_mode, busy_count): (WriteMode, usize),
-    is_single_key: bool,
-) -> Duration {
+/// Returns the longest latency of the writes of one worker, while `busy_count` workers keep the same leaf busy.
+fn measure_writes(busy_count: usize, is_single_key: bool) -> Duration {
     let mut options = create_options(None, 32);
     (options.network.round_trip, options.network.jitter_percent) = (ROUND_TRIP, 20);
-    options.engine.write_mode = busy_mode;
     let mut cluster = Cluster::new(1, options);
     let busy_workers = cluster.connect_workers(busy_count);
-    cluster.engine_options.write_mode = mode;
     let (worker, mut indexes) = (cluster.connect_worker(), 0..);
     let mut create_write =
         || create_put(&create_key(indexes.next().filter(|_| !is_single_key).unwrap_or(0)), b"");
@@ -44,19 +35,14 @@ fn measure_writes(
     }
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
     let error = cluster.take_completions().find_map(|it| it.result.err());
-    assert_eq!(error, None, "{mode:?} among {busy_count} in {busy_mode:?}");
+    assert_eq!(error, None, "busy_count is {busy_count}");
     longest
 }
 
 #[test]
-fn no_write_mode_starves_another() {
-    for (mode, busy_mode) in MODES.into_iter().flat_map(|mode| MODES.map(|other| (mode, other))) {
-        for (busy_count, is_single_key) in [(1, true), (4, false), (4, true)] {
-            let latency = measure_writes(mode, (busy_mode, busy_count), is_single_key);
-            assert!(
-                latency < LOCK_RECOVERY_TIME,
-                "{mode:?} among {busy_count} in {busy_mode:?}: {latency:?}"
-            );
-        }
+fn busy_workers_starve_no_other_writer() {
+    for (busy_count, is_single_key) in [(1, true), (4, false), (4, true)] {
+        let latency = measure_writes(busy_count, is_single_key);
+        assert!(latency < LOCK_RECOVERY_TIME, "{latency:?}, busy_count is {busy_count}");
     }
 }
