@@ -14,8 +14,8 @@ use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use farleaf_pool::{Lock, PostedLock, is_lock_cached};
 use smallvec::SmallVec;
 
-use super::apply::{LeafChanges, evaluate_write};
 use super::combiner::Combiner;
+use super::mutation::{LeafChanges, evaluate_write};
 use crate::context::{Context, deref_to_context};
 use crate::entries::StoredValue;
 use crate::format::geometry::HEADER_BYTES;
@@ -167,7 +167,8 @@ impl BlockWriter {
                     Some(Window::for_slots(child, slot..slot + 2))
                 }
                 // Any slot may be that of the key, as in a tail.
-                _ => (!self.combiner.expects_busy_lock()).then(|| Window::for_node(child)),
+                _ => (!self.combiner.locker.contention.expects_busy_lock())
+                    .then(|| Window::for_node(child)),
             };
         });
         windows
@@ -246,7 +247,7 @@ impl BlockWriter {
             Step::Lock { latch, lock, window, header } => {
                 let outcome = lock.finish_attempt();
                 if request.busy_count == 0 && window.is_whole_node() {
-                    self.combiner.record_first_attempt(outcome.is_err());
+                    self.combiner.locker.contention.record_first_attempt(outcome.is_err());
                 }
                 match outcome {
                     Ok(lock) => {
@@ -283,7 +284,8 @@ impl BlockWriter {
         (word, header): (u64, Ticket),
     ) {
         request.busy_count += 1;
-        let is_wasteful = window.is_whole_node() && self.combiner.expects_busy_lock();
+        let is_wasteful =
+            window.is_whole_node() && self.combiner.locker.contention.expects_busy_lock();
         if u32::from(request.busy_count) < COMMIT_ROUND_TRIPS
             && !(is_lock_cached(word) || is_wasteful || latch.state.is_reserved.get())
         {
@@ -292,7 +294,9 @@ impl BlockWriter {
             latch = unused;
         }
         if self.pass_to_combiner(request, &latch.state) {
-            self.combiner.record_failed_attempt(&latch.state, word, header);
+            self.combiner
+                .queues
+                .with_queue(&latch.state, |it| it.failed_attempt = Some((word, header)));
         }
     }
 

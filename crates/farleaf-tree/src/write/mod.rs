@@ -1,17 +1,36 @@
-//! The path of a single-key write, from top to bottom.
+//! The path of a single-key write.
 //!
 //! 1. The [`Writer`] routes it to a leaf that this worker holds, to the holder of the leaf, or to a
 //!    leaf that it must lock. A holder routes the requests in its mailbox in the same way.
-//! 2. The `Combiner` queues it for that leaf, and runs one task per commit.
-//! 3. The `BatchCommitter` applies the queue to the local copy of the leaf, commits that and answers.
+//! 2. The `Combiner` queues it for that leaf, and starts one commit for the whole queue.
+//! 3. The `BatchCommitter` evaluates that batch, commits its changes and answers.
 //!
 //! A small write to a leaf that nobody is known to hold goes to the `BlockWriter` first, which commits it
 //! alone if the leaf is free and needs no new layout.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `router`, `rerouting` | The first route of an operation, and the later ones |
+//! | `serving`, `holder_reads` | The requests of other workers, and the reads that need a lock |
+//! | `queues`, `combiner` | The operations that wait for each leaf, and the start of their commits |
+//! | `locking`, `contention` | Locking a leaf or finding its holder, and predicting which it will be |
+//! | `large_values`, `evaluation`, `mutation` | The results and the changes of a batch |
+//! | `batch`, `refusals` | Its commit and its answers, and its operations in a full pool |
+//! | `block` | Single writes to leaves that nobody holds |
 
-mod apply;
 mod batch;
 mod block;
 mod combiner;
+mod contention;
+mod evaluation;
+mod holder_reads;
+mod large_values;
+mod locking;
+mod mutation;
+mod queues;
+mod refusals;
+mod rerouting;
 mod router;
+mod serving;
 
 pub(crate) use self::router::Writer;

@@ -1,0 +1,124 @@
+//! Predictions of whether other workers need the lock of a leaf. A wrong one costs only time.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use super::queues::{LeafQueue, LeafQueues};
+use crate::admission::MIN_CONTENDING_WORKERS;
+use crate::context::{Context, deref_to_context};
+use crate::key::OPEN_RANGE_POSITION;
+use crate::locks::{Guard, NodeLockState};
+use crate::operation::Operation;
+use crate::request::Bytes;
+
+/// A first attempt on a lock expects to fail if this share of the recent ones have. At the start of a
+/// session all workers try every hot leaf at once.
+const MIN_BUSY_SHARE: f32 = 0.25;
+const BUSY_SHARE_WEIGHT: f32 = 1.0 / 16.0;
+const MAX_HEADER_RETRIES: u8 = 4;
+
+pub(super) struct ContentionPredictor {
+    context: Rc<Context>,
+    queues: Rc<LeafQueues>,
+    /// The moving share of the first attempts on a lock that have found it taken.
+    busy_share: Cell<f32>,
+}
+
+deref_to_context!(ContentionPredictor);
+
+impl ContentionPredictor {
+    pub(super) fn new(context: Rc<Context>, queues: Rc<LeafQueues>) -> Self {
+        Self { context, queues, busy_share: Cell::new(1.0) }
+    }
+
+    #[inline]
+    pub(super) fn record_first_attempt(&self, is_busy: bool) {
+        self.busy_share.update(|share| share + (f32::from(is_busy) - share) * BUSY_SHARE_WEIGHT);
+    }
+
+    /// Returns whether a first attempt on a lock should expect to fail.
+    #[inline]
+    pub(super) fn expects_busy_lock(&self) -> bool {
+        self.busy_share.get() >= MIN_BUSY_SHARE
+    }
+
+    fn has_many_workers(&self) -> bool {
+        self.session.directory.get_live_count() >= MIN_CONTENDING_WORKERS
+    }
+
+    /// Returns whether the leaf of a single write is probably one that many workers need: a tail, or a leaf
+    /// that a backlog has reached. It would otherwise pass from one such write to the next, and decline all others.
+    pub(super) fn expects_other_writers(&self, guard: &Guard, operations: &[Operation]) -> bool {
+        let is_late = || self.expects_busy_lock() && operations.iter().any(|it| it.retry_count > 0);
+        self.has_many_workers() && (guard.node.is_run_end() || is_late())
+    }
+
+    /// Returns whether there are many workers, and the cache shows the leaf as the end of a run.
+    pub(super) fn expects_contended_tail(&self, state: &NodeLockState) -> bool {
+        let is_in_tail = |operation: &Operation| {
+            let cache = self.worker.cache.borrow();
+            cache.find_child(0, operation.action.get_probe()).is_some_and(|leaf| {
+                leaf.get_child().pointer == state.pointer
+                    && leaf.get_position().is_none_or(|it| it < OPEN_RANGE_POSITION)
+            })
+        };
+        self.expects_busy_lock()
+            && self.has_many_workers()
+            && self
+                .queues
+                .with_queue(state, |queue| queue.operations.last().is_some_and(is_in_tail))
+    }
+
+    /// Returns whether a worker whose home is the primary of this tail should get to lock it first. That
+    /// saves a handoff, and keeps the first worker of a new epoch from taking all tails (journal/failover.md).
+    pub(super) fn should_yield_tail(&self, state: &NodeLockState) -> bool {
+        !state.is_held_leaf()
+            && self.session.get_primary_index(state.pointer.node)
+                != self.session.directory.get_own_home()
+            && self.expects_contended_tail(state)
+            && !self
+                .queues
+                .with_queue(state, |queue| queue.operations.iter().any(Operation::is_remote))
+    }
+
+    /// Returns the high fence of the leaf, if its lock is probably taken and its header is enough to
+    /// delegate its queue. An operation that keeps being declined may need the exact low fence.
+    pub(super) fn find_contended_fence(
+        &self,
+        state: &NodeLockState,
+        attempt: u32,
+    ) -> Option<Bytes> {
+        if state.is_held_leaf()
+            || (attempt == 0 && !self.expects_busy_lock())
+            || !self.has_many_workers()
+        {
+            return None;
+        }
+        self.find_high_fence(state)
+    }
+
+    /// Returns the high fence of the leaf from the cache, unless its queue needs the exact low fence.
+    pub(super) fn find_high_fence(&self, state: &NodeLockState) -> Option<Bytes> {
+        self.queues.with_queue(state, |LeafQueue { operations, .. }| {
+            let operation = operations
+                .first()
+                .filter(|it| it.retry_count < MAX_HEADER_RETRIES && !it.is_remote())?;
+            let route =
+                self.worker.cache.borrow().find_unmarked_route(0, operation.action.get_probe())?;
+            (route.child.pointer == state.pointer).then_some(route.high)
+        })
+    }
+
+    /// Returns whether the queue will wait for the copy of its shard, or for the backlog of a new epoch.
+    #[inline]
+    pub(super) fn expects_long_wait(&self, state: &NodeLockState) -> bool {
+        let awaits_shard = || {
+            !self.session.is_fully_writable()
+                && !self.session.is_writable(state.pointer.node)
+                && self.queues.has_write(state)
+        };
+        let is_resuming = self.fabric.get_time() < self.resuming_until.get();
+        !state.is_held_leaf()
+            && (awaits_shard() || (is_resuming && self.expects_contended_tail(state)))
+    }
+}

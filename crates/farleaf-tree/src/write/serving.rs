@@ -1,0 +1,54 @@
+//! The cycle of a holder: it reads the requests in its mailbox, routes them, and starts their commits.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use super::router::Writer;
+use crate::delegation::RemoteRequest;
+
+impl Writer {
+    /// Reads no further request, and waits until those that were read have been routed.
+    pub(crate) async fn stop_serving(&self) {
+        self.is_stopped.set(true);
+        self.polled.wait_until(|| !self.is_polling.get()).await;
+    }
+
+    pub(super) async fn serve_requests(self: Rc<Self>) {
+        loop {
+            self.inbox.wait_for_next_poll(self.structure.admission.get_commit_cycle()).await;
+            if self.is_stopped.get() {
+                return;
+            }
+            self.is_polling.set(true);
+            self.receive_requests().await;
+            for operation in self.combiner.committer.parked.take_released() {
+                self.route_operation(operation);
+            }
+            self.combiner.start_cycle();
+            self.is_polling.set(false);
+            self.polled.notify_all();
+        }
+    }
+
+    async fn receive_requests(self: &Rc<Self>) {
+        let (byte_count, operation_count) = (Cell::new(0), Cell::new(0));
+        let handle = |request| match request {
+            RemoteRequest::Operation(operation) => {
+                operation_count.update(|count| count + 1);
+                self.route_operation(operation);
+            }
+            RemoteRequest::Release(pointer) => self.locks.request_release(pointer),
+        };
+        let consume = |slot, lease, bytes: &[u8]| {
+            byte_count.update(|count| count + bytes.len() as u64);
+            self.responder.decode_requests((slot, lease, bytes), handle)
+        };
+        let mut frame_count = 1;
+        // A few missed chunks do not delay the others. The next poll reads them.
+        if self.inbox.poll_doorbells(consume).await > byte_count.get() / 4 {
+            self.inbox.read_announced(consume).await;
+            frame_count += 1;
+        }
+        self.update_statistics(|it| it.delegated_frames += frame_count * operation_count.get());
+    }
+}
