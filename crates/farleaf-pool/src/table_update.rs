@@ -102,8 +102,9 @@ impl Session {
             if let Some(last) = table.as_bytes().iter().zip(image.iter()).rposition(is_changed) {
                 // Only the primary is read. If this worker dies, its recoverer rolls the backup back.
                 let patches = [Patch::new(0, &table.as_bytes()[..(last + 1).next_multiple_of(8)])];
-                wait_for_reply(self.replicate(&lock, patches)).await;
-                let published = self.publish(&lock, patches);
+                let commit = self.start_commit(&lock, patches, None);
+                commit.wait_for_replication().await;
+                let published = commit.publish(&self, &lock, patches);
                 drop(lock);
                 wait_for_reply(published).await;
             }

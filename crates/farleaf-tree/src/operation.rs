@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Timestamp};
+use farleaf_fabric::{Fabric, LeaseId, Timestamp};
 use farleaf_pool::layout::Pointer;
 use futures::channel::oneshot;
 
@@ -89,6 +89,16 @@ pub(crate) struct Operation {
     pub(crate) linked_leaf: Option<Pointer>,
 }
 
+/// Why an operation needs another route.
+#[derive(Clone, Copy)]
+pub(crate) enum RetryCause {
+    /// Its leaf was unknown, or does not cover it.
+    StaleRoute,
+    Declined,
+    /// Its holder was fenced before it had consumed the request.
+    HolderFailed,
+}
+
 /// The result of an operation at the holder of its leaf.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum OperationResult {
@@ -157,6 +167,16 @@ impl Operation {
         let (key, value) = (copy_bytes(&write.key), write.value.as_deref().map(copy_bytes));
         let write = Write { key, value, condition: write.condition.clone(), ..*write };
         Some(Self::new(Action::Write(write), Origin::Request(id), order.get_stamp()))
+    }
+
+    /// Counts a retry, which is also a metric by its `cause`.
+    pub(crate) fn count_retry(&mut self, fabric: &Fabric, cause: RetryCause) {
+        self.retry_count = self.retry_count.saturating_add(1);
+        match cause {
+            RetryCause::StaleRoute => fabric.count_event("operation_misrouted"),
+            RetryCause::Declined => fabric.count_event("operation_declined"),
+            RetryCause::HolderFailed => fabric.count_event("holder_failed_before_reading"),
+        }
     }
 
     #[inline]

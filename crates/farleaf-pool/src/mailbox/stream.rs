@@ -180,6 +180,7 @@ impl StreamWriter {
             let doorbell = stream.id.encode_doorbell(ring, self.written_position);
             link.write_word(stream.locate_doorbell(session), doorbell);
         }
+        assert!(self.written_position <= end_position, "a chunk overwrites no unconsumed one");
         self.unsent.drain(..sent_count);
         self.unsent_offset += sent_count as u64;
         self.was_full |= !self.unsent.is_empty();
@@ -302,6 +303,7 @@ impl StreamReader {
 
     /// Posts the consumed offset and returns that write, unless it has been posted before.
     pub(super) fn store_offset(&mut self, session: &Session, stream: Stream) -> Option<Ticket> {
+        assert!(self.stored_position <= self.read_position, "a consumed offset never decreases");
         (std::mem::replace(&mut self.stored_position, self.read_position) != self.read_position)
             .then(|| {
                 let word = stream.id.encode_offset(self.read_position);

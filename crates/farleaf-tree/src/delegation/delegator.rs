@@ -18,7 +18,7 @@ use crate::lockstep::Lockstep;
 use crate::message::{
     AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus, encode_action, encode_write,
 };
-use crate::operation::{Operation, OperationResult, Origin, Redirect};
+use crate::operation::{Operation, OperationResult, Origin, Redirect, RetryCause};
 use crate::pending::RequestId;
 use crate::request::{Bytes, Cause, Span};
 use crate::write_order::WriteOrder;
@@ -299,7 +299,7 @@ impl Delegator {
                 }
             }
         }
-        operation.retry_count = operation.retry_count.saturating_add(1);
+        operation.count_retry(&self.fabric, RetryCause::Declined);
         Some(operation)
     }
 
@@ -321,7 +321,7 @@ impl Delegator {
         self.hints.borrow_mut().remove_holder(holder);
         self.remove_proxy(holder);
         for (sent, end_offset) in peer.take_unanswered() {
-            let Some(operation) = self.restore_operation(sent) else { continue };
+            let Some(mut operation) = self.restore_operation(sent) else { continue };
             match operation.origin {
                 // A request that was consumed only in part has had no visible effect.
                 Origin::Request(id) if end_offset <= consumed_offset => {
@@ -329,10 +329,9 @@ impl Delegator {
                     self.worker.pending.fail(id, Cause::HolderFailed);
                 }
                 _ => {
-                    self.fabric.count_event("holder_failed_before_reading");
-                    let is_suspect = !self.fabric.has_bug(SeededBug("trust-unmarked"));
-                    let retry_count = operation.retry_count.saturating_add(1);
-                    retries.push(Operation { is_suspect, retry_count, ..operation });
+                    operation.count_retry(&self.fabric, RetryCause::HolderFailed);
+                    operation.is_suspect = !self.fabric.has_bug(SeededBug("trust-unmarked"));
+                    retries.push(operation);
                 }
             }
         }

@@ -45,7 +45,8 @@ impl LocalLatch {
     }
 
     pub(super) fn attach_lock(mut self, locked: LockedNode) -> Guard {
-        debug_assert!(self.locked.is_none() && !self.state.is_held_leaf());
+        assert!(self.locked.is_none() && !self.state.is_held_leaf(), "a node is locked once");
+        assert_eq!(locked.lock.get_node(), self.state.pointer.node, "the lock is that of the node");
         self.locked = Some(Box::new(locked));
         self.state.locked_at.set(self.table.fabric.get_time());
         let guard = Guard(self);
@@ -57,7 +58,8 @@ impl LocalLatch {
 impl Drop for LocalLatch {
     fn drop(&mut self) {
         self.announce_caching();
-        self.state.parked.replace(self.locked.take());
+        let parked = self.state.parked.replace(self.locked.take());
+        debug_assert!(parked.is_none(), "only the holder of the latch has the locked node");
         self.state.serving_ticket.update(|ticket| ticket.wrapping_add(1));
         self.state.latch_released.notify_all();
         self.table.release_if_unused(&self.state);

@@ -367,6 +367,7 @@ impl LockTable {
     /// Returns the parked node of `state`, whose drop unlocks it.
     fn unlock_parked(&self, state: &Rc<NodeLockState>) -> Option<Box<LockedNode>> {
         let locked = state.parked.take()?;
+        assert!(!state.is_pinned(), "a node stays locked until it has its downlink");
         self.unindex_leaf(state);
         Some(locked)
     }

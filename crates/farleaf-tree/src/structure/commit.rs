@@ -300,10 +300,11 @@ impl Structure {
         }
         session.wait_until_writable(pointer.node).await;
         expedite(backup);
-        wait_for_reply(session.replicate(&guard.lock, difference.list_patches(&guard.image))).await;
-        wait_for_write(prerequisite).await;
+        let patches = || difference.list_patches(&guard.image);
+        let pending = session.start_commit(&guard.lock, patches(), prerequisite);
+        pending.wait_for_replication().await;
         expedite(primary);
-        let publication = session.publish(&guard.lock, difference.list_patches(&guard.image));
+        let publication = pending.publish(session, &guard.lock, patches());
         commit.frame_count += 2;
         if guard.node.level == 0 {
             commit.publication = Some(publication);

@@ -49,6 +49,11 @@ impl BatchCommitter {
         taken_at: Timestamp,
     ) -> Result<PostedBatch, BatchError> {
         operations.retain(|operation| operation.set_may_apply(self, operation.is_write()));
+        debug_assert!(
+            operations.iter().all(|it| guard.node.covers(it.action.get_probe()))
+                && !guard.node.is_frozen,
+            "a batch is applied to the live leaf of its keys"
+        );
         let (initial_count, mut changes) = (guard.node.entries.len(), LeafChanges::default());
         let results = self.apply_operations(guard, &mut operations, &mut changes).await;
         let now = self.fabric.get_time();

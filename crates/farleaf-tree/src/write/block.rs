@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use farleaf_fabric::{Purpose, Ticket};
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
-use farleaf_pool::{Lock, PostedLock, is_lock_cached};
+use farleaf_pool::{Lock, PendingCommit, PostedLock, is_lock_cached};
 use smallvec::SmallVec;
 
 use super::combiner::Combiner;
-use super::mutation::{LeafChanges, evaluate_write};
+use super::mutation::{Effect, LeafChanges, apply_mutation};
 use crate::context::{Context, deref_to_context};
 use crate::entries::StoredValue;
 use crate::format::geometry::HEADER_BYTES;
@@ -58,8 +58,14 @@ enum Step {
     Lock { latch: LocalLatch, lock: PostedLock, window: Window, header: Ticket },
     /// The ticket reads the whole leaf.
     Load { latch: LocalLatch, lock: Lock, window: Window },
-    /// The ticket writes `difference` to the backup.
-    Replicate { latch: LocalLatch, lock: Lock, difference: PartDifference, result: OperationResult },
+    /// The ticket follows the write of `difference` to the backup.
+    Replicate {
+        latch: LocalLatch,
+        lock: Lock,
+        commit: PendingCommit,
+        difference: PartDifference,
+        result: OperationResult,
+    },
     /// The ticket publishes the write, or confirms the epoch of one that has changed nothing.
     Finish(OperationResult),
 }
@@ -260,9 +266,9 @@ impl BlockWriter {
             Step::Load { latch, lock, window } => {
                 self.apply_write(request, latch, lock, window, [bytes, bytes])
             }
-            Step::Replicate { latch, lock, difference, result } => {
+            Step::Replicate { latch, lock, commit, difference, result } => {
                 let _purpose = Purpose::Commit.enter();
-                let ticket = self.session.publish(&lock, difference.list_patches());
+                let ticket = commit.publish(&self.session, &lock, difference.list_patches());
                 let member = self.session.get_primary_index(lock.get_node());
                 drop((lock, latch));
                 self.update_statistics(|statistics| statistics.commits += 1);
@@ -324,13 +330,14 @@ impl BlockWriter {
             return;
         }
         let _purpose = Purpose::Commit.enter();
-        let (ticket, step) = match difference {
-            Some(difference) => (
-                session.replicate(&lock, difference.list_patches()),
-                Step::Replicate { latch, lock, difference, result },
-            ),
-            None => (session.get_replica_links(node)[0].ping(), Step::Finish(result)),
+        let step = match difference {
+            Some(difference) => {
+                let commit = session.start_commit(&lock, difference.list_patches(), None);
+                Step::Replicate { latch, lock, commit, difference, result }
+            }
+            None => Step::Finish(result),
         };
+        let ticket = session.get_replica_links(node)[0].ping();
         self.add_write(session.get_backup_index(node), BlockWrite { request, ticket, step });
     }
 
@@ -390,11 +397,11 @@ fn edit_blocks(
     let position = part.node.entries.search_key(&write.key);
     let current = position.ok().map(|index| part.node.entries.get_stored(index));
     current.is_none_or(|value| !value.is_reference).then_some(())?;
-    let (is_applied, result) = evaluate_write(write, current.map(|value| value.bytes));
-    if !is_applied || (position.is_err() && write.value.is_none()) {
+    let (effect, result) = apply_mutation(write, current.map(|value| value.bytes));
+    if effect == Effect::None || (effect == Effect::Remove && position.is_err()) {
         return Some((result, None));
     }
-    let value = write.value.as_deref().map(StoredValue::from_inline);
+    let value = effect.get_value().map(StoredValue::from_inline);
     LeafChanges::default().store_value(&mut part.node, position, &write.key, value);
     let difference = part.encode(view.checksum_key).or_else(|| part.encode_with_neighbors(view))?;
     let min_bytes = part.get_max_bytes() as f32 * MIN_BLOCK_FILL;

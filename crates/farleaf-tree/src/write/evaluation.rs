@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::batch::BatchCommitter;
 use super::large_values::{LargeValues, Reference};
-use super::mutation::{LeafChanges, evaluate_write, needs_value};
+use super::mutation::{Effect, LeafChanges, apply_mutation, needs_value};
 use crate::delegation::is_overwrite;
 use crate::entries::StoredValue;
 use crate::format::block::encode_excerpt;
@@ -138,18 +138,19 @@ impl BatchCommitter {
             large_value.or(position.ok().map(|index| guard.node.entries.get_value(index)));
         // A write whose condition fails is a read. The echo of a slow sender may never be current.
         let must_wait = (!is_current || (!operation.was_parked && self.parked.is_blocked(bucket)))
-            && (operation.get_slow_delay().is_none() || evaluate_write(write, current).0);
-        let (is_applied, result) = match operation.get_remote().zip(current) {
+            && (operation.get_slow_delay().is_none()
+                || apply_mutation(write, current).0.is_applied());
+        let (effect, result) = match operation.get_remote().zip(current) {
             Some((remote, value))
                 if write.return_previous
                     && !must_wait
                     && !self.admit_answer(&remote.sender, value, changes) =>
             {
-                (false, OperationResult::Declined(Redirect::Retry))
+                (Effect::None, OperationResult::Declined(Redirect::Retry))
             }
-            _ => evaluate_write(write, current),
+            _ => apply_mutation(write, current),
         };
-        if must_wait || !is_applied {
+        if must_wait || !effect.is_applied() {
             if let Some(delay) = operation.get_slow_delay().filter(|_| must_wait) {
                 self.structure.locks.cache_lock_for_retry(guard.get_state(), delay);
             }
@@ -170,7 +171,7 @@ impl BatchCommitter {
             );
         }
         let value = match &reference {
-            None => write.value.as_deref().map(StoredValue::from_inline),
+            None => effect.get_value().map(StoredValue::from_inline),
             Some(Ok(bytes)) => Some(StoredValue { bytes, is_reference: true }),
             Some(Err(NoWritableNode)) => return Outcome::Result(self.structure.create_refusal()),
         };
@@ -202,7 +203,7 @@ impl BatchCommitter {
         }) {
             self.fabric.count_event("slow_write_superseded");
             let write = put.get_write().expect("a put is a write");
-            let (_, result) = evaluate_write(write, Some(previous.take().unwrap_or_default()));
+            let (_, result) = apply_mutation(write, Some(previous.take().unwrap_or_default()));
             changes.superseded.push((put, result));
         }
     }

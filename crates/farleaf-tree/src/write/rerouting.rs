@@ -8,7 +8,7 @@ use farleaf_pool::layout::Pointer;
 
 use super::router::{MAX_RETRY_COUNT, Writer};
 use crate::format::node::Route;
-use crate::operation::{Operation, OperationResult, Origin, Redirect};
+use crate::operation::{Operation, OperationResult, Origin, Redirect, RetryCause};
 use crate::pending::RequestId;
 use crate::routes::LeftLink;
 
@@ -96,7 +96,7 @@ impl Writer {
     ) {
         let mut unrouted = Vec::new();
         for mut operation in operations {
-            operation.retry_count = operation.retry_count.saturating_add(1);
+            operation.count_retry(&self.fabric, RetryCause::StaleRoute);
             operation.linked_leaf = None;
             if operation.is_remote() && operation.retry_count >= MAX_RETRY_COUNT {
                 self.responder.decline_operation(operation, Redirect::Lock);

@@ -1,0 +1,34 @@
+//! Writers that are seconds apart, as they are after unequal backlogs.
+
+use std::time::Duration;
+
+use farleaf_fabric::Purpose;
+use farleaf_sim::{BenchmarkOptions, NetworkProfile, StepCost, run_benchmark};
+
+/// Returns the cost of the parcel mix on 8 workers whose clocks are spread over `clock_skew`.
+fn measure_cost(clock_skew: Duration) -> StepCost {
+    let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Fast);
+    options.fleet.overrides = vec!["depot_count = 4".to_owned(), "event_rate = 30_000".to_owned()];
+    (options.fleet.entry_count, options.fleet.read_history_entries) = (500_000, None);
+    (options.fleet.worker_count, options.fleet.clock_skew) = (8, clock_skew);
+    options.fleet.batch_interval = Duration::from_millis(4);
+    (options.server_count, options.rate) = (3, 100_000.0);
+    // The density of the keys is known once the last writer has filled the first leaves.
+    options.warmup = 2 * clock_skew + Duration::from_secs(2);
+    options.duration = Duration::from_secs(1);
+    run_benchmark(&options).unwrap().step
+}
+
+#[test]
+#[should_panic(expected = "known issue: late writes cost more")]
+fn writers_up_to_5_s_apart_move_at_most_1_3_times_the_bytes() {
+    let costs = [Duration::ZERO, Duration::from_secs(5)].map(measure_cost);
+    assert!(costs.iter().all(|cost| cost.summary.failed_count == 0));
+    let [normal_bytes, bytes] = costs.each_ref().map(|cost| cost.get_wire_bytes(&Purpose::ALL));
+    assert!(
+        bytes <= 1.3 * normal_bytes,
+        "known issue: late writes cost more:\n{}\n{}",
+        costs[0],
+        costs[1]
+    );
+}
