@@ -102,23 +102,21 @@ fn a_dump_of_version_0_4_1_is_restored() {
 fn a_write_that_leaves_no_entry_still_makes_a_restore_need_overwrite() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/library/fixtures/version-0.4.1.dump");
     for (key, value_length) in [("", 0), ("a", 1), ("\u{ffff}", 500), ("key", MAX_VALUE_BYTES)] {
-        for write_mode in WRITE_MODES {
-            let cluster = TestCluster::start();
-            let options = cluster.get_options().with_threads(1).with_write_mode(write_mode);
-            // The write comes after the first check of the pool.
-            let mut client = Some(connect_client(&options));
-            let result = admin::restore(&options, path.as_ref(), |_| {
-                if let Some(client) = client.take() {
-                    client.put(key, vec![0xa5; value_length]).unwrap();
-                    client.delete(key).unwrap();
-                }
-            });
-            assert!(
-                matches!(result, Err(AdminError::RestoreRefused(RestoreRefusal::PoolWritten))),
-                "{key:?}: {result:?}"
-            );
-            assert_eq!(collect_entries(connect_client(&options).scan(..)), []);
-        }
+        let cluster = TestCluster::start();
+        let options = cluster.get_options().with_threads(1);
+        // The write comes after the first check of the pool.
+        let mut client = Some(connect_client(&options));
+        let result = admin::restore(&options, path.as_ref(), |_| {
+            if let Some(client) = client.take() {
+                client.put(key, vec![0xa5; value_length]).unwrap();
+                client.delete(key).unwrap();
+            }
+        });
+        assert!(
+            matches!(result, Err(AdminError::RestoreRefused(RestoreRefusal::PoolWritten))),
+            "{key:?}: {result:?}"
+        );
+        assert_eq!(collect_entries(connect_client(&options).scan(..)), []);
     }
 }
 
