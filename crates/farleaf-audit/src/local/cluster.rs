@@ -144,7 +144,7 @@ impl Cluster {
         clock: Clock,
     ) -> Result<JoinHandle<Result<Operation>>> {
         let path = self.dump_path.clone();
-        let command = self.make_command(&["dump", &path.to_string_lossy()])?;
+        let command = self.make_command(&["dump", "--overwrite", &path.to_string_lossy()])?;
         Ok(thread::spawn(move || record_dump(command, &path, namespace, clock)))
     }
 
