@@ -1,4 +1,6 @@
-# Open: `SIGKILL` to all memory servers leaves no image
+# `SIGKILL` to all memory servers left no image
+
+The redo log has since fixed this, and has replaced the save at a stop and the memory reserve. The rest describes release 0.5.0.
 
 **Found by.** A model-run review of the causes that all memory servers share. A running server has removed its image, so such a cause loses the pool.
 

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use farleaf::{Options, TOKEN_VARIABLE, admin};
-use farleaf_launcher::{Launcher, MemorySettings, Node, Process};
+use farleaf_launcher::{Launcher, MemorySettings, Process};
 use tracing::level_filters::LevelFilter;
 
 use crate::faults::{Disruption, Target};
-use crate::images::MemoryLauncher;
+use crate::images::{MemoryLauncher, MemoryNode};
 use crate::network::{Cut, Direction, Network, Proxy};
 use crate::protocol::{Assignment, write_message};
 use crate::recorder::Recorder;
@@ -24,17 +24,17 @@ const PIPE_BYTES: usize = 1 << 20;
 
 /// The pool knows a memory server by the address of its proxy.
 struct MemoryServer {
-    node: Node,
+    process: MemoryNode,
     proxy: Proxy,
-    /// What it saved at its last graceful stop.
+    /// Its image at its last graceful stop.
     image: Option<File>,
 }
 
 impl MemoryServer {
-    /// Kills the process, if it runs, and sends new connections to `node`.
-    fn replace_node(&mut self, node: Node) -> Result<()> {
-        self.proxy.set_upstream(Some(node.get_address().parse()?));
-        self.node = node;
+    /// Kills the process, if it runs, and sends new connections to `process`.
+    fn replace_node(&mut self, process: MemoryNode) -> Result<()> {
+        self.proxy.set_upstream(Some(process.node.get_address().parse()?));
+        self.process = process;
         Ok(())
     }
 }
@@ -110,10 +110,10 @@ impl Cluster {
 
     /// Starts a memory server that is not in the pool yet, and returns its address.
     pub(crate) fn start_memory_server(&mut self) -> Result<String> {
-        let node = self.memory_launcher.start_node(None)?;
-        let proxy = self.network.start_proxy(node.get_address().parse()?)?;
+        let process = self.memory_launcher.start_node(None)?;
+        let proxy = self.network.start_proxy(process.node.get_address().parse()?)?;
         let address = proxy.get_address().to_string();
-        self.memory_servers.push(MemoryServer { node, proxy, image: None });
+        self.memory_servers.push(MemoryServer { process, proxy, image: None });
         Ok(address)
     }
 
@@ -125,9 +125,9 @@ impl Cluster {
     fn stop_memory_servers(&mut self, indexes: Range<usize>) -> Result<()> {
         let servers = &mut self.memory_servers[indexes];
         servers.iter().for_each(|server| server.proxy.set_upstream(None));
-        let nodes = servers.iter_mut().map(|server| &mut server.node).collect();
-        for (image, server) in self.memory_launcher.stop_nodes(nodes)?.into_iter().zip(servers) {
-            server.image = image;
+        let nodes = servers.iter_mut().map(|server| &mut server.process).collect();
+        for (image, server) in MemoryNode::stop_all(nodes)?.into_iter().zip(servers) {
+            server.image = Some(image);
         }
         Ok(())
     }
@@ -253,7 +253,7 @@ impl Cluster {
     fn get_process(&mut self, target: Target) -> &mut Process {
         match target {
             Target::Compute(index) => &mut self.compute_servers[index].process,
-            Target::Memory(index) => &mut self.memory_servers[index].node,
+            Target::Memory(index) => &mut self.memory_servers[index].process.node,
         }
     }
 

@@ -1,10 +1,13 @@
-//! The settings of mimalloc.
+//! The global allocator, mimalloc, and its settings.
 
 #![allow(unsafe_code)]
 
 use libmimalloc_sys::{mi_option_set_default, mi_option_t};
 
 use crate::commands::Command;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay` of `mimalloc.h`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;

@@ -9,11 +9,11 @@ const DEFAULT_DIRECTORY: &str = "farleaf-data";
 
 #[derive(Debug, Args)]
 pub(crate) struct DataDirectoryArguments {
-    /// On SIGTERM or SIGINT a memory server saves its memory under DIR/PORT, and its next start
-    /// resumes from there [default: the value of FARLEAF_DATA_DIR, or else ./farleaf-data]
+    /// A memory server makes every write durable under DIR/PORT, and its next start resumes from
+    /// there, also after a crash [default: the value of FARLEAF_DATA_DIR, or else ./farleaf-data]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// Start empty, and discard the memory on exit
+    /// Use no disk: start empty, and lose the memory on exit
     #[arg(long)]
     no_save: bool,
 }

@@ -8,7 +8,6 @@ mod data_directory;
 mod encoding;
 mod logging;
 mod loss_report;
-mod memory_reserve;
 mod output;
 mod output_queue;
 mod panics;

@@ -2,38 +2,25 @@
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::panic::{self, PanicHookInfo};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
-
-use signal_hook::consts::SIGTERM;
 
 use crate::output_queue::STANDARD_ERROR;
 
-static HAS_PANICKED: AtomicBool = AtomicBool::new(false);
-
 /// Makes a panic abort the process.
 pub(crate) fn abort_on_panic() {
-    panic::set_hook(Box::new(|info| {
-        report_panic(info);
-        STANDARD_ERROR.wait_until_written();
-        std::process::abort();
-    }));
+    set_panic_hook(std::process::abort);
 }
 
-/// Makes a panic unwind its thread, and raise `SIGTERM` once. The caller handles that signal.
-pub(crate) fn terminate_on_panic() {
-    panic::set_hook(Box::new(|info| {
-        report_panic(info);
-        if !HAS_PANICKED.swap(true, SeqCst) {
-            _ = signal_hook::low_level::raise(SIGTERM);
-        }
-        STANDARD_ERROR.wait_until_written();
-    }));
+/// Makes a panic end the process with status 1. A core dump of a memory server would delay its restart.
+pub(crate) fn exit_on_panic() {
+    set_panic_hook(|| signal_hook::low_level::exit(1));
 }
 
-/// Returns whether a thread has panicked since [`terminate_on_panic`].
-pub(crate) fn has_panicked() -> bool {
-    HAS_PANICKED.load(SeqCst)
+fn set_panic_hook(end_process: fn() -> !) {
+    panic::set_hook(Box::new(move |info| {
+        report_panic(info);
+        STANDARD_ERROR.wait_until_written();
+        end_process();
+    }));
 }
 
 /// Replaces the default report, in which a blocked standard error would keep the process from ending.

@@ -40,7 +40,8 @@ pub struct MemorySettings {
     pub thread_count: usize,
     /// The value of `--latency`.
     pub latency: Duration,
-    /// The value of `--data-dir`. `None` stands for `--no-save`.
+    /// The value of `--data-dir`, with which a server is durable: [`Node::restart`] resumes from its image.
+    /// `None` stands for `--no-save`.
     pub data_directory: Option<PathBuf>,
     /// Further arguments of `farleaf memory`.
     pub extra_arguments: Vec<String>,

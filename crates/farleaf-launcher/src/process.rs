@@ -30,7 +30,7 @@ pub enum StopMode {
     /// By `SIGKILL`.
     #[default]
     Kill,
-    /// By `SIGTERM`, on which a memory server saves its image.
+    /// By `SIGTERM`, on which a server stops gracefully.
     Terminate,
 }
 

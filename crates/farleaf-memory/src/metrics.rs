@@ -8,14 +8,18 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::server::Shared;
+use crate::storage::StorageMetrics;
 
-pub(crate) struct MemoryEndpoints(pub(crate) Arc<Shared>);
+pub(crate) struct MemoryEndpoints {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) storage_metrics: Option<StorageMetrics>,
+}
 
 impl Endpoints for MemoryEndpoints {
     async fn encode_metrics(&self) -> String {
-        let memory = &self.0.memory;
+        let memory = &self.shared.memory;
         let (info, leases) =
-            (memory.get_info(), memory.get_lease_table(self.0.read_clock()).leases);
+            (memory.get_info(), memory.get_lease_table(self.shared.read_clock()).leases);
         let live_count = leases.iter().filter(|lease| lease.ended_for_ms.is_none()).count();
         let mut registry = Registry::with_prefix("farleaf_memory");
         for (name, help, value) in [
@@ -28,6 +32,9 @@ impl Endpoints for MemoryEndpoints {
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }
+        if let Some(metrics) = self.storage_metrics.clone() {
+            metrics.register(&mut registry);
+        }
         let mut body = String::new();
         text::encode(&mut body, &registry).expect("a String accepts every write");
         body
@@ -36,6 +43,6 @@ impl Endpoints for MemoryEndpoints {
     fn check_readiness(&self) -> Result<(), &'static str> {
         let reason = "no compute server confirms that this server is a member of a pool with two \
                       copies of every shard";
-        if self.0.memory.is_ready() { Ok(()) } else { Err(reason) }
+        if self.shared.memory.is_ready() { Ok(()) } else { Err(reason) }
     }
 }

@@ -105,24 +105,11 @@ impl Acceptor {
         max_connections: usize,
         refusal: &'static [u8],
     ) -> io::Result<Self> {
-        Self::start_before_listening(|| Ok(listener), inboxes, max_connections, refusal)
-    }
-
-    /// Like [`Acceptor::start`], but calls `create_listener` only once the thread runs.
-    pub fn start_before_listening(
-        create_listener: impl FnOnce() -> io::Result<TcpListener>,
-        inboxes: Vec<InboxSender>,
-        max_connections: usize,
-        refusal: &'static [u8],
-    ) -> io::Result<Self> {
-        let (sender, receiver) = channel::<Arc<TcpListener>>();
+        let listener = Arc::new(listener);
+        let thread_listener = listener.clone();
         let thread = start_thread("acceptor", move || {
-            if let Ok(listener) = receiver.recv() {
-                accept_connections(&listener, &inboxes, max_connections, refusal);
-            }
+            accept_connections(&thread_listener, &inboxes, max_connections, refusal);
         })?;
-        let listener = Arc::new(create_listener()?);
-        sender.send(listener.clone()).map_err(io::Error::other)?;
         Ok(Self { listener, thread: Some(thread) })
     }
 }

@@ -193,7 +193,8 @@ impl Injector<'_> {
             }
             Fault::Memory(index, Action::Kill) => {
                 network.update_routes(|routes| routes.memory_addresses[index] = None);
-                return memory_nodes[index].send_signal(Signal::KILL);
+                memory_nodes[index].send_signal(Signal::KILL)?;
+                return Ok(fs::remove_file(self.cluster.get_image_path(index))?);
             }
             Fault::Stop(index) => return memory_nodes[index].send_signal(Signal::TERM),
             Fault::Compute(index, Action::Pause) => {

@@ -73,6 +73,7 @@ fn lose_servers(cluster: &mut Cluster, indexes: [usize; 2]) -> Result<Vec<LostRa
     }
     for index in indexes {
         cluster.memory_nodes[index].wait_for_kill()?;
+        std::fs::remove_file(cluster.get_image_path(index))?;
         cluster.memory_nodes[index] = cluster.start_memory_server(index)?;
     }
     // Its exit status is 1 if it lists a range.

@@ -58,7 +58,7 @@ impl Arguments {
         // A pool is tied to its addresses, so it cannot resume on other ports.
         let data_directory = self.data_directory.get_path().filter(|_| self.base_port != 0);
         let settings = MemorySettings { data_directory, ..MemorySettings::new(self.capacity) };
-        // From its start on, a memory server has the only copy of its image.
+        // A server that stops gracefully outside a pool removes its image.
         let memory_launcher = launcher.clone().with_stop_mode(StopMode::Terminate);
         let mut memory_nodes = memory_launcher.start_memory_servers(
             self.memory_servers.into(),
@@ -97,7 +97,7 @@ impl Arguments {
 }
 
 /// Formats the servers of `options`, unless they have resumed a pool. Returns whether that is stopped.
-/// It formats nothing while an image at `damaged_path` exists, which the save of a new pool would remove.
+/// It formats nothing while an image at `damaged_path` exists, which may be the last copy of the old pool.
 fn format_or_resume(options: &Options, damaged_path: Option<PathBuf>) -> Result<bool> {
     let advice = match damaged_path {
         Some(path) => format!(
@@ -166,8 +166,8 @@ fn describe_cluster(
     lines.push("  farleaf put hello world && farleaf scan".to_owned());
     let resp_address = compute_nodes.first().and_then(|node| node.get_address().rsplit_once(':'));
     lines.extend(resp_address.map(|(_, port)| format!("  redis-cli -p {port} GET hello")));
-    let save_note = |path: &Path| format!("saves its data in {}", path.display());
-    let note = data_directory.map_or_else(|| "discards its data".to_owned(), save_note);
-    lines.push(format!("\nThe cluster is ready. Ctrl-C stops it and {note}."));
+    let describe_path = |path: &Path| format!(". Its data is in {}", path.display());
+    let note = data_directory.map_or_else(|| " and discards its data".to_owned(), describe_path);
+    lines.push(format!("\nThe cluster is ready. Ctrl-C stops it{note}."));
     lines.join("\n")
 }

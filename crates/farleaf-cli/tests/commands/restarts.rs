@@ -1,4 +1,4 @@
-//! Graceful restarts of memory servers, and the images that they save.
+//! Restarts and crashes of memory servers, and the images from which they resume.
 
 mod common_causes;
 mod degraded;
@@ -13,17 +13,17 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farleaf::blocking;
 use farleaf::transport::Driver;
-use farleaf_fabric::control::{Answer, Call, LeaseId};
-use farleaf_launcher::{MemorySettings, Process};
+use farleaf_fabric::control::Call;
+use farleaf_launcher::{MemorySettings, Node, Process};
 use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 use tempfile::TempDir;
 
-use crate::sandbox::{refuse_page_release, refuse_sync};
+use crate::sandbox::{refuse_allocation, refuse_direct_io, refuse_sync, refuse_timers};
 use crate::support::*;
 
 const KEY_COUNT: usize = 20_000;
 
-/// A loaded pool whose servers save images.
+/// A loaded pool whose servers have images.
 struct SavingPool {
     pool: Pool,
     directory: TempDir,
@@ -57,6 +57,17 @@ impl SavingPool {
         let client = self.pool.connect_client();
         let entries = (0..KEY_COUNT).map(|index| (format!("key:{index:06}"), value.repeat(20)));
         client.put_many(entries).unwrap();
+        client.close();
+    }
+
+    /// Writes 32 MiB, twice. A checkpoint begins after about 30 MiB in one log.
+    fn fill_logs(&self) {
+        let client = self.pool.connect_client();
+        for _ in 0..16 {
+            client
+                .put_many((0..32).map(|index| (format!("large:{index}"), vec![7; 64 << 10])))
+                .unwrap();
+        }
         client.close();
     }
 
@@ -136,6 +147,34 @@ fn a_restart_of_all_servers_at_once_loses_nothing() {
 }
 
 #[test]
+fn killing_any_number_of_servers_loses_nothing() {
+    SavingPool::start(4).run_with_writes(|pool| {
+        for indexes in [&[0, 1, 2, 3][..], &[3, 1], &[2, 0, 1], &[1]] {
+            pool.fill_logs();
+            indexes.iter().for_each(|&index| pool.pool.nodes[index].kill());
+            pool.start_servers(indexes);
+            pool.assert_entries("first");
+        }
+    });
+}
+
+#[test]
+fn the_metrics_show_the_log_and_the_checkpoints() {
+    let pool = SavingPool::start(3);
+    let get_metric = |name: &str| {
+        let (page, prefix) = (pool.fetch_page(0, "/metrics"), format!("farleaf_memory_{name} "));
+        page.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse::<f64>().unwrap()
+    };
+    wait_until("a checkpoint ends", || {
+        pool.fill_logs();
+        get_metric("checkpoints_total") > 0.0
+    });
+    assert!(get_metric("log_written_bytes_total") > get_metric("log_limit_bytes") / 2.0);
+    assert!(get_metric("checkpoint_written_bytes_total") > 1e5);
+    assert!(get_metric("log_sync_seconds_sum") > 0.0);
+}
+
+#[test]
 fn once_a_server_is_ready_the_next_may_restart_without_its_disk() {
     let mut pool = SavingPool::start(3);
     pool.run_with_writes(|pool| {
@@ -154,12 +193,13 @@ fn once_a_server_is_ready_the_next_may_restart_without_its_disk() {
 }
 
 #[test]
-fn a_killed_server_or_a_torn_image_starts_empty_beside_servers_that_saved() {
+fn a_server_with_a_missing_or_truncated_image_starts_empty_beside_servers_that_resume() {
     let mut pool = SavingPool::start(3);
-    for is_killed in [true, false] {
-        pool.stop_servers(&[0, 1]);
-        if !is_killed {
-            pool.stop_servers(&[2]);
+    for is_missing in [true, false] {
+        pool.stop_servers(&[0, 1, 2]);
+        if is_missing {
+            fs::remove_file(pool.locate_image(2)).unwrap();
+        } else {
             let image = fs::read(pool.locate_image(2)).unwrap();
             fs::write(pool.locate_image(2), &image[..image.len() / 2]).unwrap();
         }
@@ -180,7 +220,6 @@ fn a_copy_of_an_image_is_not_trusted_after_later_writes() {
     pool.stop_servers(&[0, 1, 2]);
     let old_image = fs::read(pool.locate_image(0)).unwrap();
     pool.start_servers(&[0, 1, 2]);
-    assert!(!pool.locate_image(0).exists(), "a crash must not bring the image back");
     pool.write_entries("second");
     pool.stop_servers(&[0, 1, 2]);
     // As after the rollback of its volume, the server itself cannot tell.
@@ -196,7 +235,7 @@ fn a_copy_of_an_image_is_not_trusted_after_later_writes() {
 }
 
 #[test]
-fn servers_save_on_sigint_at_their_processor_time_limit_and_at_their_descriptor_limit() {
+fn servers_stop_on_sigint_at_their_processor_time_limit_and_at_their_descriptor_limit() {
     let mut pool = SavingPool::start(3);
     let mut idle_connections = Vec::new();
     for (node, signal) in pool.pool.nodes.iter_mut().zip([Signal::INT, Signal::XCPU, Signal::TERM])
@@ -214,29 +253,43 @@ fn servers_save_on_sigint_at_their_processor_time_limit_and_at_their_descriptor_
 }
 
 #[test]
-fn a_server_keeps_its_memory_until_a_failed_save_can_be_repeated() {
-    let mut pool = SavingPool::start(3);
-    let pids: Vec<_> = pool.pool.nodes.iter().map(|node| get_pid(node)).collect();
-    let limit_file_size = |current| {
-        for &pid in &pids {
-            prlimit(Some(pid), Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+fn servers_whose_writes_fail_exit_and_lose_nothing() {
+    SavingPool::start(3).run_with_writes(|pool| {
+        for node in &pool.pool.nodes {
+            let limit = Rlimit { current: Some(4096), maximum: None };
+            prlimit(Some(get_pid(node)), Resource::Fsize, limit).unwrap();
         }
-    };
-    // A failed save removes this file.
-    let partial_paths = [0, 1, 2].map(|index| pool.locate_image(index).with_extension("partial"));
-    partial_paths.iter().for_each(|path| fs::write(path, "").unwrap());
-    limit_file_size(Some(4096));
-    pool.pool.nodes.iter_mut().for_each(|node| node.terminate());
-    wait_until("every save has failed", || !partial_paths.iter().any(|path| path.exists()));
-    assert!(!pool.locate_image(0).exists());
-    // One stop can arrive as several signals: from a supervisor, from `up`, and at the death of `up`.
-    partial_paths.iter().for_each(|path| fs::write(path, "").unwrap());
-    pool.pool.nodes.iter_mut().for_each(|node| node.terminate());
-    wait_until("every save has failed again", || !partial_paths.iter().any(|path| path.exists()));
-    limit_file_size(None);
-    pool.pool.nodes.iter_mut().for_each(|node| assert!(node.wait_for_exit().unwrap().success()));
-    pool.start_servers(&[0, 1, 2]);
-    pool.assert_entries("first");
+        let has_failed =
+            |node: &mut Node| node.get_exit_status().is_some_and(|it| it.code() == Some(1));
+        wait_until("a server exits", || pool.pool.nodes.iter_mut().any(has_failed));
+        pool.start_servers(&[0, 1, 2]);
+    });
+}
+
+#[test]
+fn a_disk_without_room_for_the_image_is_an_error_at_start_and_is_left_free() {
+    let (directory, port) = (TempDir::new().unwrap(), find_free_ports(1));
+    let mut command =
+        create_command(&["memory", "--capacity=16MiB", &format!("--listen=127.0.0.1:{port}")]);
+    refuse_allocation(command.env("FARLEAF_DATA_DIR", directory.path()), libc::ENOSPC);
+    command.expect_failure(1, "make room, choose another --data-dir, or pass --no-save");
+    let entries = fs::read_dir(directory.path().join(port.to_string())).unwrap();
+    assert!(entries.map(|entry| entry.unwrap().file_name()).eq(["lock"]));
+}
+
+#[test]
+fn servers_are_durable_on_a_file_system_without_direct_io_and_fallocate() {
+    let mut pool = SavingPool::start(3);
+    pool.stop_servers(&[0, 1, 2]);
+    (0..3).for_each(|index| fs::remove_file(pool.locate_image(index)).unwrap());
+    let mut processes = pool.start_with(|command| {
+        refuse_direct_io(command);
+        refuse_allocation(command, libc::EOPNOTSUPP);
+    });
+    pool.pool.run(&["init"]);
+    pool.write_entries("first");
+    processes.iter_mut().for_each(Process::kill);
+    pool.assert_resumption(processes, None);
 }
 
 #[test]
@@ -247,32 +300,22 @@ fn a_start_whose_sync_fails_leaves_the_image() {
         let mut command =
             create_command(&["memory", "--capacity=64MiB", "--listen", node.get_address()]);
         refuse_sync(command.env("FARLEAF_DATA_DIR", pool.directory.path()));
-        command.expect_failure(1, "cannot remove");
+        command.expect_failure(1, "cannot open");
     }
     pool.start_servers(&[0, 1, 2]);
     pool.assert_entries("first");
 }
 
-/// Requests a lease from the server at `address` if it still runs, and waits for its answer or its end.
-fn request_lease(address: &str) {
-    let mut driver = Driver::new(None).unwrap();
-    let link = driver.get_fabric().connect(address);
-    if let Ok(Answer::Server(info, _)) = driver.block_on(link.call(&Call::Describe)).unwrap() {
-        let (incarnation, epoch) = (info.incarnation, info.epoch);
-        let call = Call::Open { incarnation, epoch, lease: LeaseId(1) };
-        _ = driver.block_on(link.call(&call)).unwrap();
-    }
-}
-
-/// The servers have removed their images by the time of the panic.
 #[test]
-fn servers_that_all_panic_save_their_memory() {
+fn servers_that_all_panic_exit_and_resume() {
     let mut pool = SavingPool::start(3);
-    let processes = pool.restart_with(refuse_page_release);
-    pool.pool.create_command(&["get", "key:000000", "--timeout=1s"]).expect_failure(1, "");
-    // The timeout can end the command before it has opened a lease at each server.
-    pool.pool.nodes.iter().for_each(|node| request_lease(node.get_address()));
-    pool.assert_saved(processes, 1);
+    let processes = pool.restart_with(|command| refuse_timers(command.arg("--latency=20ms")));
+    for node in &pool.pool.nodes {
+        let mut driver = Driver::new(None).unwrap();
+        let link = driver.get_fabric().connect(node.get_address());
+        assert!(driver.block_on(link.call(&Call::Describe)).unwrap().is_err());
+    }
+    pool.assert_resumption(processes, Some(1));
 }
 
 #[test]

@@ -28,14 +28,26 @@ pub fn refuse_unnamed_files(command: &mut Command) {
     refuse_call(command, libc::SYS_openat, SeccompCmpOp::MaskedEq(flag), flag);
 }
 
-/// Makes `MADV_DONTNEED` fail, on which a memory server panics when a lease opens.
-pub fn refuse_page_release(command: &mut Command) {
-    refuse_call(command, libc::SYS_madvise, SeccompCmpOp::Eq, libc::MADV_DONTNEED as u64);
+/// Makes `timerfd_settime` fail, on which a memory server panics when it delays a frame.
+pub fn refuse_timers(command: &mut Command) {
+    refuse_call(command, libc::SYS_timerfd_settime, SeccompCmpOp::Ge, 0);
 }
 
 /// Makes every `fsync` fail.
 pub fn refuse_sync(command: &mut Command) {
     refuse_call(command, libc::SYS_fsync, SeccompCmpOp::Ge, 0);
+}
+
+/// Makes every file system of `command` lack `O_DIRECT`.
+pub fn refuse_direct_io(command: &mut Command) {
+    let flag = libc::O_DIRECT as u64;
+    refuse_call(command, libc::SYS_openat, SeccompCmpOp::MaskedEq(flag), flag);
+}
+
+/// Makes every `fallocate` fail with `error_number`.
+pub fn refuse_allocation(command: &mut Command, error_number: i32) {
+    let rules = [(libc::SYS_fallocate, Vec::new())].into();
+    add_filter(command, rules, SeccompAction::Errno(error_number.cast_unsigned()));
 }
 
 /// Kills the process at its first `renameat`, before that takes effect.

@@ -1,0 +1,70 @@
+//! The threads of a running server, on a small ring.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use farleaf_fabric::Region;
+use fastrand::Rng;
+
+use super::disk::Disk;
+use super::server::{OPTIONS, Server, Snapshot};
+use crate::memory::Memory;
+use crate::redo::{Dependencies, Recorder};
+use crate::storage::image::Image;
+use crate::storage::writers::Writers;
+
+fn start_writers(disk: &Disk) -> (Arc<Memory>, Writers) {
+    let Server { workload, checkpointer } = Server::start(disk, &mut Rng::with_seed(1)).unwrap();
+    let (memory, image) = (workload.memory, Image { ring: workload.ring, checkpointer });
+    let io_threads = rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
+    (memory.clone(), Writers::start(memory, image, 1, io_threads).unwrap())
+}
+
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition did not hold within 60 s");
+        std::thread::sleep(Duration::from_micros(50));
+    }
+}
+
+fn write_page(memory: &Memory, random: &mut Rng) {
+    let offset = random.u64(..OPTIONS.capacity_bytes / 4096) * 4096;
+    let address = farleaf_fabric::Address { region: Region::Data, offset };
+    let verb = farleaf_fabric::wire::Verb::Write { address, data: &[random.u8(..); 4096] };
+    Recorder::new(memory, memory.get_log().unwrap(), &mut Dependencies::default())
+        .execute_verb(verb, &mut Vec::new());
+}
+
+#[test]
+fn a_client_that_outruns_the_checkpoints_waits_and_loses_nothing() {
+    let (disk, random) = (Disk::new(None), &mut Rng::with_seed(2));
+    let (memory, writers) = start_writers(&disk);
+    let (log, mut wait_count) = (memory.get_log().unwrap(), 0);
+    for _ in 0..5000 {
+        wait_count += usize::from(log.is_full());
+        wait_until(|| !log.is_full());
+        write_page(&memory, random);
+    }
+    wait_until(|| log.get_durable_position() == log.get_end_position());
+    assert!(wait_count > 0 && writers.get_metrics().checkpoints.get() > 10);
+    assert!(writers.take_failure().is_none());
+    drop(writers);
+    disk.lose_power(random);
+    assert!(Server::start(&disk, random).unwrap().workload.confirmed == Snapshot::read(&memory));
+}
+
+#[test]
+fn nothing_is_confirmed_after_a_failed_write_even_if_the_disk_recovers() {
+    let (disk, random) = (Disk::new(None), &mut Rng::with_seed(2));
+    let (memory, mut writers) = start_writers(&disk);
+    let log = memory.get_log().unwrap();
+    let durable_position = log.get_durable_position();
+    disk.fail_after(Some(0));
+    write_page(&memory, random);
+    wait_until(|| writers.take_failure().is_some());
+    disk.fail_after(None);
+    write_page(&memory, random);
+    writers.stop();
+    assert_eq!(log.get_durable_position(), durable_position);
+}

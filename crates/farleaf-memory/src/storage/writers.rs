@@ -1,0 +1,257 @@
+//! The two threads of a running server: one writes the log, and the other the checkpoints.
+
+use std::io;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use farleaf_socket::start_thread;
+use rayon::ThreadPool;
+
+use super::checkpointer::{Checkpointer, Pacer};
+use super::image::Image;
+use super::log_ring::LogRing;
+use super::metrics::StorageMetrics;
+use super::root::LogPoint;
+use crate::memory::Memory;
+use crate::redo::RedoLog;
+
+/// Frames wait while this many bytes of records are not durable, which bounds the memory at a stalled disk.
+const MAX_UNSYNCED_BYTES: u64 = 16 << 20;
+/// The space for the headers and the padding of the blocks that are written while frames wait.
+const PADDING_RESERVE_BYTES: u64 = 1 << 20;
+/// A checkpoint begins when this share of the usable ring is used, and is paced to end at the second share.
+const CHECKPOINT_START_SHARE: f64 = 0.5;
+const CHECKPOINT_END_SHARE: f64 = 0.8;
+/// A checkpoint writes a batch at least this often, so that it ends even if the log does not grow.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(32);
+const PACING_INTERVAL: Duration = Duration::from_millis(1);
+/// After this time without a record, the log writer seals the log and notices a stop.
+const IDLE_INTERVAL: Duration = Duration::from_millis(50);
+const NO_PANIC: &str = "no thread panics with the state of the writers";
+
+struct State {
+    /// The offset of the block at which a replay would start.
+    head_offset: u64,
+    /// The end of the durable log.
+    tail: LogPoint,
+    /// The position that the checkpoint waits for.
+    awaited_position: u64,
+    is_checkpointing: bool,
+    is_stopping: bool,
+    failure: Option<io::Error>,
+}
+
+impl State {
+    fn get_used_bytes(&self) -> u64 {
+        self.tail.offset - self.head_offset
+    }
+}
+
+struct Shared {
+    memory: Arc<Memory>,
+    /// Frames wait while this much of the ring is used. The rest is for the frames that are running then,
+    /// because a checkpoint cannot end before their records are durable.
+    usable_bytes: u64,
+    state: Mutex<State>,
+    changed: Condvar,
+    metrics: StorageMetrics,
+}
+
+/// Dropping it stops the threads. An unfinished checkpoint is abandoned.
+pub(crate) struct Writers {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Writers {
+    /// `loop_count` is the number of event loops. The writes of a checkpoint run on `io_threads`.
+    pub(crate) fn start(
+        memory: Arc<Memory>,
+        Image { ring, checkpointer }: Image,
+        loop_count: usize,
+        io_threads: ThreadPool,
+    ) -> io::Result<Self> {
+        let root = checkpointer.get_root();
+        let reserve_bytes =
+            memory.get_options().get_max_log_overrun(loop_count) + PADDING_RESERVE_BYTES;
+        let state = State {
+            head_offset: root.replay_start.offset,
+            tail: ring.tail,
+            awaited_position: 0,
+            is_checkpointing: false,
+            is_stopping: false,
+            failure: None,
+        };
+        let shared = Arc::new(Shared {
+            memory,
+            usable_bytes: root.layout.log_bytes - reserve_bytes.min(root.layout.log_bytes / 2),
+            state: Mutex::new(state),
+            changed: Condvar::new(),
+            metrics: StorageMetrics::new(checkpointer.get_written_bytes().clone()),
+        });
+        shared.metrics.log_limit_bytes.set(shared.usable_bytes);
+        shared.update_state(|_| {});
+        let mut writers = Self { shared, threads: Vec::new() };
+        writers.start_thread("log-writer", |shared| shared.write_log(ring))?;
+        writers.start_thread("checkpointer", move |shared| {
+            shared.write_checkpoints(checkpointer, &io_threads)
+        })?;
+        Ok(writers)
+    }
+
+    /// A failed write may have dropped its data, so it is not repeated, and both threads end.
+    fn start_thread(
+        &mut self,
+        name: &str,
+        run: impl FnOnce(&Shared) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let shared = self.shared.clone();
+        self.threads.push(start_thread(name, move || shared.stop(run(&shared).err()))?);
+        Ok(())
+    }
+
+    pub(crate) fn get_metrics(&self) -> &StorageMetrics {
+        &self.shared.metrics
+    }
+
+    /// Returns the error that has ended the threads, once.
+    pub(crate) fn take_failure(&self) -> Option<io::Error> {
+        self.shared.lock_state().failure.take()
+    }
+
+    pub(crate) fn stop(&mut self) {
+        self.shared.stop(None);
+        // The panic of a thread was reported when it happened.
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
+    }
+}
+
+impl Drop for Writers {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+impl Shared {
+    fn get_log(&self) -> &RedoLog {
+        self.memory.get_log().expect("a server with an image has a log")
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(NO_PANIC)
+    }
+
+    fn get_used_share(&self, state: &State) -> f64 {
+        state.get_used_bytes() as f64 / self.usable_bytes as f64
+    }
+
+    /// Returns the state once `is_ready` holds, or an error once the threads must stop.
+    fn wait_until(&self, is_ready: impl Fn(&State) -> bool) -> io::Result<MutexGuard<'_, State>> {
+        let is_waiting = |state: &mut State| !(state.is_stopping || is_ready(state));
+        let state = self.changed.wait_while(self.lock_state(), is_waiting).expect(NO_PANIC);
+        if state.is_stopping { Err(io::ErrorKind::Interrupted.into()) } else { Ok(state) }
+    }
+
+    fn stop(&self, failure: Option<io::Error>) {
+        let mut state = self.lock_state();
+        if !std::mem::replace(&mut state.is_stopping, true) {
+            state.failure = failure;
+        }
+        self.changed.notify_all();
+    }
+
+    /// Applies `update`, and lets frames use the space of the ring that is free afterwards.
+    fn update_state(&self, update: impl FnOnce(&mut State)) {
+        let mut state = self.lock_state();
+        update(&mut state);
+        let free_bytes = self.usable_bytes.saturating_sub(state.get_used_bytes());
+        self.get_log().set_position_limit(state.tail.position + free_bytes.min(MAX_UNSYNCED_BYTES));
+        self.metrics.log_used_bytes.set(state.get_used_bytes());
+        // Most blocks concern no thread that waits.
+        let is_due = self.get_used_share(&state) >= CHECKPOINT_START_SHARE;
+        if state.awaited_position > 0 || (is_due && !state.is_checkpointing) {
+            self.changed.notify_all();
+        }
+    }
+
+    /// Each block has all records that were appended during the write of the previous one.
+    ///
+    /// A start takes an invalid last block for a torn write. So an empty block *seals* the log when it becomes
+    /// idle and at a stop, after which damage to any block with records is detected.
+    fn write_log(&self, mut ring: LogRing) -> io::Result<()> {
+        let (mut records, mut is_sealed) = (Vec::new(), false);
+        // Many small blocks could fill the reserve, so it takes only those that the checkpoint needs.
+        let may_write = |state: &State| {
+            state.get_used_bytes() < self.usable_bytes
+                || state.tail.position < state.awaited_position
+        };
+        while self.wait_until(may_write).is_ok() {
+            self.get_log().take_block(&mut records, IDLE_INTERVAL);
+            if !(is_sealed && records.is_empty()) {
+                self.write_block(&mut ring, &records)?;
+                is_sealed = records.is_empty();
+            }
+        }
+        if is_sealed { Ok(()) } else { self.write_block(&mut ring, &[]) }
+    }
+
+    fn write_block(&self, ring: &mut LogRing, records: &[u8]) -> io::Result<()> {
+        let (head_offset, started_at) = (self.lock_state().head_offset, Instant::now());
+        let byte_count = ring.append_block(records, head_offset)?;
+        let sync_time = started_at.elapsed();
+        self.get_log().confirm_position(ring.tail.position);
+        self.update_state(|state| state.tail = ring.tail);
+        self.metrics.sync_seconds.observe(sync_time.as_secs_f64());
+        self.metrics.log_written_bytes.inc_by(byte_count);
+        Ok(())
+    }
+
+    fn write_checkpoints(
+        &self,
+        mut checkpointer: Checkpointer,
+        io_threads: &ThreadPool,
+    ) -> io::Result<()> {
+        loop {
+            let mut state =
+                self.wait_until(|it| self.get_used_share(it) >= CHECKPOINT_START_SHARE)?;
+            state.is_checkpointing = true;
+            let tail_offset = state.tail.offset;
+            let mut pacer = LogPacer { shared: self, start_share: self.get_used_share(&state) };
+            drop(state);
+            io_threads
+                .install(|| checkpointer.write_checkpoint(&self.memory, tail_offset, &mut pacer))?;
+            self.update_state(|state| {
+                (state.head_offset, state.is_checkpointing) = (tail_offset, false);
+            });
+            self.changed.notify_all();
+            self.metrics.checkpoints.inc();
+        }
+    }
+}
+
+/// Spreads the writes of a checkpoint over the growth of the log, so that they delay its syncs little.
+struct LogPacer<'a> {
+    shared: &'a Shared,
+    start_share: f64,
+}
+
+impl Pacer for LogPacer<'_> {
+    fn wait_for_turn(&mut self, progress: f64) -> io::Result<()> {
+        let due_share = self.start_share + progress * (CHECKPOINT_END_SHARE - self.start_share);
+        let (due_share, started_at) = (due_share.min(CHECKPOINT_END_SHARE), Instant::now());
+        while self.shared.get_used_share(&*self.shared.wait_until(|_| true)?) < due_share
+            && started_at.elapsed() < MAX_BATCH_INTERVAL
+        {
+            thread::sleep(PACING_INTERVAL);
+        }
+        Ok(())
+    }
+
+    fn wait_for_log(&mut self) -> io::Result<u64> {
+        let position = self.shared.get_log().get_end_position();
+        self.shared.update_state(|state| state.awaited_position = position);
+        self.shared.wait_until(|state| state.tail.position >= position)?.awaited_position = 0;
+        Ok(position)
+    }
+}
