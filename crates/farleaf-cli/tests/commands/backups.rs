@@ -1,10 +1,13 @@
 //! `dump` and `restore` never damage a backup or newer data, unless they are told to.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::io::Write;
 use std::process::{Command, Stdio};
+use std::time::Duration;
+use std::{fs, thread};
 
+use farleaf::{Options, admin};
+use farleaf_launcher::list_addresses;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -326,4 +329,23 @@ fn a_restore_that_is_abandoned_stores_no_further_entry() {
     target.expect_refusal("restore --abandon", "no unfinished restore");
     target.write_file("index.dump", dump);
     target.expect_refusal("restore index.dump", "--overwrite");
+}
+
+/// The last step of a dump joins the pool again, and one attempt to join ends after 10 s.
+#[test]
+fn a_dump_waits_for_its_timeout_if_the_pool_stops_after_the_last_page() {
+    let mut site = Site::start(3, &create_entries(1, 1));
+    let options = Options::new(list_addresses(&site.pool.nodes)).with_timeout(TIMEOUT);
+    let size = thread::scope(|scope| {
+        let mut nodes = Some(&mut site.pool.nodes);
+        admin::dump_to_writer(&options, Vec::new(), Default::default(), |_| {
+            let nodes = nodes.take().expect("the dump has one page");
+            nodes.iter_mut().for_each(|node| node.pause());
+            scope.spawn(move || {
+                thread::sleep(Duration::from_secs(12));
+                nodes.iter_mut().for_each(|node| node.resume());
+            });
+        })
+    });
+    assert_eq!(size.unwrap().entry_count, 1);
 }

@@ -21,7 +21,7 @@ mod restore_target;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, panic, thread};
 
 use farleaf_fabric::Fabric;
@@ -43,7 +43,7 @@ use crate::options::validate_address;
 use crate::transport::Driver;
 use crate::{ConnectError, Error, Options, OptionsError, blocking};
 
-const FORMAT_RETRY_DELAY: Duration = Duration::from_millis(20);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// An allocation table covers 1 MiB of each copy.
 const MAX_SAMPLED_TABLES: usize = 4096;
 
@@ -139,7 +139,7 @@ pub fn format_pool(options: &Options) -> Result<(), AdminError> {
                     if !error.is_permanent() && fabric.get_time() < deadline => {}
                 result => return result,
             }
-            fabric.sleep(FORMAT_RETRY_DELAY).await;
+            fabric.sleep(RETRY_DELAY).await;
         }
     })
 }
@@ -251,7 +251,26 @@ pub fn recover_pool(
 }
 
 fn read_pool_history(options: &Options) -> Result<PoolHistory, AdminError> {
-    run_on_fabric(options, farleaf_tree::read_pool_history)
+    retry_until_timeout(options, || run_on_fabric(options, farleaf_tree::read_pool_history))
+}
+
+/// Repeats the idempotent `operation` while the pool is unavailable, for the timeout of `options`.
+fn retry_until_timeout<T>(
+    options: &Options,
+    operation: impl Fn() -> Result<T, AdminError>,
+) -> Result<T, AdminError> {
+    let started_at = Instant::now();
+    loop {
+        match operation() {
+            Err(
+                AdminError::Connect(ConnectError::Join(error))
+                | AdminError::Membership(MembershipError::Unavailable(error)),
+            ) if !error.is_permanent() && started_at.elapsed() < options.get_timeout() => {
+                thread::sleep(RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
 }
 
 fn connect_for_bulk_transfer(mut options: Options) -> Result<blocking::Client, AdminError> {

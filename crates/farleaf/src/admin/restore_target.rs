@@ -10,7 +10,9 @@ use farleaf_pool::cluster::{RestorePhase, RestoreState, swap_restore_state};
 use farleaf_tree::{KeyRange, KeyRangeSet, PoolHistory, RecoveryReport};
 
 use super::dump_format::DumpOrigin;
-use super::{AdminError, connect_for_bulk_transfer, read_pool_history, run_on_fabric};
+use super::{
+    AdminError, connect_for_bulk_transfer, read_pool_history, retry_until_timeout, run_on_fabric,
+};
 use crate::{ConnectError, Options};
 
 /// What a restore may change in a pool that has been written to.
@@ -172,8 +174,10 @@ impl RestoreTarget {
     fn set_state(&mut self, state: RestoreState) -> Result<(), AdminError> {
         let PoolHistory { pool_id, restore: expected, .. } = self.history;
         let is_set = state == expected
-            || run_on_fabric(&self.options, async |fabric, addresses| {
-                swap_restore_state(fabric, addresses, pool_id, expected, state).await
+            || retry_until_timeout(&self.options, || {
+                run_on_fabric(&self.options, async |fabric, addresses| {
+                    swap_restore_state(fabric, addresses, pool_id, expected, state).await
+                })
             })?;
         self.history.restore = state;
         if is_set { Ok(()) } else { Err(AdminError::Superseded) }
