@@ -43,10 +43,13 @@ def test_commands(cluster: Cluster, program: Path) -> None:
 def test_a_pipeline_is_resent_only_if_none_of_its_writes_applies(program: Path) -> None:
     with start_cluster(None) as cluster:
         client, keys = cluster.connect_client(), [f"key:{index:06}" for index in range(100_000)]
+        # These values leave too few shards empty for a reserve.
+        for index in range(1000):
+            client.set(f"large:{index}", bytes(60_000))
         commands = "".join(f"SET {key} {'x' * 100}\r\n" for key in keys)
         cluster.run_redis_tool("redis-cli", "--pipe", stdin=commands)
-        # After a drain and an eviction, some shards have no backup and take no writes.
-        cluster.run_program(EXECUTABLE, "drain", cluster.memory_servers.split(",")[-1])
+        # After a forced drain and an eviction, some shards have no backup and take no writes.
+        cluster.run_program(EXECUTABLE, "drain", "--force", cluster.memory_servers.split(",")[-1])
         with cluster.pause_memory_servers(1):
             writable, blocked = partition_keys(client, keys[::1000])
             # A second run of the insert would report that the key exists.

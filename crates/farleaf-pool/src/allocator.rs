@@ -4,6 +4,7 @@
 //! until the node is known to be linked, so a crash leaks nothing: recovery settles each claim.
 
 mod extent;
+mod open_shards;
 mod scarcity;
 
 use std::cell::{Cell, RefCell};
@@ -14,6 +15,7 @@ use std::time::Duration;
 use farleaf_fabric::{Notify, Purpose, Timestamp};
 use futures::future::join_all;
 
+use self::open_shards::OpenShards;
 use self::scarcity::Scarcity;
 use crate::layout::{GROUP_NODES, NodeId, Pointer};
 use crate::lock::Lock;
@@ -93,13 +95,15 @@ pub struct Allocator {
     /// Until then, only the avoided members are expected to have room.
     others_full_until: Cell<Timestamp>,
     scarcity: Scarcity,
+    open_shards: OpenShards,
     changed: Notify,
 }
 
 impl Allocator {
-    /// Starts the allocator.
-    pub fn start(session: Rc<Session>) -> Rc<Self> {
+    /// Starts the allocator. With `opens_all_shards` it keeps no shard empty.
+    pub fn start(session: Rc<Session>, opens_all_shards: bool) -> Rc<Self> {
         let allocator = Rc::new(Self {
+            open_shards: OpenShards::new(&session.lease, opens_all_shards),
             session,
             stock: RefCell::default(),
             claims: RefCell::default(),
@@ -219,6 +223,9 @@ impl Allocator {
 
     /// Returns whether `pointer` has not been freed.
     pub async fn check_allocated(&self, pointer: Pointer) -> bool {
+        if !self.session.has_node(pointer.node) {
+            return false;
+        }
         let offset = get_entry_offset(pointer.node);
         let entry = self.session.read(pointer.node.get_table(), offset, ENTRY_BYTES).wait().await;
         TableEntry::decode(&entry).is_allocated_as(pointer)
@@ -347,9 +354,7 @@ impl Allocator {
         self.search_tables(count, reserve, true, 1).await
     }
 
-    /// Reads the used counts of ever more tables, from a random start, until they have `min_total` free
-    /// nodes together, and returns one with room. A table whose shard is being copied or moved is the last
-    /// choice, since a claim waits for it.
+    /// Returns a table with room in the open shards, and opens more of them while they are crowded.
     async fn search_tables(
         &self,
         count: usize,
@@ -357,7 +362,30 @@ impl Allocator {
         includes_avoided: bool,
         min_total: usize,
     ) -> Option<NodeId> {
-        let table_count = self.session.count_tables();
+        loop {
+            let shard_count = self.open_shards.get_count();
+            let search =
+                self.search_shards(shard_count, count, reserve, includes_avoided, min_total);
+            let table = search.await;
+            if table.is_some() || !self.open_shards.open_more(shard_count) {
+                return table;
+            }
+        }
+    }
+
+    /// Reads the used counts of ever more tables of the first `shard_count` shards, from a random start, until they have `min_total` free
+    /// nodes together, and returns one with room. A table whose shard is being copied or moved is the last
+    /// choice, since a claim waits for it. Returns `None` early if more shards should be opened.
+    async fn search_shards(
+        &self,
+        shard_count: usize,
+        count: usize,
+        reserve: u32,
+        includes_avoided: bool,
+        min_total: usize,
+    ) -> Option<NodeId> {
+        let geometry = self.session.lease.configuration.geometry;
+        let table_count = (geometry.get_first_node(shard_count).0 / GROUP_NODES) as usize;
         let first = self.session.fabric.choose_index(table_count);
         // A stride that is a large prime visits every table, and different shards in turn.
         let get_table = |step: usize| {
@@ -365,7 +393,7 @@ impl Allocator {
             NodeId(index as u32 * GROUP_NODES)
         };
         let (mut probed_count, mut best, mut has_foreign_claims) = (0, None, false);
-        let mut total = 0;
+        let (mut total, mut usable_count) = (0, 0);
         while probed_count < table_count {
             let end = (probed_count * 4 + PROBE_COUNT).min(table_count);
             let probe = |table| (table, self.session.read(table, 0, 8));
@@ -375,6 +403,7 @@ impl Allocator {
                     && (includes_avoided || !self.session.is_node_avoided(table))
             };
             let probes: Vec<_> = tables.filter(is_usable).map(probe).collect();
+            usable_count += probes.len();
             for (table, read) in probes {
                 let word = read.wait().await.get_word(0);
                 let (used_count, claimed_count) = (word as u32, (word >> 32) as usize);
@@ -387,6 +416,9 @@ impl Allocator {
                 if available > 0 && best.is_none_or(|(best_score, _)| score > best_score) {
                     best = Some((score, table));
                 }
+            }
+            if self.open_shards.is_crowded(shard_count, usable_count, total) {
+                return None;
             }
             if let Some(((true, _), table)) = best.filter(|_| total >= min_total) {
                 return Some(table);

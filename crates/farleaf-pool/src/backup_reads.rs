@@ -97,7 +97,7 @@ impl Session {
         offset: usize,
         length: usize,
     ) -> Option<PendingRead> {
-        let backup = self.get_shard(node).backup;
+        let backup = self.has_node(node).then(|| self.get_shard(node).backup)?;
         let witness = self.avoidance.get_witness(backup.member);
         let witness =
             witness.filter(|_| !self.avoidance.is_member_avoided(backup.member.into()))?;

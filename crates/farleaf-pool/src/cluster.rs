@@ -37,6 +37,7 @@ mod report;
 mod restoration;
 mod restore_state;
 mod risk;
+mod shrinking;
 mod slots;
 mod slowness;
 mod starts;
@@ -47,10 +48,14 @@ mod suspicion;
 mod transfers;
 mod unrevoked;
 mod upkeep;
+mod usage;
 mod veto;
 
 pub(crate) use self::contact::sleep_randomly;
-pub use admin::{add_server, drain_server, join_with_timeout, replace_server, restore_backups};
+pub use admin::{
+    add_server, drain_server, force_drain_server, join_with_timeout, replace_server,
+    restore_backups,
+};
 pub use avoidance::Avoidance;
 pub use configuration::{Configuration, LossRecord, Member, Replica, Shard};
 pub use error::{AdminError, ChangeError, FormatError, JoinError, RecoveryError, SessionEnd};
@@ -58,6 +63,7 @@ pub use format::format;
 pub(crate) use heartbeat::wait_for_tick_within;
 pub use joiner::{Joiner, observe};
 pub use lease::Lease;
+pub(crate) use metadata::ZERO_WORD;
 pub use pool_identity::PoolIdentity;
 pub use recovery::{Damage, Recovery, Survivors};
 pub use restore_state::{RestorePhase, RestoreState, swap_restore_state};

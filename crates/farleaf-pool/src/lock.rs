@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use farleaf_fabric::{Address, LeaseId, Purpose, ReplyData, SeededBug, Ticket};
 
+use crate::cluster::ZERO_WORD;
 use crate::commit_marks::{MARK_BITS, is_commit_mark};
 use crate::layout::{NODE_BYTES, NodeId};
 use crate::lock_list::{ListedRecord, Record};
@@ -111,10 +112,14 @@ impl Session {
 
     /// Posts a read of the lock word of `node`, which is 0 if the node is unlocked.
     pub fn read_lock_word(&self, node: NodeId) -> Ticket {
-        self.get_link(self.get_shard(node).primary).read(self.locate_lock_word(node), 8)
+        let address = if self.has_node(node) { self.locate_lock_word(node) } else { ZERO_WORD };
+        self.get_link(self.get_shard(node).primary).read(address, 8)
     }
 
     fn swap_lock_word(&self, node: NodeId, expected: u64, new: u64) -> Ticket {
+        if !self.has_node(node) {
+            return self.read_lock_word(node);
+        }
         let link = self.get_link(self.get_shard(node).primary);
         link.compare_and_swap(self.locate_lock_word(node), expected, new)
     }

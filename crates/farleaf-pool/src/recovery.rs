@@ -373,6 +373,9 @@ impl Session {
 
     /// Returns the nodes that the ended lease `id` has claimed in the table at `table_node`.
     async fn list_claims(&self, table_node: NodeId, id: LeaseId) -> Vec<Pointer> {
+        if !self.has_node(table_node) {
+            return Vec::new();
+        }
         // Entries that `id` owns change only when they are settled, so no lock is needed to read.
         let table = Table::decode(&self.read(table_node, 0, NODE_BYTES).wait().await);
         Table::list_nodes(table_node)

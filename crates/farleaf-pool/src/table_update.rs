@@ -54,7 +54,10 @@ impl Session {
         changes: Vec<(Pointer, NodeState)>,
         claimant: Option<LeaseId>,
     ) {
-        self.update_table(table_node, move |table| apply_states(table, &changes, claimant)).await;
+        if self.has_node(table_node) {
+            let update = move |table: &mut Table| apply_states(table, &changes, claimant);
+            self.update_table(table_node, update).await;
+        }
     }
 
     /// Runs `update` under the lock of `table_node`, after all earlier updates of this session.

@@ -120,9 +120,8 @@ pub(crate) struct Scheduler {
 pub(crate) fn is_timeout(result: &OperationResult) -> bool {
     matches!(
         result,
-        Err(Error::NotApplied(Cause::Timeout)
-            | Error::OutcomeUnknown(Cause::Timeout)
-            | Error::Incomplete(Cause::Timeout))
+        Err(Error::NotApplied(cause) | Error::OutcomeUnknown(cause) | Error::Incomplete(cause))
+            if cause.is_timeout()
     )
 }
 

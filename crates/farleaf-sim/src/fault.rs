@@ -1,6 +1,6 @@
 //! The faults of a random run, and how each is injected and healed.
 
-use farleaf_pool::cluster::{add_server, drain_server, replace_server};
+use farleaf_pool::cluster::{add_server, force_drain_server, replace_server};
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
@@ -178,7 +178,7 @@ impl Fault {
                 let new_address = network.add_server().get_address();
                 let (host, _) = network.spawn_task(async move |fabric| match self {
                     Self::DrainServer(old) => {
-                        drain_server(&fabric, &addresses, &old.get_address()).await
+                        force_drain_server(&fabric, &addresses, &old.get_address()).await
                     }
                     Self::ReplaceServer(old) => {
                         replace_server(&fabric, &addresses, &old.get_address(), &new_address).await

@@ -98,6 +98,8 @@ impl Plan {
             sync_time: Duration::from_micros(choose(random, &[20, 300, 300, 2000])),
             log_bytes: choose(random, &[64 << 10, 256 << 10, 4 << 20]),
         });
+        // The other runs leave the last shards empty, so that drains remove them.
+        engine.opens_all_shards = worker_count.is_multiple_of(2);
         Self {
             cluster: ClusterOptions {
                 network: NetworkOptions {

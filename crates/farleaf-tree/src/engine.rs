@@ -349,6 +349,7 @@ impl Engine {
             self.worker.cache.replace(Cache::new(self.worker.options.cache_bytes));
             self.worker.is_preloaded.set(false);
         }
+        self.worker.pending.lacks_backup.set(!lease.configuration.has_all_backups());
         let tasks = TaskSet::new(self.fabric.clone());
         let supervisor = Supervisor::new(self.joiner.clone(), lease.clone());
         let session = Session::start(lease.clone(), supervisor.clone(), tasks.get_spawner());

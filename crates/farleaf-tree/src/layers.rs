@@ -68,7 +68,7 @@ impl Layers {
         previous_lease: Option<LeaseId>,
     ) -> Rc<Self> {
         let context = Context::new(worker, session.clone());
-        let allocator = Allocator::start(session.clone());
+        let allocator = Allocator::start(session.clone(), context.worker.options.opens_all_shards);
         let (inbox, outbox) = (Inbox::start(session.clone()), Outbox::start(session));
         let routes = Routes::new(context.clone());
         let admission = Admission::new(context.clone());

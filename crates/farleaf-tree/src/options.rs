@@ -41,6 +41,9 @@ pub struct EngineOptions {
     /// Avoids random memory servers as if they were slow, so that tests show that no verdict breaks a
     /// promise (journal/slow-servers.md). It only costs time, so leave it off otherwise.
     pub avoids_random_members: bool,
+    /// Allocates nodes in all shards from the start, so that a small test has the placement of a well filled
+    /// pool (journal/returning-shards.md). A drain then finds no empty shard, so leave it off otherwise.
+    pub opens_all_shards: bool,
 }
 
 impl Default for EngineOptions {
@@ -57,6 +60,7 @@ impl Default for EngineOptions {
             restore: RestoreAccess::default(),
             max_node_entries: None,
             avoids_random_members: false,
+            opens_all_shards: false,
         }
     }
 }

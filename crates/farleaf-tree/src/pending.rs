@@ -122,6 +122,8 @@ pub(crate) struct PendingTable {
     outcome_timeout: Duration,
     /// No write in flight has an earlier `started_at`. Each search for timeouts makes it exact.
     earliest_write_start: Cell<Option<Timestamp>>,
+    /// Whether a shard has no backup in the latest session.
+    pub(crate) lacks_backup: Cell<bool>,
     state: RefCell<State>,
 }
 
@@ -132,8 +134,8 @@ impl PendingTable {
         outcome_timeout: Option<Duration>,
     ) -> Self {
         let outcome_timeout = outcome_timeout.unwrap_or(timeout);
-        let (earliest_write_start, state) = Default::default();
-        Self { fabric, timeout, outcome_timeout, earliest_write_start, state }
+        let (earliest_write_start, lacks_backup, state) = Default::default();
+        Self { fabric, timeout, outcome_timeout, earliest_write_start, lacks_backup, state }
     }
 
     pub(crate) fn set_refusals(&self, lost_ranges: Option<Rc<LostRanges>>, awaits_restore: bool) {
@@ -394,11 +396,19 @@ impl PendingTable {
             }
             is_expired
         });
-        expired.iter().for_each(|&id| self.fail(id, Cause::Timeout));
+        expired.iter().for_each(|&id| self.fail(id, self.get_timeout_cause(id)));
         if self.get_request_count() == 0 {
             self.state.borrow_mut().requests = SlotTable::default();
         }
         !expired.is_empty()
+    }
+
+    fn get_timeout_cause(&self, id: RequestId) -> Cause {
+        let is_write = |request: Ref<'_, Request>| Lane::for_request(&request) == Lane::Write;
+        match self.lacks_backup.get() && self.get_request(id).is_some_and(is_write) {
+            true => Cause::BackupTimeout,
+            false => Cause::Timeout,
+        }
     }
 
     /// Fails the requests whose tags `is_cancelled` selects, and returns whether there were any.

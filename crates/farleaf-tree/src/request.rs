@@ -270,6 +270,11 @@ pub enum Cause {
     PoolFull,
     #[error("the write needs a shard that has no backup until a memory server returns or is added")]
     NoBackup,
+    #[error(
+        "the operation timed out while shards have no backup, and take no writes until a memory \
+         server returns or is added"
+    )]
+    BackupTimeout,
     #[error("the pool no longer exists, since all of its memory servers have lost their data")]
     PoolLost,
     #[error("the key range is lost: `farleaf recover` lists such ranges")]
@@ -280,6 +285,13 @@ pub enum Cause {
     Closed,
     #[error("the operation was cancelled, because its client has left or the server stops")]
     Cancelled,
+}
+
+impl Cause {
+    /// Returns whether the operation has reached its timeout.
+    pub fn is_timeout(self) -> bool {
+        matches!(self, Self::Timeout | Self::BackupTimeout)
+    }
 }
 
 /// A finished request.

@@ -58,13 +58,17 @@ pub(crate) struct DrainArguments {
     /// A member or an evicted server, as `farleaf status` names it
     #[arg(value_name = "ADDR", value_parser = parse_address)]
     address: String,
+    /// Drain even if the loss of another server would then leave shards without a backup
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     pool: PoolArguments,
 }
 
 impl DrainArguments {
     pub(crate) fn run(self) -> Result<()> {
-        admin::drain_server(&self.pool.create_options()?, &self.address)?;
+        let drain = if self.force { admin::force_drain_server } else { admin::drain_server };
+        drain(&self.pool.create_options()?, &self.address)?;
         print_line(format!("drained {}, which can be stopped", self.address))
     }
 }

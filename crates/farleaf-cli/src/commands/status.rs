@@ -34,9 +34,7 @@ impl Arguments {
         let options = self.pool.create_options()?;
         let Some(interval) = self.watch else {
             let status = admin::get_status(&options)?;
-            let has_all_data =
-                status.lost_ranges == 0 && !status.is_stopped && !status.is_restoring;
-            return self.output.print_verdict(&status, StatusText(&status), has_all_data);
+            return self.output.print_verdict(&status, StatusText(&status), status.is_healthy());
         };
         let separator = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
         loop {
@@ -74,6 +72,14 @@ impl Display for StatusText<'_> {
             writeln!(
                 formatter,
                 "data         LOST: {count} key ranges, listed by `farleaf recover`"
+            )?;
+        }
+        if status.shards_without_backup > 0 {
+            let count = status.shards_without_backup;
+            writeln!(
+                formatter,
+                "writes       BLOCKED: {count} shards have no backup: restart a lost memory server, or \
+                 add one"
             )?;
         }
         writeln!(formatter, "redundancy   {}", describe_redundancy(status))?;
@@ -129,9 +135,6 @@ fn describe_redundancy(status: &Status) -> String {
         format!("DEGRADED: {degraded_shards} of {shards} shards have fewer than two copies");
     if *copying_shards > 0 {
         text += &format!("; {copied_shards} of {} are copied", copied_shards + copying_shards);
-    }
-    if status.shards_without_backup > 0 {
-        text += &format!("; {} wait for another memory server", status.shards_without_backup);
     }
     text
 }

@@ -76,9 +76,9 @@ impl Allocator {
             }
             _ => 0,
         };
-        let mut probes = Vec::new();
+        let (mut probes, shard_count) = (Vec::new(), self.open_shards.get_count());
         for shared_count in (0..=2).rev() {
-            let shards = configuration.shards.iter().enumerate();
+            let shards = configuration.shards[..shard_count].iter().enumerate();
             let indexes: Vec<_> =
                 shards.filter(|it| count_shared(it.1) == shared_count).map(|it| it.0).collect();
             for _ in (0..PROBE_COUNT).filter(|_| !indexes.is_empty()) {
@@ -91,9 +91,10 @@ impl Allocator {
                 }
             }
         }
-        let mut best = None;
+        let (mut best, probe_count, mut free_count) = (None, probes.len(), 0);
         for (table, read) in probes {
             let used_count = read.wait().await.get_word(0) as u32;
+            free_count += GROUP_CAPACITY.saturating_sub(used_count) as usize;
             let available =
                 (GROUP_CAPACITY.saturating_sub(used_count + RESERVED_NODES) as usize).min(count);
             if available >= MIN_NODE_COUNT.min(count)
@@ -101,6 +102,12 @@ impl Allocator {
             {
                 best = Some((available, table));
             }
+        }
+        // The tables near `neighbor` fill up first, so they are no fair sample.
+        if best.is_none_or(|(available, _)| available < count)
+            && self.open_shards.is_crowded(shard_count, probe_count, free_count)
+        {
+            self.open_shards.open_more(shard_count);
         }
         best.map(|(_, table)| table)
     }

@@ -13,8 +13,7 @@ use farleaf_fabric::{Epoch, Fabric};
 use futures::future::{Either, select};
 
 use super::admission::{check_usable_link, prepare_admission, prepare_readmission};
-use super::change::Change;
-use super::configuration::{Configuration, EvictedServer};
+use super::change::{Change, Room};
 use super::contact::Contact;
 use super::error::{AdminError, ChangeError, JoinError};
 use super::heartbeat::TICK;
@@ -53,27 +52,49 @@ pub async fn add_server(
 }
 
 /// Moves every replica off the member at `address` and removes it, after which it can be stopped.
-/// For the address of an evicted server, it stops the pool from admitting that server again. Both
-/// fail if fewer than three members would remain, or a shard would have no backup.
+/// For the address of an evicted server, it stops the pool from admitting that server again.
 ///
-/// Shards are never removed, so this uses the room that is reserved for a lost server.
+/// It first removes as many empty shards as leave the other members a reserve. It fails if too few are
+/// empty, or fewer than three members would remain.
 pub async fn drain_server(
     fabric: &Rc<Fabric>,
     addresses: &[String],
     address: &str,
+) -> Result<(), AdminError> {
+    run_drain(fabric, addresses, address, Room::Reserve).await
+}
+
+/// As [`drain_server`], and gives the reserve up if too few shards are empty. It still fails if a shard
+/// would have no backup.
+pub async fn force_drain_server(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    address: &str,
+) -> Result<(), AdminError> {
+    run_drain(fabric, addresses, address, Room::Backups).await
+}
+
+async fn run_drain(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    address: &str,
+    min_room: Room,
 ) -> Result<(), AdminError> {
     let (joiner, mut was_known) = (Joiner::new(fabric.clone(), addresses.to_vec()), false);
     let plan_step = async |lease: &Lease| {
         if std::mem::replace(&mut was_known, true) && !is_known(lease, address) {
             return Ok(Step::Done);
         }
-        plan_drain(lease, address)
+        if is_drain_running(lease, address) {
+            return Ok(Step::Wait);
+        }
+        lease.prepare_drain(address, min_room).await.map(Step::Propose)
     };
     run_steps(&joiner, plan_step).await
 }
 
 /// Adds the server at `new_address` without adding shards, and drains the one at `old_address`.
-/// The room that is reserved for a lost server remains. Repeating a finished replacement succeeds.
+/// If the new server is smaller, that drain needs a reserve like [`drain_server`]. Repeating a finished replacement succeeds.
 ///
 /// It fails if the new server is evicted before the end, and then starts no further drain.
 pub async fn replace_server(
@@ -98,20 +119,21 @@ pub async fn replace_server(
     };
     run_steps(&joiner, plan_step).await?;
     let plan_step = async |lease: &Lease| {
-        if lease.configuration.find_address(new_address).is_none() {
+        let Some(new_index) = lease.configuration.find_address(new_address) else {
             return Err(ChangeError::ReplacementEvicted { address: new_address.to_owned() }.into());
-        }
+        };
         // An evicted server leaves nothing to drain, and the new one gets its share by rebalancing.
         match is_known(lease, old_address) {
-            true => plan_drain(lease, old_address),
+            true if is_drain_running(lease, old_address) => Ok(Step::Wait),
+            true => prepare_replacement(lease, old_address, new_index).await.map(Step::Propose),
             false => Ok(wait_for_plan(lease)),
         }
     };
     run_steps(&joiner, plan_step).await
 }
 
-/// Readmits the evicted servers that answer, for as long as a shard has no backup, and returns when the
-/// new backups are complete. A pool in which every shard has a backup is not changed.
+/// Readmits the evicted servers that answer, or else removes empty shards, for as long as a shard has no backup.
+/// Returns when the new backups are complete. A pool in which every shard has a backup is not changed.
 ///
 /// Compute servers do the same. A recovery needs it since none may run, and since a rebuild of the tree
 /// outdates the replicas on the former members, which were the second copies of those shards.
@@ -125,11 +147,13 @@ pub async fn restore_backups(fabric: &Rc<Fabric>, addresses: &[String]) -> Resul
     // A server that is evicted again must not keep this call from returning.
     let last_epoch = lease.configuration.epoch;
     let plan_step = async |lease: &Lease| {
-        let Configuration { evicted_servers, .. } = &*lease.configuration;
-        let is_needed = |evicted: &&EvictedServer| {
-            evicted.epoch <= last_epoch && !lease.configuration.has_all_backups()
-        };
-        for evicted in evicted_servers.iter().filter(is_needed) {
+        let configuration = &lease.configuration;
+        if configuration.seal.is_some() {
+            return Ok(Step::Wait);
+        } else if configuration.has_all_backups() {
+            return Ok(Step::Done);
+        }
+        for evicted in configuration.evicted_servers.iter().filter(|it| it.epoch <= last_epoch) {
             let location = joiner.locate_evicted(lease, evicted).await;
             if check_usable_link(lease, &location).await == Ok(true)
                 && let Ok(change) = prepare_readmission(lease, &evicted.address, &location).await
@@ -137,7 +161,10 @@ pub async fn restore_backups(fabric: &Rc<Fabric>, addresses: &[String]) -> Resul
                 return Ok(Step::Propose(change));
             }
         }
-        Ok(Step::Done)
+        let Some(seal) = configuration.plan_seal(None, Room::Backups) else {
+            return Ok(Step::Done);
+        };
+        Ok(lease.prepare_seal(seal).await?.map_or(Step::Done, Step::Propose))
     };
     run_steps(&joiner, plan_step).await
 }
@@ -206,14 +233,30 @@ async fn plan_addition(
     }
 }
 
-fn plan_drain(lease: &Lease, address: &str) -> Result<Step, AdminError> {
+/// Returns whether `address` is draining, or the next change may start a drain.
+fn is_drain_running(lease: &Lease, address: &str) -> bool {
     let configuration = &lease.configuration;
-    if configuration.find_address(address).is_some_and(|it| configuration.members[it].is_draining) {
-        return Ok(Step::Wait);
+    configuration.seal.is_some()
+        || configuration
+            .find_address(address)
+            .is_some_and(|it| configuration.members[it].is_draining)
+}
+
+/// Returns the change that drains `old_address` onto the member at `new_index`. Only a smaller server can
+/// reduce the reserve.
+async fn prepare_replacement(
+    lease: &Lease,
+    old_address: &str,
+    new_index: usize,
+) -> Result<Change, AdminError> {
+    let (configuration, members) = (&lease.configuration, &lease.configuration.members);
+    let is_larger = |index: usize| members[index].extent_count > members[new_index].extent_count;
+    if configuration.find_address(old_address).is_some_and(is_larger) {
+        return lease.prepare_drain(old_address, Room::Reserve).await;
     }
-    let change = Change::Drain { address: address.to_owned() };
+    let change = Change::Drain { address: old_address.to_owned() };
     configuration.apply(&change)?;
-    Ok(Step::Propose(change))
+    Ok(change)
 }
 
 /// Holds one lease per epoch, and consults `plan_step` in each once its transfers are complete.

@@ -3,6 +3,7 @@
 mod backups;
 mod former;
 mod recovery;
+mod shrinking;
 
 use std::collections::BTreeSet;
 
@@ -11,9 +12,10 @@ use farleaf_fabric::{Epoch, FormatLevel, Incarnation};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::recovery::{MAX_SUCCESSORS, Successor};
+pub(super) use self::shrinking::Room;
 use super::configuration::{
     Configuration, EvictedServer, LossRecord, MAX_ADDRESS_BYTES, MAX_EVICTED_ADDRESSES,
-    MAX_MEMBERS, MAX_SHARDS, MIN_MEMBERS, Member, Purpose, Replica, Role, Shard, Transfer,
+    MAX_MEMBERS, MAX_SHARDS, MIN_MEMBERS, Member, Purpose, Replica, Role, Seal, Shard, Transfer,
 };
 use super::error::ChangeError;
 use super::metadata::MAX_SCRATCH_SLOTS;
@@ -28,8 +30,8 @@ const MAX_STAGED_SHARDS: usize = 2048;
 
 /// The difference between one configuration and the next.
 ///
-/// `Admit`, `Readmit`, `Grow`, `Drain` and `Advance` are *planned*. Their proposer has seen every transfer complete, apart
-/// from precopies, so they also finish the current batch of moves.
+/// `Admit`, `Readmit`, `Grow`, `Drain`, `Advance`, `SealShards` and `ReturnShards` are *planned*. Their proposer
+/// has seen every transfer complete, apart from precopies, so they also finish the current batch of moves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Change {
     /// Removes a member. Its proposer has seen a complete backup for each of its primaries.
@@ -72,6 +74,10 @@ pub(super) enum Change {
     Relocate { moves: Vec<(u8, u8)> },
     /// A step of a restore from a dump.
     SetRestoreState(RestoreState),
+    /// Stops the allocation of nodes in the last shards, for one epoch.
+    SealShards(Seal),
+    /// Removes the sealed shards. Its proposer has seen them empty, under a lease of this epoch.
+    ReturnShards,
 }
 
 impl Change {
@@ -123,6 +129,8 @@ impl Configuration {
             is_rebalancing: false,
             is_growing: false,
             restore: RestoreState::default(),
+            seal: None,
+            peak_shard_count: 0,
         };
         for (address, info) in servers {
             configuration.add_member(address, info)?;
@@ -135,6 +143,7 @@ impl Configuration {
     /// Returns the next configuration. A proposer proposes only a change that this accepts.
     pub(super) fn apply(&self, change: &Change) -> Result<Self, ChangeError> {
         let mut next = Self { epoch: self.get_next_epoch(), level3_body: None, ..self.clone() };
+        let seal = next.seal.take();
         match change {
             Change::Evict { address } => next.evict_member(address)?,
             Change::Reinstate => next.reinstate_member(),
@@ -176,6 +185,12 @@ impl Configuration {
                         transfer.to_move().expect("precopies have no other transfer beside them");
                 }
             }
+            Change::SealShards(seal) => {
+                next.finish_transfers();
+                next.transfers.clear();
+                next.seal = Some(seal.clone());
+            }
+            Change::ReturnShards => next.return_shards(&seal.expect("the proposer has a seal"))?,
             Change::Relocate { moves } => next.relocate_members(moves),
             &Change::SetRestoreState(state) => next.restore = state,
             Change::Stop { address } => next.newer_server = Some(address.clone()),
@@ -207,6 +222,7 @@ impl Configuration {
                 | Change::Grow
                 | Change::Drain { .. }
                 | Change::Advance
+                | Change::ReturnShards
         );
         if next.transfers.is_empty() && is_planned {
             next.plan_transfers();
@@ -375,7 +391,7 @@ impl Configuration {
         member: usize,
     ) -> Replica {
         let (target, is_dirty) = extents.assign_extent(&mut self.members, member);
-        if is_dirty || purpose != Purpose::Clear {
+        if is_dirty || purpose != Purpose::Clear || shard < self.peak_shard_count {
             self.transfers.push(Transfer { shard, purpose, target, epoch: self.epoch, is_dirty });
         }
         target
@@ -412,7 +428,7 @@ impl Configuration {
     }
 
     /// Reserves extents for up to `limit` new shards. The shards are appended only after both
-    /// replicas hold zeros, so that a new shard never has a single complete copy.
+    /// replicas are cleared, so that a new shard never has a single complete copy.
     fn stage_shards(&mut self, limit: usize) {
         let mut extents = Extents::new(self);
         for members in Load::new(self).plan_new_shards(self.geometry, limit) {

@@ -131,7 +131,7 @@ pub(super) enum Purpose {
     Precopy(Role),
     /// The target gets the dirty groups of its precopy, and takes this role in the next configuration.
     Move(Role),
-    /// The target is a replica of a staged shard, and is filled with zeros.
+    /// The target is a replica of a staged shard, and gets empty tables.
     Clear,
     /// The target is the primary of a shard that has lost all copies, and gets empty tables.
     Reset,
@@ -239,6 +239,16 @@ pub(super) struct RecoveryState {
     pub(super) has_repeated_loss: bool,
 }
 
+/// The shards that the next change removes if they have no allocated node. No session of this epoch
+/// allocates one in them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Seal {
+    /// The shards from this index on are sealed.
+    pub(super) first_shard: usize,
+    /// The address whose drain starts with their removal.
+    pub(super) drained_address: Option<String>,
+}
+
 /// The nodes in which a recovery has listed the data that has no copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LossRecord {
@@ -266,7 +276,7 @@ pub struct Configuration {
     pub geometry: Geometry,
     /// The members. An index is valid in this epoch only.
     pub members: Vec<Member>,
-    /// The shards. Later epochs may append shards, and never remove one.
+    /// The shards. Later epochs may append shards, and remove empty ones from the end.
     pub shards: Vec<Shard>,
     /// It exists until the operator accepts the loss.
     pub loss_record: Option<LossRecord>,
@@ -289,6 +299,9 @@ pub struct Configuration {
     pub(super) is_growing: bool,
     /// The progress of restores from a dump.
     pub restore: RestoreState,
+    pub(super) seal: Option<Seal>,
+    /// The largest number of shards before a removal, or 0. Stale pointers may lead to all of those.
+    pub(super) peak_shard_count: usize,
 }
 
 impl Configuration {
@@ -305,6 +318,11 @@ impl Configuration {
     /// Returns whether every shard has a second replica, which may be incomplete.
     pub fn has_all_backups(&self) -> bool {
         self.shards.iter().all(Shard::has_backup)
+    }
+
+    /// Returns the number of shards in which this epoch allocates nodes.
+    pub(crate) fn count_unsealed_shards(&self) -> usize {
+        self.seal.as_ref().map_or(self.shards.len(), |it| it.first_shard.min(self.shards.len()))
     }
 
     /// Returns a complete replica of each shard, unless all are on members for which `is_missing`
@@ -381,10 +399,11 @@ impl Configuration {
         self.members.len() / 2 + 1
     }
 
-    /// Returns whether a drain, a rebalancing or a growth needs another configuration.
+    /// Returns whether a drain, a rebalancing, a growth or a seal needs another configuration.
     pub(super) fn has_unfinished_plan(&self) -> bool {
         self.is_rebalancing
             || self.is_growing
+            || self.seal.is_some()
             || !self.staged_shards.is_empty()
             || self.members.iter().any(|member| member.is_draining)
     }

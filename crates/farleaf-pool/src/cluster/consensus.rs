@@ -220,6 +220,8 @@ fn get_event_name(change: &Change) -> &'static str {
         Change::Admit { .. } | Change::Readmit { .. } => "admission_chosen",
         Change::Drain { .. } => "drain_chosen",
         Change::Advance | Change::Grow | Change::StartMoves { .. } => "advance_chosen",
+        Change::SealShards(_) => "seal_chosen",
+        Change::ReturnShards => "return_chosen",
         Change::Relocate { .. } => "relocation_chosen",
         Change::Stop { .. } => "stop_chosen",
         Change::SetRestoreState(_) => "restore_step_chosen",

@@ -135,13 +135,23 @@ impl GroupCopy<'_> {
             // shard start at a random generation.
             Purpose::Reset if !fabric.has_bug(SeededBug("reuse-generations")) => {
                 let generation = 1 + fabric.choose_index(Pointer::MAX_GENERATION as usize) as u32;
-                let entry = TableEntry { generation, state: NodeState::Free };
-                Table::list_nodes(self.table).for_each(|node| table.set_entry(node, entry));
+                table = self.create_empty_table(generation);
                 table.set_reset_epoch(self.lease.configuration.epoch);
+            }
+            Purpose::Clear if !fabric.has_bug(SeededBug("reuse-generations")) => {
+                let generation = self.lease.configuration.get_renewed_generation(self.transfer);
+                table = self.create_empty_table(generation.unwrap_or(0));
             }
             Purpose::Reset | Purpose::Clear => {}
         }
         Ok(table)
+    }
+
+    fn create_empty_table(&self, generation: u32) -> Table {
+        let (mut table, entry) =
+            (Table::default(), TableEntry { generation, state: NodeState::Free });
+        Table::list_nodes(self.table).for_each(|node| table.set_entry(node, entry));
+        table
     }
 
     /// Posts the writes that give the target `table`, the nodes of the source, and zero lock words.
@@ -155,9 +165,10 @@ impl GroupCopy<'_> {
         if is_dirty || table != Table::default() {
             link.write(geometry.locate_image(target.extent, self.table), table.as_bytes());
         }
-        // Pointers do lead to the nodes of a lost shard, and the extent may have held that shard before.
-        if is_dirty && purpose == Purpose::Reset && !fabric.has_bug(SeededBug("keep-reset-images"))
-        {
+        // Pointers do lead to the nodes of a lost or removed shard, and the extent may have held that shard before.
+        let has_stale_pointers = purpose == Purpose::Reset
+            || self.lease.configuration.get_renewed_generation(self.transfer).is_some();
+        if is_dirty && has_stale_pointers && !fabric.has_bug(SeededBug("keep-reset-images")) {
             for node in Table::list_nodes(self.table) {
                 link.write(geometry.locate_image(target.extent, node), &[0; NODE_BYTES]);
             }

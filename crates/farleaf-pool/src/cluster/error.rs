@@ -166,6 +166,11 @@ pub enum ChangeError {
     DrainRunning { address: String },
     #[error("the other memory servers have no room for the shards of {address}")]
     NoRoom { address: String },
+    #[error(
+        "without {address}, the loss of a memory server would leave shards without a backup, which \
+         take no writes: add a server first, or run `farleaf drain --force {address}`"
+    )]
+    NoReserve { address: String },
     #[error("memory server {address} holds the only complete copy of a shard")]
     OnlyCopy { address: String },
     #[error(

@@ -117,6 +117,14 @@ impl Load {
         }
     }
 
+    fn count_move(&mut self, shards: &[Shard], planned: PlannedMove) {
+        let shard = &shards[planned.shard];
+        let mut members = [shard.primary, shard.backup].map(Replica::get_member_index);
+        self.count_shard(members[0], members[1], -1);
+        members[usize::from(planned.role == Role::Backup)] = planned.destination;
+        self.count_shard(members[0], members[1], 1);
+    }
+
     pub(super) fn get_replica_count(&self, member: usize) -> u64 {
         self.replica_counts[member]
     }
@@ -274,6 +282,15 @@ impl Load {
             .collect()
     }
 
+    /// Returns the load after the drain of `member`, which keeps its index and has no extent, or `None` if
+    /// the other members have no room.
+    pub(super) fn remove_member(mut self, shards: &[Shard], member: usize) -> Option<Self> {
+        let moves = self.clone().plan_drain(shards, member, usize::MAX)?;
+        moves.into_iter().for_each(|planned| self.count_move(shards, planned));
+        self.extent_counts[member] = 0;
+        Some(self)
+    }
+
     /// Returns whether a member has less than [`MIN_PRIMARY_PERCENT`] of its share of the primaries.
     fn lacks_primaries(&self) -> bool {
         let [primary_total, extent_total] =
@@ -321,11 +338,7 @@ struct Rebalancing<'a> {
 
 impl Rebalancing<'_> {
     fn add_move(&mut self, planned: PlannedMove) {
-        let shard = &self.shards[planned.shard];
-        let mut members = [shard.primary, shard.backup].map(Replica::get_member_index);
-        self.load.count_shard(members[0], members[1], -1);
-        members[usize::from(planned.role == Role::Backup)] = planned.destination;
-        self.load.count_shard(members[0], members[1], 1);
+        self.load.count_move(self.shards, planned);
         self.free_counts[planned.destination] -= 1;
         self.moves.push(planned);
     }

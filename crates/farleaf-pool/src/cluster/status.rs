@@ -3,7 +3,6 @@
 use std::rc::Rc;
 
 use farleaf_fabric::Fabric;
-use farleaf_fabric::wire::WORD_BYTES;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -15,9 +14,9 @@ use super::error::JoinError;
 use super::heartbeat::TICK;
 use super::joiner::Joiner;
 use super::lease::PartialLease;
-use super::metadata::wait_for_verb;
 use super::placement::Load;
-use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId};
+use super::usage::count_used_nodes;
+use crate::layout::{GROUP_NODES, NODE_BYTES};
 
 /// The number of times that [`get_status`] starts again because the epoch changed.
 const MAX_RESTARTS: u32 = 16;
@@ -101,6 +100,21 @@ pub struct Status {
     pub used_bytes: u64,
     /// Size of all shards, which is the limit of `used_bytes`.
     pub capacity_bytes: u64,
+}
+
+impl Status {
+    /// Returns whether the pool serves reads and writes of every key. That is not so while a shard has no
+    /// backup, or a member is missing whose shards have no room on the others.
+    pub fn is_healthy(&self) -> bool {
+        let is_missing = |member: &MemberStatus| {
+            matches!(member.state, MemberState::Unreachable | MemberState::Restarted)
+        };
+        !self.is_stopped
+            && !self.is_restoring
+            && self.lost_ranges == 0
+            && self.shards_without_backup == 0
+            && (self.has_reserve || !self.memory_servers.iter().any(is_missing))
+    }
 }
 
 /// Returns the status of the pool that `addresses` lead to. It works while members are
@@ -240,32 +254,4 @@ async fn read_status(
                 .min(shards.len() as u64 * shard_bytes),
         capacity_bytes: 2 * shards.len() as u64 * shard_bytes,
     })
-}
-
-/// Returns `stride` times the used counts of one in `stride` allocation tables of `shard`, or 0 if it
-/// is unreachable. The sampled positions differ between shards.
-async fn count_used_nodes(
-    lease: &PartialLease,
-    shard: usize,
-    stride: usize,
-) -> Result<u64, JoinError> {
-    let (geometry, replicas) = (lease.configuration.geometry, lease.configuration.shards[shard]);
-    let reachable = [replicas.primary, replicas.backup]
-        .into_iter()
-        .find_map(|replica| Some((replica, lease.get_link(replica.get_member_index())?)));
-    let Some((replica, link)) = reachable else { return Ok(0) };
-    let first = geometry.get_first_node(shard).0;
-    let tickets: Vec<_> = (first..first + geometry.get_shard_nodes())
-        .step_by(GROUP_NODES as usize)
-        .skip(shard % stride)
-        .step_by(stride)
-        .map(|table| link.read(geometry.locate_image(replica.extent, NodeId(table)), WORD_BYTES))
-        .collect();
-    let mut used_count = 0;
-    for ticket in tickets {
-        // The high half of the word counts the claimed nodes.
-        let count = wait_for_verb(link, ticket).await?.get_word(0) as u32;
-        used_count += u64::from(count.min(GROUP_NODES));
-    }
-    Ok(used_count * stride as u64)
 }

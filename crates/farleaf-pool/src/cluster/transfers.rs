@@ -149,12 +149,15 @@ impl Transfers {
 
     #[inline]
     pub(super) fn is_writable(&self, node: NodeId) -> bool {
-        self.is_writable[self.lease.configuration.geometry.get_shard(node)].get()
+        // No write follows a stale pointer into a removed shard, so none has to wait.
+        self.is_writable
+            .get(self.lease.configuration.geometry.get_shard(node))
+            .is_none_or(Cell::get)
             || self.requested_groups.borrow().get(&node.get_table()) == Some(&true)
     }
 
     pub(super) fn is_promoted_and_uncopied(&self, node: NodeId) -> bool {
-        self.is_promoted[self.lease.configuration.geometry.get_shard(node)]
+        self.is_promoted.get(self.lease.configuration.geometry.get_shard(node)) == Some(&true)
             && !self.is_writable(node)
     }
 

@@ -9,12 +9,12 @@ use std::time::Duration;
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Notify, SeededBug};
 use futures::FutureExt;
-use futures::future::{Either, join_all, select, try_join3, try_join4};
+use futures::future::{Either, join_all, select, try_join4};
 
 use super::acceptor::AcceptorState;
 use super::admission::{check_usable_link, prepare_readmission};
 use super::avoidance::Avoidance;
-use super::change::Change;
+use super::change::{Change, Room};
 use super::configuration::{Configuration, EvictedServer, Transfer};
 use super::contact::{count_live_leases, sleep_randomly};
 use super::error::{AdminError, JoinError, SessionEnd};
@@ -33,7 +33,7 @@ use super::veto::check_vetoed;
 /// The mean time between two looks at the transfers, by any workers.
 const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_TRANSFER_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// The mean time between two probes of the evicted addresses, by any workers.
+/// The mean time between two probes of the evicted addresses or of the last shards, by any workers.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// A planned change stops the writes of each worker until the last one has noticed it. So a worker
 /// that has posted [`MIN_BUSY_VERB_COUNT`] verbs since its last look does not wait for a tick.
@@ -229,11 +229,12 @@ impl Upkeep {
 
     async fn maintain_pool(&self, joiner: &Joiner) -> Result<Infallible, JoinError> {
         let veto = joiner.veto.maintain_report(joiner, &self.lease).map(Ok);
-        try_join3(veto, self.advance_plan(joiner), self.readmit_servers(joiner)).await?;
+        let (plan, readmission) = (self.advance_plan(joiner), self.readmit_servers(joiner));
+        try_join4(veto, plan, readmission, self.make_room_for_backups()).await?;
         std::future::pending().await
     }
 
-    /// Completes the transfers, and then proposes the next step of a drain, a rebalancing or a growth.
+    /// Completes the transfers, and then proposes the next step of a drain, a rebalancing, a growth or a seal.
     async fn advance_plan(&self, joiner: &Joiner) -> Result<(), JoinError> {
         let (fabric, configuration) = (&self.lease.fabric, &self.lease.configuration);
         let started_at = fabric.get_time();
@@ -248,7 +249,10 @@ impl Upkeep {
                 self.wait_for_turn(interval, MAX_TRANSFER_POLL_INTERVAL).await?;
             }
         }
-        if configuration.has_unfinished_plan() {
+        if let Some(seal) = &configuration.seal {
+            self.wait_for_turn(8 * fabric.get_round_trip(), Duration::MAX).await?;
+            self.propose_unless_proposing(self.lease.prepare_return(seal).await?);
+        } else if configuration.has_unfinished_plan() {
             let starts_moves = configuration.transfers.first().is_some_and(Transfer::is_precopy);
             if !configuration.has_moves() {
                 self.wait_between_batches(joiner, starts_moves, fabric.get_time() - started_at)
@@ -319,6 +323,24 @@ impl Upkeep {
             }
         }
         Ok(())
+    }
+
+    /// Proposes to seal the last shards once they are empty, if their extents would give every other shard a backup.
+    async fn make_room_for_backups(&self) -> Result<(), JoinError> {
+        let configuration = &self.lease.configuration;
+        if configuration.has_all_backups() || configuration.seal.is_some() {
+            return Ok(());
+        }
+        self.wait_for_transfers().await;
+        self.wait_for_turn(PROBE_INTERVAL, Duration::MAX).await?;
+        let Some(seal) = configuration.plan_seal(None, Room::Backups) else { return Ok(()) };
+        loop {
+            if let Some(change) = self.lease.prepare_seal(seal.clone()).await? {
+                self.propose_unless_proposing(change);
+                return Ok(());
+            }
+            self.wait_for_turn(PROBE_INTERVAL, Duration::MAX).await?;
+        }
     }
 
     /// Declares the members ready once the pool can lose any one of them.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::{JoinError, MemberState, Recovery, drain_server, get_status, observe};
+use farleaf_pool::cluster::{
+    JoinError, MemberState, Recovery, force_drain_server, get_status, observe,
+};
 use farleaf_sim::{Crash, Cut, Network, NetworkOptions, RequiredEvent, ServerId, Slowdown};
 
 use crate::harness::{Pool, milliseconds};
@@ -168,7 +170,7 @@ fn a_drain_empties_the_server_that_runs_at_its_address() {
     for prefix in ["memory-", "memory-0"] {
         let mut pool = create_exchanged_pool();
         let addresses: Vec<_> = (0..4).map(|index| format!("{prefix}{index}")).collect();
-        let drain = async move |fabric| drain_server(&fabric, &addresses, "memory-0").await;
+        let drain = async move |fabric| force_drain_server(&fabric, &addresses, "memory-0").await;
         pool.network.run_task(drain).unwrap();
         pool.network.kill_server(ServerId(0));
         let status = pool.get_status();
@@ -183,7 +185,8 @@ fn a_former_member_that_answers_first_keeps_no_process_out() {
     for address_count in [1, 4] {
         let mut pool = Pool::new(1, 4, NetworkOptions::default());
         let addresses = pool.get_addresses();
-        let drain = async move |fabric| drain_server(&fabric, &addresses, &addresses[0]).await;
+        let drain =
+            async move |fabric| force_drain_server(&fabric, &addresses, &addresses[0]).await;
         pool.network.run_task(drain).unwrap();
         add_delay(&mut pool, &[1, 2, 3].map(ServerId));
         pool.servers.truncate(address_count);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::{add_server, drain_server};
+use farleaf_pool::cluster::{add_server, force_drain_server};
 use farleaf_sim::{Cluster, ClusterOptions, KeyOrder, Load, WorkloadShape};
 use fastrand::Rng;
 
@@ -30,7 +30,7 @@ fn adding_and_draining_under_load_fails_no_request() {
         let new_address = cluster.network.add_server().get_address();
         let (host, result) = cluster.network.spawn_task(async move |fabric| {
             add_server(&fabric, &addresses, &new_address).await?;
-            drain_server(&fabric, &addresses, &addresses[0]).await
+            force_drain_server(&fabric, &addresses, &addresses[0]).await
         });
         load.budget = usize::MAX;
         let timeout = Duration::from_secs(20);

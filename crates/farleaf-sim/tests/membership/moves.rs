@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::{
-    AdminError, ChangeError, JoinError, add_server, drain_server, replace_server,
+    AdminError, ChangeError, JoinError, add_server, force_drain_server, replace_server,
 };
 use farleaf_sim::{Crash, NetworkOptions, ServerId};
 
@@ -19,7 +19,7 @@ fn run_add(pool: &mut Pool, server: ServerId) -> Result<(), AdminError> {
 fn run_drain(pool: &mut Pool, server: ServerId) -> Result<(), AdminError> {
     let addresses = pool.get_addresses();
     pool.network.run_task(async move |fabric| {
-        drain_server(&fabric, &addresses, &server.get_address()).await
+        force_drain_server(&fabric, &addresses, &server.get_address()).await
     })
 }
 
@@ -195,8 +195,9 @@ fn a_drain_survives_a_crash_and_a_lost_server_at_any_time() {
 fn a_server_that_is_evicted_during_its_drain_is_readmitted_if_the_pool_needs_it() {
     let mut pool = Pool::with_workers(1, 4, 1);
     let addresses = pool.get_addresses();
-    let (host, result) =
-        pool.network.spawn_task(async move |it| drain_server(&it, &addresses, &addresses[0]).await);
+    let (host, result) = pool
+        .network
+        .spawn_task(async move |it| force_drain_server(&it, &addresses, &addresses[0]).await);
     pool.wait_for_workers(|_, it| {
         it.get_configuration().is_some_and(|it| it.members[0].is_draining)
     });

@@ -1,7 +1,7 @@
 //! Random sequences of faults and membership changes, with one lost server at a time.
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::{add_server, drain_server};
+use farleaf_pool::cluster::{add_server, force_drain_server};
 use farleaf_sim::{Crash, Cut, NetworkOptions};
 use fastrand::Rng;
 
@@ -47,7 +47,8 @@ fn run_scenario(seed: u64, seeded_bug: Option<SeededBug>) -> u32 {
             0 => pool.network.restart_server(server),
             1 => pool.network.set_server_paused(server, true),
             2 if server_count > 3 => {
-                let drain = async move |fabric| drain_server(&fabric, &addresses, &address).await;
+                let drain =
+                    async move |fabric| force_drain_server(&fabric, &addresses, &address).await;
                 admin = Some(pool.network.spawn_task(drain).0);
             }
             _ => pool.network.kill_server(server),

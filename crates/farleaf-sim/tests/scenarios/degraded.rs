@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::drain_server;
+use farleaf_pool::cluster::force_drain_server;
 use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, WorkloadShape};
 use farleaf_tree::{Bytes, Entries, KeyRange, Request};
@@ -16,6 +16,8 @@ use crate::support::{
 };
 
 const KEY_COUNT: u64 = 24_000;
+/// A pool with few nodes would otherwise remove its empty shards, and give all others a backup.
+const KEEP_EMPTY_SHARDS: SeededBug = SeededBug("keep-empty-shards");
 
 fn create_cluster(seed: u64) -> (Cluster, HostId) {
     let mut options = create_options(Some(8), 32);
@@ -30,7 +32,7 @@ fn create_cluster(seed: u64) -> (Cluster, HostId) {
 /// Uses up the reserve by a drain, and then loses a server.
 fn remove_backups(cluster: &mut Cluster) {
     let addresses = cluster.engine_options.memory_servers.clone();
-    let drain = async move |fabric| drain_server(&fabric, &addresses, &addresses[0]).await;
+    let drain = async move |fabric| force_drain_server(&fabric, &addresses, &addresses[0]).await;
     cluster.run_task(drain).unwrap();
     let server = cluster.get_servers()[1];
     cluster.network.kill_server(server);
@@ -342,14 +344,16 @@ fn random_workloads_keep_no_lock_without_backups_and_recover_with_them() {
         let mut random = Rng::with_seed(seed);
         let mut options = create_options([Some(4), Some(16), None][random.usize(..3)], 16);
         options.server_count = 4;
-        options.network.jitter_percent = 100;
+        (options.network.jitter_percent, options.network.seeded_bug) =
+            (100, Some(KEEP_EMPTY_SHARDS));
         options.engine.timeout = Duration::from_millis(400);
         let mut cluster = Cluster::new(seed, options);
         cluster.connect_workers(3);
         let mut load = Load::new(WorkloadShape::generate(&mut random), 3, random.fork());
         load.run_requests(&mut cluster, 500);
         let addresses = cluster.engine_options.memory_servers.clone();
-        let drain = async move |fabric| drain_server(&fabric, &addresses, &addresses[0]).await;
+        let drain =
+            async move |fabric| force_drain_server(&fabric, &addresses, &addresses[0]).await;
         cluster.run_task(drain).unwrap();
         load.budget = 500;
         load.run_for(&mut cluster, Duration::from_millis(random.u64(..20)));
@@ -371,11 +375,12 @@ fn reads_pass_an_inner_node_that_a_crash_left_unreadable_in_a_shard_without_a_ba
     let mut event = RequiredEvent::new("unreadable_node_kept");
     for (verb_count, server_index) in (0..100).flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
         let mut options = create_options(Some(4), 3);
-        options.server_count = 4;
+        (options.server_count, options.network.seeded_bug) = (4, Some(KEEP_EMPTY_SHARDS));
         let mut cluster = Cluster::new(1, options);
         let addresses = cluster.engine_options.memory_servers.clone();
         let servers = cluster.get_servers();
-        let drain = async move |fabric| drain_server(&fabric, &addresses, &addresses[0]).await;
+        let drain =
+            async move |fabric| force_drain_server(&fabric, &addresses, &addresses[0]).await;
         cluster.run_task(drain).unwrap();
         let victim = cluster.connect_worker();
         load_entries(&mut cluster, victim, 0..16);
@@ -397,7 +402,7 @@ fn reads_pass_an_inner_node_that_a_crash_left_unreadable_in_a_shard_without_a_ba
 fn a_drain_succeeds_with_a_round_trip_of_100_ms() {
     let (mut cluster, _) = create_cluster(1);
     let addresses = cluster.engine_options.memory_servers.clone();
-    let drain = async move |fabric| drain_server(&fabric, &addresses, &addresses[0]).await;
+    let drain = async move |fabric| force_drain_server(&fabric, &addresses, &addresses[0]).await;
     let (host, result) = cluster.network.spawn_task(drain);
     cluster.network.set_host_delay(host, Duration::from_millis(100));
     cluster.wait_for_exit(&[host]);

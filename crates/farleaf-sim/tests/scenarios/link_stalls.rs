@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use farleaf_pool::cluster::{drain_server, replace_server};
+use farleaf_pool::cluster::{force_drain_server, replace_server};
 use farleaf_sim::requests::{create_delete, create_put};
 use farleaf_sim::{
     Cluster, Crash, Cut, Direction, KeyOrder, LOCK_RECOVERY_TIME, Load, WorkloadShape,
@@ -199,8 +199,9 @@ fn a_move_is_not_complete_before_its_rollback() {
         let (addresses, servers) =
             (cluster.engine_options.memory_servers.clone(), cluster.get_servers());
         let primary = cluster.network.list_lock_words()[0].server;
-        let drain =
-            async move |fabric| drain_server(&fabric, &addresses, &primary.get_address()).await;
+        let drain = async move |fabric| {
+            force_drain_server(&fabric, &addresses, &primary.get_address()).await
+        };
         let (mover, _) = cluster.network.spawn_task(drain.clone());
         cluster.wait_until(|it| it.network.get_event_count("move_rolled_back_locks") > 0);
         let (server, direction) =

@@ -51,6 +51,7 @@ mod scarce_nodes;
 mod scratch_slots;
 mod server_faults;
 mod short_lived_workers;
+mod shrinking;
 mod skewed_writers;
 mod slow_movers;
 mod slow_replication;

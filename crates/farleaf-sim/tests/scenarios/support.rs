@@ -19,6 +19,7 @@ pub const SCATTERED_LEAVES: SeededBug = SeededBug("reverse-new-nodes");
 pub fn create_options(max_node_entries: Option<usize>, capacity_mib: u64) -> ClusterOptions {
     let mut options = ClusterOptions::default();
     options.engine.max_node_entries = max_node_entries;
+    options.engine.opens_all_shards = true;
     options.network.memory.capacity_bytes = capacity_mib << 20;
     options
 }

@@ -209,10 +209,19 @@ pub fn add_server(options: &Options, address: &str) -> Result<(), AdminError> {
 }
 
 /// Moves all data off the member at `address` and removes it from the pool, without lowering the copy
-/// count. It uses the room that is reserved for a lost server, which [`replace_server`] does not.
+/// count. The pool gives up as many empty shards as leave the other members a reserve for a lost server.
+/// If too few are empty, it fails with [`ChangeError::NoReserve`].
 pub fn drain_server(options: &Options, address: &str) -> Result<(), AdminError> {
     run_on_fabric(options, async |fabric, addresses| {
         cluster::drain_server(fabric, addresses, address).await
+    })
+}
+
+/// As [`drain_server`], and gives the reserve up if too few shards are empty. The loss of a server then
+/// leaves shards without a backup, which take no writes.
+pub fn force_drain_server(options: &Options, address: &str) -> Result<(), AdminError> {
+    run_on_fabric(options, async |fabric, addresses| {
+        cluster::force_drain_server(fabric, addresses, address).await
     })
 }
 
@@ -233,7 +242,7 @@ pub fn replace_server(
 /// none. Requests for those fail with [`Error::DataLost`] until a call accepts the loss. A pool that
 /// has all of its members and shards is not changed.
 ///
-/// If shards then have no room for a backup, it readmits the evicted servers that answer.
+/// If shards then have no room for a backup, it readmits the evicted servers that answer, or removes empty shards.
 pub fn recover_pool(
     options: &Options,
     recovery_options: RecoveryOptions,

@@ -1,8 +1,9 @@
-//! Crashes in a pool whose shards have no room for all backups.
+//! Drains and crashes in a pool whose shards have no room for all backups.
 
+use redis::Commands;
 use serde_json::Value;
 
-use super::SavingPool;
+use super::{KEY_COUNT, SavingPool};
 use crate::support::*;
 
 const LARGE_VALUE_COUNT: usize = 900;
@@ -37,4 +38,27 @@ fn recover_readmits_the_evicted_servers_so_that_the_next_crash_loses_no_key() {
     pool.assert_entries("first");
     let count = pool.pool.run(&["scan", "--prefix=large:", "--count"]);
     assert_eq!(count.trim(), LARGE_VALUE_COUNT.to_string());
+}
+
+#[test]
+fn a_drain_without_a_reserve_needs_force_and_a_crash_then_fails_status_and_writes() {
+    let mut pool = SavingPool::start_with_capacity(4, 16 << 20);
+    let client = pool.pool.connect_client();
+    let entries = (0..LARGE_VALUE_COUNT).map(|index| (format!("large:{index}"), [7; 16_000]));
+    client.put_many(entries).unwrap();
+    client.close();
+    let address = pool.pool.nodes[0].get_address();
+    pool.pool.create_command(&["drain", address]).expect_failure(1, "drain --force");
+    pool.pool.run(&["drain", "--force", address]);
+    assert!(pool.pool.run(&["status"]).contains("no room to re-replicate"));
+
+    pool.pool.nodes[1].kill();
+    let servers = pool.pool.start_resp_servers(1);
+    wait_until("the server is evicted", || get_status(&pool)["shards_without_backup"] != 0);
+    let output = run_to_exit(&mut pool.pool.create_command(&["status"]), 1);
+    assert!(String::from_utf8_lossy(&output.stdout).contains("BLOCKED"), "{output:?}");
+    let mut client = redis::Client::open(format!("redis://{}", servers[0].get_address())).unwrap();
+    let mut keys = (0..KEY_COUNT).step_by(10).map(|index| format!("key:{index:06}"));
+    let error = keys.find_map(|key| client.set::<_, _, ()>(key, "value").err()).unwrap();
+    assert!(error.to_string().contains("no backup"), "{error}");
 }

@@ -88,6 +88,7 @@ fn is_move(transfer: &Transfer) -> bool {
 fn plan_step(configuration: &Configuration) -> Change {
     match configuration.transfers.first().is_some_and(Transfer::is_precopy) {
         true => Change::StartMoves { move_count: 5 },
+        false if configuration.seal.is_some() => Change::ReturnShards,
         false => Change::Advance,
     }
 }
@@ -198,10 +199,15 @@ fn random_changes_of_unequal_servers_keep_two_copies() {
         assert!(Load::new(&pool).has_reserve() && !pool.shards.is_empty(), "seed {seed}");
         for index in 10..50 {
             let member = random.usize(..pool.members.len());
-            let change = match random.u8(..6) {
+            let change = match random.u8(..7) {
                 0 => create_eviction(&pool, member),
                 1 => Change::Drain { address: pool.members[member].address.clone() },
                 2 => create_admission(index, random.u64(2..40) << 20, random.bool()),
+                3 => {
+                    let address = random.bool().then_some(&pool.members[member].address[..]);
+                    let seal = pool.plan_seal(address, Room::Backups);
+                    seal.map_or(plan_step(&pool), Change::SealShards)
+                }
                 _ => plan_step(&pool),
             };
             let had_reserve = Load::new(&pool).has_reserve();
@@ -209,6 +215,27 @@ fn random_changes_of_unequal_servers_keep_two_copies() {
             assert!(!had_reserve || pool.shards.iter().all(Shard::has_backup), "seed {seed}");
         }
         finish_plan(pool);
+    }
+}
+
+#[test]
+fn a_drain_removes_the_fewest_shards_that_leave_a_reserve() {
+    for seed in 0..100 {
+        let mut random = Rng::with_seed(seed);
+        let capacities: Vec<_> = (0..random.usize(4..9)).map(|_| random.u64(8..60) << 20).collect();
+        let pool = create_pool(&capacities);
+        let address = &pool.members[random.usize(..capacities.len())].address;
+        let seal = pool.plan_seal(Some(address), Room::Reserve).unwrap();
+        let has_reserve_after = |first_shard| {
+            let change = Change::SealShards(Seal { first_shard, ..seal.clone() });
+            let drained =
+                pool.apply(&change).unwrap().apply(&Change::ReturnShards).map(finish_plan);
+            drained
+                .is_ok_and(|it| it.find_address(address).is_none() && Load::new(&it).has_reserve())
+        };
+        assert!(has_reserve_after(seal.first_shard), "seed {seed}");
+        let is_whole = seal.first_shard == pool.shards.len();
+        assert!(is_whole || !has_reserve_after(seal.first_shard + 1), "seed {seed}");
     }
 }
 

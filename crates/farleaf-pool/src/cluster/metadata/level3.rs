@@ -60,6 +60,8 @@ pub(super) fn decode_configuration(body: &[u8]) -> Option<Configuration> {
         former_members: stored.former_members,
         is_rebalancing: stored.is_rebalancing,
         is_growing: stored.is_growing,
+        seal: None,
+        peak_shard_count: 0,
         restore: Default::default(),
     })
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::Call;
 use farleaf_fabric::{Epoch, SeededBug};
-use farleaf_pool::cluster::{RecoveryRisk, drain_server};
+use farleaf_pool::cluster::{RecoveryRisk, force_drain_server};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, RequiredEvent, ServerId};
 use farleaf_tree::{Error, RecoveryOptions, Response, recover_pool};
@@ -242,7 +242,8 @@ fn a_recovery_finds_a_member_that_was_evicted_during_its_drain() {
     let (mut cluster, worker) = create_pool(1, 5, None);
     let (addresses, lease) =
         (cluster.engine_options.memory_servers.clone(), cluster.get_lease(worker));
-    let drain = async move |fabric| _ = drain_server(&fabric, &addresses, &addresses[0]).await;
+    let drain =
+        async move |fabric| _ = force_drain_server(&fabric, &addresses, &addresses[0]).await;
     let (host, _) = cluster.network.spawn_task(drain);
     cluster.wait_until(|cluster| cluster.get_lease(worker).is_some_and(|it| Some(it) != lease));
     cluster.network.kill_host(host, Crash::Immediate);
