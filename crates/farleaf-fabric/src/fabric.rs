@@ -49,7 +49,6 @@ pub struct Fabric {
     /// By address: until when a connection waited for the first DNS lookup of its name.
     first_lookup_ends: RefCell<BTreeMap<String, Timestamp>>,
     events: RefCell<BTreeMap<&'static str, u64>>,
-    enabled_bug: Cell<Option<SeededBug>>,
     task_interruption_permille: Cell<u32>,
     pub(crate) time_slice: TimeSlice,
 }
@@ -65,7 +64,6 @@ impl Fabric {
             paths: RefCell::default(),
             first_lookup_ends: RefCell::default(),
             events: RefCell::default(),
-            enabled_bug: Cell::new(None),
             task_interruption_permille: Cell::new(0),
             time_slice: TimeSlice::default(),
         })
@@ -209,13 +207,13 @@ impl Fabric {
     /// Returns whether `bug` is enabled. It is constant `false` without the `seeded-bugs` feature.
     #[inline]
     pub fn has_bug(&self, bug: SeededBug) -> bool {
-        SeededBug::ARE_COMPILED && self.enabled_bug.get() == Some(bug)
+        self.shared.has_bug(bug)
     }
 
     /// Enables `bug`.
     #[cfg(feature = "seeded-bugs")]
     pub fn enable_bug(&self, bug: SeededBug) {
-        self.enabled_bug.set(Some(bug));
+        self.shared.enabled_bug.set(Some(bug));
     }
 
     /// Makes each [`TaskSet`](crate::TaskSet) leave ready tasks for its next poll, at `permille` of the

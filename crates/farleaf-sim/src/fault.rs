@@ -4,7 +4,7 @@ use farleaf_pool::cluster::{add_server, force_drain_server, replace_server};
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
-use crate::network::{Crash, Cut, Direction, HostId, Image, ServerId};
+use crate::network::{Crash, Cut, Direction, HostId, Image, Network, ServerId};
 use crate::workload::choose;
 
 const CRASHES: [Crash; 3] = [Crash::Immediate, Crash::Process, Crash::Machine];
@@ -46,6 +46,8 @@ pub(crate) enum Fault {
     StopAllServers,
     /// The members whose index has its bit in the mask lose power, and resume when healed.
     CrashServers(u64),
+    /// The disks of those members stall. When healed, they lose power and resume at once.
+    StallAndCrashServers(u64),
     /// The server runs, and none of its syncs completes.
     StallDisk(ServerId),
     PauseServer(ServerId),
@@ -62,6 +64,8 @@ pub(crate) struct Injection {
     cuts: Vec<Cut>,
     /// The servers that have stopped, with what they have saved.
     images: Vec<(ServerId, Option<Image>)>,
+    /// The servers that lose power when the fault heals, unless they are down.
+    stalled_servers: Vec<ServerId>,
     /// A host that exits by itself: a membership command or a closing worker.
     pub(crate) exiting_host: Option<HostId>,
 }
@@ -76,7 +80,9 @@ impl Fault {
         let has_disks = cluster.network.options.disk.is_some();
         let faults: &[Self] = match class {
             FaultClass::Restart if has_disks && random.u8(..4) > 0 => {
-                &[Self::CrashServers(u64::MAX), Self::CrashServers(random.u64(..))]
+                let masks = [u64::MAX, random.u64(..), 1 << random.u8(..3)];
+                let mask = choose(random, &masks);
+                &[Self::CrashServers(mask), Self::StallAndCrashServers(mask)]
             }
             FaultClass::Memory if has_disks && random.u8(..6) == 0 => &[Self::StallDisk(server)],
             FaultClass::Compute => &[
@@ -162,11 +168,13 @@ impl Fault {
                 }
             }
             Self::CrashServers(mask) => {
-                for (index, server) in servers.into_iter().enumerate() {
-                    if mask >> index & 1 == 1 && network.get_memory(server).is_some() {
-                        injection.images.push((server, network.crash_server(server)));
-                    }
+                for server in select_running_servers(network, servers, mask) {
+                    injection.images.push((server, network.crash_server(server)));
                 }
+            }
+            Self::StallAndCrashServers(mask) => {
+                injection.stalled_servers = select_running_servers(network, servers, mask);
+                injection.stalled_servers.iter().for_each(|&it| network.set_disk_stalled(it, true));
             }
             Self::StallDisk(server) => network.set_disk_stalled(server, true),
             Self::PauseServer(server) => network.set_server_paused(server, true),
@@ -196,6 +204,10 @@ impl Fault {
         tracing::info!(time = cluster.network.get_time().0, "healing {self:?}");
         let network = &mut cluster.network;
         injection.cuts.iter().for_each(|&cut| network.heal_cut(cut));
+        for server in select_running_servers(network, injection.stalled_servers.clone(), u64::MAX) {
+            let image = network.crash_server(server);
+            network.resume_server(server, image.as_ref());
+        }
         for (server, image) in &injection.images {
             network.resume_server(*server, image.as_ref());
         }
@@ -210,6 +222,15 @@ impl Fault {
             _ => {}
         }
     }
+}
+
+/// Returns those of `servers` that run, and whose index has its bit in `mask`.
+fn select_running_servers(network: &Network, servers: Vec<ServerId>, mask: u64) -> Vec<ServerId> {
+    let chosen = servers.into_iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1);
+    chosen
+        .map(|(_, server)| server)
+        .filter(|&server| network.get_memory(server).is_some())
+        .collect()
 }
 
 pub(crate) fn choose_crash(random: &mut Rng) -> Crash {

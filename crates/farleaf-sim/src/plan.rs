@@ -100,12 +100,16 @@ impl Plan {
         });
         // The other runs leave the last shards empty, so that drains remove them.
         engine.opens_all_shards = worker_count.is_multiple_of(2);
+        // In a smaller slot the mailboxes begin within the bytes that the log covers.
+        let scratch_slot_bytes =
+            disk.map_or(network.memory, |_| MemoryOptions::default()).scratch_slot_bytes;
         Self {
             cluster: ClusterOptions {
                 network: NetworkOptions {
                     server_link,
                     task_interruption_permille,
                     disk,
+                    memory: MemoryOptions { scratch_slot_bytes, ..network.memory },
                     ..network
                 },
                 server_count,

@@ -104,3 +104,16 @@ fn seeds_catch_an_old_or_incomplete_image() {
         assert!(!run_seeds(0..MAX_SEEDS, Some(bug)).failures.is_empty(), "no seed catches {bug:?}");
     }
 }
+
+#[test]
+fn seeds_catch_a_log_that_lacks_what_clients_have_seen() {
+    for bug in [
+        SeededBug("unlogged-lock-list"),
+        SeededBug("log-failed-swap"),
+        SeededBug("read-without-stamp"),
+        SeededBug("reply-before-sync"),
+        SeededBug("checkpoint-without-lock-lists"),
+    ] {
+        assert!(!run_seeds(0..MAX_SEEDS, Some(bug)).failures.is_empty(), "no seed catches {bug:?}");
+    }
+}

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farleaf_fabric::control::Start;
 use farleaf_fabric::wire::{METADATA_REGION_BYTES, SAVED_SCRATCH_BYTES, WORD_BYTES};
-use farleaf_fabric::{Address, Region};
+use farleaf_fabric::{Address, Region, SeededBug};
 
 use super::pages::{DirtyPages, PAGE_BYTES};
 use super::record::MAX_CONTROL_RECORD_BYTES;
@@ -67,8 +67,11 @@ impl Memory {
         let mut state = Vec::new();
         records.iter().for_each(|&record| Record::Control(record).encode(&mut state));
         let slot_bytes = u64::from(self.get_options().scratch_slot_bytes);
+        let bug = SeededBug("checkpoint-without-lock-lists");
         for record in records {
-            if let ControlRecord::Open { slot, .. } = record {
+            if let ControlRecord::Open { slot, .. } = record
+                && !self.get_log().is_some_and(|log| log.has_bug(bug))
+            {
                 let start =
                     Address { region: Region::Scratch, offset: u64::from(slot) * slot_bytes };
                 self.encode_extent(start, SAVED_SCRATCH_BYTES.min(slot_bytes), &mut state);

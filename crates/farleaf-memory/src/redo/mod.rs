@@ -149,6 +149,7 @@ impl RedoLog {
     #[inline]
     pub fn is_full(&self) -> bool {
         self.flushed.0.position.load(Acquire) >= self.position_limit.load(Acquire)
+            && !self.has_bug(SeededBug("ignore-full-log"))
     }
 
     /// Wakes `waker` once, after the next confirmation or the next limit. The caller

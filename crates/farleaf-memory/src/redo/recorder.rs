@@ -135,7 +135,9 @@ impl<'a> Recorder<'a> {
         let load_word = || self.memory.get_validated_words(address, length)[0].load(Relaxed);
         let data: Option<&[u8]> = match verb {
             Verb::Write { data, .. } => Some(data),
-            Verb::CompareAndSwap { expected, new, .. } if load_word() == expected => {
+            Verb::CompareAndSwap { expected, new, .. }
+                if load_word() == expected || self.log.has_bug(SeededBug("log-failed-swap")) =>
+            {
                 Some(&new.to_le_bytes())
             }
             Verb::FetchAndAdd { addend, .. } => {

@@ -261,3 +261,28 @@ fn a_full_log_holds_frames_back_without_ending_their_lease() {
     sync_log(log);
     assert_eq!(client.receive_reply(), encode_notice(trailer.required_position));
 }
+
+#[test]
+fn the_log_has_the_order_in_which_threads_change_a_word() {
+    let memory = create_logged_memory();
+    let checkpoint = memory.begin_checkpoint();
+    let connections = [1, 2, 3, 4].map(|id| connect(&memory).with_lease(id));
+    std::thread::scope(|scope| {
+        for mut connection in connections {
+            let verbs = [
+                Verb::FetchAndAdd { address: locate_data(0), addend: 1 },
+                create_read(locate_data(0)),
+            ];
+            scope.spawn(move || (0..20_000).for_each(|_| _ = connection.run_verbs(&verbs)));
+        }
+    });
+    let (position, block) = sync_log(memory.get_log().unwrap());
+    const RECORD_BYTES: usize = 16;
+    let first_end = block.len() - 80_000 * RECORD_BYTES;
+    let next = Memory::new(OPTIONS, INCARNATION).unwrap();
+    let mut replay = Replay::new(&next, checkpoint.position, &checkpoint.state).unwrap();
+    for count in 0..=80_000 {
+        replay.apply_block(position, &block[..first_end + count * RECORD_BYTES]).unwrap();
+        assert_eq!(next.get_words(locate_data(0), 8).unwrap()[0].load(Relaxed), count as u64);
+    }
+}

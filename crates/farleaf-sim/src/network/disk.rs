@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use farleaf_fabric::SeededBug;
 use farleaf_memory::{Checkpoint, Memory, PAGE_BYTES, RedoLog};
 
 use super::image::Image;
@@ -19,6 +18,8 @@ pub struct DiskOptions {
 
 /// A checkpoint copies this many pages per sync.
 const PAGES_PER_SYNC: usize = 4;
+/// The reserve of a log for the frames that have started when it becomes full.
+const MAX_OVERRUN_BYTES: u64 = 4 << 20;
 
 pub(super) struct Disk {
     options: DiskOptions,
@@ -66,7 +67,7 @@ impl Disk {
         log.get_end_position() - self.image.position >= self.options.log_bytes / 2
     }
 
-    fn advance_checkpoint(&mut self, memory: &Memory, ignores_log: bool) {
+    fn advance_checkpoint(&mut self, memory: &Memory) {
         let log = get_log(memory);
         let Some(running) = &mut self.checkpoint else {
             if self.is_checkpoint_due(log) {
@@ -82,7 +83,7 @@ impl Disk {
             }
             return;
         };
-        if running.required_position > log.get_durable_position() && !ignores_log {
+        if running.required_position > log.get_durable_position() {
             return;
         }
         let dirty_pages = &running.checkpoint.dirty_pages;
@@ -99,9 +100,6 @@ impl Disk {
         let pages = uncopied_pages.drain(uncopied_pages.len().saturating_sub(PAGES_PER_SYNC)..);
         running.copies.extend(pages.map(|page_index| copy_page(memory, page_index)));
         running.required_position = log.get_end_position();
-        if ignores_log {
-            self.image.pages.extend(running.copies.drain(..));
-        }
     }
 
     /// Returns the image after a graceful stop, which writes the whole log.
@@ -166,10 +164,14 @@ impl Network {
         let (Some(disk), Some(memory)) = (&mut server.disk, &server.memory) else { return };
         if !disk.is_stalled && !server.is_paused {
             if let Some(position) = disk.store_block() {
+                let max_length = disk.options.log_bytes + MAX_OVERRUN_BYTES;
+                assert!(
+                    position - disk.image.position <= max_length,
+                    "the log overwrites its start"
+                );
                 get_log(memory).confirm_position(position);
             }
-            let bug = Some(SeededBug("checkpoint-before-sync"));
-            disk.advance_checkpoint(memory, self.options.seeded_bug == bug);
+            disk.advance_checkpoint(memory);
             for index in self.find_pipes(|pipe| pipe.server == id) {
                 let mut notice = Vec::new();
                 self.pipes[index]

@@ -59,13 +59,38 @@ fn any_subset_of_the_servers_may_lose_power_in_any_order() {
 
 #[test]
 fn a_server_with_a_stalled_disk_is_evicted_and_returns() {
-    let mut pool = start_pool(1, 4, None);
-    pool.network.set_disk_stalled(ServerId(0), true);
-    assert!(pool.wait_for_members(3) < milliseconds(2000));
-    pool.check_writes();
-    pool.network.set_disk_stalled(ServerId(0), false);
-    pool.wait_until_stable(4);
-    pool.check_writes();
+    for bug in [None, Some(SeededBug("count-provisional-reply"))] {
+        let mut pool = start_pool(1, 4, bug);
+        pool.network.set_disk_stalled(ServerId(0), true);
+        pool.network.run_for(milliseconds(1000));
+        assert_eq!(pool.get_event_count("eviction_chosen") > 0, bug.is_none());
+        pool.network.set_disk_stalled(ServerId(0), false);
+        pool.wait_until_stable(4);
+        pool.check_writes();
+    }
+}
+
+#[test]
+fn a_start_that_a_second_power_loss_erases_was_never_recorded() {
+    let count_old_images = |bug| {
+        let has_old_image = |seed: &u64| {
+            let mut pool = start_pool(*seed, 3, bug);
+            for is_stalled in [true, false] {
+                for server in pool.servers.clone() {
+                    let image = pool.network.crash_server(server);
+                    pool.network.resume_server(server, image.as_ref());
+                }
+                pool.network.set_disk_stalled(ServerId(0), is_stalled);
+                pool.network.run_for(milliseconds(200));
+            }
+            pool.wait_until_stable(3);
+            pool.check_writes();
+            pool.get_event_count("former_member_reset") > 0
+        };
+        (0..8).filter(has_old_image).count()
+    };
+    assert_eq!(count_old_images(None), 0);
+    assert!(count_old_images(Some(SeededBug("control-call-without-sync"))) > 0);
 }
 
 #[test]

@@ -1,18 +1,34 @@
-//! What a redo log costs a pool.
+//! Power losses of servers with a redo log under load, and what the log costs a pool.
 
 use std::time::Duration;
 
+use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, DiskOptions};
+use farleaf_sim::{Cluster, DiskOptions, KeyOrder, Load, ServerId};
+use farleaf_tree::{Condition, Request, Response, Write};
+use fastrand::Rng;
 
 use crate::support::*;
 
 const SYNC_TIME: Duration = Duration::from_millis(5);
 
-fn create_cluster() -> Cluster {
-    let mut options = create_options(None, 4);
-    options.network.disk = Some(DiskOptions { sync_time: SYNC_TIME, log_bytes: 1 << 20 });
-    Cluster::new(1, options)
+const SLOW_DISK: DiskOptions = DiskOptions { sync_time: SYNC_TIME, log_bytes: 1 << 20 };
+/// Under load it is nearly always in a checkpoint, and often full.
+const SMALL_DISK: DiskOptions =
+    DiskOptions { sync_time: Duration::from_micros(300), log_bytes: 32 << 10 };
+
+fn create_cluster(seed: u64, disk: DiskOptions, seeded_bug: Option<SeededBug>) -> Cluster {
+    let mut options = create_options(None, 16);
+    (options.network.disk, options.network.seeded_bug) = (Some(disk), seeded_bug);
+    // In a smaller slot the mailboxes begin within the bytes that the log covers.
+    options.network.memory.scratch_slot_bytes = 2 << 20;
+    options.server_count = 4;
+    Cluster::new(seed, options)
+}
+
+fn cycle_power(cluster: &mut Cluster, server: ServerId) {
+    let image = cluster.network.crash_server(server);
+    cluster.network.resume_server(server, image.as_ref());
 }
 
 fn list_log_positions(cluster: &Cluster) -> Vec<u64> {
@@ -23,7 +39,7 @@ fn list_log_positions(cluster: &Cluster) -> Vec<u64> {
 
 #[test]
 fn a_lookup_waits_for_no_sync_of_another_key() {
-    let mut cluster = create_cluster();
+    let mut cluster = create_cluster(1, SLOW_DISK, None);
     let worker = cluster.connect_worker();
     load_entries(&mut cluster, worker, 0..2000);
     get_value(&mut cluster, worker, &create_key(10));
@@ -42,11 +58,96 @@ fn a_lookup_waits_for_no_sync_of_another_key() {
 
 #[test]
 fn an_idle_pool_writes_no_log() {
-    let mut cluster = create_cluster();
+    let mut cluster = create_cluster(1, SLOW_DISK, None);
     let worker = cluster.connect_workers(3)[0];
     load_entries(&mut cluster, worker, 0..2000);
     cluster.run_for(Duration::from_secs(10));
     let positions = list_log_positions(&cluster);
     cluster.run_for(Duration::from_secs(10));
     assert_eq!(list_log_positions(&cluster), positions);
+}
+
+/// A sender writes a key of a hot leaf while one disk is stalled, and the holder then tries to insert that key.
+/// Returns in how many runs either of them has seen the key, and a power loss has removed it.
+fn count_lost_keys(seeded_bug: Option<SeededBug>) -> usize {
+    let is_lost = |seed: &u64| {
+        let mut cluster = create_cluster(seed / 4, SMALL_DISK, seeded_bug);
+        let workers = cluster.connect_workers(3);
+        Load::from_inserts(KeyOrder::Ascending, 1, 2).run_requests(&mut cluster, 60);
+        let holder = cluster.find_busiest_holder();
+        let sender = workers.into_iter().find(|&worker| worker != holder).unwrap();
+        let (server, key) = (cluster.get_servers()[*seed as usize % 4], b"\xff");
+        let commit_count = cluster.get_statistics(holder).commits;
+        let put = cluster.submit(sender, create_put(key, b"first"));
+        let served_count = cluster.get_statistics(holder).delegated_served;
+        cluster.wait_until(|it| {
+            it.get_statistics(holder).delegated_served > served_count || !it.is_pending(put)
+        });
+        cluster.network.set_disk_stalled(server, true);
+        _ = cluster.run_until(Duration::from_millis(10), |it| {
+            it.get_statistics(holder).commits > commit_count
+        });
+        let (value, condition) = (Some(b"second"[..].into()), Condition::Absent);
+        let insert = Write { key: key[..].into(), value, condition, return_previous: false };
+        cluster.submit(holder, Request::Write(insert));
+        cluster.run_for(Duration::from_millis(15));
+        let was_seen =
+            cluster.take_completions().any(|it| matches!(it.result, Ok(Response::Written { .. })));
+        cycle_power(&mut cluster, server);
+        was_seen
+            && get_value(&mut cluster, sender, key).is_none_or(|value| value[..] != b"first"[..])
+    };
+    (0..64).filter(is_lost).count()
+}
+
+#[test]
+fn no_answer_of_a_holder_precedes_the_sync_of_its_commit() {
+    assert_eq!(count_lost_keys(None), 0);
+    for bug in [SeededBug("mailbox-without-stamp"), SeededBug("confirm-lock-before-sync")] {
+        assert!(count_lost_keys(Some(bug)) > 0, "{bug:?}");
+    }
+}
+
+#[test]
+fn all_servers_may_lose_power_repeatedly_while_they_copy_the_shards_of_a_lost_one() {
+    for seed in 0..6 {
+        let (mut cluster, mut random) =
+            (create_cluster(seed, SMALL_DISK, None), Rng::with_seed(seed));
+        let worker = cluster.connect_workers(3)[0];
+        load_entries(&mut cluster, worker, 0..30_000);
+        let mut load = Load::from_inserts(KeyOrder::Random(5000), 1, 8);
+        load.budget = usize::MAX;
+        let servers = cluster.get_servers();
+        cluster.network.kill_server(servers[0]);
+        cluster.wait_until(|it| it.network.get_event_count("eviction_chosen") > 0);
+        for _ in 0..8 {
+            load.run_for(&mut cluster, Duration::from_micros(random.u64(..40_000)));
+            servers[1..].iter().for_each(|&server| cycle_power(&mut cluster, server));
+        }
+        cluster.network.restart_server(servers[0]);
+        load.run_requests(&mut cluster, 100);
+        cluster.wait_for_recovery();
+        cluster.finish();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the log overwrites its start")]
+fn a_server_that_ignores_its_full_log_overwrites_it() {
+    load_beyond_log(Some(SeededBug("ignore-full-log")));
+}
+
+#[test]
+fn a_load_that_is_faster_than_the_checkpoints_waits_for_them() {
+    load_beyond_log(None);
+}
+
+fn load_beyond_log(seeded_bug: Option<SeededBug>) {
+    let mut cluster = create_cluster(1, SMALL_DISK, seeded_bug);
+    let worker = cluster.connect_worker();
+    let create_request = |index: u64| create_put(&create_key(index), &[index as u8; 60_000]);
+    for first_index in (0..256).step_by(32) {
+        execute_all(&mut cluster, worker, (first_index..first_index + 32).map(create_request));
+    }
+    assert_eq!(cluster.network.get_event_count("eviction_chosen"), 0);
 }
