@@ -50,6 +50,8 @@ impl Lease {
     /// Ends the lease and frees its scratch slots without recovery, so it must never have taken a
     /// node lock.
     pub async fn release(&self) {
+        // This may be the last lease for a long time.
+        (0..self.links.len()).for_each(|member| self.post_position(member));
         self.to_partial().release().await;
     }
 

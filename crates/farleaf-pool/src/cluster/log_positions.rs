@@ -43,6 +43,22 @@ impl PositionRecord {
     }
 }
 
+impl Lease {
+    /// Posts the durable position of `member` on its witnesses, if it has a log and its start is recorded.
+    pub(super) fn post_position(&self, member: usize) {
+        let position = self.links[member].get_durable_position();
+        if let Some(&start) = self.starts.get(member)
+            && position > 0
+            && !self.fabric.has_bug(SeededBug("skip-position-records"))
+        {
+            let (record, start_slot) =
+                (PositionRecord { start, position }, self.configuration.members[member].start_slot);
+            let others = self.links[member + 1..].iter().chain(&self.links[..member]);
+            others.take(WITNESS_COUNT).for_each(|witness| record.post(witness, start_slot));
+        }
+    }
+}
+
 /// Keeps the positions of the members of one lease. Dropping it remembers their last ones.
 pub(super) struct PositionRecorder<'a> {
     pub(super) lease: &'a Lease,
@@ -53,26 +69,18 @@ impl PositionRecorder<'_> {
     /// Only a change of nodes causes a record, since each record advances the log of its witness. A late
     /// record can replace a newer one, until its worker learns the newer position too.
     pub(super) async fn record_periodically(self) -> Infallible {
-        let Lease { fabric, id, links, starts, configuration, .. } = self.lease;
-        // A member without a log stays at position 0.
-        if links.iter().all(|link| link.get_durable_position() == 0)
-            || fabric.has_bug(SeededBug("skip-position-records"))
-        {
+        let Lease { fabric, id, links, .. } = self.lease;
+        if links.iter().all(|link| link.get_durable_position() == 0) {
             return std::future::pending().await;
         }
-        let mut recorded_positions = vec![None; starts.len()];
+        let mut recorded_positions = vec![None; links.len()];
         loop {
-            for (member, &start) in starts.iter().enumerate() {
-                let data_position = Some(links[member].get_data_position());
+            for (member, link) in links.iter().enumerate() {
+                let data_position = Some(link.get_data_position());
                 if std::mem::replace(&mut recorded_positions[member], data_position)
                     != data_position
                 {
-                    let record =
-                        PositionRecord { start, position: links[member].get_durable_position() };
-                    let witnesses = links.iter().cycle().skip(member + 1);
-                    for witness in witnesses.take(WITNESS_COUNT.min(links.len() - 1)) {
-                        record.post(witness, configuration.members[member].start_slot);
-                    }
+                    self.lease.post_position(member);
                 }
             }
             wait_for_tick(fabric, *id).await;

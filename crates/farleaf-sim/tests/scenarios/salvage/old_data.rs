@@ -1,6 +1,7 @@
 //! Servers that come back with older or newer data than the pool has.
 
 mod newer_servers;
+mod short_logs;
 
 use std::time::Duration;
 
