@@ -22,7 +22,7 @@ shards have one copy in any order of assignment.
 
 **Rejected.** Keeping the former replicas across the rebuild. Their tables and left links would describe the old tree.
 
-**Tests.** `recover_readmits_the_evicted_servers_so_that_the_next_crash_loses_no_key` on real processes, and
+**Tests.** `recover_readmits_the_evicted_servers_so_that_the_next_lost_disk_loses_no_key` on real processes, and
 `backups_go_first_to_the_shards_without_a_copy_on_a_former_member` on configurations. Each fails without its half of the fix.
 
 The same model-run test found two other losses in 889a350: after the admission of a member that lists no earlier lease, and in a claimed leaf that splits again. They showed in 10 of 24 and 2 of 20 runs.

@@ -1,5 +1,7 @@
 //! Drains and crashes in a pool whose shards have no room for all backups.
 
+use std::fs;
+
 use redis::Commands;
 use serde_json::Value;
 
@@ -14,7 +16,7 @@ fn get_status(pool: &SavingPool) -> Value {
 }
 
 #[test]
-fn recover_readmits_the_evicted_servers_so_that_the_next_crash_loses_no_key() {
+fn recover_readmits_the_evicted_servers_so_that_the_next_lost_disk_loses_no_key() {
     let mut pool = SavingPool::start_with_capacity(5, 16 << 20);
     let client = pool.pool.connect_client();
     // These values leave no shard empty.
@@ -31,8 +33,10 @@ fn recover_readmits_the_evicted_servers_so_that_the_next_crash_loses_no_key() {
     assert_ne!(get_status(&pool)["shards_without_backup"], 0);
     client.close();
     pool.start_servers(&[0, 1]);
-    for crashed_index in [2, 3] {
-        pool.start_servers(&[crashed_index]);
+    for lost_index in [2, 3] {
+        pool.pool.nodes[lost_index].kill();
+        fs::remove_dir_all(pool.locate_image(lost_index).parent().unwrap()).unwrap();
+        pool.start_servers(&[lost_index]);
         pool.pool.run(&["recover"]);
     }
     pool.assert_entries("first");
