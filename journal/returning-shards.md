@@ -27,7 +27,10 @@ the position of the last used shard, in the simulator with 4 workers, servers of
 So a drain keeps the reserve while the data takes up to about two fifths of the remaining capacity. A higher threshold would raise that, but was not tried: a forecast needs consecutive free nodes near its tail.
 
 **Cost.** A session starts with few open shards, so in a well filled pool its first claim takes one more round trip per step: up to 4 in a small pool, and 13 with 12 servers of 64 GiB.
-A pool of three members opens all shards at once, as before.
+A pool of three members opens all shards at once, as before. In the simulator's parcel mix on the fast network, with seeds 0 to 3, an operation moves 488 to 495 bytes, against
+480 to 491 in 0.5.0, of which 2 more are for allocation. The p99 of inserts is 18 to 24 ms, against 17 to 21. That build also had the other changes up to 2ad7a50, so the allocator's own share is not isolated.
+
+**Result.** With real processes, 8,000 keys in three servers of 64 MiB, `add`, `drain` and one crash, 1,213 of 2,000 writes failed in 0.5.0. Now none failed, in three runs.
 
 ## The protocol
 
