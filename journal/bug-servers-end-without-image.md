@@ -1,6 +1,6 @@
 # `SIGKILL` to all memory servers left no image
 
-The redo log has since fixed this, and has replaced the save at a stop and the memory reserve. The rest describes release 0.5.0.
+The [image with a redo log](image-file.md) has since fixed this, and has replaced the save at a stop and the memory reserve. The rest describes release 0.5.0.
 
 **Found by.** A model-run review of the causes that all memory servers share. A running server has removed its image, so such a cause loses the pool.
 

@@ -79,11 +79,11 @@ impl Image {
     }
 
     /// Makes the start of the loaded `memory` durable. A server that fails at each start must not fill the
-    /// ring with these records, so it writes a checkpoint instead once half of the ring is used.
+    /// ring with these records, so it writes a checkpoint instead once the ring is nearly full.
     pub(crate) fn record_start(&mut self, memory: &Memory) -> io::Result<()> {
         let log = memory.get_log().expect("a loaded server has a log");
         let Root { layout, replay_start, .. } = *self.checkpointer.get_root();
-        if self.ring.tail.offset - replay_start.offset >= layout.log_bytes / 2 {
+        if self.ring.tail.offset - replay_start.offset >= layout.log_bytes / 8 * 7 {
             return self.checkpoint_start(memory, log);
         }
         let mut records = Vec::new();
