@@ -1,4 +1,6 @@
-# Open: `recover --accept-loss` drops entries of a split that was being rolled back
+# `recover --accept-loss` drops entries of a split that was being rolled back
+
+**Superseded.** [A later decision](unresolved-commits.md) removed the cause, and with it the uncertain leaves and the expected failures that this entry names.
 
 **Found by.** A model-run test that loses two memory servers in turn during splits and merges, and compares every key with a model.
 

@@ -1,5 +1,7 @@
 # The settlement freed a large value that a former primary links
 
+**Superseded.** [A later decision](unresolved-commits.md) removed the cause, and with it the uncertain leaves and the expected failures that this entry names.
+
 **Found by** a model-run attempt to break the fixes of `recover`.
 
 **How it showed.** After two graceful stops during overwrites and one crash, `recover` listed 1 to 6 of 200 keys, and they were absent once the loss was accepted. That happened in 8 of 18 runs.

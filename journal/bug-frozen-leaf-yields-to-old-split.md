@@ -1,4 +1,6 @@
-# Open: an accepted loss can drop keys of a leaf that was being merged
+# An accepted loss can drop keys of a leaf that was being merged
+
+**Superseded.** [A later decision](unresolved-commits.md) removed the cause, and with it the uncertain leaves and the expected failures that this entry names.
 
 **Found by** a model-run test of the fix for [overlapped leaves](bug-accepted-loss-drops-overlapped-leaves.md).
 

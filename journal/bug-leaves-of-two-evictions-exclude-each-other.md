@@ -1,4 +1,6 @@
-# Open: an unsettled leaf that a later eviction makes uncertain loses its entries
+# An unsettled leaf that a later eviction makes uncertain loses its entries
+
+**Superseded.** [A later decision](unresolved-commits.md) removed the cause, and with it the uncertain leaves and the expected failures that this entry names.
 
 **Found by.** A model-run test of the fix for [the unlinked leaves of old splits](bug-unlinked-leaf-discards-uncertain-leaf.md).
 

@@ -1,4 +1,6 @@
-# Open: `recover` discards leaves that may be correct
+# `recover` discards leaves that may be correct
+
+**Superseded.** [A later decision](unresolved-commits.md) removed the cause, and with it the uncertain leaves and the expected failures that this entry names.
 
 **Found by.** The design of the recovery; a model-run test of restarts measured it.
 

@@ -1,4 +1,6 @@
-# Open: a second loss just after an eviction lists leaves of shards without a backup
+# A second loss just after an eviction lists leaves of shards without a backup
+
+**Superseded.** [A later decision](unresolved-commits.md) removed the cause, and with it the uncertain leaves and the expected failures that this entry names.
 
 **Found by.** A model-run test of the membership fixes.
 

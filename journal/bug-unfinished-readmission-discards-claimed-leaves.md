@@ -1,5 +1,7 @@
 # `recover` discarded the leaves of earlier splits after an unfinished readmission
 
+**Superseded.** [A later decision](unresolved-commits.md) removed the cause, and with it the uncertain leaves and the expected failures that this entry names.
+
 **Found by.** A model-run test of the fixes for [a second loss after an eviction](bug-second-loss-just-after-eviction.md).
 
 **How it showed.** Two of four memory servers stopped gracefully in turn, the second during inserts. It returned, and stopped again during its copy. A third server then crashed.

@@ -1,5 +1,7 @@
 # The unlinked leaf of an old split discarded a later uncertain leaf
 
+**Superseded.** [A later decision](unresolved-commits.md) removed the cause, and with it the uncertain leaves and the expected failures that this entry names.
+
 **Found by.** A simulator test of the fix for [an unfinished readmission](bug-unfinished-readmission-discards-claimed-leaves.md).
 
 **How it showed.** A member stopped during splits, returned, and stopped again during its copy with overwrites in flight. Another then crashed.

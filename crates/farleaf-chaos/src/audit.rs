@@ -88,7 +88,9 @@ impl<'a> Auditor<'a> {
         // No history is checked between the acceptance and its record.
         let (mut accepted_losses, start) = (self.accepted_losses.lock(), self.clock.get_time());
         let recovery_options = RecoveryOptions { force: false, accept_loss: accepts_loss };
-        let report = admin::recover_pool(options, recovery_options)?;
+        let directory = tempfile::tempdir()?;
+        let report =
+            admin::recover_pool_with_directory(options, recovery_options, directory.path())?;
         ensure!(report.refusal.is_none(), "a recovery was refused: {:?}", report.refusal);
         ensure!(!report.is_acceptance_deferred, "a recovery found an unlisted loss");
         let interval = create_interval(start, self.clock.get_time());

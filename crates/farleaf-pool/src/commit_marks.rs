@@ -1,25 +1,32 @@
-//! Keeps a commit that only a promoted backup has from being seen before it has a second copy.
+//! Keeps a node with an unresolved commit out of use until it has a second copy.
 //!
-//! A recovery takes the uncopied groups of a shard from its former primary, which may lack the commits that
-//! were in flight at the eviction. That is correct only if nobody has seen them:
+//! A recovery takes the uncopied groups of a shard from a former member. A commit that was in flight at the
+//! eviction may be on only one of the two replicas, so the recovery is exact only if nothing has depended on its
+//! outcome. The lock word of such a node therefore holds a *mark*:
 //!
-//! - A writer stores a *mark* in the lock word on the backup, ahead of each commit. It removes the mark some
-//!   time after the primary has acknowledged that commit.
-//! - After a promotion, a read or a lock attempt that finds a mark waits until the group is on the new backup.
+//! - A writer marks the backup ahead of each commit, and removes the mark some time after the primary has
+//!   acknowledged that commit. So a promoted backup has a mark where the former primary may be behind.
+//! - A former backup may be ahead where the primary has the lock of an ended lease. The rollback waits for the
+//!   copy of the group. If the shard has no new backup, a mark replaces the lock.
 //!
-//! A mark holds no lock. One that a failed writer has left costs at most such a wait.
+//! A read or a lock attempt that finds a mark waits for the copy of its group, which removes the mark. A shard
+//! without a backup gets no copy in this session. Its marked nodes are *unresolved*: they read as no bytes and
+//! cannot be locked. That holds only for *data nodes*, since a recovery rebuilds all others.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::task::Context;
+use std::task::{Context, Poll};
 
-use farleaf_fabric::{SeededBug, Ticket};
+use farleaf_fabric::{LeaseId, SeededBug, Ticket};
 use futures::FutureExt;
-use futures::future::{FusedFuture, LocalBoxFuture, Shared};
+use futures::future::{LocalBoxFuture, Shared};
 
-use crate::layout::NodeId;
+use crate::ChecksumKey;
+use crate::layout::{NODE_BYTES, NodeId, Pointer};
 use crate::lock::{CACHED_BIT, ROLLBACK_BIT};
 use crate::session::{Session, wait_for_reply};
+use crate::table::{ENTRY_BYTES, TableEntry, get_entry_offset};
 
 /// No lock has both flags. The other bits of a mark tell it from the marks of other commits.
 pub(crate) const MARK_BITS: u64 = ROLLBACK_BIT | CACHED_BIT;
@@ -29,18 +36,44 @@ pub fn is_commit_mark(word: u64) -> bool {
     word & MARK_BITS == MARK_BITS
 }
 
-/// The condition on which a read of a promoted backup may return.
+/// Returns whether an image is a data node of the generation of a pointer.
+pub type DataNodeFilter = fn(&ChecksumKey, Pointer, &[u8]) -> bool;
+
+/// The unresolved nodes that a session has found.
+#[derive(Default)]
+pub(crate) struct UnresolvedNodes {
+    /// Without it, every node but a table is a data node.
+    filter: Cell<Option<DataNodeFilter>>,
+    nodes: RefCell<BTreeSet<NodeId>>,
+}
+
+impl UnresolvedNodes {
+    pub(crate) fn forget_node(&self, node: NodeId) {
+        self.nodes.borrow_mut().remove(&node);
+    }
+}
+
+/// The condition on which a read of an uncopied group may return.
 #[derive(Clone)]
 pub(crate) struct MarkCheck {
     lock_word: Ticket,
-    completion: RefCell<Shared<LocalBoxFuture<'static, ()>>>,
+    check: RefCell<Shared<LocalBoxFuture<'static, bool>>>,
+    is_usable: Cell<Option<bool>>,
 }
 
 impl MarkCheck {
-    /// Returns whether the node has no mark, or its group has been copied.
-    pub(crate) fn poll_completion(&self, context: &mut Context<'_>) -> bool {
-        let mut completion = self.completion.borrow_mut();
-        completion.is_terminated() || completion.poll_unpin(context).is_ready()
+    /// Returns whether the node may be used, once that is known.
+    pub(crate) fn poll_usable(&self, context: &mut Context<'_>) -> Option<bool> {
+        if self.is_usable.get().is_none()
+            && let Poll::Ready(is_usable) = self.check.borrow_mut().poll_unpin(context)
+        {
+            self.is_usable.set(Some(is_usable));
+        }
+        self.is_usable.get()
+    }
+
+    pub(crate) fn is_unresolved(&self) -> bool {
+        self.is_usable.get() == Some(false)
     }
 
     pub(crate) fn has_found_mark(&self) -> bool {
@@ -50,7 +83,17 @@ impl MarkCheck {
 }
 
 impl Session {
-    /// Posts a read of the lock word of `node`. A mark stays until its group is copied, so that read may
+    /// Limits the nodes that can be unresolved to those for which `filter` holds.
+    pub fn set_data_node_filter(&self, filter: DataNodeFilter) {
+        self.unresolved_nodes.filter.set(Some(filter));
+    }
+
+    /// Returns whether the last read or lock attempt has found `node` unresolved.
+    pub fn is_unresolved(&self, node: NodeId) -> bool {
+        self.unresolved_nodes.nodes.borrow().contains(&node)
+    }
+
+    /// Posts a read of the lock word of `node`. A mark stays until its commit is resolved, so that read may
     /// execute before or after the read of the node.
     #[cold]
     pub(crate) fn post_mark_check(&self, node: NodeId) -> Option<Box<MarkCheck>> {
@@ -59,21 +102,75 @@ impl Session {
         }
         let (session, lock_word) = (self.own_reference.upgrade()?, self.read_lock_word(node));
         let reply = wait_for_reply(lock_word.clone());
-        let completion = async move {
-            if is_commit_mark(reply.await.get_word(0)) {
-                session.wait_for_second_copy(node).await;
-            }
-        };
-        let completion = RefCell::new(completion.boxed_local().shared());
-        Some(Box::new(MarkCheck { lock_word, completion }))
+        let check = async move { session.check_usable(node, reply.await.get_word(0)).await };
+        let check = RefCell::new(check.boxed_local().shared());
+        Some(Box::new(MarkCheck { lock_word, check, is_usable: Cell::new(None) }))
     }
 
-    /// Waits until the content of `node`, which has a mark, may be used.
-    pub(crate) async fn wait_for_second_copy(self: &Rc<Self>, node: NodeId) {
-        if self.is_promoted_and_uncopied(node) {
+    /// Waits until `node`, which has `lock_word`, may be used. Returns `false` if it is unresolved.
+    pub(crate) async fn check_usable(self: &Rc<Self>, node: NodeId, lock_word: u64) -> bool {
+        if !self.has_former_source(node) {
+            return true;
+        }
+        if !is_commit_mark(lock_word) {
+            self.unresolved_nodes.forget_node(node);
+        } else if self.has_backup(node) {
             self.fabric.count_event("marked_node_awaited");
             self.supervisor.prioritize_copy(node);
             self.wait_until_writable(node).await;
+        } else if !self.fabric.has_bug(SeededBug("use-unresolved-node"))
+            && (self.is_unresolved(node) || Box::pin(self.check_data_node(node)).await)
+        {
+            self.fabric.count_event("unresolved_node_found");
+            self.unresolved_nodes.nodes.borrow_mut().insert(node);
+            return false;
+        }
+        true
+    }
+
+    /// The shard of `node` has no backup, so neither the node nor its table changes.
+    async fn check_data_node(&self, node: NodeId) -> bool {
+        let table = node.get_table();
+        let Some(filter) = self.unresolved_nodes.filter.get().filter(|_| node != table) else {
+            return node != table;
+        };
+        let entry = self.read_primary(table, get_entry_offset(node), ENTRY_BYTES);
+        let image = wait_for_reply(self.read_primary(node, 0, NODE_BYTES)).await;
+        let generation = TableEntry::decode(&wait_for_reply(entry).await).generation;
+        filter(self.get_checksum_key(), Pointer { node, generation }, &image)
+    }
+
+    /// Returns the mark that must replace `lock_word`, which the fenced lease `holder` has left on `node`, if the
+    /// shard has no backup and a former one may have a commit of that lease.
+    pub(crate) fn get_mark_for_lock(
+        &self,
+        node: NodeId,
+        holder: LeaseId,
+        lock_word: u64,
+    ) -> Option<u64> {
+        let configuration = &self.lease.configuration;
+        let removal_epoch = configuration
+            .find_backup_removal(configuration.geometry.get_shard(node))
+            .filter(|_| !self.has_backup(node))?;
+        if self.fabric.has_bug(SeededBug("roll-back-without-mark")) {
+            return None;
+        }
+        if lock_word & ROLLBACK_BIT != 0 {
+            // The commit is that of an unknown earlier holder.
+            return Some(MARK_BITS);
+        }
+        let may_have_commit = self.directory.get_epoch(holder).is_none_or(|it| it < removal_epoch)
+            && self.supervisor.may_have_interrupted_commit(node, holder);
+        may_have_commit.then_some(holder.0 | MARK_BITS)
+    }
+
+    /// Removes the mark that has replaced a lock of `previous_lease`, the last one of this worker, unless that
+    /// lease had an unacknowledged commit to `node`. No other worker knows that.
+    pub(crate) fn remove_needless_mark(&self, node: NodeId, previous_lease: LeaseId) {
+        if !self.has_backup(node)
+            && !self.supervisor.may_have_interrupted_commit(node, previous_lease)
+        {
+            self.swap_lock_word(node, previous_lease.0 | MARK_BITS, 0);
         }
     }
 }

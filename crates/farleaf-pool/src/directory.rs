@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, LeaseInfo};
-use farleaf_fabric::{LeaseId, Notify};
+use farleaf_fabric::{Epoch, LeaseId, Notify};
 use futures::future::{join, join_all};
 
 use crate::cluster::{Lease, sleep_randomly};
@@ -190,6 +190,11 @@ impl Directory {
     fn is_of_earlier_epoch(&self, id: LeaseId) -> bool {
         let table = self.get_table(self.get_own_home());
         table.get(&id).is_some_and(|info| info.epoch < self.lease.configuration.epoch)
+    }
+
+    /// Returns the epoch in which `id` opened, unless it has been released or is newer than the listings.
+    pub(crate) fn get_epoch(&self, id: LeaseId) -> Option<Epoch> {
+        (0..self.tables.len()).find_map(|member| Some(self.get_table(member).get(&id)?.epoch))
     }
 
     pub(crate) async fn call_everywhere(&self, call: &Call) {

@@ -28,7 +28,7 @@ pub use allocator::{Allocator, NoWritableNode, Priority, SpareNode};
 pub use board::Board;
 pub use checksum_key::ChecksumKey;
 pub use commit::PendingCommit;
-pub use commit_marks::is_commit_mark;
+pub use commit_marks::{DataNodeFilter, is_commit_mark};
 pub use directory::Directory;
 pub use lock::{Lock, LockAttempt, PostedLock, get_lock_holder, is_lock_cached};
 pub use lock_list::Intent;

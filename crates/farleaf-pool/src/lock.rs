@@ -1,5 +1,4 @@
-//! Node locks. A lock word on the primary holds 0, the id of a lease, or a [mark](crate::commit_marks) from
-//! the time before a promotion.
+//! Node locks. A lock word on the primary holds 0, the id of a lease, or a [mark](crate::commit_marks).
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -99,7 +98,8 @@ impl PostedLock {
 
 /// The outcome of [`Session::try_lock`].
 pub struct LockAttempt {
-    /// The lock, or the live lease that has it, which may be this one.
+    /// The lock, or the live lease that has it, which may be this one. An
+    /// [unresolved](Session::is_unresolved) node counts as locked by this lease, and has no image.
     pub lock: Result<Lock, LeaseId>,
     /// The requested part of the image. It is exact only if the lock was taken.
     pub image: ReplyData,
@@ -116,7 +116,7 @@ impl Session {
         self.get_link(self.get_shard(node).primary).read(address, 8)
     }
 
-    fn swap_lock_word(&self, node: NodeId, expected: u64, new: u64) -> Ticket {
+    pub(crate) fn swap_lock_word(&self, node: NodeId, expected: u64, new: u64) -> Ticket {
         if !self.has_node(node) {
             return self.read_lock_word(node);
         }
@@ -140,13 +140,15 @@ impl Session {
             let image = wait_for_reply(self.read_primary(node, 0, length)).await;
             let previous_word = wait_for_reply(swap).await.get_word(0);
             if previous_word == expected_word {
+                self.unresolved_nodes.forget_node(node);
                 if is_takeover {
-                    self.roll_back(node, previous_word, &image).await;
+                    self.roll_back(node, &image).await;
                 }
                 return LockAttempt { lock: Ok(Lock::new(node, record)), image };
             }
-            if is_commit_mark(previous_word) {
-                self.wait_for_second_copy(node).await;
+            if !self.check_usable(node, previous_word).await {
+                let image = wait_for_reply(self.read_primary(node, 0, 0)).await;
+                return LockAttempt { lock: Err(self.lease.id), image };
             }
             if let Some(holder) = get_lock_holder(previous_word) {
                 if self.directory.check_live(holder).await {
@@ -155,6 +157,12 @@ impl Session {
                 }
                 if !self.fabric.has_bug(SeededBug("steal-without-revoke")) {
                     self.directory.revoke_everywhere(holder).await;
+                }
+                if let Some(mark) = self.get_mark_for_lock(node, holder, previous_word) {
+                    self.fabric.count_event("lock_replaced_by_mark");
+                    self.swap_lock_word(node, previous_word, mark);
+                    expected_word = 0;
+                    continue;
                 }
             }
             expected_word = previous_word;
@@ -200,29 +208,19 @@ impl Session {
         }
     }
 
-    /// Returns whether a recovery would still take `node` from a former backup, which a rollback cannot change.
+    /// Returns whether a recovery would take `node` from a former backup until the copy of its group is complete.
     pub(crate) fn needs_copy_before_rollback(&self, node: NodeId) -> bool {
         let configuration = &self.lease.configuration;
         !self.supervisor.is_writable(node)
-            && configuration.has_former_backup(configuration.geometry.get_shard(node))
+            && self.has_backup(node)
+            && configuration.find_backup_removal(configuration.geometry.get_shard(node)).is_some()
             && !self.fabric.has_bug(SeededBug("roll-back-before-copy"))
     }
 
     /// Overwrites the backup with the primary's `image`. No reader has seen what only the backup
     /// holds, so discarding it is safe. During a re-replication the copier writes the same bytes.
-    async fn roll_back(&self, node: NodeId, previous_word: u64, image: &[u8]) {
+    async fn roll_back(&self, node: NodeId, image: &[u8]) {
         self.fabric.count_event("lock_rolled_back");
-        let configuration = &self.lease.configuration;
-        // An evicted backup may hold the commit too, and a recovery would take an uncopied group from it.
-        let shard = configuration.geometry.get_shard(node);
-        if configuration.needs_rollback_record(shard)
-            && self.supervisor.may_have_interrupted_commit(node, previous_word)
-            && !self.fabric.has_bug(SeededBug("roll-back-without-record"))
-            && self.lease.record_rollback(node).await.is_err()
-        {
-            // The failed link ends the session.
-            std::future::pending::<()>().await;
-        }
         if self.needs_copy_before_rollback(node) {
             self.wait_until_writable(node).await;
         }

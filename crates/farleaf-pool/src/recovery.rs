@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::control::Call;
-use farleaf_fabric::{Epoch, LeaseId, ReplyData, Ticket, Timestamp};
+use farleaf_fabric::{LeaseId, ReplyData, Ticket, Timestamp};
 use futures::future::{LocalBoxFuture, join, join_all};
 use futures::{StreamExt, stream};
 
@@ -40,9 +40,9 @@ const SEARCHED_TABLE_COUNT: usize = 1024;
 
 /// What recovery needs from the data structure in the nodes.
 pub trait Repairer {
-    /// Finishes any split or merge at `pointer`, and returns whether the node is linked. The lease
-    /// that last worked on the node is rolled back.
-    fn repair_node(self: Rc<Self>, pointer: Pointer) -> LocalBoxFuture<'static, bool>;
+    /// Finishes any split or merge at `pointer`, and returns whether the node is linked, unless that depends
+    /// on an [unresolved](Session::is_unresolved) node. The lease that last worked on the node is rolled back.
+    fn repair_node(self: Rc<Self>, pointer: Pointer) -> LocalBoxFuture<'static, Option<bool>>;
 
     /// Sorts `claims` by urgency, and returns a repairer that has read what their repairs share. Their
     /// lease is rolled back.
@@ -58,6 +58,13 @@ struct EndedLease {
 
 /// The slots of one lease: pairs of a member and a slot.
 type Slots = [(usize, u32)];
+
+fn list_locked_nodes(records: &BTreeSet<Record>) -> impl Iterator<Item = NodeId> {
+    records.iter().filter_map(|record| match record {
+        Record::Lock(node) => Some(*node),
+        Record::Intent(_) => None,
+    })
+}
 
 impl Session {
     /// Recovers ended leases for as long as the session lives. `own_lease` is this worker's
@@ -114,11 +121,15 @@ impl Session {
         self.roll_back_lease(id).await;
         if !self.has_all_backups() {
             self.spawner.spawn(self.clone().release_if_slots_run_out(id, release_at));
+            if self.supervisor.is_previous_lease(id) {
+                let (_, records) = self.read_lock_lists(id).await;
+                list_locked_nodes(&records).for_each(|node| self.remove_needless_mark(node, id));
+            }
         }
         self.fabric.sleep(SETTLEMENT_TURN * turn as u32).await;
         if self.acquire_settlement(id).await {
             while !self.settle_lease(id, &repairer).await {
-                while self.may_need_unlinked_nodes(id) {
+                while !self.is_fully_writable() {
                     self.fabric.sleep(SETTLEMENT_TURN).await;
                 }
             }
@@ -172,37 +183,18 @@ impl Session {
         is_settled
     }
 
-    /// Returns whether a former replica that is not replaced yet may differ by a commit of `id`, and so link nodes
-    /// that the primary does not. A recovery from that replica needs those nodes.
-    fn may_need_unlinked_nodes(&self, id: LeaseId) -> bool {
-        let find_epoch = |member| Some(self.directory.get_table(member).get(&id)?.epoch);
-        // The epoch of a released lease is unknown.
-        let epoch = (0..self.get_member_count()).find_map(find_epoch).unwrap_or(Epoch(0));
-        !self.is_fully_writable() && self.lease.configuration.may_have_divergent_replica(epoch)
-    }
-
-    /// Returns whether a recovery may take some node from a former replica that differs from its primary.
-    pub fn may_have_divergent_replica(&self) -> bool {
-        !self.is_fully_writable() && self.lease.configuration.may_have_divergent_replica(Epoch(0))
-    }
-
-    /// Returns whether a recovery may take `node` from a former primary that lacks its last commit.
-    pub fn may_have_primary_behind(&self, node: NodeId) -> bool {
-        let configuration = &self.lease.configuration;
-        !self.is_writable(node)
-            && configuration.may_have_primary_behind(configuration.geometry.get_shard(node))
+    /// Returns whether a recovery may take a node from a former replica that has diverged under release 0.5.0, and
+    /// so links nodes that its primary does not. No such node may be freed.
+    pub fn may_need_unlinked_nodes(&self) -> bool {
+        !self.is_fully_writable() && self.lease.configuration.has_divergent_replica()
     }
 
     async fn roll_back_lease(self: &Rc<Self>, id: LeaseId) {
         let _suspension = self.fabric.suspend_pace();
         if !self.check_stage(id, RecoveryStage::RolledBack).await {
             let (slots, records) = self.read_lock_lists(id).await;
-            let nodes = records.iter().filter_map(|record| match record {
-                Record::Lock(node) => Some(*node),
-                Record::Intent(_) => None,
-            });
             // Nodes that wait for a copy would otherwise use up the concurrency limit.
-            let mut nodes = Vec::from_iter(nodes);
+            let mut nodes = Vec::from_iter(list_locked_nodes(&records));
             nodes.sort_by_cached_key(|&node| self.needs_copy_before_rollback(node));
             let concurrency = MIN_ROLLBACK_CONCURRENCY.max(self.get_lock_budget() / 4);
             stream::iter(nodes)
@@ -321,8 +313,8 @@ impl Session {
         }
     }
 
-    /// Returns once `id` does not hold `node` and no rollback of the node is in progress. Only
-    /// then does the primary decide for good whether the last commit of `id` took effect.
+    /// Returns once `id` does not hold `node` and no rollback of the node is in progress. Only then does
+    /// the primary decide for good whether the last commit of `id` took effect, unless the node has a mark.
     async fn free_lock(self: &Rc<Self>, node: NodeId, id: LeaseId) {
         let link = self.get_link(self.get_shard(node).primary);
         for attempt in 0.. {
@@ -393,15 +385,17 @@ impl Session {
         repairer: &Rc<dyn Repairer>,
     ) -> bool {
         let repairer = repairer.clone().plan_repairs(&mut claims).await;
-        let keeps_unlinked = self.may_need_unlinked_nodes(id);
+        let keeps_unlinked = self.may_need_unlinked_nodes();
         let settle = async |pointer: Pointer| {
-            let state = if repairer.clone().repair_node(pointer).await {
-                NodeState::InUse
-            } else if keeps_unlinked {
-                return false;
-            } else {
-                self.fabric.count_event("unlinked_node_freed");
-                NodeState::Free
+            let state = match repairer.clone().repair_node(pointer).await {
+                // A wait for this table would last as long as the session, and delay the other repairs.
+                _ if !self.has_backup(pointer.node) => return false,
+                Some(true) => NodeState::InUse,
+                Some(false) if !keeps_unlinked => {
+                    self.fabric.count_event("unlinked_node_freed");
+                    NodeState::Free
+                }
+                _ => return false,
             };
             self.set_node_states(pointer.node.get_table(), vec![(pointer, state)], Some(id)).await;
             true

@@ -1,11 +1,10 @@
 //! The format of an allocation table.
 //!
 //! Word 0 counts the nodes that are not free, and in its high half those that are claimed, so that a search for
-//! free nodes reads one word per table. Word 1 has the epoch of the last reset, and in its high half the removal epoch and a flag. Node `i` of the group has its generation and its
-//! state at byte `16 * i`.
-//! The high half of the generation word of an uncertain node has the tag of its lock holder and a flag. A table of zeros is valid and describes nodes that were never used.
+//! free nodes reads one word per table. Node `i` of the group has its generation in the 4 bytes at `16 * i`, and its
+//! state in the next word. All other bytes are ignored. A table of zeros is valid and describes nodes that were never used.
 
-use farleaf_fabric::{Epoch, LeaseId};
+use farleaf_fabric::LeaseId;
 
 use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 
@@ -13,11 +12,6 @@ use crate::layout::{GROUP_NODES, NODE_BYTES, NodeId, Pointer};
 pub const ENTRY_BYTES: usize = 16;
 /// Nodes of a group that can be allocated.
 pub const GROUP_CAPACITY: u32 = GROUP_NODES - 1;
-
-/// The flag beside the removal epoch. See [`Table::is_from_former_backup`].
-const FORMER_BACKUP_BIT: u32 = 1 << 31;
-/// The flag beside the tag of a lock holder. See [`Table::was_in_use`].
-const IN_USE_BIT: u32 = 1 << 31;
 
 const _: () = assert!(GROUP_NODES as usize * ENTRY_BYTES == NODE_BYTES);
 
@@ -33,19 +27,8 @@ pub enum NodeState {
 }
 
 impl NodeState {
-    /// The state in which a recovery restores a node that has every acknowledged write, and may differ from
-    /// what readers have seen by one unacknowledged commit. No session sees it.
-    pub const UNCERTAIN: Self = Self::Claimed(LeaseId(3));
-}
-
-/// A hash of a lease id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LeaseTag(u32);
-
-impl From<LeaseId> for LeaseTag {
-    fn from(id: LeaseId) -> Self {
-        Self((id.0 ^ id.0 >> 32) as u32 & !IN_USE_BIT)
-    }
+    /// The state of a node that a recovery must not take for current. No session sees it.
+    pub const UNPROVEN: Self = Self::Claimed(LeaseId(3));
 }
 
 /// The allocation state of one node.
@@ -109,55 +92,6 @@ impl Table {
     /// Returns the number of nodes that are not free.
     pub fn get_used_count(&self) -> u32 {
         u32::from_le_bytes(self.0.as_chunks().0[0])
-    }
-
-    /// Returns the epoch in which a recovery last found no copy of the group, or 0.
-    pub(crate) fn get_reset_epoch(&self) -> Epoch {
-        Epoch(u32::from_le_bytes(self.0.as_chunks().0[2]).into())
-    }
-
-    pub(crate) fn set_reset_epoch(&mut self, epoch: Epoch) {
-        self.0.as_chunks_mut().0[2] = (epoch.0 as u32).to_le_bytes();
-    }
-
-    /// Returns the first epoch without the former member from which a recovery last restored the group, or 0.
-    /// Its uncertain nodes have taken no write since.
-    pub fn get_removal_epoch(&self) -> u32 {
-        u32::from_le_bytes(self.0.as_chunks().0[3]) & !FORMER_BACKUP_BIT
-    }
-
-    /// Returns whether a recovery last restored the group from a former backup. Its uncertain nodes then lack no commit.
-    pub fn is_from_former_backup(&self) -> bool {
-        u32::from_le_bytes(self.0.as_chunks().0[3]) & FORMER_BACKUP_BIT != 0
-    }
-
-    pub(crate) fn set_removal_epoch(&mut self, epoch: Epoch, is_from_former_backup: bool) {
-        let flag = if is_from_former_backup { FORMER_BACKUP_BIT } else { 0 };
-        self.0.as_chunks_mut().0[3] = (epoch.0 as u32 | flag).to_le_bytes();
-    }
-
-    /// Returns the tag of the lease that had locked the uncertain `node` on a former primary, unless it was rolling it back.
-    pub fn get_lock_holder(&self, node: NodeId) -> Option<LeaseTag> {
-        let tag = self.get_uncertainty_bits(node) & !IN_USE_BIT;
-        (tag != 0).then_some(LeaseTag(tag))
-    }
-
-    /// Returns whether the uncertain `node` had the state [`NodeState::InUse`] on its former member.
-    pub fn was_in_use(&self, node: NodeId) -> bool {
-        self.get_uncertainty_bits(node) & IN_USE_BIT != 0
-    }
-
-    fn get_uncertainty_bits(&self, node: NodeId) -> u32 {
-        u32::from_le_bytes(self.0[get_entry_offset(node)..].as_chunks().0[1])
-    }
-
-    /// Makes the allocated `node` uncertain. Its tag and its flag stay until its next [`Table::set_entry`].
-    pub fn mark_uncertain(&mut self, node: NodeId, lock_holder: Option<LeaseId>) {
-        let entry = self.get_entry(node);
-        let flag = if entry.state == NodeState::InUse { IN_USE_BIT } else { 0 };
-        let tag = lock_holder.map_or(0, |id| LeaseTag::from(id).0);
-        self.set_entry(node, TableEntry { state: NodeState::UNCERTAIN, ..entry });
-        self.0[get_entry_offset(node)..].as_chunks_mut().0[1] = (tag | flag).to_le_bytes();
     }
 
     /// Returns the entry of `node`, which must be in this group.

@@ -19,6 +19,7 @@ use futures::future::{Either, LocalBoxFuture, select};
 use crate::backlog::report_backlog;
 use crate::cache::Cache;
 use crate::context::WorkerState;
+use crate::format::header::is_leaf;
 use crate::layers::Layers;
 use crate::maintenance::{reclaim_tails, sample_tails, wait_for_rejoins};
 use crate::options::EngineOptions;
@@ -353,6 +354,7 @@ impl Engine {
         let tasks = TaskSet::new(self.fabric.clone());
         let supervisor = Supervisor::new(self.joiner.clone(), lease.clone());
         let session = Session::start(lease.clone(), supervisor.clone(), tasks.get_spawner());
+        session.set_data_node_filter(is_leaf);
         let layers = Layers::start(self.worker.clone(), session, previous_lease);
         let control = Rc::<SessionControl>::default();
         tasks.get_spawner().spawn(drain_writes(layers.clone(), supervisor.clone()));

@@ -46,7 +46,7 @@ impl LostRanges {
         &self.0
     }
 
-    fn find_overlapping(&self, span: &Span) -> &[Span] {
+    pub(crate) fn find_overlapping(&self, span: &Span) -> &[Span] {
         let start = self.0.partition_point(|lost| Probe::at(&span.low).is_after(&lost.high));
         let end = self.0.partition_point(|lost| !Probe::at(&lost.low).is_after(&span.high));
         &self.0[start..end.max(start)]

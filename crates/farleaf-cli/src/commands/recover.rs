@@ -1,6 +1,7 @@
 //! `farleaf recover`
 
 use std::ops::Bound;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -15,13 +16,16 @@ use crate::pool::PoolArguments;
 
 #[derive(Debug, Args)]
 pub(crate) struct Arguments {
-    /// Make the key ranges without a copy empty, and serve data that may be old. It implies --force,
+    /// Make the lost key ranges usable, and serve data that may be old. It implies --force,
     /// unless lost ranges are listed already. Without --force it then accepts no others
     #[arg(long)]
     accept_loss: bool,
     /// Give up memory servers that do not answer. They must never start again with their data
     #[arg(long)]
     force: bool,
+    /// Where to write the dump files with the entries of lost ranges whose copy may be out of date
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    export_dir: PathBuf,
     /// text, hex, or a tuple with its field types, such as tuple:u16,u64,str
     #[arg(long, env = "FARLEAF_KEY_FORMAT", value_name = "FORMAT", default_value = "text")]
     key_format: KeyFormat,
@@ -51,6 +55,7 @@ struct PrintedReport {
     /// In hexadecimal, since many JSON readers round a number of 64 bits.
     pool_id: String,
     loss_epoch: u64,
+    export_files: Vec<String>,
 }
 
 impl Arguments {
@@ -62,11 +67,16 @@ impl Arguments {
             lost_shards,
             entries,
             lost_ranges,
+            export_files,
             is_acceptance_deferred,
             pool_id,
             loss_epoch,
             ..
-        } = admin::recover_pool(&self.pool.create_options()?, options)?;
+        } = admin::recover_pool_with_directory(
+            &self.pool.create_options()?,
+            options,
+            &self.export_dir,
+        )?;
         let needs_loss = refusal.as_ref().is_some_and(|risk| risk.may_serve_old_data());
         if is_acceptance_deferred {
             tracing::warn!(
@@ -85,6 +95,7 @@ impl Arguments {
             key_format: self.key_format.to_string(),
             pool_id: format!("{pool_id:016x}"),
             loss_epoch,
+            export_files: export_files.iter().map(|path| path.display().to_string()).collect(),
         };
         self.output.print_verdict(&report, describe_report(&report, needs_loss), report.ok)
     }
@@ -114,6 +125,8 @@ fn describe_report(report: &PrintedReport, needs_loss: bool) -> String {
     lines.push(format!("lost shards      {}", report.lost_shards));
     lines.push(format!("lost key ranges  {}", report.lost_ranges.len()));
     lines.extend(report.entries.map(|count| format!("entries kept     {count}")));
+    let describe_file = |path: &String| format!("exported to      {}", path.escape_debug());
+    lines.extend(report.export_files.iter().map(describe_file));
     lines.push(match (&report.refusal, report.ok) {
         (Some(refusal), _) if needs_loss => format!(
             "REFUSED: {refusal}. Nothing was changed. To give up any newer values and serve the \

@@ -437,11 +437,8 @@ impl<'a> Attempt<'a> {
         }
         let repairs =
             try_join_all(lease.list_links().map(|(_, link)| record.write_if_absent(link)));
-        let (_, is_changing, ()) = futures::try_join!(
-            repairs,
-            lease.prevent_reinstatement(self.joiner),
-            self.check_starts(&lease)
-        )?;
+        let (_, is_changing, ()) =
+            futures::try_join!(repairs, lease.prevent_reinstatement(), self.check_starts(&lease))?;
         if is_changing {
             lease.finish_possible_reinstatement(self.joiner).await?;
         } else {

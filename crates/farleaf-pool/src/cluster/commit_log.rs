@@ -1,27 +1,18 @@
 //! The commits of a session that their primary has not acknowledged. Each has a [mark](crate::commit_marks).
-//!
-//! A shard without a backup serves its marked nodes too. So readers may have seen a later version of any node
-//! that is locked on its former primary, and only the holder knows. The successor of a session therefore
-//! writes a *certificate* to every member once none of those commits is in an uncopied group.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::rc::Rc;
 
-use farleaf_fabric::wire::WORD_BYTES;
-use farleaf_fabric::{Address, Incarnation, LeaseId, Link, Purpose, ReplyData, SeededBug};
-use futures::future::{join, join_all, select_all, try_join_all};
+use farleaf_fabric::{Address, LeaseId, Purpose, SeededBug};
+use futures::future::{join, select_all};
 
 use super::configuration::{Configuration, Shard};
-use super::error::JoinError;
 use super::heartbeat::wait_for_tick;
-use super::lease::{Lease, PartialLease};
-use super::metadata::{CERTIFICATE_COUNT, locate_certificate, wait_for_verb};
-use super::transfers::Transfers;
+use super::lease::Lease;
 use crate::commit_marks::MARK_BITS;
 use crate::layout::NodeId;
-use crate::lock::{ROLLBACK_BIT, get_lock_holder};
 
 struct Commit {
     node: NodeId,
@@ -137,7 +128,7 @@ impl CommitLog {
 
     fn list_unacknowledged(&self, member: usize) -> Vec<NodeId> {
         let reply_count = self.lease.links[member].get_reply_count();
-        let is_skipped = self.lease.fabric.has_bug(SeededBug("certify-unacknowledged"));
+        let is_skipped = self.lease.fabric.has_bug(SeededBug("forget-unacknowledged-commits"));
         let commits = self.members[member].commits.borrow();
         commits
             .iter()
@@ -154,82 +145,17 @@ impl CommitLog {
         )
     }
 
-    /// Returns the members of the ended session that are former members for `successor`.
-    fn list_removed_members(&self, successor: &PartialLease) -> Vec<usize> {
-        let former_members = successor.configuration.former_members.iter();
-        former_members
-            .filter_map(|former| self.lease.configuration.find_member(former.member.incarnation))
-            .collect()
-    }
-
-    fn post_certificate(&self, member: usize, successor: &PartialLease) {
-        let word =
-            encode_certificate(self.lease.id, self.lease.configuration.members[member].incarnation);
-        let address = locate_certificate(self.lease.slots[member]);
-        successor.list_links().for_each(|(_, link)| drop(link.write_word(address, word)));
-    }
-
-    /// Posts the certificates that need no copy. The session of this log has ended.
-    pub(super) fn certify_idle_members(&self, successor: &PartialLease) {
-        for member in self.list_removed_members(successor) {
-            if self.list_unacknowledged(member).is_empty() {
-                self.post_certificate(member, successor);
+    /// Posts the removal of the marks of the acknowledged commits under `successor`. The session of this log has ended.
+    pub(super) fn remove_marks_under(&self, successor: &Lease) {
+        let _purpose = Purpose::Commit.enter();
+        (0..self.members.len()).for_each(|member| self.forget_acknowledged_commits(member));
+        for (member, marks) in self.lease.configuration.members.iter().zip(&self.obsolete_marks) {
+            let Some(index) = successor.configuration.find_member(member.incarnation) else {
+                continue;
+            };
+            for (address, mark) in marks.take() {
+                successor.links[index].compare_and_swap(address, mark, 0);
             }
         }
     }
-
-    /// Has the groups of the unacknowledged commits copied, and then posts the other certificates.
-    pub(super) async fn certify_busy_members(
-        &self,
-        successor: &PartialLease,
-        transfers: &Transfers,
-    ) {
-        let certify = async |member| {
-            let nodes = self.list_unacknowledged(member);
-            if !nodes.is_empty() {
-                join_all(nodes.into_iter().map(|node| transfers.wait_until_writable(node))).await;
-                self.post_certificate(member, successor);
-            }
-        };
-        join_all(self.list_removed_members(successor).into_iter().map(certify)).await;
-    }
-}
-
-/// The certificates on all members.
-pub(super) struct Certificates(BTreeSet<u64>);
-
-impl Certificates {
-    pub(super) async fn read(lease: &PartialLease) -> Result<Self, JoinError> {
-        let tables =
-            try_join_all(lease.list_links().map(|(_, link)| read_certificates(link))).await?;
-        let words = tables.iter().flat_map(|table| table.as_chunks().0);
-        Ok(Self(words.map(|word| u64::from_le_bytes(*word)).collect()))
-    }
-
-    /// Returns whether a node of an uncopied group, with `lock_word` on the former primary `incarnation`,
-    /// may have had a later version on the backup.
-    pub(super) fn may_be_behind(&self, lock_word: u64, incarnation: Incarnation) -> bool {
-        get_lock_holder(lock_word).is_some_and(|holder| {
-            lock_word & ROLLBACK_BIT != 0
-                || !self.0.contains(&encode_certificate(holder, incarnation))
-        })
-    }
-}
-
-async fn read_certificates(link: &Link) -> Result<ReplyData, JoinError> {
-    wait_for_verb(link, link.read(locate_certificate(0), CERTIFICATE_COUNT as usize * WORD_BYTES))
-        .await
-}
-
-/// Posts the certificates of `source` to `target`. If that replaces a later one, the other members still have it.
-pub(super) async fn copy_certificates(source: &Link, target: &Link) -> Result<(), JoinError> {
-    let words = read_certificates(source).await?;
-    for slot in (0..CERTIFICATE_COUNT).filter(|&slot| words.get_word(slot as usize) != 0) {
-        target.write_word(locate_certificate(slot), words.get_word(slot as usize));
-    }
-    Ok(())
-}
-
-fn encode_certificate(lease: LeaseId, incarnation: Incarnation) -> u64 {
-    lease.0 ^ incarnation.0
 }

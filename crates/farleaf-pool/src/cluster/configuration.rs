@@ -10,7 +10,6 @@ use super::restore_state::RestoreState;
 use super::transfers::Progress;
 use crate::ChecksumKey;
 use crate::layout::Geometry;
-use crate::table::Table;
 
 /// With fewer members, the loss of one leaves no majority to evict it while it does not answer.
 pub(super) const MIN_MEMBERS: usize = 3;
@@ -181,15 +180,17 @@ pub(super) struct FormerReplica {
     pub(super) role: Role,
     /// The epoch of the transfer that was filling it. It then has only the groups with that marker.
     pub(super) transfer_epoch: Option<Epoch>,
-    /// Whether it is a backup that may hold a commit which the shard has rolled back. That happens only
-    /// once the shard has been without a new backup, and each such rollback is recorded.
-    pub(super) may_be_ahead: bool,
-    /// Whether it is a primary that may lack a commit which readers have seen. That too happens only once
-    /// the shard has been without a new backup, since reads otherwise wait for the copy of such a commit.
-    pub(super) may_be_behind: bool,
+    /// Only release 0.5.0 has set these, for a backup and for a primary. See [`FormerReplica::has_diverged`].
+    pub(super) divergence_flags: [bool; 2],
 }
 
 impl FormerReplica {
+    /// Returns whether release 0.5.0 has used the shard without a backup. It did not mark the unresolved commits,
+    /// so each node with a lock word on this replica may differ from what readers have seen.
+    pub(super) fn has_diverged(&self) -> bool {
+        self.divergence_flags.contains(&true)
+    }
+
     /// Returns a transfer with the markers of the one that `epoch` has assigned to this replica.
     pub(super) fn describe_transfer(&self, epoch: Epoch) -> Transfer {
         let (shard, target) = (self.shard, Replica { member: 0, extent: self.extent });
@@ -234,9 +235,8 @@ pub(super) struct RecoveryState {
     pub(super) last_session_epoch: Epoch,
     /// The last epoch in which a session can have written to a group that no member has.
     pub(super) last_lost_write_epoch: Epoch,
-    /// Whether a shard was lost during an interrupted one. A group may then be restored again, with leaves that
-    /// were discarded because of nodes that are erased by now.
-    pub(super) has_repeated_loss: bool,
+    /// A field of the stored format that nothing reads.
+    pub(super) reserved: bool,
 }
 
 /// The shards that the next change removes if they have no allocated node. No session of this epoch
@@ -340,38 +340,6 @@ impl Configuration {
         }
         let is_present = |replica: &Replica| !is_missing(replica.get_member_index());
         replicas.into_iter().map(|replicas| replicas.into_iter().find(is_present)).collect()
-    }
-
-    /// Returns whether `shard` has a former backup that no rollback in an uncopied group has passed.
-    pub(crate) fn has_former_backup(&self, shard: usize) -> bool {
-        self.list_former_replicas(shard).any(|it| it.role == Role::Backup && !it.may_be_ahead)
-    }
-
-    /// Returns whether `shard` has a former primary that may lack a commit which readers have seen.
-    pub(crate) fn may_have_primary_behind(&self, shard: usize) -> bool {
-        self.list_former_replicas(shard).any(|it| it.may_be_behind)
-    }
-
-    fn list_former_replicas(&self, shard: usize) -> impl Iterator<Item = FormerReplica> {
-        self.former_members.iter().filter_map(move |FormerMember { replicas, .. }| {
-            Some(replicas[replicas.binary_search_by_key(&shard, |it| it.shard).ok()?])
-        })
-    }
-
-    /// Returns whether a former backup may hold a commit of `epoch` that its shard has rolled back, or a former
-    /// primary may lack one that its shard has kept.
-    pub(crate) fn may_have_divergent_replica(&self, epoch: Epoch) -> bool {
-        let later_members = self.former_members.iter().filter(|former| former.epoch > epoch);
-        later_members
-            .flat_map(|former| &former.replicas)
-            .any(|replica| replica.may_be_ahead || replica.may_be_behind)
-    }
-
-    /// Returns whether the unfinished recovery, or one that it resumes, may have lost nodes of the group of `table`.
-    pub fn is_group_lost(&self, table: &Table) -> bool {
-        self.recovery.is_some_and(|state| {
-            state.has_repeated_loss || table.get_reset_epoch() > state.last_session_epoch
-        })
     }
 
     pub(super) fn find_member(&self, incarnation: Incarnation) -> Option<usize> {

@@ -136,7 +136,6 @@ impl GroupCopy<'_> {
             Purpose::Reset if !fabric.has_bug(SeededBug("reuse-generations")) => {
                 let generation = 1 + fabric.choose_index(Pointer::MAX_GENERATION as usize) as u32;
                 table = self.create_empty_table(generation);
-                table.set_reset_epoch(self.lease.configuration.epoch);
             }
             Purpose::Clear if !fabric.has_bug(SeededBug("reuse-generations")) => {
                 let generation = self.lease.configuration.get_renewed_generation(self.transfer);
@@ -176,7 +175,7 @@ impl GroupCopy<'_> {
         if !matches!(purpose, Purpose::Reset | Purpose::Clear) {
             post_copies(self.lease, target, &list_used_nodes(self.table, &table)).await?;
         }
-        // Until its nodes are copied, the locks on a readmitted primary tell which of them may be behind.
+        // Until its nodes are copied, the locks on a readmitted primary tell which of them may have diverged.
         if is_dirty {
             fabric.count_event("dirty_extent_zeroed");
             link.write(geometry.locate_lock(target.extent, self.table), &[0; LOCK_WORDS_BYTES]);

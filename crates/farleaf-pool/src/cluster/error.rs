@@ -253,6 +253,10 @@ pub enum RecoveryError {
     PoolFull,
     #[error("the pool is corrupt: the key ranges of linked nodes {first} and {second} overlap")]
     OverlappingNodes { first: u32, second: u32 },
+    #[error(
+        "the entries that the recovery cannot keep were not exported: {0}; none was removed, and the pool stays stopped until the recovery is repeated"
+    )]
+    Export(String),
     #[error("{0}; repeating the recovery is safe")]
     Unavailable(#[from] JoinError),
 }

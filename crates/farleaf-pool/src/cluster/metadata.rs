@@ -13,9 +13,6 @@ use super::log_positions::PositionRecord;
 
 pub(super) const MAX_SCRATCH_SLOTS: u32 = 32_768;
 pub(super) const PROPOSAL_SLOT_COUNT: u32 = 256;
-/// The default number of scratch slots. With more, one certificate can replace another.
-pub(super) const CERTIFICATE_COUNT: u32 = 4096;
-pub(super) const ROLLBACK_RECORD_COUNT: usize = 3072;
 /// Per extent: the marker word, then the copy lock word.
 pub(super) const TRANSFER_ENTRY_BYTES: usize = 16;
 
@@ -48,23 +45,11 @@ const TRANSFERS: Address = REPORTS.add_offset(MAX_SCRATCH_SLOTS as u64 * WORD_BY
 const CONFIGURATIONS: Address =
     TRANSFERS.add_offset(MAX_EXTENTS as u64 * TRANSFER_ENTRY_BYTES as u64);
 
-const CERTIFICATES: Address =
-    CONFIGURATIONS.add_offset(CONFIGURATION_SLOT_COUNT * CONFIGURATION_SLOT_BYTES as u64);
-
-const ROLLBACK_RECORDS: Address =
-    CERTIFICATES.add_offset(CERTIFICATE_COUNT as u64 * WORD_BYTES as u64);
-
-const _: () =
-    assert!(locate_rollback_record(ROLLBACK_RECORD_COUNT).offset <= POSITION_RECORDS.offset);
-
-pub(super) const fn locate_rollback_record(index: usize) -> Address {
-    ROLLBACK_RECORDS.add_offset((index * WORD_BYTES) as u64)
-}
-
-/// Returns the address of the certificate of the lease that had scratch slot `slot` on a former member.
-pub(super) fn locate_certificate(slot: u32) -> Address {
-    CERTIFICATES.add_offset(u64::from(slot % CERTIFICATE_COUNT) * WORD_BYTES as u64)
-}
+// Release 0.5.0 has left records between the two.
+const _: () = assert!(
+    CONFIGURATIONS.offset + CONFIGURATION_SLOT_COUNT * CONFIGURATION_SLOT_BYTES as u64
+        <= POSITION_RECORDS.offset
+);
 
 /// Returns the address of the suspicion report of the lease in scratch slot `slot`.
 pub(super) fn locate_report(slot: u32) -> Address {

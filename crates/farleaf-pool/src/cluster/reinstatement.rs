@@ -24,9 +24,7 @@ use super::metadata::{ACCEPTOR_WORD, read_word, wait_for_verb};
 impl PartialLease {
     /// As [`PartialLease::has_accepted_change`]. If it returns `false` for a lease on all members, no
     /// reinstatement is ever chosen in this epoch.
-    pub(super) async fn prevent_reinstatement(&self, joiner: &Joiner) -> Result<bool, JoinError> {
-        // From now on only a recovery can use the evicted member, and it needs these.
-        joiner.commit_log.borrow().iter().for_each(|log| log.certify_idle_members(self));
+    pub(super) async fn prevent_reinstatement(&self) -> Result<bool, JoinError> {
         if self.configuration.find_just_evicted().is_none()
             || self.fabric.has_bug(SeededBug("reinstate-after-session"))
         {

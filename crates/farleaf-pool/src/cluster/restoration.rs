@@ -1,29 +1,20 @@
 //! Fills the groups of lost shards from the replicas on former members.
 //!
 //! A group takes no write until it is on the new backup. So a group that the new backup lacks is as the
-//! former member has it, apart from the commits that were in flight when that member was removed:
-//!
-//! - A former backup can be ahead. No rollback discards such a commit before its group is copied, so it
-//!   may still take effect. If the shard has no new backup, the rollback is recorded, and its node is uncertain
-//!   if it has a mark on the former backup.
-//! - A former primary can be behind in the nodes that are locked on it. [Nobody sees](crate::commit_marks) the
-//!   later version before its group is copied. If the shard has no new backup, readers may see it, and the node
-//!   is [uncertain](NodeState::UNCERTAIN) unless its holder has left a certificate.
+//! former member has it, apart from the commits that were in flight when that member was removed. Nothing has
+//! [depended](crate::commit_marks) on their outcome, so either version of such a node is current.
 
 mod preview;
-mod rollback_log;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use farleaf_fabric::{Epoch, Incarnation, Link, SeededBug};
+use farleaf_fabric::{Incarnation, Link, SeededBug};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub(super) use self::preview::{GroupSource, GroupSources};
-use self::rollback_log::RollbackLog;
-use super::commit_log::Certificates;
-use super::configuration::{Configuration, FormerMember, FormerReplica, Purpose, Role, Transfer};
+use super::configuration::{Configuration, FormerMember, FormerReplica, Purpose, Transfer};
 use super::contact::{Contact, generate_lease_id, limit_request};
 use super::copy::{
     LOCK_WORDS_BYTES, get_group_marker, list_incomplete_groups, list_used_nodes, split_chunks,
@@ -33,8 +24,7 @@ use super::joiner::Joiner;
 use super::joiner::search::{Replies, try_probe_addresses};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::{read_word, wait_for_verb};
-use crate::layout::{NODE_BYTES, NodeId};
-use crate::lock::{ROLLBACK_BIT, get_lock_holder};
+use crate::layout::{Geometry, NODE_BYTES, NodeId};
 use crate::table::{NodeState, Table, TableEntry};
 
 /// The number of groups, of 1 MiB each, that are copied at a time.
@@ -195,10 +185,6 @@ async fn find_former_members(
 #[derive(Clone, Copy)]
 struct Source<'a> {
     replica: FormerReplica,
-    incarnation: Incarnation,
-    removal_epoch: Epoch,
-    /// The first epoch in which the extent was a former backup.
-    backup_epoch: Option<Epoch>,
     /// It is `None` if the replica is unusable.
     link: Option<&'a Rc<Link>>,
 }
@@ -214,23 +200,8 @@ fn list_sources<'a>(
     let mut by_shard = Sources::new();
     for (index, former) in former_members.iter().enumerate().rev() {
         for &replica in former.replicas.iter().filter(|_| !unused_members.contains(&index)) {
-            let link = get_link(index);
-            let (candidates, incarnation) =
-                (by_shard.entry(replica.shard).or_default(), former.member.incarnation);
-            let backup_epoch = match replica.role {
-                Role::Backup => Some(former.epoch),
-                Role::Primary => candidates
-                    .iter()
-                    .rfind(|it| it.incarnation == incarnation)
-                    .and_then(|it| it.backup_epoch),
-            };
-            candidates.push(Source {
-                replica,
-                incarnation,
-                removal_epoch: former.epoch,
-                backup_epoch,
-                link,
-            });
+            let source = Source { replica, link: get_link(index) };
+            by_shard.entry(replica.shard).or_default().push(source);
         }
     }
     by_shard
@@ -238,13 +209,12 @@ fn list_sources<'a>(
 
 async fn restore_shards(lease: &Lease, sources: &Sources<'_>) -> Result<(), JoinError> {
     let partial_lease = lease.to_partial();
-    let evidence = Evidence::read(&partial_lease).await?;
     // The reset of a dirty extent erases what an interrupted restoration has left.
     let is_restorable = |it: &&Transfer| it.purpose == Purpose::Reset && it.is_dirty;
     for transfer in lease.configuration.transfers.iter().filter(is_restorable) {
         let Some(candidates) = sources.get(&transfer.shard) else { continue };
         let restore = async |table| match find_source(&partial_lease, candidates, table).await? {
-            Some(source) => restore_group(lease, transfer, source, &evidence, table).await,
+            Some(source) => restore_group(lease, transfer, source, table).await,
             None => Ok(()),
         };
         let tables = stream::iter(list_incomplete_groups(lease, transfer).await?).map(Ok);
@@ -260,7 +230,7 @@ async fn find_source<'a>(
     candidates: &[Source<'a>],
     table: NodeId,
 ) -> Result<Option<Source<'a>>, JoinError> {
-    for &source @ Source { replica, link, .. } in candidates {
+    for &source @ Source { replica, link } in candidates {
         let (link, epoch) = match (link, replica.transfer_epoch) {
             (Some(link), Some(epoch)) => (link, epoch),
             (Some(_), None) => return Ok(Some(source)),
@@ -282,54 +252,30 @@ async fn find_source<'a>(
     Ok(None)
 }
 
-/// What the members know of the commits that were in flight when a former member was removed.
-struct Evidence<'a> {
-    lease: &'a PartialLease,
-    certificates: Certificates,
-    rollback_log: RollbackLog,
-}
-
-impl<'a> Evidence<'a> {
-    async fn read(lease: &'a PartialLease) -> Result<Self, JoinError> {
-        let (certificates, rollback_log) =
-            futures::try_join!(Certificates::read(lease), RollbackLog::read(lease))?;
-        Ok(Self { lease, certificates, rollback_log })
-    }
-
-    /// Returns the table of a group of `source` with its uncertain nodes, and the free nodes that may differ too.
+impl Source<'_> {
+    /// Returns the table of a group, and its free nodes with a lock word, whose images are erased. If the replica has
+    /// diverged, the other nodes with a lock word are unproven.
     async fn read_table(
-        &self,
-        Source { replica, incarnation, removal_epoch, backup_epoch, link }: Source<'_>,
+        self,
+        geometry: Geometry,
         table: NodeId,
     ) -> Result<(Table, Vec<NodeId>), JoinError> {
-        let (geometry, link) =
-            (self.lease.configuration.geometry, link.expect("the source is usable"));
+        let (extent, link) = (self.replica.extent, self.link.expect("the source is usable"));
         let read = |address, length| wait_for_verb(link, link.read(address, length));
-        let locks = read(geometry.locate_lock(replica.extent, table), LOCK_WORDS_BYTES).await?;
         // Either version of a locked table is true, since it records only steps that have happened.
         let mut entries =
-            Table::decode(&read(geometry.locate_image(replica.extent, table), NODE_BYTES).await?);
-        let checks_locks =
-            replica.may_be_behind && !self.lease.fabric.has_bug(SeededBug("restore-locked-nodes"));
-        let get_lock_word = |node: &NodeId| locks.get_word((node.0 - table.0) as usize);
-        let may_differ = |node: &NodeId| {
-            let lock_word = get_lock_word(node);
-            checks_locks && self.certificates.may_be_behind(lock_word, incarnation)
-                || lock_word != 0
-                    && backup_epoch
-                        .is_some_and(|epoch| self.rollback_log.may_have_rollback(*node, epoch))
-        };
+            Table::decode(&read(geometry.locate_image(extent, table), NODE_BYTES).await?);
         let mut free_nodes = Vec::new();
-        for node in list_used_nodes(table, &entries).into_iter().filter(may_differ) {
-            match entries.get_entry(node) {
-                TableEntry { state: NodeState::Free, .. } => free_nodes.push(node),
-                _ => {
-                    let lock_word = Some(get_lock_word(&node)).filter(|it| it & ROLLBACK_BIT == 0);
-                    entries.mark_uncertain(node, lock_word.and_then(get_lock_holder));
-                }
+        let locks = read(geometry.locate_lock(extent, table), LOCK_WORDS_BYTES).await?;
+        let is_locked = |node: &NodeId| locks.get_word((node.0 - table.0) as usize) != 0;
+        for node in list_used_nodes(table, &entries).into_iter().filter(is_locked) {
+            let entry = entries.get_entry(node);
+            if entry.state == NodeState::Free {
+                free_nodes.push(node);
+            } else if self.replica.has_diverged() {
+                entries.set_entry(node, TableEntry { state: NodeState::UNPROVEN, ..entry });
             }
         }
-        entries.set_removal_epoch(removal_epoch, replica.role == Role::Backup);
         Ok((entries, free_nodes))
     }
 }
@@ -339,11 +285,10 @@ async fn restore_group(
     lease: &Lease,
     transfer: &Transfer,
     source: Source<'_>,
-    evidence: &Evidence<'_>,
     table: NodeId,
 ) -> Result<(), JoinError> {
     let (geometry, extent) = (lease.configuration.geometry, transfer.target.extent);
-    let (entries, free_nodes) = evidence.read_table(source, table).await?;
+    let (entries, free_nodes) = source.read_table(geometry, table).await?;
     let source_link = source.link.expect("the source is usable");
     let read = |address, length| wait_for_verb(source_link, source_link.read(address, length));
     let link = &lease.links[transfer.target.get_member_index()];
@@ -364,39 +309,4 @@ async fn restore_group(
     wait_for_verb(link, link.write_word(geometry.locate_copy_word(extent, table), marker)).await?;
     lease.fabric.count_event("group_restored");
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::cluster::Member;
-
-    #[test]
-    fn a_former_primary_has_the_rollbacks_of_its_later_time_as_a_backup() {
-        let create_former_member = |(epoch, incarnation, role)| FormerMember {
-            member: Member {
-                address: String::new(),
-                incarnation: Incarnation(incarnation),
-                extent_count: 1,
-                is_draining: false,
-                clean_extent_start: 1,
-                start_slot: 0,
-            },
-            epoch: Epoch(epoch),
-            is_abandoned: false,
-            replicas: vec![FormerReplica {
-                shard: 0,
-                extent: 0,
-                role,
-                transfer_epoch: None,
-                may_be_ahead: false,
-                may_be_behind: false,
-            }],
-        };
-        let former_members = [(2, 1, Role::Primary), (3, 2, Role::Primary), (5, 2, Role::Backup)]
-            .map(create_former_member);
-        let sources = list_sources(&former_members, &BTreeSet::new(), |_| None);
-        let backup_epochs = Vec::from_iter(sources[&0].iter().map(|source| source.backup_epoch));
-        assert_eq!(backup_epochs, [Some(Epoch(5)), Some(Epoch(5)), None]);
-    }
 }

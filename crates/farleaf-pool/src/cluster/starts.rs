@@ -4,8 +4,8 @@
 //! records the last of them on every member that its lease is open on. So each write that an image
 //! lacks was preceded by the record of a start that the image lacks too.
 //!
-//! A member with the record of a former member is a *witness* for it, and has all of its rollback records. A later
-//! member gets both from a witness, before any vote or session.
+//! A member with the record of a former member is a *witness* for it. A later member gets that record from a
+//! witness, before any vote or session.
 //!
 //! A start can also end before its last confirmed write, which [`log_positions`](super::log_positions) detects.
 //!
@@ -19,9 +19,8 @@ use std::rc::Rc;
 use farleaf_fabric::control::Start;
 use farleaf_fabric::wire::WORD_BYTES;
 use farleaf_fabric::{Address, Incarnation, Link, ReplyData, SeededBug};
-use futures::future::{OptionFuture, try_join, try_join_all};
+use futures::future::{OptionFuture, try_join_all};
 
-use super::commit_log::copy_certificates;
 use super::configuration::{Configuration, Member};
 use super::contact::{Contact, describe_server};
 use super::error::JoinError;
@@ -149,8 +148,6 @@ pub(super) struct OutdatedRecord<'a> {
     address: Address,
     word: u64,
     latest: u64,
-    /// For a former member: a member that has `latest`.
-    witness: Option<&'a Link>,
 }
 
 /// The starts that one worker knows to be recorded.
@@ -250,7 +247,7 @@ impl KnownStarts {
                     && let Some(latest) =
                         tables.iter().map(get_record).find(|&it| is_record_of(it, member))
                 {
-                    outdated.push(OutdatedRecord { link, address, word, latest, witness: None });
+                    outdated.push(OutdatedRecord { link, address, word, latest });
                 }
                 let Some(starts) = &starts[index] else { continue };
                 let latest = starts.get_latest();
@@ -258,7 +255,7 @@ impl KnownStarts {
                     self.own.borrow_mut().insert(member.incarnation, word);
                     has_mismatch = true;
                 } else if word != latest && lease.members[index].is_some() {
-                    outdated.push(OutdatedRecord { link, address, word, latest, witness: None });
+                    outdated.push(OutdatedRecord { link, address, word, latest });
                 }
             }
         }
@@ -285,16 +282,6 @@ impl KnownStarts {
         };
         let (outdated, tables) = self.verify(lease, starts).await?;
         self.post_final_positions(lease, &tables);
-        let pairs = outdated.iter().filter_map(|record| Some((record.witness?, record.link)));
-        let pairs: BTreeMap<_, _> =
-            pairs.map(|it| ((it.0.get_address(), it.1.get_address()), it)).collect();
-        try_join_all(pairs.into_values().map(|(witness, target)| {
-            try_join(
-                lease.copy_rollback_records(witness, target),
-                copy_certificates(witness, target),
-            )
-        }))
-        .await?;
         try_join_all(outdated.into_iter().map(swap_record)).await?;
         if lease.fabric.has_bug(SeededBug("forget-used-starts")) {
             return Ok(());
@@ -352,17 +339,16 @@ impl PartialLease {
             let records: Vec<_> = self.list_links().map(|(_, link)| &**link).zip(words).collect();
             let mut starts = records.iter().filter(|it| is_record_of(it.1, former));
             let unused = records.iter().find(|it| it.1 == encode_unused_record(former.incarnation));
-            if let Some(&(witness, latest)) = starts.next().or(unused)
+            if let Some(&(_, latest)) = starts.next().or(unused)
                 && starts.all(|it| it.1 == latest)
             {
-                let (address, witness) = (locate_start_record(slot), Some(witness));
+                let address = locate_start_record(slot);
                 let others = records.iter().filter(|it| it.1 != latest);
                 missing.extend(others.map(|&(link, word)| OutdatedRecord {
                     link,
                     address,
                     word,
                     latest,
-                    witness,
                 }));
             }
         }

@@ -1,14 +1,12 @@
 //! The membership work of one session.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 
 use farleaf_fabric::LeaseId;
 use futures::FutureExt;
-use futures::future::{join, select};
+use futures::future::select;
 
 use super::avoidance::Avoidance;
 use super::commit_log::CommitLog;
@@ -17,15 +15,12 @@ use super::joiner::Joiner;
 use super::lease::Lease;
 use super::upkeep::Upkeep;
 use crate::layout::NodeId;
-use crate::lock::{ROLLBACK_BIT, get_lock_holder};
 
 /// Keeps a lease alive, and does its share of re-replication and reconfiguration.
 pub struct Supervisor {
     joiner: Rc<Joiner>,
-    lease: Rc<Lease>,
     upkeep: Upkeep,
     commit_log: Rc<CommitLog>,
-    previous_log: Cell<Option<Rc<CommitLog>>>,
     /// The previous lease of this worker, and the nodes of its unacknowledged commits.
     interrupted_nodes: Option<(LeaseId, BTreeSet<NodeId>)>,
 }
@@ -36,22 +31,15 @@ impl Supervisor {
         let commit_log = Rc::new(CommitLog::new(lease.clone()));
         let previous_log = joiner.commit_log.replace(Some(commit_log.clone()));
         let interrupted_nodes = previous_log.as_deref().map(CommitLog::list_interrupted_nodes);
-        let previous_log = Cell::new(previous_log);
-        let upkeep = Upkeep::for_session(lease.clone());
-        Rc::new(Self { joiner, lease, upkeep, commit_log, previous_log, interrupted_nodes })
+        previous_log.inspect(|log| log.remove_marks_under(&lease));
+        let upkeep = Upkeep::for_session(lease);
+        Rc::new(Self { joiner, upkeep, commit_log, interrupted_nodes })
     }
 
     /// Sends heartbeats, copies shards, admits returning servers and starts batches of moves,
     /// until the session must end. It closes no link.
     pub async fn run(self: Rc<Self>) -> SessionEnd {
-        let certification = async {
-            if let Some(log) = self.previous_log.take() {
-                log.certify_busy_members(&self.lease.to_partial(), &self.upkeep.transfers).await;
-            }
-            pending().await
-        };
-        let log_upkeep =
-            join(certification, self.commit_log.remove_marks_periodically()).map(|it| it.0);
+        let log_upkeep = self.commit_log.remove_marks_periodically().map(|never| match never {});
         select(pin!(self.upkeep.run(&self.joiner)), pin!(log_upkeep)).await.factor_first().0
     }
 
@@ -60,13 +48,14 @@ impl Supervisor {
         &self.commit_log
     }
 
-    /// Returns whether the backup of `node` may have had a commit that its primary lacks. An ended lease has left `lock_word`.
-    pub(crate) fn may_have_interrupted_commit(&self, node: NodeId, lock_word: u64) -> bool {
-        self.interrupted_nodes.as_ref().is_none_or(|(lease, nodes)| {
-            get_lock_holder(lock_word) != Some(*lease)
-                || lock_word & ROLLBACK_BIT != 0
-                || nodes.contains(&node)
-        })
+    pub(crate) fn is_previous_lease(&self, id: LeaseId) -> bool {
+        self.interrupted_nodes.as_ref().is_some_and(|(lease, _)| *lease == id)
+    }
+
+    /// Returns whether the ended lease `id` may have a commit to `node` that its primary has not acknowledged.
+    pub(crate) fn may_have_interrupted_commit(&self, node: NodeId, id: LeaseId) -> bool {
+        let interrupted_nodes = self.interrupted_nodes.as_ref();
+        interrupted_nodes.is_none_or(|(lease, nodes)| *lease != id || nodes.contains(&node))
     }
 
     pub(crate) fn get_avoidance(&self) -> Rc<Avoidance> {
@@ -87,8 +76,8 @@ impl Supervisor {
         self.upkeep.transfers.wait_for_deferred_copy(node).await;
     }
 
-    pub(crate) fn is_promoted_and_uncopied(&self, node: NodeId) -> bool {
-        self.upkeep.transfers.is_promoted_and_uncopied(node)
+    pub(crate) fn has_former_source(&self, node: NodeId) -> bool {
+        self.upkeep.transfers.has_former_source(node)
     }
 
     /// Returns whether [`Supervisor::is_writable`] holds for every node.

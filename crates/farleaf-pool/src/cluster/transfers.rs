@@ -98,8 +98,8 @@ pub(super) struct Transfers {
     /// By shard: whether all of its groups are writable.
     is_writable: Vec<Cell<bool>>,
     unwritable_count: Cell<usize>,
-    /// By shard: whether its [marked](crate::commit_marks) nodes are used only once they are copied.
-    is_promoted: Vec<bool>,
+    /// By shard: whether it has a former replica, so that its [marks](crate::commit_marks) count.
+    has_former_replica: Vec<bool>,
     /// The transfer that fills a replica of each shard.
     by_shard: BTreeMap<usize, usize>,
     incomplete: RefCell<BTreeSet<usize>>,
@@ -123,14 +123,12 @@ impl Transfers {
             transfers.iter().enumerate().map(|(index, transfer)| (transfer.shard, index)).collect();
         let is_writable =
             |shard: usize| shards[shard].has_backup() && !by_shard.contains_key(&shard);
-        let mut is_promoted = vec![false; shards.len()];
+        let mut has_former_replica = vec![false; shards.len()];
         for replica in lease.configuration.former_members.iter().flat_map(|it| &it.replicas) {
-            is_promoted[replica.shard] |= replica.role == Role::Primary
-                && !replica.may_be_behind
-                && by_shard.contains_key(&replica.shard);
+            has_former_replica[replica.shard] = true;
         }
         Self {
-            is_promoted,
+            has_former_replica,
             lease_tables: LeaseTables::new(lease.clone()),
             is_writable: (0..shards.len()).map(is_writable).map(Cell::new).collect(),
             unwritable_count: Cell::new((0..shards.len()).filter(|&it| !is_writable(it)).count()),
@@ -156,8 +154,9 @@ impl Transfers {
             || self.requested_groups.borrow().get(&node.get_table()) == Some(&true)
     }
 
-    pub(super) fn is_promoted_and_uncopied(&self, node: NodeId) -> bool {
-        self.is_promoted.get(self.lease.configuration.geometry.get_shard(node)) == Some(&true)
+    pub(super) fn has_former_source(&self, node: NodeId) -> bool {
+        self.has_former_replica.get(self.lease.configuration.geometry.get_shard(node))
+            == Some(&true)
             && !self.is_writable(node)
     }
 
@@ -202,7 +201,7 @@ impl Transfers {
             && !self.is_writable(table)
     }
 
-    /// Queues the group of `node`, which is promoted and uncopied, ahead of those that only writers wait for.
+    /// Queues the group of `node`, which has a mark, ahead of those that only writers wait for.
     pub(super) fn prioritize_copy(&self, node: NodeId) {
         let table = node.get_table();
         self.requested_groups.borrow_mut().entry(table).or_insert(false);

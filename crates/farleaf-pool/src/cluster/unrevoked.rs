@@ -23,8 +23,6 @@ pub struct UnrevokedLeases {
     pub latest: BTreeSet<LeaseId>,
     /// Those of earlier epochs, after which every write has gone to a group that a member has.
     pub earlier: BTreeSet<LeaseId>,
-    /// The others, with their epochs. A later write may have gone to a group that only missing and former members have.
-    pub oldest: BTreeMap<LeaseId, Epoch>,
 }
 
 impl PartialLease {
@@ -65,8 +63,6 @@ impl PartialLease {
                 leases.latest.insert(id);
             } else if lease_epoch >= first_epoch {
                 leases.earlier.insert(id);
-            } else {
-                leases.oldest.insert(id, lease_epoch);
             }
         }
         Ok(leases)

@@ -10,9 +10,11 @@ use farleaf_pool::cluster::{Configuration, Replica, Shard, observe};
 use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, NodeId};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, HostId, LOCK_RECOVERY_TIME, ServerFault, ServerId};
-use farleaf_tree::{Bytes, Error, RecoveryOptions, Response, recover_pool};
+use farleaf_tree::{Bytes, Error, RecoveryOptions, Response};
 
-use crate::support::{create_key, create_options, execute_all, get_value, load_entries};
+use crate::support::{
+    create_key, create_options, execute_all, get_value, load_entries, recover_pool,
+};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const ENTRY_COUNT: u64 = 60_000;

@@ -7,12 +7,12 @@ use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::force_drain_server;
 use farleaf_sim::requests::{create_delete, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, WorkloadShape};
-use farleaf_tree::{Bytes, Entries, KeyRange, Request};
+use farleaf_tree::{Bytes, Cause, Entries, Error, KeyRange, Request, Response};
 use fastrand::Rng;
 
 use crate::support::{
     SCATTERED_LEAVES, create_key, create_long_chain, create_options, create_range, create_value,
-    get_value, load_entries,
+    load_entries,
 };
 
 const KEY_COUNT: u64 = 24_000;
@@ -214,6 +214,19 @@ fn create_interrupted_splits(server_index: usize) -> (Cluster, HostId) {
     (cluster, worker)
 }
 
+/// Returns the keys near the inserts of [`create_interrupted_splits`] that exist and are in no unresolved leaf.
+fn list_readable_keys(cluster: &mut Cluster, worker: HostId) -> Vec<Bytes> {
+    let indexes = (0..KEY_COUNT).filter(|index| index % 200 < 20);
+    let keys = indexes.flat_map(|index| {
+        [&[][..], &[1], &[2], &[3]]
+            .map(|suffix| Bytes::from([&create_key(index)[..], suffix].concat()))
+    });
+    let is_readable = |key: &Bytes| {
+        matches!(cluster.execute(worker, create_get(key)), Ok(Response::Value(Some(_))))
+    };
+    keys.filter(is_readable).collect()
+}
+
 /// Both leaves of an unfinished split belong to one child of their parent. A range delete locks the one at its high
 /// end, and only reads the one at its low end if that has no key in the range.
 #[test]
@@ -222,10 +235,10 @@ fn a_range_delete_needs_a_backup_of_the_unposted_leaf_at_its_low_end() {
     for server_index in 1..4 {
         let (mut cluster, worker) = create_interrupted_splits(server_index);
         // An absent key directly follows each entry that is next to an inserted one.
-        let entries = cluster.scan_all(worker);
-        let is_inserted = |index| entries.get_key(index).len() > create_key(0).len();
-        let indexes = (1..entries.len() - 1).filter(|&it| (it - 1..=it + 1).any(is_inserted));
-        let create_absent_key = |index| Bytes::from([entries.get_key(index), &[0]].concat());
+        let keys = list_readable_keys(&mut cluster, worker);
+        let is_inserted = |index: usize| keys[index].len() > create_key(0).len();
+        let indexes = (1..keys.len() - 1).filter(|&it| (it - 1..=it + 1).any(is_inserted));
+        let create_absent_key = |index: usize| Bytes::from([&keys[index][..], &[0]].concat());
         let (writable_indexes, unwritable_indexes): (Vec<_>, Vec<_>) = indexes.partition(|&it| {
             cluster.execute(worker, create_delete(&create_absent_key(it))).is_ok()
         });
@@ -286,7 +299,7 @@ fn create_interrupted_merges(commit_count: u64) -> Cluster {
 #[test]
 fn a_load_that_has_timed_out_stops_absorbing_a_frozen_leaf() {
     let (mut event, mut total_count) = (RequiredEvent::new("merge_wait_timed_out"), 0);
-    for commit_count in (5..=80).step_by(5) {
+    for commit_count in (5..=80).step_by(5).chain([1, 8, 12, 16]) {
         let mut cluster = create_interrupted_merges(commit_count);
         // This worker recovers the lease of the merger, and keeps trying to finish its merges.
         cluster.connect_worker();
@@ -384,15 +397,21 @@ fn reads_pass_an_inner_node_that_a_crash_left_unreadable_in_a_shard_without_a_ba
         cluster.run_task(drain).unwrap();
         let victim = cluster.connect_worker();
         load_entries(&mut cluster, victim, 0..16);
-        cluster.run_for(Duration::from_millis(20));
+        // The victim removes the marks of the load.
+        cluster.run_for(Duration::from_millis(400));
         cluster.submit(victim, create_put(&create_key(16), b"grows the root"));
         cluster.run_verbs(victim, verb_count);
         cluster.kill_host(victim, Crash::Immediate);
         cluster.network.kill_server(servers[server_index]);
         let reader = cluster.connect_worker();
         for index in 0..16 {
-            let value = get_value(&mut cluster, reader, &create_key(index));
-            assert_eq!(value.as_deref(), Some(&create_value(index)[..]));
+            match cluster.execute(reader, create_get(&create_key(index))) {
+                // The leaf of the put can be unresolved.
+                Err(Error::NotApplied(Cause::NoBackup)) if index >= 12 => {}
+                result => {
+                    assert_eq!(result, Ok(Response::Value(Some(create_value(index)[..].into()))))
+                }
+            }
         }
         event.observe_network(&cluster.network);
     }

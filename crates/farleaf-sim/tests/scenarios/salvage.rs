@@ -2,15 +2,17 @@
 
 mod allocations;
 mod claimed_leaves;
+mod double_losses;
 mod former_members;
 mod interruptions;
 mod loss_records;
+mod model;
 mod old_data;
 mod slow_links;
 mod successors;
 mod tails;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::{Bound, Range, RangeBounds};
 use std::panic::catch_unwind;
 use std::sync::atomic::AtomicU64;
@@ -23,9 +25,7 @@ use farleaf_pool::layout::{GROUP_NODES, NODE_BYTES, Pointer};
 use farleaf_pool::table::{NodeState, Table, TableEntry};
 use farleaf_sim::requests::{ALL_KEYS, create_get, create_put};
 use farleaf_sim::{Cluster, Crash, HostId, Load, RequiredEvent, ServerId, WorkloadShape};
-use farleaf_tree::{
-    Error, KeyRange, RecoveryOptions, RecoveryReport, Request, Response, recover_pool,
-};
+use farleaf_tree::{Bytes, Error, KeyRange, RecoveryOptions, RecoveryReport, Request, Response};
 use fastrand::Rng;
 
 use crate::support::*;
@@ -35,14 +35,31 @@ const ACCEPT_LOSS: RecoveryOptions = RecoveryOptions { force: false, accept_loss
 const ENTRY_COUNT: u64 = 4000;
 
 fn run_recovery(cluster: &mut Cluster, options: RecoveryOptions) -> RecoveryReport {
-    let addresses = cluster.engine_options.memory_servers.clone();
-    cluster.run_task(async move |fabric| recover_pool(&fabric, &addresses, options).await).unwrap()
+    run_exporting_recovery(cluster, options, &Exports::default())
+}
+
+fn run_exporting_recovery(
+    cluster: &mut Cluster,
+    options: RecoveryOptions,
+    exports: &Exports,
+) -> RecoveryReport {
+    let (addresses, exports) = (cluster.engine_options.memory_servers.clone(), exports.clone());
+    cluster.run_task(async move |it| exports.recover_pool(&it, &addresses, options).await).unwrap()
 }
 
 /// Starts a recovery, and returns its host once it has executed `verb_count` verbs or has exited.
 fn start_recovery(cluster: &mut Cluster, options: RecoveryOptions, verb_count: u64) -> HostId {
-    let addresses = cluster.engine_options.memory_servers.clone();
-    let recover = async move |fabric| _ = recover_pool(&fabric, &addresses, options).await;
+    start_exporting_recovery(cluster, options, verb_count, &Exports::default())
+}
+
+fn start_exporting_recovery(
+    cluster: &mut Cluster,
+    options: RecoveryOptions,
+    verb_count: u64,
+    exports: &Exports,
+) -> HostId {
+    let (addresses, exports) = (cluster.engine_options.memory_servers.clone(), exports.clone());
+    let recover = async move |fabric| _ = exports.recover_pool(&fabric, &addresses, options).await;
     let (host, _) = cluster.network.spawn_task(recover);
     cluster.wait_until(|cluster| {
         let network = &cluster.network;
@@ -60,12 +77,27 @@ fn accept_loss(cluster: &mut Cluster) -> RecoveryReport {
 
 /// Reads every key outside `lost_ranges`, and requires an error at each of those. Returns the count.
 fn scan_around(cluster: &mut Cluster, worker: HostId, lost_ranges: &[KeyRange]) -> u64 {
-    let (mut range, mut remaining, mut entry_count) = (ALL_KEYS, lost_ranges.iter(), 0);
+    read_around(cluster, worker, lost_ranges).len() as u64
+}
+
+/// As [`scan_around`], and returns the entries.
+fn read_around(
+    cluster: &mut Cluster,
+    worker: HostId,
+    lost_ranges: &[KeyRange],
+) -> BTreeMap<Bytes, Vec<u8>> {
+    let (mut range, mut remaining, mut result) = (ALL_KEYS, lost_ranges.iter(), BTreeMap::new());
     loop {
         let scan = Request::Scan { range: range.clone(), reverse: false, limit: 100 };
         match cluster.execute(worker, scan) {
             Ok(Response::Page { entries, is_last }) => {
-                entry_count += entries.len() as u64;
+                for (key, value) in entries.iter() {
+                    assert_eq!(
+                        result.insert(key.into(), value.to_vec()),
+                        None,
+                        "a scan repeats a key"
+                    );
+                }
                 match entries.get_last_key().filter(|_| !is_last) {
                     Some(key) => range.start = Bound::Excluded(key.into()),
                     None => break,
@@ -79,7 +111,7 @@ fn scan_around(cluster: &mut Cluster, worker: HostId, lost_ranges: &[KeyRange]) 
         }
     }
     assert_eq!(remaining.next(), None, "a scan passed a lost range");
-    entry_count
+    result
 }
 
 /// Returns a pool with a deep tree, and a worker whose cache is filled.

@@ -1,15 +1,20 @@
 //! Clusters, keys and loads that several scenarios use.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
+use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use farleaf_fabric::SeededBug;
-use farleaf_pool::cluster::replace_server;
+use farleaf_fabric::{Fabric, SeededBug};
+use farleaf_pool::cluster::{RecoveryError, replace_server};
 use farleaf_pool::layout::{Geometry, NodeId};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, ClusterOptions, Crash, HostId};
-use farleaf_tree::{Bytes, Completion, Entries, KeyRange, Request, Response};
+use farleaf_tree::{
+    Bytes, Completion, Entries, KeyRange, RecoveryOptions, RecoveryReport, Request, Response,
+};
 use fastrand::Rng;
 
 /// Splits then give their leaves the nodes in descending order. No two leaves of a chain are consecutive, as in a
@@ -125,4 +130,43 @@ pub fn replace_every_server(cluster: &mut Cluster) {
         cluster.run_task(replace).unwrap();
         cluster.wait_for_recovery();
     }
+}
+
+type EntrySet = BTreeSet<(Bytes, Vec<u8>)>;
+
+/// The entries that recoveries have exported. Its clones share them.
+#[derive(Clone, Default)]
+pub struct Exports(Rc<RefCell<EntrySet>>);
+
+impl Exports {
+    pub async fn recover_pool(
+        self,
+        fabric: &Rc<Fabric>,
+        addresses: &[String],
+        options: RecoveryOptions,
+    ) -> Result<RecoveryReport, RecoveryError> {
+        let export = |_: &_, layers: &[Entries]| {
+            let entries = layers.iter().flat_map(Entries::iter);
+            self.0.borrow_mut().extend(entries.map(|(key, value)| (key.into(), value.into())));
+            Ok(())
+        };
+        farleaf_tree::recover_pool(fabric, addresses, options, export).await
+    }
+
+    pub fn contains_entry(&self, key: &[u8], value: &[u8]) -> bool {
+        self.0.borrow().contains(&(key.into(), value.into()))
+    }
+
+    pub fn list_entries(&self) -> EntrySet {
+        self.0.borrow().clone()
+    }
+}
+
+/// Runs a recovery, and discards its export.
+pub async fn recover_pool(
+    fabric: &Rc<Fabric>,
+    addresses: &[String],
+    options: RecoveryOptions,
+) -> Result<RecoveryReport, RecoveryError> {
+    Exports::default().recover_pool(fabric, addresses, options).await
 }

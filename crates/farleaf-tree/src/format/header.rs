@@ -34,6 +34,11 @@ pub(crate) struct Header<'a> {
     pub(crate) is_irregular: bool,
 }
 
+/// Returns whether `image` is a leaf of the generation of `pointer`.
+pub(crate) fn is_leaf(checksum_key: &ChecksumKey, pointer: Pointer, image: &[u8]) -> bool {
+    Header::validate(checksum_key, pointer, image).is_some_and(|header| header.level == 0)
+}
+
 impl<'a> Header<'a> {
     /// Returns the header at the start of `bytes`, if it is whole and of the generation of `pointer`.
     #[inline]

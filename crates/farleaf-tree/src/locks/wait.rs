@@ -53,6 +53,10 @@ impl LockWaiter {
         attempt: u32,
     ) -> bool {
         self.fabric.count_event("lock_retried");
+        if self.session.is_unresolved(pointer.node) {
+            self.fabric.sleep(MAX_REQUEST_INTERVAL).await;
+            return self.allocator.check_allocated(pointer).await;
+        }
         let is_eager = attempt < EAGER_ATTEMPT_COUNT;
         let is_deferred = self.deferrals.borrow().get(&pointer) > Some(&self.fabric.get_time());
         if (attempt == 0 || !is_eager) && !is_deferred && holder != self.session.get_lease_id() {

@@ -19,7 +19,7 @@ use crate::key::Probe;
 use crate::read::Reader;
 use crate::request::Bytes;
 use crate::routes::LeftLink;
-use crate::structure::{Structure, list_marked_children};
+use crate::structure::{BlockedNode, Structure, list_marked_children};
 
 /// The last leaves of a failed worker are those that the backlog of the others needs. A repair that asked
 /// for their locks would lose each race for them, and make all of those writes retry (journal/failover.md).
@@ -68,9 +68,12 @@ pub(crate) struct TreeRepairer {
 deref_to_context!(TreeRepairer);
 
 impl Repairer for TreeRepairer {
-    fn repair_node(self: Rc<Self>, pointer: Pointer) -> LocalBoxFuture<'static, bool> {
+    fn repair_node(self: Rc<Self>, pointer: Pointer) -> LocalBoxFuture<'static, Option<bool>> {
         Box::pin(async move {
             let image = self.session.read(pointer.node, 0, NODE_BYTES).wait().await;
+            if self.session.is_unresolved(pointer.node) {
+                return None;
+            }
             let Some((key, _)) =
                 overflow::decode_node(self.session.get_checksum_key(), pointer, &image)
             else {
@@ -78,21 +81,22 @@ impl Repairer for TreeRepairer {
                     .filter(|node| node.level == 0)
                     && let Some(is_linked) = self.repair_leaf(pointer, &leaf).await
                 {
-                    return is_linked;
+                    return Some(is_linked);
                 }
                 // While a merge is blocked, it is not known whether the node is linked.
                 loop {
-                    if let Ok(is_linked) = self.structure.repair_tree_node(pointer).await {
-                        return is_linked;
+                    match self.structure.repair_tree_node(pointer).await {
+                        Ok(is_linked) => return Some(is_linked),
+                        Err(BlockedNode::Unresolved) => return None,
+                        Err(BlockedNode::Frozen(_)) => {
+                            self.fabric.sleep(self.worker.options.timeout).await
+                        }
                     }
-                    self.fabric.sleep(self.worker.options.timeout).await;
                 }
             };
             self.fabric.count_event("overflow_node_recovered");
-            let reference = self.reader.read_reference(key).await;
-            reference.is_some_and(|reference| {
-                overflow::decode_reference(&reference).1.any(|other| other == pointer)
-            })
+            let reference = self.reader.read_reference(key).await?;
+            Some(overflow::decode_reference(&reference).1.any(|other| other == pointer))
         })
     }
 

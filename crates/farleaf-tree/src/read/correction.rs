@@ -10,7 +10,7 @@ use crate::format::header::{Header, LOW_BYTES};
 use crate::format::node::{Child, Route};
 use crate::format::view::View;
 use crate::key::{Probe, copy_bytes, interpolate};
-use crate::request::Bytes;
+use crate::request::{Bytes, Cause};
 use crate::routes::window::Window;
 
 /// An operation asks the holder of the lock when its misses add up to this. That ends the chase of a leaf
@@ -151,6 +151,13 @@ pub(super) fn get_link_role(read: &LeafRead, view: &View<'_>) -> Role {
     if is_live || read.role == Role::Linked { Role::Linked } else { Role::Routed }
 }
 
+/// Returns whether `read` was of an unresolved leaf that the current path to the probe leads to.
+fn needs_unresolved_leaf(locator: &Locator, operation: &ReadOperation, read: &LeafRead) -> bool {
+    let pointer = read.get_child().pointer;
+    let is_fresh = operation.fresh_route.as_ref().is_some_and(|it| it.child.pointer == pointer);
+    (is_fresh || read.role == Role::Linked) && locator.session.is_unresolved(pointer.node)
+}
+
 /// Posts the next reads of `operation`, whose `read` has ended in `miss`.
 #[inline(never)]
 pub(super) fn correct_read(
@@ -160,6 +167,13 @@ pub(super) fn correct_read(
     read: LeafRead,
 ) -> Step {
     let _purpose = Purpose::Misdirected.enter();
+    if needs_unresolved_leaf(locator, operation, &read) {
+        operation
+            .job
+            .get_request_id()
+            .inspect(|&id| locator.worker.pending.fail(id, Cause::NoBackup));
+        return Step::Finish;
+    }
     let progress = &mut operation.progress;
     progress.miss_count += 1;
     if progress.should_ask_holder() {

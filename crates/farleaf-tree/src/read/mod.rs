@@ -109,13 +109,11 @@ impl Reader {
         self.scheduler.poll_operations(context);
     }
 
-    /// Returns the stored form of the value of `key`, if it is a reference to overflow nodes.
+    /// Returns the stored form of the value of `key` if it is a reference to overflow nodes, and otherwise no
+    /// bytes. Returns `None` if its leaf is unresolved.
     pub(crate) async fn read_reference(&self, key: &[u8]) -> Option<Vec<u8>> {
         let (sender, receiver) = oneshot::channel();
         self.scheduler.start_operation(Job::Lookup(Lookup::for_repair(copy_bytes(key), sender)));
-        match receiver.await {
-            Ok(reference) => Some(reference).filter(|reference| !reference.is_empty()),
-            Err(_) => std::future::pending().await,
-        }
+        receiver.await.ok()
     }
 }

@@ -1,9 +1,10 @@
 //! Makes a pool serve again after shards have lost all of their copies.
 //!
-//! 1. [`survey`] reads every allocated node, and finds the leaves that are provably current.
-//! 2. All other nodes are freed, including the inner nodes. Leaves that overlap others stay until the gaps are filled.
-//! 3. The key ranges without a leaf are recorded in the pool. If their loss is accepted, the last step frees that record.
-//! 4. [`rebuild`] gives each of these ranges an empty leaf, and writes the [`inner_levels`] anew.
+//! 1. [`survey`] reads every allocated node, and [`selection`] finds the leaves that stay.
+//! 2. The entries of other leaves that are not provably obsolete go to a durable [`export`].
+//! 3. All nodes that do not stay are freed, including the inner nodes.
+//! 4. The key ranges without a current leaf are recorded in the pool. If their loss is accepted, the last step frees that record.
+//! 5. [`rebuild`] gives each gap an empty leaf, and writes the [`inner_levels`] anew.
 //!
 //! No session runs meanwhile. After a crash at any point, another run finds the same leaves and the
 //! same lost ranges.
@@ -11,13 +12,15 @@
 //! The thread that runs a step also renews its lease. So every computation, allocation and drop whose
 //! time grows with the pool lies between two leases, and each step awaits a reply per batch of nodes.
 
+mod export;
 mod inner_levels;
 mod rebuild;
+mod selection;
 mod survey;
 mod tables;
-mod uncertain;
 
 use std::ops::Bound;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -29,10 +32,12 @@ use farleaf_pool::cluster::{
 use farleaf_pool::layout::Pointer;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use self::export::ExportedValues;
 use self::inner_levels::plan_inner_levels;
 use self::rebuild::Builder;
 use self::survey::{Survey, survey_pool};
 use self::tables::Tables;
+use crate::entries::Entries;
 use crate::lost_ranges::{LostRanges, StoredRecord, encode_record_nodes, read_record};
 use crate::request::{KeyRange, MAX_KEY_BYTES, Span};
 
@@ -64,6 +69,9 @@ pub struct RecoveryReport {
     /// The ranges without a copy, in ascending order, with those of earlier recoveries whose loss was
     /// not accepted.
     pub lost_ranges: Vec<KeyRange>,
+    /// The dump files with the entries of `lost_ranges` whose copy may be out of date. They include those of an
+    /// interrupted call. The caller of [`recover_pool`] fills this in.
+    pub export_files: Vec<PathBuf>,
     /// Requests for `lost_ranges` still fail in spite of `accept_loss`, since they may include keys that
     /// no earlier report has listed. Another call accepts them.
     pub is_acceptance_deferred: bool,
@@ -75,10 +83,14 @@ pub struct RecoveryReport {
 
 /// Makes the pool that `addresses` lead to serve again from its surviving copies. A pool that has all
 /// of its members and shards is not changed. Repeating an interrupted call resumes it.
+///
+/// Before it frees any node, it passes its configuration and the entries that it can neither keep nor prove obsolete
+/// to `export`, which must store them durably. Each list is in key order, and a key with several values is in several.
 pub async fn recover_pool(
     fabric: &Rc<Fabric>,
     addresses: &[String],
     options: RecoveryOptions,
+    export: impl Fn(&Configuration, &[Entries]) -> Result<(), String>,
 ) -> Result<RecoveryReport, RecoveryError> {
     fabric.enable_flow_control();
     let recovery = Recovery::new(fabric, addresses, options.force, options.accept_loss);
@@ -99,7 +111,7 @@ pub async fn recover_pool(
     if report.refusal.is_some() {
         let nodes = recovery.preview_pool(async |it| survey_pool(fabric, it, false).await).await?;
         // The pool may be in use, so the survey can have met a leaf both before and after its split.
-        if let Ok(survey) = nodes.select_leaves(fabric) {
+        if let Ok(survey) = nodes.select_nodes(fabric) {
             (report.entries, lost_ranges) = (Some(survey.entry_count), survey.lost_ranges);
         }
     } else if !report.missing_servers.is_empty()
@@ -113,8 +125,10 @@ pub async fn recover_pool(
         let is_list_outdated = configuration.loss_record.is_some() && configuration.needs_salvage();
         report.is_acceptance_deferred = options.accept_loss && !options.force && is_list_outdated;
         let accepts_loss = options.accept_loss && !report.is_acceptance_deferred;
+        let export =
+            |layers: &[Entries]| export(&configuration, layers).map_err(RecoveryError::Export);
         let repair = |records_loss| {
-            repair_pool(fabric, &recovery, &configuration, accepts_loss, records_loss)
+            repair_pool(fabric, &recovery, &configuration, export, accepts_loss, records_loss)
         };
         (report.entries, lost_ranges) = match repair(true).await {
             Err(RecoveryError::PoolFull) if accepts_loss => repair(false).await,
@@ -152,6 +166,7 @@ async fn repair_pool(
     fabric: &Fabric,
     recovery: &Recovery,
     configuration: &Configuration,
+    export: impl Fn(&[Entries]) -> Result<(), RecoveryError>,
     accepts_loss: bool,
     records_loss: bool,
 ) -> Result<(Option<u64>, LostRanges), RecoveryError> {
@@ -165,8 +180,18 @@ async fn repair_pool(
 
     tracing::info!("reading all surviving nodes");
     let nodes = recovery.run_exclusively(async |it| survey_pool(fabric, it, true).await).await?;
-    let Survey { mut tables, leaves, unlinked, overlapping, old_record, lost_ranges, entry_count } =
-        nodes.select_leaves(fabric)?;
+    let survey = nodes.select_nodes(fabric)?;
+    export_entries(fabric, recovery, &survey, export).await?;
+    let Survey {
+        mut tables,
+        leaves,
+        uncontested,
+        unlinked,
+        old_record,
+        lost_ranges,
+        entry_count,
+        ..
+    } = survey;
     let free_unlinked = async |survivors: &Survivors| {
         // The inner nodes prove that claimed leaves are linked, until the tables say so.
         tables.write_changes(survivors).await?;
@@ -195,18 +220,15 @@ async fn repair_pool(
     let is_deferred = fabric.has_bug(SeededBug("record-loss-after-rebuild"));
     refresh_clock(fabric).await;
     recovery.commit_progress(record.filter(|_| !is_deferred), false).await?;
+    uncontested.into_iter().for_each(|pointer| tables.mark_linked(pointer));
     recovery.run_exclusively(async |it| tables.free_nodes(it, &old_record).await).await?;
 
     tracing::info!(entry_count, leaf_count = leaves.len(), "rebuilding the tree");
     tables.collect_free_nodes(configuration);
     let mut builder = Builder::new(&configuration.checksum_key, &mut tables, 2 * leaves.len() + 1);
     run_step(fabric, recovery, async |it| builder.link_leaves(it, &leaves).await).await?;
-    let entry_count = entry_count + builder.unsurveyed_entry_count;
     let mut children = builder.level;
     drop(leaves);
-    if !overlapping.is_empty() {
-        run_step(fabric, recovery, async |it| tables.free_nodes(it, &overlapping).await).await?;
-    }
     for plan in plan_inner_levels(&children, tables.collect_free_nodes(configuration)) {
         let mut builder =
             Builder::new(&configuration.checksum_key, &mut tables, plan.parents.len());
@@ -218,6 +240,21 @@ async fn repair_pool(
     refresh_clock(fabric).await;
     finish_recovery(recovery, record, &record_pointers, accepts_loss).await?;
     Ok((Some(entry_count), lost_ranges))
+}
+
+async fn export_entries(
+    fabric: &Fabric,
+    recovery: &Recovery,
+    Survey { exported, gaps, .. }: &Survey,
+    export: impl Fn(&[Entries]) -> Result<(), RecoveryError>,
+) -> Result<(), RecoveryError> {
+    if exported.is_empty() || fabric.has_bug(SeededBug("salvage-without-export")) {
+        return export(&[]);
+    }
+    let read_values = async |it: &Survivors| ExportedValues::read(it, exported, gaps).await;
+    let values = run_step(fabric, recovery, read_values).await?;
+    fabric.count_event("salvage_exported");
+    export(&values.split_layers())
 }
 
 /// Lets sessions start again. With `accepts_loss` it frees `record`, whose nodes are at `record_pointers`.
@@ -242,11 +279,11 @@ fn log_lost_ranges(lost_ranges: &LostRanges) {
 }
 
 /// Runs `work` under a new lease, after a computation of any duration.
-async fn run_step(
+async fn run_step<T>(
     fabric: &Fabric,
     recovery: &Recovery,
-    work: impl AsyncFnOnce(&Survivors) -> Result<(), RecoveryError>,
-) -> Result<(), RecoveryError> {
+    work: impl AsyncFnOnce(&Survivors) -> Result<T, RecoveryError>,
+) -> Result<T, RecoveryError> {
     refresh_clock(fabric).await;
     recovery.run_exclusively(work).await
 }

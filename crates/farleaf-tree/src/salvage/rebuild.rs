@@ -1,14 +1,13 @@
 //! Links the current leaves into a tree. A leaf is rewritten only if it is next to a lost range, is
-//! frozen, or has lost a value or a part of its range.
+//! frozen, or has lost a value.
 
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::cluster::{RecoveryError, Survivors};
 use farleaf_pool::layout::Pointer;
-use farleaf_pool::table::NodeState;
 use futures::future::try_join_all;
 
 use super::inner_levels::{InnerLevel, create_parent};
-use super::survey::{Leaf, find_gap};
+use super::selection::{Leaf, find_gap};
 use super::tables::Tables;
 use super::{CONCURRENCY, write_images};
 use crate::format::image::{Image, Layout};
@@ -24,8 +23,6 @@ pub(super) struct Builder<'a> {
     tables: &'a mut Tables,
     /// The nodes that are added so far.
     pub(super) level: Level,
-    /// The entries that stay and that the survey has not counted.
-    pub(super) unsurveyed_entry_count: u64,
     new_images: Vec<(Pointer, Vec<u8>)>,
     /// The nodes that are replaced in place, which links the new ones.
     replaced_images: Vec<(Pointer, Vec<u8>)>,
@@ -39,14 +36,7 @@ impl<'a> Builder<'a> {
         max_node_count: usize,
     ) -> Self {
         let level = Level::with_capacity(max_node_count);
-        Self {
-            checksum_key,
-            tables,
-            level,
-            unsurveyed_entry_count: 0,
-            new_images: Vec::new(),
-            replaced_images: Vec::new(),
-        }
+        Self { checksum_key, tables, level, new_images: Vec::new(), replaced_images: Vec::new() }
     }
 
     /// Writes the parents of `children`. A level of one node is the root.
@@ -76,23 +66,17 @@ impl<'a> Builder<'a> {
         for start in (0..leaves.len()).step_by(CONCURRENCY) {
             let indexes = start..leaves.len().min(start + CONCURRENCY);
             let reads = indexes.clone().map(|index| read_if_changing(survivors, leaves, index));
-            for (index, content) in indexes.clone().zip(try_join_all(reads).await?) {
+            for (index, content) in indexes.zip(try_join_all(reads).await?) {
                 self.append_gap(find_gap(leaves, index))?;
                 let Leaf { child, span, .. } = &leaves[index];
                 match content {
                     Some((node, layout)) => {
-                        self.unsurveyed_entry_count +=
-                            node.entries.len() as u64 - leaves[index].count_kept_entries();
                         self.append_node(node, layout, Some(child.pointer))?;
                     }
                     None => self.level.push((span.low.clone(), *child)),
                 }
             }
             self.write_nodes(survivors).await?;
-            // Until its image was replaced, such a leaf could overlap another.
-            for leaf in leaves[indexes].iter().filter(|it| it.state == NodeState::UNCERTAIN) {
-                self.tables.mark_linked(leaf.child.pointer);
-            }
         }
         self.append_gap(find_gap(leaves, leaves.len()))?;
         self.write_nodes(survivors).await
@@ -147,6 +131,17 @@ impl<'a> Builder<'a> {
     }
 }
 
+/// Reads a leaf that the survey has found.
+pub(super) async fn read_leaf(
+    survivors: &Survivors,
+    pointer: Pointer,
+) -> Result<(Node, Image), RecoveryError> {
+    let image = survivors.read_nodes(pointer.node, 1).await?;
+    let checksum_key = &survivors.get_configuration().checksum_key;
+    let content = image.and_then(|image| Image::decode_locked(checksum_key, pointer, &image));
+    Ok(content.expect("the leaf has not changed since the survey"))
+}
+
 /// Returns the new content of the leaf at `index`, unless it stays as it is. It keeps its layout,
 /// which may hold more than a new one.
 async fn read_if_changing(
@@ -165,15 +160,7 @@ async fn read_if_changing(
         }
         return Ok(None);
     }
-    let image = survivors.read_nodes(leaf.child.pointer.node, 1).await?;
-    let checksum_key = &survivors.get_configuration().checksum_key;
-    let content =
-        image.and_then(|image| Image::decode_locked(checksum_key, leaf.child.pointer, &image));
-    let (mut node, image) = content.expect("the leaf has not changed since the survey");
-    if node.low != leaf.span.low {
-        let indexes = node.entries.count_below_fence(&leaf.span.low)..node.entries.len();
-        node = node.copy_part(indexes, &leaf.span.low, &leaf.span.high);
-    }
+    let (mut node, image) = read_leaf(survivors, leaf.child.pointer).await?;
     node.is_frozen = false;
     for (key, _) in &leaf.references {
         let position = node.entries.search_key(key).expect("the survey found the key here");

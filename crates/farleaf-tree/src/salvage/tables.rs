@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::CONCURRENCY;
 
 /// The claimant of new nodes. No session sees it, since a finished recovery leaves no claim.
-pub(super) const CLAIMANT: LeaseId = LeaseId(2);
+const CLAIMANT: LeaseId = LeaseId(2);
 
 pub(super) struct Tables {
     tables: BTreeMap<NodeId, Table>,
@@ -77,6 +77,10 @@ impl Tables {
 
     pub(super) fn mark_linked(&mut self, pointer: Pointer) {
         self.set_state(pointer, NodeState::InUse);
+    }
+
+    pub(super) fn mark_unproven(&mut self, pointer: Pointer) {
+        self.set_state(pointer, NodeState::UNPROVEN);
     }
 
     pub(super) fn claim_node(&mut self) -> Result<Pointer, RecoveryError> {

@@ -14,14 +14,16 @@ use crate::locks::{Guard, LockClass, LockOutcome};
 /// A request that waits for a shard checks this often per timeout whether it is still pending.
 const PENDING_CHECKS_PER_TIMEOUT: u32 = 4;
 
-/// A merge cannot finish, because the pool is full or a shard has no backup.
-pub(crate) struct BlockedMerge {
-    /// The node that is in the way. Its entries may be out of date.
-    pub(crate) frozen: Box<Node>,
+/// Why a live node cannot be locked in this session.
+pub(crate) enum BlockedNode {
+    /// Its merge cannot finish, because the pool is full or a shard has no backup. Its entries may be out of date.
+    Frozen(Box<Node>),
+    /// A leaf on the way has an unresolved commit, and its shard has no backup.
+    Unresolved,
 }
 
-impl From<BlockedMerge> for NoWritableNode {
-    fn from(_: BlockedMerge) -> Self {
+impl From<BlockedNode> for NoWritableNode {
+    fn from(_: BlockedNode) -> Self {
         Self
     }
 }
@@ -55,7 +57,7 @@ impl Structure {
         None
     }
 
-    /// Locks the node at `pointer`, unless it has been freed. It must have been linked, and may be frozen.
+    /// Locks the node at `pointer`, unless it has been freed or is unresolved. It must have been linked, and may be frozen.
     pub(crate) async fn lock_node(self: &Rc<Self>, pointer: Pointer) -> Option<Guard> {
         self.lock_node_unless(pointer, LockClass::Limited, |_| false).await
     }
@@ -70,6 +72,7 @@ impl Structure {
         for attempt in 0.. {
             match self.locks.try_lock(pointer, class).await {
                 LockOutcome::Locked(guard) => return Some(guard),
+                _ if self.session.is_unresolved(pointer.node) => break,
                 LockOutcome::Busy { holder, image } if !should_abandon(&image) => {
                     drop(image);
                     self.waiter.wait_for_holder(pointer, holder, attempt).await.then_some(())?;
@@ -86,10 +89,10 @@ impl Structure {
         self: &Rc<Self>,
         level: u8,
         probe: Probe<'_>,
-    ) -> Result<Guard, BlockedMerge> {
+    ) -> Result<Guard, BlockedNode> {
         let started_at = self.fabric.get_time();
         loop {
-            let guard = self.lock_covering_node(level, probe).await;
+            let guard = self.lock_covering_node(level, probe).await?;
             if !guard.node.is_frozen {
                 return Ok(guard);
             }
@@ -98,13 +101,17 @@ impl Structure {
                 && self.fabric.get_time() - started_at >= self.worker.options.timeout
             {
                 self.fabric.count_event("merge_wait_timed_out");
-                return Err(BlockedMerge { frozen });
+                return Err(BlockedNode::Frozen(frozen));
             }
         }
     }
 
     /// As [`Structure::acquire_node`], but it also returns a frozen node that is still in the way.
-    pub(crate) async fn lock_covering_node(self: &Rc<Self>, level: u8, probe: Probe<'_>) -> Guard {
+    pub(crate) async fn lock_covering_node(
+        self: &Rc<Self>,
+        level: u8,
+        probe: Probe<'_>,
+    ) -> Result<Guard, BlockedNode> {
         let mut next = match self.locks.find_held_leaf(probe).filter(|_| level == 0) {
             Some(state) => Some(state.pointer),
             None => self
@@ -139,7 +146,14 @@ impl Structure {
                 Some(guard) if probe.is_before(&guard.node.low) => left = guard.node.left,
                 // The cache can name thousands of nodes that were merged away long ago.
                 Some(guard) if guard.node.is_frozen && descent_count == 0 => guard.unlock(),
-                Some(guard) if guard.node.covers(probe) => return guard,
+                Some(guard) if guard.node.covers(probe) => return Ok(guard),
+                // The first descent may use the cache.
+                None if level == 0
+                    && descent_count > 1
+                    && self.session.is_unresolved(pointer.node) =>
+                {
+                    return Err(BlockedNode::Unresolved);
+                }
                 _ => {}
             }
             // A cached parent can be many splits behind, and so can one that was read before a long
@@ -150,7 +164,7 @@ impl Structure {
         }
     }
 
-    /// Reads the live node at `level` that covers `probe`, without its lock if that is possible.
+    /// Reads the live inner node at `level` that covers `probe`, without its lock if that is possible.
     /// Returns a frozen node if its merge is blocked, and `None` if the root is below `level`.
     pub(crate) async fn read_covering_node(
         self: &Rc<Self>,
@@ -176,7 +190,8 @@ impl Structure {
             Some(node) if node.level == level && !node.is_frozen && node.covers(probe) => node,
             _ => match self.acquire_node(level, probe).await {
                 Ok(guard) => guard.node.clone(),
-                Err(BlockedMerge { frozen }) => *frozen,
+                Err(BlockedNode::Frozen(frozen)) => *frozen,
+                Err(BlockedNode::Unresolved) => unreachable!("level is above 0"),
             },
         }
     }

@@ -129,7 +129,10 @@ impl Structure {
                 .iter()
                 .any(|downlink| downlink.level == level && downlink.high == *high)
             {
-                let mut parent = self.lock_covering_node(level + 1, Probe::below(high)).await;
+                let Ok(mut parent) = self.lock_covering_node(level + 1, Probe::below(high)).await
+                else {
+                    unreachable!("only a leaf can be unresolved")
+                };
                 if !parent.node.is_frozen {
                     self.insert_covered_downlinks(&mut parent).await;
                     continue;

@@ -29,7 +29,7 @@ use crate::format::split::SplitHint;
 use crate::locks::Guard;
 
 use super::commit::Change;
-use super::{BlockedMerge, Structure};
+use super::{BlockedNode, Structure};
 use crate::key::Probe;
 use crate::request::Bytes;
 
@@ -70,8 +70,8 @@ impl Structure {
     /// Merges each of `nodes`, which are at `level` and in key order, into its right sibling. It
     /// skips those that have changed their parent. Returns whether it merged any.
     pub(crate) async fn merge_nodes(self: &Rc<Self>, level: u8, nodes: &[Separator]) -> bool {
-        let nodes = self.select_freezable_nodes(level, nodes).await;
-        let Some((_, first_high)) = nodes.first() else { return false };
+        let is_allowed = !self.session.may_need_unlinked_nodes();
+        let Some((_, first_high)) = nodes.first().filter(|_| is_allowed) else { return false };
         let Ok(mut parent) = self.acquire_node(level + 1, Probe::below(first_high)).await else {
             return false;
         };
@@ -89,26 +89,6 @@ impl Structure {
         self.finish_merges(level, &marked).await.is_ok()
     }
 
-    /// Omits each leaf of `nodes` whose right sibling may lack its last commit on a former primary. A recovery
-    /// from there takes a frozen leaf that the sibling overlaps for an absorbed one.
-    async fn select_freezable_nodes(
-        self: &Rc<Self>,
-        level: u8,
-        nodes: &[Separator],
-    ) -> Vec<Separator> {
-        if level > 0 || !self.session.may_have_divergent_replica() {
-            return nodes.to_vec();
-        }
-        let mut selected = Vec::new();
-        for node in nodes.iter().filter(|(_, high)| !high.is_empty()) {
-            let right = Box::pin(self.lock_covering_node(0, Probe::at(&node.1))).await;
-            if !self.session.may_have_primary_behind(right.get_state().pointer.node) {
-                selected.push(node.clone());
-            }
-        }
-        selected
-    }
-
     /// Runs steps 2 to 5 for marked nodes at `level`, in key order.
     pub(crate) async fn finish_merges(
         self: &Rc<Self>,
@@ -117,7 +97,8 @@ impl Structure {
     ) -> Result<(), NoWritableNode> {
         let frozen = join_all(marked.iter().map(|&(pointer, _)| self.freeze_node(pointer))).await;
         let frozen = frozen.into_iter().collect::<Result<Vec<_>, _>>()?;
-        if !self.absorb_nodes(frozen.into_iter().flatten().collect()).await? {
+        self.absorb_nodes(frozen.into_iter().flatten().collect()).await?;
+        if self.session.may_need_unlinked_nodes() {
             return Err(NoWritableNode);
         }
         self.allocator.free_nodes(&marked.iter().map(|node| node.0).collect::<Vec<_>>()).await;
@@ -192,7 +173,12 @@ impl Structure {
         pointer: Pointer,
     ) -> Result<Option<(Pointer, Node)>, NoWritableNode> {
         let _permit = self.admission.freeze_permits.acquire(1).await;
-        let Some(mut guard) = self.lock_node(pointer).await else { return Ok(None) };
+        let Some(mut guard) = self.lock_node(pointer).await else {
+            // An unresolved leaf has not been freed, and one of another generation looks the same.
+            let is_blocked = self.session.is_unresolved(pointer.node)
+                && self.allocator.check_allocated(pointer).await;
+            return if is_blocked { Err(NoWritableNode) } else { Ok(None) };
+        };
         if self.fabric.has_bug(SeededBug("absorb-without-freeze")) {
             return Ok(Some((pointer, guard.node.clone())));
         }
@@ -208,7 +194,7 @@ impl Structure {
     pub(crate) async fn repair_tree_node(
         self: &Rc<Self>,
         pointer: Pointer,
-    ) -> Result<bool, BlockedMerge> {
+    ) -> Result<bool, BlockedNode> {
         let Some(Node { level, high, .. }) = self.read_locked_node(pointer).await else {
             return Ok(false);
         };
@@ -246,18 +232,16 @@ impl Structure {
         if result.is_err() {
             self.session.back_off(u32::MAX).await;
         }
-        result.map(drop)
+        result
     }
 
-    /// Absorbs frozen nodes of one level, in key order. Adjacent ones take a single commit. Returns whether they
-    /// may be freed, which is not so if a former primary may lack the absorption of a leaf.
+    /// Absorbs frozen nodes of one level, in key order. Adjacent ones take a single commit.
     async fn absorb_nodes(
         self: &Rc<Self>,
         mut frozen: Vec<(Pointer, Node)>,
-    ) -> Result<bool, NoWritableNode> {
-        let mut may_free = true;
+    ) -> Result<(), NoWritableNode> {
         while let Some((pointer, last)) = frozen.last() {
-            let mut right = self.lock_covering_node(last.level, Probe::at(&last.high)).await;
+            let mut right = self.lock_covering_node(last.level, Probe::at(&last.high)).await?;
             if right.node.is_frozen {
                 // Its own absorption comes first. Recursion would be as deep as the run is long.
                 frozen.push((right.get_state().pointer, right.node.clone()));
@@ -265,8 +249,6 @@ impl Structure {
                 continue;
             }
             if right.node.left.map(|left| left.pointer) != Some(*pointer) {
-                may_free &= last.level > 0
-                    || !self.session.may_have_primary_behind(right.get_state().pointer.node);
                 frozen.pop();
                 continue;
             }
@@ -296,7 +278,7 @@ impl Structure {
                 self.locks.compactions.add_node(node.level - 1, node.high);
             }
         }
-        Ok(may_free)
+        Ok(())
     }
 }
 

@@ -28,7 +28,7 @@ use std::rc::Rc;
 
 use farleaf_pool::Allocator;
 
-pub(crate) use self::acquire::BlockedMerge;
+pub(crate) use self::acquire::BlockedNode;
 pub(crate) use self::commit::{Change, PostedCommit};
 use self::downlink::DownlinkQueue;
 pub(crate) use self::merge::{MAX_MARKED_RUN, Separator, list_marked_children};

@@ -148,7 +148,6 @@ pub fn dump_to_writer(
 }
 
 /// Writes the ascending `entries` to a new file at `path`, durably. It replaces no file.
-#[expect(dead_code, reason = "the export of a recovery will call it")]
 pub(super) fn write_export<'a>(
     path: &Path,
     origin: &DumpOrigin,

@@ -14,10 +14,12 @@
 mod dump;
 mod dump_format;
 mod dump_target;
+mod export;
 mod restore;
 mod restore_plan;
 mod restore_target;
 
+use std::cell::Cell;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -243,12 +245,31 @@ pub fn replace_server(
 /// has all of its members and shards is not changed.
 ///
 /// If shards then have no room for a backup, it readmits the evicted servers that answer, or removes empty shards.
+///
+/// Entries of those ranges that have a copy which may be out of date are moved to dump files in the current
+/// directory, which [`RecoveryReport::export_files`] lists.
 pub fn recover_pool(
     options: &Options,
     recovery_options: RecoveryOptions,
 ) -> Result<RecoveryReport, AdminError> {
+    recover_pool_with_directory(options, recovery_options, Path::new("."))
+}
+
+/// As [`recover_pool`], with the dump files in `export_directory`.
+pub fn recover_pool_with_directory(
+    options: &Options,
+    recovery_options: RecoveryOptions,
+    export_directory: &Path,
+) -> Result<RecoveryReport, AdminError> {
+    let export_files = Cell::default();
+    let export = |configuration: &_, layers: &[_]| {
+        let result = export::write_layers(export_directory, configuration, layers);
+        result.map(|paths| export_files.set(paths)).map_err(|error| error.to_string())
+    };
     run_on_fabric(options, async |fabric, addresses| {
-        let report = farleaf_tree::recover_pool(fabric, addresses, recovery_options).await?;
+        let mut report =
+            farleaf_tree::recover_pool(fabric, addresses, recovery_options, export).await?;
+        report.export_files = export_files.take();
         // The pool serves again, so the caller needs the report in any case.
         if report.refusal.is_none()
             && let Err(error) = cluster::restore_backups(fabric, addresses).await

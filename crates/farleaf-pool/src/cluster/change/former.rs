@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use farleaf_fabric::Incarnation;
+use farleaf_fabric::{Epoch, Incarnation};
 
 use crate::cluster::configuration::{
     Configuration, FormerMember, FormerReplica, MAX_EVICTED_ADDRESSES, Member, Purpose, Replica,
@@ -28,8 +28,7 @@ impl Configuration {
                 extent,
                 role,
                 transfer_epoch,
-                may_be_ahead: false,
-                may_be_behind: false,
+                divergence_flags: [false; 2],
             })
         };
         let replicas = transfer_epochs.into_iter().enumerate().filter_map(describe_replica);
@@ -67,11 +66,6 @@ impl Configuration {
         let is_read_only: Vec<_> =
             self.shards.iter().map(|it| !it.has_backup() && !self.needs_salvage()).collect();
         self.forget_former_replicas(|shard| !filled.contains(&shard) && !is_read_only[shard]);
-        for replica in self.former_members.iter_mut().flat_map(|former| &mut former.replicas) {
-            let lacks_backup = !filled.contains(&replica.shard);
-            replica.may_be_ahead |= replica.role == Role::Backup && lacks_backup;
-            replica.may_be_behind |= replica.role == Role::Primary && lacks_backup;
-        }
         while !self.former_members.is_empty()
             && (self.former_members.len() > MAX_EVICTED_ADDRESSES
                 || !RecordSlot::for_configuration(self.epoch).can_store(self))
@@ -85,10 +79,18 @@ impl Configuration {
         self.former_members.last().filter(|it| it.epoch == self.epoch && !self.is_recovering())
     }
 
-    /// Returns whether `shard` has a former backup whose groups a rollback cannot have copied first.
-    pub(crate) fn needs_rollback_record(&self, shard: usize) -> bool {
-        let mut replicas = self.former_members.iter().flat_map(|former| &former.replicas);
-        replicas.any(|replica| replica.shard == shard && replica.may_be_ahead)
+    /// Returns the first epoch without the last former backup of `shard`.
+    pub(crate) fn find_backup_removal(&self, shard: usize) -> Option<Epoch> {
+        let was_backup = |FormerMember { replicas, .. }: &&FormerMember| {
+            let index = replicas.binary_search_by_key(&shard, |it| it.shard);
+            index.is_ok_and(|index| replicas[index].role == Role::Backup)
+        };
+        self.former_members.iter().rfind(was_backup).map(|former| former.epoch)
+    }
+
+    /// Returns whether [`FormerReplica::has_diverged`] holds for some former replica.
+    pub(crate) fn has_divergent_replica(&self) -> bool {
+        self.former_members.iter().flat_map(|it| &it.replicas).any(FormerReplica::has_diverged)
     }
 
     /// Returns the latest record of the removal of `incarnation`.

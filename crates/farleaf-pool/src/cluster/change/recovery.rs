@@ -52,7 +52,6 @@ impl Configuration {
             }
         }
         self.is_growing |= !std::mem::take(&mut self.staged_shards).is_empty();
-        let mut has_new_reset = false;
         self.transfers.retain_mut(|transfer| {
             let is_kept =
                 transfer.fills_replica() && !is_missing(transfer.target.get_member_index());
@@ -62,7 +61,6 @@ impl Configuration {
                 }
                 // The marker stays, so a complete backup keeps its content.
                 (transfer.purpose, transfer.is_dirty) = (Purpose::Reset, true);
-                has_new_reset = true;
             }
             is_kept
         });
@@ -75,7 +73,6 @@ impl Configuration {
                 [false, false] => {}
             }
         }
-        has_new_reset |= !lost_shards.is_empty();
 
         if self.newer_server.take().is_some() {
             self.evicted_servers.iter_mut().for_each(|evicted| evicted.is_discarded = true);
@@ -111,14 +108,12 @@ impl Configuration {
         // An interrupted recovery may have left any state behind.
         let needs_salvage = self.recovery.is_some()
             || self.transfers.iter().any(|transfer| transfer.purpose == Purpose::Reset);
-        let has_repeated_loss =
-            self.recovery.is_some_and(|it| it.has_repeated_loss || has_new_reset);
         self.recovery = Some(RecoveryState {
             owner,
             needs_salvage,
             last_session_epoch,
             last_lost_write_epoch,
-            has_repeated_loss,
+            reserved: false,
         });
         Ok(())
     }

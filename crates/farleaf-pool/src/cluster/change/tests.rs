@@ -5,7 +5,6 @@ use fastrand::Rng;
 
 use super::*;
 use crate::cluster::metadata::{Proposal, Record};
-use crate::table::Table;
 
 fn describe_server(index: usize, capacity_bytes: u64) -> (String, ServerInfo) {
     let info = ServerInfo {
@@ -56,12 +55,6 @@ fn apply_checked(old: &Configuration, change: &Change) -> Result<Configuration, 
     for transfer in new.transfers.iter().filter(|it| it.is_precopy() || is_move(it)) {
         assert!(assigned.insert(identify(&new, transfer.target)));
         assert_eq!(new.shards[transfer.shard].get_role(transfer.target.get_member_index()), None);
-    }
-    let filled: BTreeSet<_> =
-        new.transfers.iter().filter(|it| it.fills_replica()).map(|it| it.shard).collect();
-    for replica in new.former_members.iter().flat_map(|former| &former.replicas) {
-        let awaits_copies = replica.role == Role::Primary && !replica.may_be_behind;
-        assert!(!awaits_copies || filled.contains(&replica.shard), "{replica:?} has no transfer");
     }
     let is_planned = !matches!(change, Change::Evict { .. });
     for (index, (before, after)) in old.shards.iter().zip(&new.shards).enumerate() {
@@ -313,58 +306,6 @@ fn a_relocation_gives_a_former_member_the_address_that_the_moved_member_has_left
     assert_eq!(next.members[0].address, pool.evicted_servers[1].address);
     assert_eq!(next.evicted_servers[1].address, pool.members[0].address);
     assert_eq!(next.former_members[1].member.address, pool.members[0].address);
-}
-
-#[test]
-fn a_group_is_lost_only_for_the_recovery_that_has_reset_it_and_those_that_resume_it() {
-    let (successors, has_all_shards) = (Vec::new(), true);
-    let start = Change::Recover {
-        owner: 1,
-        missing_mask: 0,
-        successors,
-        has_all_shards,
-        is_epoch_unused: false,
-    };
-    let finish = Change::ContinueRecovery { loss_record: None, is_finished: true };
-    let (mut pool, mut table) =
-        (create_pool(&[64 << 20; 4]).apply(&start).unwrap(), Table::default());
-    assert!(!pool.is_group_lost(&table));
-    table.set_reset_epoch(pool.epoch);
-    for (change, is_lost) in [(&start, true), (&finish, false), (&start, false)] {
-        pool = pool.apply(change).unwrap();
-        assert_eq!(pool.is_group_lost(&table), is_lost, "{change:?}");
-    }
-}
-
-#[test]
-fn every_group_counts_as_lost_once_an_interrupted_recovery_has_lost_another_shard() {
-    let create_recovery = |missing_mask, has_all_shards| Change::Recover {
-        owner: 1,
-        missing_mask,
-        successors: Vec::new(),
-        has_all_shards,
-        is_epoch_unused: false,
-    };
-    let mut pool = create_pool(&[64 << 20; 7]);
-    pool.shards.truncate(1);
-    let get_mask = |shard: Shard| 1 << shard.primary.member | 1 << shard.backup.member;
-    pool = pool.apply(&create_recovery(get_mask(pool.shards[0]), false)).unwrap();
-    // The only shard is being reset, so the loss of any other member loses nothing.
-    for (lacks_target, lacks_other, has_all_shards, is_lost) in [
-        (false, true, false, false),
-        (false, false, false, false),
-        (false, true, true, false),
-        (true, false, false, true),
-        (false, false, true, true),
-        (false, true, false, true),
-    ] {
-        let target = pool.shards[0].primary.member;
-        let missing_mask =
-            u128::from(lacks_target) << target | u128::from(lacks_other) << u16::from(target == 0);
-        let change = create_recovery(missing_mask, has_all_shards);
-        pool = pool.apply(&change).unwrap();
-        assert_eq!(pool.is_group_lost(&Table::default()), is_lost, "{change:?}");
-    }
 }
 
 #[test]

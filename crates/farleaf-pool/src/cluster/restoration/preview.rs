@@ -6,7 +6,7 @@ use std::rc::Rc;
 use farleaf_fabric::Link;
 use futures::future::try_join_all;
 
-use super::{Evidence, FormerCopies, Sources, find_source};
+use super::{FormerCopies, Sources, find_source};
 use crate::cluster::configuration::{Configuration, Replica};
 use crate::cluster::copy::get_group_marker;
 use crate::cluster::error::JoinError;
@@ -35,10 +35,10 @@ impl FormerCopies {
         work: impl AsyncFnOnce(GroupSources) -> T,
     ) -> Result<T, JoinError> {
         let find_and_run = async |sources: &Sources| {
-            let (evidence, mut groups) = (Evidence::read(lease).await?, GroupSources::new());
+            let mut groups = GroupSources::new();
             for shard in (0..complete_replicas.len()).filter(|&it| complete_replicas[it].is_none())
             {
-                groups.extend(self.find_groups(&evidence, sources, shard).await?);
+                groups.extend(self.find_groups(lease, sources, shard).await?);
             }
             Ok(work(groups).await)
         };
@@ -47,11 +47,10 @@ impl FormerCopies {
 
     async fn find_groups(
         &self,
-        evidence: &Evidence<'_>,
+        lease: &PartialLease,
         sources: &Sources<'_>,
         shard: usize,
     ) -> Result<GroupSources, JoinError> {
-        let lease = evidence.lease;
         let Configuration { geometry, transfers, .. } = &*lease.configuration;
         let transfer = transfers.iter().find(|it| it.shard == shard && it.fills_replica());
         let candidates = sources.get(&shard).filter(|_| self.shards.contains(&shard));
@@ -70,7 +69,7 @@ impl FormerCopies {
             };
             let (link, extent) =
                 (source.link.expect("the source is usable").clone(), source.replica.extent);
-            let (entries, _) = evidence.read_table(source, table).await?;
+            let (entries, _) = source.read_table(*geometry, table).await?;
             Ok::<_, JoinError>(Some((table, GroupSource { link, extent, table: Some(entries) })))
         };
         let nodes = geometry.get_first_node(shard).0..geometry.get_first_node(shard + 1).0;

@@ -10,7 +10,9 @@ use std::time::Duration;
 use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::RecoveryError;
 use farleaf_sim::{Cluster, ClusterOptions, ServerId, take_largest_allocation_bytes};
-use farleaf_tree::{Entries, RecoveryOptions, RecoveryReport, Request, recover_pool};
+use farleaf_tree::{Entries, RecoveryOptions, RecoveryReport, Request};
+
+use crate::support::recover_pool;
 
 const ENTRY_COUNT: u32 = 80_000;
 /// A frame buffer can have this size. One array of all leaves of the test is larger.

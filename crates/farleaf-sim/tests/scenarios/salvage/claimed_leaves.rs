@@ -6,12 +6,13 @@ use std::panic::catch_unwind;
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
+use farleaf_pool::cluster::RecoveryError;
 use farleaf_pool::table::NodeState;
 use farleaf_sim::requests::{create_delete, create_get, create_put};
-use farleaf_sim::{Cluster, Crash, HostId, ServerId};
+use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent, ServerId};
 use farleaf_tree::{Error, KeyRange, RecoveryOptions, Response};
 
-use super::{FORCE, accept_loss, read_images, run_recovery, scan_around};
+use super::{FORCE, accept_loss, read_images, run_exporting_recovery, run_recovery, scan_around};
 use crate::support::*;
 
 const SERVER_PAIRS: [[usize; 2]; 6] = [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]];
@@ -29,11 +30,10 @@ fn create_pool(seed: u64, server_count: usize) -> (Cluster, HostId) {
     (cluster, worker)
 }
 
-/// Submits the odd keys, which split every leaf.
-fn submit_inserts(cluster: &mut Cluster, worker: HostId) {
-    for index in (1..KEY_COUNT).step_by(2) {
-        cluster.submit(worker, create_put(&create_key(index), b"old"));
-    }
+/// Submits the odd keys, which split every leaf. Returns the tags.
+fn submit_inserts(cluster: &mut Cluster, worker: HostId) -> Vec<u64> {
+    let indexes = (1..KEY_COUNT).step_by(2);
+    indexes.map(|index| cluster.submit(worker, create_put(&create_key(index), b"old"))).collect()
 }
 
 /// Deletes three in four of the even keys, and returns once a merge has begun.
@@ -75,9 +75,9 @@ fn a_crash_at_any_point_of_a_split_discards_no_leaf_with_a_copy() {
 
 /// Kills a worker during the splits or merges of `start_changes`, overwrites keys on another one before it has freed the leaves of
 /// those, and loses two servers. Returns whether an overwritten value is read after the recovery, or once its loss is accepted.
-fn check_stale_read(
+fn check_stale_read<T>(
     seed: u64,
-    start_changes: fn(&mut Cluster, HostId),
+    start_changes: fn(&mut Cluster, HostId) -> T,
     changes_epoch: bool,
     seeded_bug: Option<SeededBug>,
 ) -> bool {
@@ -237,21 +237,62 @@ fn an_absorbed_leaf_is_discarded_once_its_lease_can_have_lost_a_lock() {
         .for_each(|seed| assert!(!check_stale_read(seed, start_merges, false, None)));
 }
 
-/// journal/bug-recovery-discards-unproven-leaves.md
-#[test]
-#[should_panic(expected = "known issue: a recovery discards the leaves of a revoked lease")]
-fn a_crash_and_a_revocation_discard_no_leaf_with_a_copy() {
-    for verb_count in (0..600).step_by(15) {
-        let (mut cluster, victim) = create_pool(verb_count, 4);
-        let recoverer = cluster.connect_worker();
-        submit_inserts(&mut cluster, victim);
-        cluster.run_verbs(victim, verb_count);
-        cluster.kill_host(victim, Crash::Immediate);
-        cluster.wait_until(|cluster| cluster.network.get_event_count("lease_rolled_back") > 0);
-        cluster.kill_host(recoverer, Crash::Immediate);
-        assert!(
-            !check_discarded_key(&mut cluster, 0..KEY_COUNT),
-            "known issue: a recovery discards the leaves of a revoked lease"
-        );
+/// Loses `pair` after a worker has died `verb_count` verbs into its splits and another has revoked it. Returns the
+/// indexes of the earlier keys that are in neither the pool nor the export, and the number of exported entries.
+fn list_vanished_indexes(
+    verb_count: u64,
+    pair: [usize; 2],
+    seeded_bug: Option<SeededBug>,
+) -> (Vec<u64>, usize) {
+    let (mut cluster, victim) = create_pool(verb_count, 4);
+    cluster.network.options.seeded_bug = seeded_bug;
+    let recoverer = cluster.connect_worker();
+    let tags = submit_inserts(&mut cluster, victim);
+    cluster.run_verbs(victim, verb_count);
+    let mut indexes = Vec::from_iter((0..KEY_COUNT).step_by(2));
+    indexes
+        .extend((1..).step_by(2).zip(tags).filter(|it| !cluster.is_pending(it.1)).map(|it| it.0));
+    cluster.kill_host(victim, Crash::Immediate);
+    cluster.wait_until(|cluster| cluster.network.get_event_count("lease_rolled_back") > 0);
+    cluster.kill_host(recoverer, Crash::Immediate);
+    pair.iter().for_each(|&index| cluster.network.restart_server(ServerId(index)));
+
+    let addresses = cluster.engine_options.memory_servers.clone();
+    let refuse_entries =
+        |_: &_, layers: &[_]| layers.is_empty().then_some(()).ok_or("no room".into());
+    let result = cluster.run_task(async move |it| {
+        farleaf_tree::recover_pool(&it, &addresses, FORCE, refuse_entries).await
+    });
+    let exports = Exports::default();
+    run_exporting_recovery(&mut cluster, FORCE, &exports);
+    let exported_count = exports.list_entries().len();
+    if exported_count > 0 {
+        RequiredEvent::new("salvage_exported").observe_network(&cluster.network);
     }
+    assert_eq!(result.err(), (exported_count > 0).then(|| RecoveryError::Export("no room".into())));
+    accept_loss(&mut cluster);
+    let reader = cluster.connect_worker();
+    indexes.retain(|&index| {
+        let key = create_key(index);
+        get_value(&mut cluster, reader, &key).is_none() && !exports.contains_entry(&key, b"old")
+    });
+    (indexes, exported_count)
+}
+
+/// A leaf is on one pair of servers, so its keys may vanish only with that pair. The first export of each run fails.
+#[test]
+fn a_crash_and_a_revocation_drop_no_entry_with_a_copy() {
+    let count_exported_entries = |verb_count, seeded_bug| {
+        let (mut vanished, mut total_count) = (HashSet::new(), 0);
+        for pair in SERVER_PAIRS {
+            let (indexes, exported_count) = list_vanished_indexes(verb_count, pair, seeded_bug);
+            assert!(indexes.into_iter().all(|it| vanished.insert(it)), "after {verb_count} verbs");
+            total_count += exported_count;
+        }
+        total_count
+    };
+    let verb_counts = (0..600).step_by(15).filter(|&it| count_exported_entries(it, None) > 0);
+    let bug = Some(SeededBug("salvage-without-export"));
+    let is_caught = |it| catch_unwind(|| count_exported_entries(it, bug)).is_err();
+    assert!(Vec::from_iter(verb_counts).into_iter().any(is_caught), "no run catches {bug:?}");
 }

@@ -2,10 +2,11 @@
 
 mod commit_marks;
 mod large_values;
+mod locked_leaves;
 mod previews;
 mod random_commits;
 mod repeated_stops;
-mod uncertain_leaves;
+mod unresolved_leaves;
 mod witnesses;
 
 use std::panic::catch_unwind;
@@ -16,7 +17,7 @@ use farleaf_fabric::{Epoch, SeededBug};
 use farleaf_pool::cluster::{RecoveryRisk, force_drain_server};
 use farleaf_sim::requests::{create_get, create_put};
 use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId, RequiredEvent, ServerId};
-use farleaf_tree::{Error, RecoveryOptions, Response, recover_pool};
+use farleaf_tree::{Cause, Error, RecoveryOptions, Response};
 use fastrand::Rng;
 
 use super::{FORCE, RandomRun, accept_loss, run_recovery, scan_around};
@@ -71,14 +72,35 @@ fn wait_for_eviction(cluster: &mut Cluster, worker: HostId) {
 
 /// Reads every key, which the history records. The value of one in a lost range is `None`.
 fn read_all_values(cluster: &mut Cluster, worker: HostId) -> Vec<Option<Vec<u8>>> {
+    read_values_or_error(cluster, worker, Error::DataLost)
+}
+
+/// As [`read_all_values`], before any loss. The value of a key in an unresolved leaf is `None`.
+fn read_resolved_values(cluster: &mut Cluster, worker: HostId) -> Vec<Option<Vec<u8>>> {
+    read_values_or_error(cluster, worker, Error::NotApplied(Cause::NoBackup))
+}
+
+fn read_values_or_error(
+    cluster: &mut Cluster,
+    worker: HostId,
+    expected_error: Error,
+) -> Vec<Option<Vec<u8>>> {
     let submit = |index| cluster.submit(worker, create_get(&create_key(index)));
     let tags: Vec<_> = (0..ENTRY_COUNT).map(submit).collect();
     let wait_for_value = |tag| match cluster.wait_for_completion(tag).result {
         Ok(Response::Value(Some(value))) => Some(value.to_vec()),
-        Err(Error::DataLost) => None,
+        Err(error) if error == expected_error => None,
         other => panic!("a lookup returned {other:?}"),
     };
     tags.into_iter().map(wait_for_value).collect()
+}
+
+/// Requires each key that was readable both times to have the same value.
+#[track_caller]
+fn assert_unchanged_values(values: &[Option<Vec<u8>>], expected_values: &[Option<Vec<u8>>]) {
+    let is_unchanged = (values.iter().zip(expected_values))
+        .all(|(value, expected)| value.is_none() || expected.is_none() || value == expected);
+    assert!(is_unchanged, "a commit has taken effect after its rollback, or was undone");
 }
 
 /// As [`read_all_values`]. Returns how many keys are in a lost range.
@@ -431,12 +453,20 @@ fn interrupt_commits(
         let counts = count_events(cluster);
         counts[0] > initial_counts[0] || counts[1] > initial_counts[1] + 20
     });
-    cluster.settle_killed_requests();
-    read_all_keys(&mut cluster, worker);
+    // The outcome of an unresolved commit stays open.
+    if has_reserve {
+        cluster.settle_killed_requests();
+    }
+    let expected_values = read_resolved_values(&mut cluster, worker);
+    assert!(!has_reserve || !expected_values.contains(&None), "a read has not waited for its copy");
     lose_server(&mut cluster, LOST);
     cluster.network.resume_server(EVICTED, image.as_ref());
     run_recovery(&mut cluster, RecoveryOptions::default());
-    let lost_count = read_all_keys(&mut cluster, worker);
+    let values = read_all_values(&mut cluster, worker);
+    if is_killed {
+        assert_unchanged_values(&values, &expected_values);
+    }
+    let lost_count = values.iter().filter(|value| value.is_none()).count();
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
     verify_keys_after_accepted_loss(&mut cluster, worker);
     assert!(cluster.check_pool().ok);
@@ -468,17 +498,15 @@ fn commits_of_a_killed_worker_at_the_eviction_lose_no_key() {
 fn commits_in_flight_in_a_shard_without_a_backup_change_no_answer() {
     for (seed, is_killed) in (0..12).zip([false, true].into_iter().cycle()) {
         let lost_count = interrupt_commits(seed, false, is_killed, None);
-        assert!(lost_count <= ENTRY_COUNT as usize / 20, "seed {seed}: {lost_count}");
+        assert_eq!(lost_count, 0, "seed {seed}");
     }
-    expect_caught_bug(false, true, SeededBug("restore-locked-nodes"));
-    expect_caught_bug(false, false, SeededBug("certify-unacknowledged"));
+    expect_caught_bug(false, true, SeededBug("use-unresolved-node"));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a shard without a backup loses its locked leaves")]
 fn commits_in_flight_in_a_shard_without_a_backup_lose_no_key() {
-    let is_complete = (0..40).all(|seed| interrupt_commits(seed, false, true, None) == 0);
-    assert!(is_complete, "known issue: a shard without a backup loses its locked leaves");
+    (0..40)
+        .for_each(|seed| assert_eq!(interrupt_commits(seed, false, true, None), 0, "seed {seed}"));
 }
 
 /// Stops a member of a pool without a reserve `stop_count` times, and loses another during its readmission.
@@ -510,7 +538,7 @@ fn interrupt_readmission(
         }
         assert!(cluster.get_status().unwrap().shards_without_backup > 0);
         cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
-        expected_values = read_all_values(&mut cluster, worker);
+        expected_values = read_resolved_values(&mut cluster, worker);
         cluster.network.resume_server(EVICTED, image.as_ref());
         cluster.wait_until(|it| it.network.get_event_count("admission_chosen") > admission_count);
         cluster.run_for(Duration::from_millis(seed % 4 * 30));
@@ -518,11 +546,7 @@ fn interrupt_readmission(
     lose_server(&mut cluster, ServerId(random.usize(1..4)));
     assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, None);
     let values = read_all_values(&mut cluster, worker);
-    let is_unchanged = values
-        .iter()
-        .zip(&expected_values)
-        .all(|(value, expected)| value.is_none() || value == expected);
-    assert!(is_unchanged, "a commit has taken effect after its rollback");
+    assert_unchanged_values(&values, &expected_values);
     if bug.is_none() {
         verify_keys_after_accepted_loss(&mut cluster, worker);
     }
@@ -540,11 +564,12 @@ fn a_returning_server_is_not_reset_while_its_shards_have_no_backup() {
 
 #[test]
 fn rollbacks_in_a_shard_without_a_backup_change_no_answer() {
-    (0..8).for_each(|seed| _ = interrupt_readmission(seed, 1 + seed / 4, true, None));
-    let bug = Some(SeededBug("roll-back-without-record"));
-    assert!(
-        (0..40).any(|seed| { catch_unwind(|| interrupt_readmission(seed, 1, true, bug)).is_err() })
-    );
+    (0..8).for_each(|seed| assert_eq!(interrupt_readmission(seed, 1 + seed / 4, true, None), 0));
+    for bug in [SeededBug("roll-back-without-mark"), SeededBug("forget-unacknowledged-commits")] {
+        let is_caught =
+            |seed| catch_unwind(|| interrupt_readmission(seed, 1, true, Some(bug))).is_err();
+        assert!((0..40).any(is_caught), "no seed catches {bug:?}");
+    }
 }
 
 /// Stops one or two members at random points of a random workload, and then loses another. Only the

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_sim::requests::create_put;
 use farleaf_sim::{Crash, Cut, ServerId};
-use farleaf_tree::{RecoveryOptions, recover_pool};
+use farleaf_tree::RecoveryOptions;
 
 use super::*;
 
@@ -27,7 +27,7 @@ fn an_interrupted_acceptance_leaves_the_whole_list_to_the_next_recovery() {
         cluster.kill_host(host, Crash::Process);
         let report = run_recovery(&mut cluster, FORCE);
         // In its last ballot the recovery has given up the list.
-        if report == RecoveryReport::default() {
+        if report.entries.is_none() && report.lost_ranges.is_empty() && report.lost_shards == 0 {
             continue;
         }
         assert!(report.lost_ranges == expected_ranges, "after {verb_count} verbs");

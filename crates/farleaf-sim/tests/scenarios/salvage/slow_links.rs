@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use farleaf_pool::cluster::add_server;
 use farleaf_sim::{Cluster, LinkSpeed, ServerId};
-use farleaf_tree::recover_pool;
 
 use super::FORCE;
 use crate::support::*;

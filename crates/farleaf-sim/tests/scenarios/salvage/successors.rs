@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use farleaf_pool::cluster::{ChangeError, RecoveryError};
 use farleaf_sim::ServerId;
-use farleaf_tree::recover_pool;
 
 use super::{
     ENTRY_COUNT, FORCE, accept_loss, create_loaded_pool, run_recovery, scan_around, start_recovery,

@@ -3,40 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use farleaf_sim::requests::{create_delete, create_put};
-use farleaf_sim::{Cluster, Crash, Cut, Direction, HostId};
-use farleaf_tree::RecoveryOptions;
+use farleaf_sim::{Crash, Cut, Direction};
+use farleaf_tree::{Bytes, RecoveryOptions};
 use fastrand::Rng;
 
 use super::{ENTRY_COUNT, EVICTED, LOST, create_four_members, lose_server};
+use crate::salvage::model::{Model, Value};
 use crate::salvage::{accept_loss, run_recovery, start_recovery};
 use crate::support::*;
-
-type Value = Option<Vec<u8>>;
-
-#[derive(Default)]
-struct Model {
-    /// By key: its last acknowledged value, and the later ones with an unknown outcome.
-    values: BTreeMap<Vec<u8>, Vec<Value>>,
-    pending: Vec<(u64, Vec<u8>, Value)>,
-}
-
-impl Model {
-    fn submit_write(&mut self, cluster: &mut Cluster, worker: HostId, key: Vec<u8>, value: Value) {
-        let request = value.as_ref().map_or(create_delete(&key), |value| create_put(&key, value));
-        self.values.entry(key.clone()).or_insert(vec![None]).push(value.clone());
-        self.pending.push((cluster.submit(worker, request), key, value));
-    }
-
-    /// The outcome of a write that is still pending stays unknown.
-    fn collect_results(&mut self, cluster: &mut Cluster) {
-        for (tag, key, value) in self.pending.drain(..) {
-            if !cluster.is_pending(tag) && cluster.wait_for_completion(tag).result.is_ok() {
-                self.values.insert(key, vec![value]);
-            }
-        }
-    }
-}
 
 /// When the first member stops.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -67,19 +41,20 @@ fn count_absent_keys(scenario: Scenario) -> usize {
     let (mut rng, mut model, worker) =
         (Rng::with_seed(seed), Model::default(), cluster.connect_worker());
     for index in 0..ENTRY_COUNT {
-        model.values.insert(create_key(index).to_vec(), vec![Some(create_value(index).to_vec())]);
+        model.values.insert(create_key(index), vec![Some(create_value(index).to_vec())]);
     }
     for key in (0..ENTRY_COUNT).step_by(23).map(create_key) {
-        model.submit_write(&mut cluster, writer, key.to_vec(), Some(vec![1; 2000]));
+        model.submit_write(&mut cluster, writer, key, Some(vec![1; 2000]));
     }
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
     model.collect_results(&mut cluster);
+    model.forget_pending_writes();
     for index in 0..ENTRY_COUNT {
-        let key = create_key(index).to_vec();
+        let key = create_key(index);
         if index / 50 % 2 == 0 {
             for suffix in 0..rng.u8(..4) {
                 let new_key = [&key[..], &[suffix]].concat();
-                model.submit_write(&mut cluster, writer, new_key, Some(vec![2]));
+                model.submit_write(&mut cluster, writer, new_key.into(), Some(vec![2]));
             }
             model.submit_write(&mut cluster, writer, key, Some(vec![2; rng.usize(..1100)]));
         } else if rng.u8(..6) > 0 {
@@ -96,6 +71,7 @@ fn count_absent_keys(scenario: Scenario) -> usize {
     cluster.network.add_cut(Cut { host: Some(writer), server: Some(EVICTED), direction });
     cluster.run_for(Duration::from_micros(rng.u64(..1000)));
     model.collect_results(&mut cluster);
+    model.forget_pending_writes();
     if stop_time != StopTime::DuringWrites || rng.bool() {
         cluster.kill_host(writer, Crash::Immediate);
     }
@@ -118,6 +94,7 @@ fn count_absent_keys(scenario: Scenario) -> usize {
     }
     cluster.run_for(Duration::from_millis(300));
     model.collect_results(&mut cluster);
+    model.forget_pending_writes();
     lose_server(&mut cluster, LOST);
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
 
@@ -127,12 +104,12 @@ fn count_absent_keys(scenario: Scenario) -> usize {
         cluster.network.kill_host(host, Crash::Immediate);
     }
     run_recovery(&mut cluster, RecoveryOptions::default());
-    accept_loss(&mut cluster);
+    assert_eq!(accept_loss(&mut cluster).lost_ranges, [], "seed {seed}");
     let report = cluster.check_pool();
     assert!(report.ok && report.leaked_nodes == 0, "seed {seed}: {report:?}");
     let entries = cluster.scan_all(worker);
     let entries = BTreeMap::from_iter(entries.iter());
-    let is_absent = |(key, values): &(&Vec<u8>, &Vec<Value>)| {
+    let is_absent = |(key, values): &(&Bytes, &Vec<Value>)| {
         let value = entries.get(&key[..]).map(|value| value.to_vec());
         assert!(value.is_none() || values.contains(&value), "seed {seed}: {key:?} is stale");
         !values.contains(&value)
@@ -175,9 +152,9 @@ fn an_interrupted_recovery_keeps_the_same_entries_of_leaves_that_were_being_roll
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rollback hides the lease of a split")]
 fn an_accepted_loss_keeps_the_entries_of_splits_that_were_being_rolled_back() {
     let scenario = Scenario { stop_time: StopTime::DuringRollback, ..Scenario::default() };
-    let is_complete = (0..200).all(|seed| count_absent_keys(Scenario { seed, ..scenario }) == 0);
-    assert!(is_complete, "known issue: a rollback hides the lease of a split");
+    for seed in 0..200 {
+        assert_eq!(count_absent_keys(Scenario { seed, ..scenario }), 0, "seed {seed}");
+    }
 }

@@ -8,7 +8,7 @@ use farleaf_sim::requests::create_put;
 use farleaf_sim::{Cluster, Cut, Direction, ServerId};
 use farleaf_tree::RecoveryOptions;
 
-use super::{ENTRY_COUNT, read_all_values};
+use super::{ENTRY_COUNT, assert_unchanged_values, read_all_values, read_resolved_values};
 use crate::salvage::run_recovery;
 use crate::support::*;
 
@@ -18,7 +18,6 @@ const MAX_NODE_ENTRIES: usize = 8;
 #[derive(Clone, Copy, PartialEq)]
 enum Restart {
     Never,
-    /// The image has the rollback records and the certificates, so they need no copy.
     FromImage,
     Empty,
 }
@@ -71,25 +70,21 @@ fn list_lost_keys(seed: u64, has_commits: bool, restart: Restart) -> BTreeSet<u6
         cluster.run_for(Duration::from_secs(10));
     }
     assert!(cluster.get_status().unwrap().shards_without_backup > 0);
-    let expected_values = read_all_values(&mut cluster, worker);
+    let expected_values = read_resolved_values(&mut cluster, worker);
     cluster.network.options.memory.capacity_bytes = 30 << 20;
     [crashed, ServerId(2)].into_iter().for_each(|server| cluster.network.restart_server(server));
     cluster.network.resume_server(stopped, image.as_ref());
     assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, None);
     assert!(cluster.network.get_event_count("group_restored") > 0);
     let values = read_all_values(&mut cluster, worker);
-    let is_unchanged = values.iter().zip(&expected_values).all(|it| it.0.is_none() || it.0 == it.1);
-    assert!(is_unchanged, "seed {seed}: a commit has taken effect after its rollback");
-    let lost_keys =
-        BTreeSet::from_iter((0..ENTRY_COUNT).filter(|&it| values[it as usize].is_none()));
-    if restart != Restart::Empty {
-        for key in &lost_keys {
-            let may_share_leaf =
-                puts.iter().any(|put| key.abs_diff(put.0) < MAX_NODE_ENTRIES as u64);
-            assert!(may_share_leaf, "seed {seed}: key {key} is listed without an interrupted put");
-        }
+    assert_unchanged_values(&values, &expected_values);
+    let unresolved_keys = (0..ENTRY_COUNT).filter(|&it| expected_values[it as usize].is_none());
+    for key in unresolved_keys.clone() {
+        let may_share_leaf = puts.iter().any(|put| key.abs_diff(put.0) < MAX_NODE_ENTRIES as u64);
+        assert!(may_share_leaf, "seed {seed}: key {key} is unreadable without an interrupted put");
     }
-    lost_keys
+    assert_eq!(unresolved_keys.count() > 0, has_commits, "seed {seed}");
+    BTreeSet::from_iter((0..ENTRY_COUNT).filter(|&it| values[it as usize].is_none()))
 }
 
 #[test]
@@ -97,26 +92,14 @@ fn readmitted_members_are_witnesses_for_an_earlier_former_member() {
     assert_eq!(list_lost_keys(1, false, Restart::FromImage).len(), 0);
 }
 
-/// Without the copy of the rollback records a value changes. Without that of the certificates, more leaves are listed.
 #[test]
-fn readmitted_members_know_the_rollbacks_and_certificates_that_an_earlier_former_member_lacks() {
+fn commits_in_flight_at_the_stop_of_an_earlier_former_member_lose_no_key_after_readmissions() {
     for seed in 0..16 {
-        let lost_keys = list_lost_keys(seed, true, Restart::Empty);
-        // The leaves that the original witnesses list.
-        let uncertain_keys = list_lost_keys(seed, true, Restart::Never);
+        assert_eq!(list_lost_keys(seed, true, Restart::Never), BTreeSet::new(), "seed {seed}");
         // An empty member can become the backup of other shards than before. The crash then destroys the last copy
         // of its earlier ones, with or without commits.
-        let destroyed_keys = list_lost_keys(seed, false, Restart::Empty);
-        let listed_keys = &lost_keys - &destroyed_keys;
-        let unexpected_keys = &listed_keys - &uncertain_keys;
-        assert!(
-            unexpected_keys.is_empty(),
-            "seed {seed}: only readmitted witnesses list {unexpected_keys:?}"
-        );
-        let listed_count = listed_keys.len();
-        assert!(
-            (1..ENTRY_COUNT as usize / 4).contains(&listed_count),
-            "seed {seed}: {listed_count} keys with a copy are listed"
-        );
+        let [lost_keys, destroyed_keys] =
+            [true, false].map(|it| list_lost_keys(seed, it, Restart::Empty));
+        assert_eq!(&lost_keys - &destroyed_keys, BTreeSet::new(), "seed {seed}");
     }
 }

@@ -1,0 +1,106 @@
+//! Collects the entries that a recovery can neither keep nor prove obsolete: those of the discarded leaves whose
+//! key no remaining leaf covers. Each may be the last acknowledged value of its key, or one that was replaced,
+//! deleted or never acknowledged.
+
+use std::collections::BTreeMap;
+
+use farleaf_pool::cluster::{RecoveryError, Survivors};
+use farleaf_pool::layout::Pointer;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::rebuild::read_leaf;
+use crate::entries::Entries;
+use crate::format::overflow;
+use crate::lost_ranges::LostRanges;
+use crate::request::Bytes;
+
+/// The number of leaves that are read at a time.
+const LEAF_CONCURRENCY: usize = 16;
+
+/// The distinct values of each key.
+#[derive(Default)]
+pub(super) struct ExportedValues(BTreeMap<Bytes, Vec<Vec<u8>>>);
+
+impl ExportedValues {
+    /// Reads the entries of `leaves` that lie in `gaps`. It omits a large value that has lost a node.
+    pub(super) async fn read(
+        survivors: &Survivors,
+        leaves: &[Pointer],
+        gaps: &LostRanges,
+    ) -> Result<Self, RecoveryError> {
+        let reads = leaves.iter().map(|&leaf| read_entries(survivors, leaf, gaps));
+        let (mut reads, mut values) =
+            (stream::iter(reads).buffered(LEAF_CONCURRENCY), Self::default());
+        while let Some(entries) = reads.try_next().await? {
+            entries.into_iter().for_each(|(key, value)| values.add_value(key, value));
+        }
+        Ok(values)
+    }
+
+    fn add_value(&mut self, key: Bytes, value: Vec<u8>) {
+        let values = self.0.entry(key).or_default();
+        if !values.contains(&value) {
+            values.push(value);
+        }
+    }
+
+    /// Returns lists of ascending keys. The first has every key, and each later one those with a further value.
+    pub(super) fn split_layers(self) -> Vec<Entries> {
+        let mut layers = Vec::new();
+        for (key, values) in self.0 {
+            layers.resize_with(layers.len().max(values.len()), Entries::default);
+            layers.iter_mut().zip(values).for_each(|(layer, value)| layer.push(&key, &value));
+        }
+        layers
+    }
+}
+
+async fn read_entries(
+    survivors: &Survivors,
+    leaf: Pointer,
+    gaps: &LostRanges,
+) -> Result<Vec<(Bytes, Vec<u8>)>, RecoveryError> {
+    let (entries, mut result) = (read_leaf(survivors, leaf).await?.0.entries, Vec::new());
+    for index in (0..entries.len()).filter(|&index| gaps.contains_key(entries.get_key(index))) {
+        let stored = entries.get_stored(index);
+        let value = match stored.is_reference {
+            true => read_large_value(survivors, stored.bytes).await?,
+            false => Some(stored.bytes.to_vec()),
+        };
+        result.extend(value.map(|value| (Bytes::from_slice(entries.get_key(index)), value)));
+    }
+    Ok(result)
+}
+
+async fn read_large_value(
+    survivors: &Survivors,
+    reference: &[u8],
+) -> Result<Option<Vec<u8>>, RecoveryError> {
+    let checksum_key = &survivors.get_configuration().checksum_key;
+    let read_chunk = async |pointer: Pointer| {
+        let image = survivors.read_nodes(pointer.node, 1).await?;
+        let decode =
+            |image: &[u8]| Some(overflow::decode_node(checksum_key, pointer, image)?.1.to_vec());
+        Ok::<_, RecoveryError>(image.and_then(|image| decode(&image)))
+    };
+    let chunks = try_join_all(overflow::decode_reference(reference).1.map(read_chunk)).await?;
+    Ok(chunks.into_iter().collect::<Option<Vec<_>>>().map(|chunks| chunks.concat()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_distinct_value_of_a_key_is_in_one_layer() {
+        let mut values = ExportedValues::default();
+        for (key, value) in [(b"b", b"1"), (b"a", b"2"), (b"b", b"3"), (b"b", b"1")] {
+            values.add_value(Bytes::from_slice(key), value.to_vec());
+        }
+        let join_entries =
+            |layer: &Entries| Vec::from_iter(layer.iter().map(|it| [it.0, it.1].concat()));
+        let layers = Vec::from_iter(values.split_layers().iter().map(join_entries));
+        assert_eq!(layers, [vec![b"a2", b"b1"], vec![b"b3"]]);
+    }
+}
