@@ -25,4 +25,6 @@ between the two, and the survivor would then have to be replaced by an empty ser
 **Cost.** One write per member and join. A pool of two whose member restarts empty now needs `recover` if the survivor has restarted too since
 the last session, or if the members have host names and the survivor is the second.
 
-**Tests.** `membership/addresses.rs`, with the seeded bug `trust-empty-server`, and `stale_names_let_only_one_of_two_members_continue_alone`.
+Both rules were [later replaced](bug-second-pool-beside-empty-server.md) by a strict majority.
+
+**Tests.** `membership/addresses.rs` and `stale_names_let_neither_of_two_members_continue_alone`.

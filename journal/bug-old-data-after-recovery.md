@@ -13,17 +13,14 @@
   the others went on or failed at once, and their records are gone. Only the operator can decide.
 - *Fencing abandoned servers.* Two servers that cannot reach the third must evict it and go on, which is the promise for one loss. They see the same when
   an operator has recovered the third behind a partition. The two pools [stop when they meet](bug-newer-server-reset.md).
+  That takes all members but one, at least two, of which one has not restarted since all members last answered together.
+- *Abandoned servers that had already chosen to evict the survivor.* They are a complete pool, and the survivor was the stale one. This is the first case, seen from the other side.
 
-- *Abandoned servers that restart from their images while an empty server has the address of the survivor.* Their bytes, and every reply, are those of a pool whose servers all stopped while
-  one was killed during its save. That is a single loss, after which the pool must resume by itself (`one_server_may_be_killed_while_the_others_save`). Asking for `recover --force` in both cases would
-  prevent the old values, and give up that promise.
-
-One part of the last case could be fixed. A process took *any* unknown server for an empty one, even a later member of the recovered pool that had only answered 20 ms after the others. It now
-follows the epoch of such a server at any address that it knows, before it votes.
+Abandoned servers that have all restarted [are refused](bug-second-pool-beside-empty-server.md), even beside an empty server. A process also took *any* unknown server for an empty one, even a later member of
+the recovered pool that had only answered 20 ms after the others. It now follows the epoch of such a server at any address that it knows, before it votes.
 
 **Cost.** After the loss of two of three servers, the pool cannot serve the surviving keys while the lost ranges still fail. The refusal lists those ranges, and
 `--accept-loss` makes them empty. `RecoveryRisk` has two more variants.
 
 **Tests.** `scenarios/salvage/old_data.rs`: `one_of_two_members_is_given_up_only_by_force`, `a_single_survivor_serves_only_after_an_accepted_loss`,
-`abandoned_servers_serve_nothing_while_a_later_member_answers_late`, and the expected failures `the_servers_that_a_recovery_abandons_take_no_write` and
-`abandoned_servers_serve_nothing_while_an_empty_server_has_the_address_of_the_survivor`.
+`abandoned_servers_serve_nothing_while_a_later_member_answers_late`, and the expected failure `the_servers_that_a_recovery_abandons_take_no_write`.

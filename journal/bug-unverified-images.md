@@ -11,6 +11,7 @@ machine. They do, but that pool can wait.
 
 **Fix.** A process that has compared the start records of all members marks the running start of each as verified. An eviction needs a survivor with
 a verified start, or one that never resumed from an image, or an empty server or an old image at the missing address. `status` reports the stop.
+The empty server and the old image were [later found](bug-second-pool-beside-empty-server.md) to prove nothing.
 
 `recover --force` at first overrode this refusal, and served the old values with "ok". A model-run test of the recovery showed that. Like every risk of old data, it now needs `--accept-loss`, also if
 another risk is present.
@@ -22,5 +23,5 @@ Each join writes one more word per member.
 or moved then.
 
 **Tests.** `scenarios/salvage/old_data.rs`: `old_images_are_not_served_while_the_only_current_member_is_stopped`, `abandoned_servers_that_restart_from_their_images_serve_nothing`,
-`force_serves_no_old_images_while_two_current_members_are_stopped`, `a_member_is_evicted_after_a_restart_of_all_if_it_has_answered_or_is_empty`. Expected failures: `old_images_of_all_members_are_not_served`,
+`force_serves_no_old_images_while_two_current_members_are_stopped`, `a_member_is_evicted_after_a_restart_of_all_if_it_has_answered`. Expected failures: `old_images_of_all_members_are_not_served`,
 `copies_of_all_images_at_other_addresses_are_not_served`.

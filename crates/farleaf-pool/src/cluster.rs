@@ -26,7 +26,6 @@ mod joiner;
 mod lease;
 mod lease_tables;
 mod log_positions;
-mod lone_member;
 mod metadata;
 mod placement;
 mod pool_identity;

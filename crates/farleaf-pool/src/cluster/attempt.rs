@@ -419,7 +419,7 @@ impl<'a> Attempt<'a> {
                 let have_resumed = self.starts.borrow().iter().flatten().all(Starts::has_resumed);
                 let was_unverified = have_resumed
                     && !self.fabric.has_bug(SeededBug("evict-verifying-member"))
-                    && lease.check_unverified_images(&get_error()).await?;
+                    && lease.check_unverified_images().await?;
                 lease
                     .run_vote(self.joiner, suspect, was_unverified, get_error, wait_until_open())
                     .await?;
@@ -441,8 +441,6 @@ impl<'a> Attempt<'a> {
             futures::try_join!(repairs, lease.prevent_reinstatement(), self.check_starts(&lease))?;
         if is_changing {
             lease.finish_possible_reinstatement(self.joiner).await?;
-        } else {
-            lease.confirm_starts(&self.starts.borrow());
         }
         self.joiner.record_member_addresses(&lease);
         let starts = self.starts.borrow().iter().flatten().map(Starts::get_latest).collect();

@@ -174,12 +174,13 @@ pub enum ChangeError {
     #[error("memory server {address} holds the only complete copy of a shard")]
     OnlyCopy { address: String },
     #[error(
-        "memory server {address} is one of two members, and may run elsewhere or return from its image"
+        "memory server {address} is one of two members, and the other is no majority: start it with its data, \
+         or run `farleaf recover`"
     )]
     NoMajority { address: String },
     #[error(
-        "all other members have resumed from images, and memory server {address} may have newer data: \
-         start it, or run `farleaf recover --force --accept-loss`"
+        "all other members have restarted, and only memory server {address} can prove that their data is \
+         the latest: start it with its data, or run `farleaf recover`"
     )]
     UnverifiedImages { address: String },
     #[error(

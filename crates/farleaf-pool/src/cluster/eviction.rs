@@ -81,16 +81,15 @@ impl PartialLease {
             // Another incarnation at the address is no fault of one link.
             tally.has_quorum |= matches!(error, JoinError::Restarted { .. });
             let is_turn = tally.rank == 0 || previous.is_some_and(|it| it.has_quorum);
-            // Of two members, one that does not answer may be evicting the other.
+            // Of two members, the missing one may run elsewhere or return with its data, and evict the other.
             let may_propose = self.members.len() >= MIN_MEMBERS
-                || self.check_lone_eviction(&error).await?
                 || self.fabric.has_bug(SeededBug("evict-without-majority"));
             if !may_propose {
                 let address = self.configuration.members[suspect].address.clone();
                 error = JoinError::CannotEvict(ChangeError::NoMajority { address });
             } else if tally.has_quorum && is_turn {
-                match self.prepare_eviction(suspect, &error).await {
-                    Ok(_) if was_unverified && !matches!(error, JoinError::Restarted { .. }) => {
+                match self.prepare_eviction(suspect).await {
+                    Ok(_) if was_unverified => {
                         joiner.clear_suspect();
                         return Err(JoinError::Reconfiguring);
                     }
@@ -161,20 +160,16 @@ impl PartialLease {
     }
 
     /// Returns the change that evicts `suspect`, unless that would discard the only complete copy
-    /// of a shard, or the only evidence of old images. `error` is why it is missing.
+    /// of a shard, or the only evidence that the other members have old data.
     /// Markers are never cleared, so the result stays valid throughout the epoch.
-    async fn prepare_eviction(
-        &self,
-        suspect: usize,
-        error: &JoinError,
-    ) -> Result<Change, JoinError> {
+    async fn prepare_eviction(&self, suspect: usize) -> Result<Change, JoinError> {
         let configuration = &self.configuration;
         let member = &configuration.members[suspect];
         let change = Change::Evict { address: member.address.clone() };
         configuration.apply(&change).map_err(JoinError::CannotEvict)?;
         let (progress, has_unverified_images) = futures::try_join!(
             self.read_progress(&configuration.transfers),
-            self.check_unverified_images(error)
+            self.check_unverified_images()
         )?;
         if has_unverified_images {
             let address = member.address.clone();

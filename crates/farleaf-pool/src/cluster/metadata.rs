@@ -26,8 +26,6 @@ pub(super) const CLAIM_WORD: Address = Address { region: Region::Metadata, offse
 pub(super) const ACCEPTOR_WORD: Address = CLAIM_WORD.add_offset(64);
 /// Nothing writes it. It stands for the lock word of a node in a removed shard.
 pub(crate) const ZERO_WORD: Address = CLAIM_WORD.add_offset(512);
-/// The latest start of this server that has had a session with all members. See [`lone_member`](super::lone_member).
-pub(super) const CONFIRMED_START_WORD: Address = CLAIM_WORD.add_offset(1024);
 /// The latest start of this server that was verified against the records on all members.
 pub(super) const VERIFIED_START_WORD: Address = CLAIM_WORD.add_offset(1032);
 /// Takes the writes of [`transfer_probe`]. Nothing depends on its content.

@@ -63,8 +63,8 @@ pub struct Survivors {
     former_copies: FormerCopies,
     /// In a preview, the groups of the other shards that have a copy.
     groups: GroupSources,
-    /// A missing member that could prove the images of all survivors to be old.
-    missing_witness: Option<usize>,
+    /// Whether only a missing member could prove that the survivors have the latest data.
+    is_unverified: bool,
 }
 
 impl Recovery {
@@ -301,15 +301,15 @@ impl Recovery {
                 Ok((
                     sources,
                     FormerCopies::connect(&self.joiner, &lease, &lost_shards).await?,
-                    lease.find_missing_witness(&errors).await?,
+                    !lease.list_missing().is_empty() && lease.check_unverified_images().await?,
                 ))
             };
             lease.run_with_heartbeats(find_copies).await?
         };
         match find_sources.await {
-            Ok((sources, former_copies, missing_witness)) => {
+            Ok((sources, former_copies, is_unverified)) => {
                 let groups = GroupSources::new();
-                Ok(Survivors { lease, errors, sources, former_copies, groups, missing_witness })
+                Ok(Survivors { lease, errors, sources, former_copies, groups, is_unverified })
             }
             Err(error) => {
                 lease.release().await;
@@ -336,14 +336,10 @@ impl Survivors {
             &self.sources,
             unreachable_former,
         );
-        let witness = self.missing_witness.map(get_address);
+        let unverified = RecoveryRisk::find_unverified(configuration, &self.errors);
         // A risk that `--force` overrides must not hide one that it does not.
-        let risk = match witness {
-            Some(address) if !risk.as_ref().is_some_and(RecoveryRisk::may_serve_old_data) => {
-                Some(RecoveryRisk::UnverifiedImages { address })
-            }
-            _ => risk,
-        };
+        let risks = risk.into_iter().chain(unverified.filter(|_| self.is_unverified));
+        let risk = risks.min_by_key(|risk| !risk.may_serve_old_data());
         Damage {
             missing_servers: self.lease.list_missing().into_iter().map(get_address).collect(),
             lost_shard_count: self.sources.iter().filter(|it| it.is_none()).count() as u64,
@@ -421,7 +417,7 @@ impl Survivors {
             errors,
             sources,
             groups,
-            missing_witness: None,
+            is_unverified: false,
             former_copies: FormerCopies::default(),
         }
     }

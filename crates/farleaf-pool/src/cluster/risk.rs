@@ -29,6 +29,11 @@ pub enum RecoveryRisk {
          all other members have resumed"
     )]
     UnverifiedImages { address: String },
+    #[error(
+        "memory server {address} has lost its data and all other members have restarted, so nothing \
+         proves that no earlier recovery has given them up, in which case their data is stale"
+    )]
+    UnverifiedMembers { address: String },
 }
 
 impl RecoveryRisk {
@@ -38,6 +43,22 @@ impl RecoveryRisk {
             self,
             Self::SingleSurvivor { .. } | Self::NewerServer { .. } | Self::UnverifiedImages { .. }
         )
+    }
+
+    /// Returns the risk that the members without `errors`, which have all restarted, have old data.
+    pub(super) fn find_unverified(
+        configuration: &Configuration,
+        errors: &[Option<JoinError>],
+    ) -> Option<Self> {
+        let missing = configuration.members.iter().zip(errors);
+        let risks = missing.filter_map(|(member, error)| {
+            let address = member.address.clone();
+            Some(match error.as_ref()? {
+                JoinError::Restarted { .. } => Self::UnverifiedMembers { address },
+                _ => Self::UnverifiedImages { address },
+            })
+        });
+        risks.min_by_key(|risk| !risk.may_serve_old_data())
     }
 
     /// Returns the worst risk of removing the members that have `errors`. `sources` has the complete

@@ -9,8 +9,8 @@
 //!
 //! A start can also end before its last confirmed write, which [`log_positions`](super::log_positions) detects.
 //!
-//! If all members that answer have resumed from images, only a missing one can have such a record. So
-//! that one is not evicted unless it has lost its data.
+//! If all members that answer have resumed from images, only a missing one can have such a record, or know that
+//! a recovery has given them up. So that one is not evicted, even if an empty server has its address.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -381,30 +381,9 @@ impl PartialLease {
         }
     }
 
-    /// Returns a member for whose entry of `errors` [`PartialLease::check_unverified_images`] holds.
-    pub(super) async fn find_missing_witness(
-        &self,
-        errors: &[Option<JoinError>],
-    ) -> Result<Option<usize>, JoinError> {
-        for (member, error) in errors.iter().enumerate() {
-            if let Some(error) = error
-                && self.check_unverified_images(error).await?
-            {
-                return Ok(Some(member));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns whether a member that is missing with `error` could prove that all open members run from old
-    /// images: each of them has restarted since all members last answered together.
-    pub(super) async fn check_unverified_images(
-        &self,
-        error: &JoinError,
-    ) -> Result<bool, JoinError> {
-        if matches!(error, JoinError::Restarted { .. }) {
-            return Ok(false);
-        }
+    /// Returns whether only a missing member could prove that the open members have the latest data: each of
+    /// them has restarted since all members last answered together.
+    pub(super) async fn check_unverified_images(&self) -> Result<bool, JoinError> {
         let checks = self.list_links().map(async |(_, link)| {
             let (word, (_, starts)) =
                 futures::try_join!(read_word(link, VERIFIED_START_WORD), describe_server(link))?;

@@ -199,11 +199,7 @@ async fn read_status(
     let lost_members: Vec<_> = (0..errors.len()).filter(|&member| is_lost(member)).collect();
     let can_evict = match lost_members[..] {
         [] => true,
-        [member] => {
-            let error = errors[member].as_ref().expect("it is lost");
-            (errors.len() >= MIN_MEMBERS || lease.check_lone_eviction(error).await?)
-                && !lease.check_unverified_images(error).await?
-        }
+        [_] => errors.len() >= MIN_MEMBERS && !lease.check_unverified_images().await?,
         _ => false,
     };
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use farleaf_fabric::SeededBug;
 use farleaf_pool::cluster::{
     JoinError, MemberState, Recovery, force_drain_server, get_status, observe,
 };
@@ -40,8 +39,8 @@ fn check_only_relocation(pool: &mut Pool) {
 
 /// Stops both members of a pool of two, and lets a new worker reach each in turn. At the address of the
 /// other member it finds an empty server, or else the member that it reaches. Returns the epoch of each.
-fn reach_members_in_turn(seeded_bug: Option<SeededBug>, has_empty_server: bool) -> [u64; 2] {
-    let mut pool = Pool::new(1, 3, NetworkOptions { seeded_bug, ..NetworkOptions::default() });
+fn reach_members_in_turn(has_empty_server: bool) -> [u64; 2] {
+    let mut pool = Pool::new(1, 3, NetworkOptions::default());
     pool.start_workers(1);
     pool.network.kill_server(ServerId(2));
     assert_eq!(pool.wait_until_stable(2).epoch, 2);
@@ -66,15 +65,12 @@ fn reach_members_in_turn(seeded_bug: Option<SeededBug>, has_empty_server: bool) 
 
 #[test]
 fn two_members_that_exchange_their_addresses_do_not_evict_each_other() {
-    // The address of a member counts as that of an unreachable one, whatever else is trusted.
-    assert_eq!(reach_members_in_turn(Some(SeededBug("trust-empty-server")), false), [2, 2]);
+    assert_eq!(reach_members_in_turn(false), [2, 2]);
 }
 
 #[test]
 fn an_empty_server_lets_no_member_that_has_restarted_evict_the_other() {
-    assert_eq!(reach_members_in_turn(None, true), [2, 2]);
-    let epochs = reach_members_in_turn(Some(SeededBug("trust-empty-server")), true);
-    assert!(epochs.iter().all(|&epoch| epoch > 2), "{epochs:?}");
+    assert_eq!(reach_members_in_turn(true), [2, 2]);
 }
 
 #[test]

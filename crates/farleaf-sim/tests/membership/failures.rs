@@ -101,7 +101,7 @@ fn one_process_with_many_leases_evicts_nobody() {
 }
 
 #[test]
-fn the_last_member_evicts_a_restarted_one_and_readmits_both() {
+fn a_recovery_replaces_a_restarted_member_of_two_without_force() {
     for seed in 0..6 {
         let mut pool = Pool::with_workers(seed, 3, 3);
         let [first, second] =
@@ -114,6 +114,7 @@ fn the_last_member_evicts_a_restarted_one_and_readmits_both() {
         let status = pool.get_status();
         assert!(status.is_stopped && status.lost_shards == 0, "{status:?}");
         pool.network.restart_server(second);
+        pool.run_recovery(false).unwrap();
         assert!(pool.wait_until_stable(3).has_reserve);
         pool.check_writes();
     }
@@ -124,12 +125,13 @@ fn a_pool_of_one_member_outlasts_a_pause_of_that_member() {
     let mut pool = Pool::with_workers(1, 3, 2);
     pool.network.kill_server(ServerId(0));
     pool.wait_until_stable(2);
-    pool.network.restart_server(ServerId(1));
+    pool.network.kill_server(ServerId(1));
+    pool.run_recovery(true).unwrap();
     pool.wait_for_members(1);
     pool.network.set_server_paused(ServerId(2), true);
     pool.network.run_for(Duration::from_secs(5));
     pool.network.set_server_paused(ServerId(2), false);
-    pool.network.restart_server(ServerId(0));
+    (0..2).for_each(|index| pool.network.restart_server(ServerId(index)));
     pool.wait_until_stable(3);
     pool.check_writes();
 }

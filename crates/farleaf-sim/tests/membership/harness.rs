@@ -12,7 +12,8 @@ use std::time::Duration;
 use farleaf_fabric::control::{Answer, Call};
 use farleaf_fabric::{Address, Fabric, Link, LinkError, Timestamp};
 use farleaf_pool::cluster::{
-    self, Configuration, JoinError, Joiner, Lease, Replica, Status, Supervisor,
+    self, Configuration, JoinError, Joiner, Lease, Recovery, RecoveryError, Replica, Status,
+    Supervisor,
 };
 use farleaf_pool::layout::{NODE_BYTES, NodeId};
 use farleaf_pool::table::{NodeState, Table, TableEntry};
@@ -275,6 +276,16 @@ impl Pool {
             self.network.run_for(milliseconds(100));
         }
         panic!("not stable: {:?}, {:?}", self.get_status(), self.network.get_event_counts());
+    }
+
+    /// Removes the missing members, none of which has the only copy of a shard.
+    pub fn run_recovery(&mut self, is_forced: bool) -> Result<(), RecoveryError> {
+        let addresses = self.get_addresses();
+        self.network.run_task(async move |fabric| {
+            let recovery = Recovery::new(&fabric, &addresses, is_forced, false);
+            recovery.acquire_pool().await?;
+            recovery.commit_progress(None, true).await
+        })
     }
 
     pub fn get_event_count(&self, name: &str) -> u64 {

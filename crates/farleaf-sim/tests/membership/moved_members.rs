@@ -73,7 +73,7 @@ fn a_member_that_is_lost_after_random_moves_is_evicted() {
 }
 
 #[test]
-fn a_member_that_is_lost_while_all_others_move_is_evicted_once_a_server_has_its_address() {
+fn a_member_that_is_lost_while_all_others_move_is_replaced_by_a_forced_recovery() {
     let mut pool = Pool::with_workers(1, 4, 2);
     rotate_images(&mut pool, &[0, 1, 2].map(ServerId));
     pool.network.kill_server(ServerId(3));
@@ -82,6 +82,7 @@ fn a_member_that_is_lost_while_all_others_move_is_evicted_once_a_server_has_its_
     assert_eq!(pool.workers[0].1.get_last_error(), Some(JoinError::CannotEvict(refusal)));
     assert!(pool.get_status().is_stopped);
     pool.network.restart_server(ServerId(3));
+    pool.run_recovery(true).unwrap();
     pool.check_writes();
 }
 

@@ -63,7 +63,7 @@ fn the_next_server_may_stop_before_the_redundancy_of_an_evicted_one_is_back() {
 }
 
 #[test]
-fn one_server_may_be_killed_while_the_others_save() {
+fn one_server_may_lose_its_data_while_the_others_restart() {
     for seed in 0..6 {
         let mut pool = start_pool(seed, 3 + seed as usize % 2, None);
         let mut images = stop_all_servers(&mut pool);
@@ -72,6 +72,7 @@ fn one_server_may_be_killed_while_the_others_save() {
             pool.network.run_for(milliseconds(700));
             pool.network.resume_server(server, image.as_ref());
         }
+        pool.run_recovery(true).unwrap();
         pool.wait_until_stable(pool.servers.len());
         pool.check_writes();
     }

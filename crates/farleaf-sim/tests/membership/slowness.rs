@@ -91,17 +91,20 @@ fn restart_only_candidate(server_count: usize, slowdown: Slowdown) -> bool {
     let mut pool = create_pool(server_count, None);
     pool.network.kill_server(SLOW);
     pool.wait_until_stable(server_count - 1);
-    // Of two members, one evicts the other only for an empty server.
-    pool.network.restart_server(ServerId(1));
-    pool.wait_for_members(server_count - 2);
     pool.network.kill_server(ServerId(1));
+    if server_count == 3 {
+        // Of two members, neither evicts the other.
+        pool.run_recovery(true).unwrap();
+    }
+    pool.wait_for_members(server_count - 2);
+    let eviction_count = pool.get_event_count("eviction_chosen");
     pool.network.set_slowdown(SLOW, slowdown);
     pool.network.restart_server(SLOW);
     pool.network.run_for(60 * SECOND);
     let status = pool.get_status();
     assert_eq!(
         (status.is_stopped, pool.get_event_count("eviction_chosen")),
-        (false, 2),
+        (false, eviction_count),
         "{slowdown:?}"
     );
     pool.network.set_slowdown(SLOW, Slowdown::default());

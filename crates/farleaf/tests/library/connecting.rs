@@ -39,7 +39,7 @@ fn evicts_a_member_that_has_restarted_with_another_token() {
 
 /// Both members keep running, and each name in turn leads to an empty server.
 #[test]
-fn stale_names_let_only_one_of_two_members_continue_alone() {
+fn stale_names_let_neither_of_two_members_continue_alone() {
     let (mut cluster, names, addresses) = start_named_cluster("stale");
     let options = Options::new(&names).with_timeout(Duration::from_secs(60));
     cluster.stop_server(2);
@@ -59,7 +59,7 @@ fn stale_names_let_only_one_of_two_members_continue_alone() {
         repoint_name(&names[index], &addresses[index].to_string());
         status.is_stopped
     });
-    assert_eq!(is_stopped, [true, false]);
+    assert_eq!(is_stopped, [true, true]);
 }
 
 #[test]

@@ -97,23 +97,35 @@ fn force_serves_no_old_images_while_two_current_members_are_stopped() {
     assert_eq!(run_recovery(&mut cluster, FORCE).refusal, Some(risk));
 }
 
-#[test]
-fn a_member_is_evicted_after_a_restart_of_all_if_it_has_answered_or_is_empty() {
-    for is_empty in [false, true] {
-        let mut cluster = create_pool(4);
-        for server in cluster.get_servers() {
-            let image = cluster.network.stop_server(server);
-            cluster.network.resume_server(server, image.as_ref());
-        }
-        if is_empty {
-            cluster.network.restart_server(ServerId(3));
-        } else {
-            cluster.get_status().unwrap();
-            cluster.network.kill_server(ServerId(3));
-        }
-        let worker = cluster.connect_worker();
-        assert!(check_old_value(&mut cluster, worker));
+/// Returns a pool of four members, all of which have restarted with their data.
+fn restart_all_members() -> Cluster {
+    let mut cluster = create_pool(4);
+    for server in cluster.get_servers() {
+        let image = cluster.network.stop_server(server);
+        cluster.network.resume_server(server, image.as_ref());
     }
+    cluster
+}
+
+#[test]
+fn a_member_is_evicted_after_a_restart_of_all_if_it_has_answered() {
+    let mut cluster = restart_all_members();
+    cluster.get_status().unwrap();
+    cluster.network.kill_server(ServerId(3));
+    let worker = cluster.connect_worker();
+    assert!(check_old_value(&mut cluster, worker));
+}
+
+#[test]
+fn a_member_that_is_empty_after_a_restart_of_all_is_replaced_by_a_forced_recovery() {
+    let mut cluster = restart_all_members();
+    cluster.network.restart_server(ServerId(3));
+    let worker = cluster.start_worker();
+    assert!(!check_old_value(&mut cluster, worker));
+    let report = run_recovery(&mut cluster, FORCE);
+    assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
+    assert_eq!(cluster.wait_for_recovery().memory_servers.len(), 4);
+    assert!(check_old_value(&mut cluster, worker));
 }
 
 /// Restarts all members, the last one later, and runs `status` at once. Returns how many members are evicted.
@@ -230,6 +242,7 @@ fn split_pool() -> (Cluster, HostId, Vec<Cut>) {
     (cluster, worker, cuts)
 }
 
+/// journal/bug-old-data-after-recovery.md
 #[test]
 #[should_panic(expected = "known issue: abandoned servers go on as a second pool")]
 fn the_servers_that_a_recovery_abandons_take_no_write() {
@@ -291,17 +304,31 @@ fn abandoned_servers_serve_nothing_while_a_later_member_answers_late() {
     }
 }
 
-/// journal/bug-old-data-after-recovery.md
 #[test]
-#[should_panic(expected = "known issue: abandoned servers evict an empty one and serve old values")]
 fn abandoned_servers_serve_nothing_while_an_empty_server_has_the_address_of_the_survivor() {
     let mut cluster = abandon_two_servers(false);
     cluster.engine_options.memory_servers.truncate(3);
     let worker = cluster.start_worker();
-    assert!(
-        !check_old_value(&mut cluster, worker),
-        "known issue: abandoned servers evict an empty one and serve old values"
-    );
+    assert!(!check_old_value(&mut cluster, worker));
+    assert!(cluster.get_status().unwrap().is_stopped);
+    let risk = RecoveryRisk::UnverifiedMembers { address: ServerId(2).get_address() };
+    assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, Some(risk));
+}
+
+#[test]
+fn an_abandoned_member_of_two_serves_nothing_although_it_has_not_restarted() {
+    let mut cluster = create_pool(3);
+    cluster.network.kill_server(ServerId(0));
+    write_value(&mut cluster, b"old");
+    cluster.network.set_server_paused(ServerId(1), true);
+    assert_eq!(run_recovery(&mut cluster, FORCE).refusal, None);
+    cluster.network.restart_server(ServerId(0));
+    write_value(&mut cluster, b"new");
+    cluster.network.kill_server(ServerId(0));
+    cluster.network.restart_server(ServerId(2));
+    cluster.network.set_server_paused(ServerId(1), false);
+    let worker = cluster.start_worker();
+    assert!(!check_old_value(&mut cluster, worker));
 }
 
 #[test]

@@ -1,0 +1,31 @@
+# Servers that a recovery had given up went on as a second pool beside an empty server
+
+**Symptom.** `recover --force` gave up two of three members, and the pool moved to other machines. Later the two restarted with their old data, and an empty
+server had the address of the survivor. They evicted it, served old values and took writes. One of two members did the same without a restart.
+
+**Cause.** An empty server at the address of a member counted as proof that this member knew nothing newer. It proves only that the knowledge is no longer there.
+Two rules trusted it: the [verification of restarted members](bug-unverified-images.md), and the [eviction by one of two members](bug-exchanged-addresses.md).
+
+**Options.**
+
+| Option | Result |
+| --- | --- |
+| Tell the case from a restart of all members in which one has lost its data | Impossible. The given-up servers were unreachable during the recovery, so their bytes and every reply are the same in both. |
+| Give the recovered pool a new identity | No gain. A new process with the old addresses meets only the old identity. |
+| Refuse a recovery from a single survivor | It closes the case, and discards the last copy of the data after two of three disks are lost. |
+| Stop in both cases, and ask the operator | Chosen. |
+
+The last option was rejected earlier, because a server that was killed always came back empty. A restart of all servers with one `SIGKILL` would have needed an operator. Once
+servers keep their data through a crash, it takes a lost disk and a restart of all the others, and a wrong answer is the higher cost.
+
+**Fix.** Members that have all restarted evict nobody until all members have answered together. `recover` names that risk if the missing member is empty, and
+goes on with `--force`. It does not need `--accept-loss`, which would also make the lost ranges of a larger failure read as absent.
+
+One of two members never evicts the other. That deletes `lone_member.rs`, a word that every join wrote to every member, a rule that depended on whether an address is a host name,
+and a known window between its probe and its ballot. A plain `recover` replaces a member of two that has restarted empty.
+
+**What remains** is in [the entry on forced recoveries](bug-old-data-after-recovery.md).
+
+**Tests.** `scenarios/salvage/old_data.rs`: `abandoned_servers_serve_nothing_while_an_empty_server_has_the_address_of_the_survivor` and
+`an_abandoned_member_of_two_serves_nothing_although_it_has_not_restarted`, which both read the old value before, and
+`a_member_that_is_empty_after_a_restart_of_all_is_replaced_by_a_forced_recovery`.
