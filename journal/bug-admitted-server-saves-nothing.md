@@ -14,4 +14,4 @@ A pool of two whose third member is not installed yet still [stops](bug-document
 
 **Cost.** None beyond that image.
 
-**Tests.** `a_successor_saves_an_image_from_the_choice_of_its_recovery_on` and `a_pool_resumes_if_one_server_is_killed_and_the_others_save_during_an_admission`.
+**Tests.** `a_successor_saves_an_image_from_the_choice_of_its_recovery_on` and `no_key_is_lost_if_one_server_loses_its_data_and_the_others_restart_during_an_admission`.

@@ -8,7 +8,7 @@
 | The only complete copy is unreachable | Yes for its shards: an eviction would lose them. The others stop for the reason above. | `the_only_complete_copy_is_not_evicted` |
 | One of two members is silent | Yes. Each could be cut off from the other, and both would go on. | `limits.rs`, `two_partitioned_members_do_not_evict_each_other` |
 | No room for a backup | Yes. A write with one copy would not survive a loss. | `shards_without_room_for_a_backup_stay_readable_until_a_server_returns` |
-| All others have restarted, and one member is silent | Yes, or [old images](bug-unverified-images.md) would be served. | `a_member_that_is_lost_while_all_others_move_is_evicted_once_a_server_has_its_address` |
+| All others have restarted, and one member is silent | Yes, or [old images](bug-unverified-images.md) would be served. | `a_member_that_is_lost_while_all_others_move_is_replaced_by_a_forced_recovery` |
 | A recovery is interrupted | Yes. The tree may lack its inner nodes, and only the operator has the options for the next run. | `limits.rs` |
 | One process cannot reach one member | For the shards of that member, yes. An eviction would let one bad link cost the pool a copy. The other shards stop by the same choice as in the first row. | `one_bad_link_evicts_nobody` |
 | All members restart empty | Yes. Every key would read as absent. | `formatting.rs`, `pool_identity.rs` |

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::FormatLevel;
+
 /// The random identity of the contents of a memory server. An empty start and a reset change it, and
 /// a start from an image keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,7 +45,8 @@ pub enum Call {
     ///
     /// A lease ends on `Revoke`, on `RaiseEpoch`, when its connection closes, or after the lease
     /// timeout without a frame. It never returns. Unless it was retained, its slot is then free.
-    Open { incarnation: Incarnation, epoch: Epoch, lease: LeaseId },
+    /// `max_level` is only reported in [`LeaseInfo`].
+    Open { incarnation: Incarnation, epoch: Epoch, lease: LeaseId, max_level: FormatLevel },
     /// Ends `lease`, or prevents it from opening in this epoch. When [`Answer::Done`] arrives, no
     /// verb of that lease is running.
     Revoke { lease: LeaseId },
@@ -109,6 +112,8 @@ pub struct ServerInfo {
 pub struct LeaseTable {
     /// The `lease_table_version` of this snapshot.
     pub version: u32,
+    /// The highest format level that the server supports.
+    pub max_level: FormatLevel,
     /// The leases, in slot order.
     pub leases: Vec<LeaseInfo>,
 }
@@ -126,4 +131,6 @@ pub struct LeaseInfo {
     pub ended_for_ms: Option<u32>,
     /// Whether it has called [`Call::Retain`], as every listed lease that has ended has.
     pub is_retained: bool,
+    /// While it is live: the highest format level that its program supports.
+    pub max_level: FormatLevel,
 }

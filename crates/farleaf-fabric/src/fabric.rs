@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 
+use crate::level::FormatLevel;
 use crate::link::{Link, LinkShared};
 use crate::pace::PaceSuspension;
 use crate::purpose::{Purpose, PurposeTraffic};
@@ -43,6 +44,7 @@ pub struct Fabric {
     shared: Rc<LinkShared>,
     random: RefCell<fastrand::Rng>,
     process_id: Cell<Option<u64>>,
+    max_level: Cell<FormatLevel>,
     new_links: RefCell<Vec<Rc<Link>>>,
     /// By address.
     paths: RefCell<BTreeMap<String, Rc<PathDelay>>>,
@@ -60,6 +62,7 @@ impl Fabric {
             shared: Rc::new(LinkShared::new(Rc::new(Clock::default()))),
             random: RefCell::new(fastrand::Rng::with_seed(seed)),
             process_id: Cell::new(None),
+            max_level: Cell::new(FormatLevel::LATEST),
             new_links: RefCell::default(),
             paths: RefCell::default(),
             first_lookup_ends: RefCell::default(),
@@ -105,6 +108,16 @@ impl Fabric {
     /// For the driver: sets the id of the process.
     pub fn set_process_id(&self, process_id: u64) {
         self.process_id.set(Some(process_id));
+    }
+
+    /// Returns the highest format level that this program supports.
+    pub fn get_max_level(&self) -> FormatLevel {
+        self.max_level.get()
+    }
+
+    /// For the simulator: makes this a program of another release.
+    pub fn set_max_level(&self, max_level: FormatLevel) {
+        self.max_level.set(max_level);
     }
 
     /// Returns a random index below `length`, which must not be 0.

@@ -18,8 +18,9 @@ use crate::wire::WIRE_VERSION;
 /// Size of every handshake message.
 pub const MESSAGE_BYTES: usize = 64;
 
-/// One handshake message: magic (8 bytes), wire version (4), flag (4), nonce (16) and proof (32).
-/// The size, the magic and the position of the version are the same in every wire version.
+/// One handshake message: magic (8 bytes), the lowest wire version of its sender (4), flag (1), the number of
+/// higher versions that the sender supports (1), zeros (2), nonce (16) and proof (32). The size, the magic and the
+/// position of the versions are the same in every wire version. A connection uses the highest version of both sides.
 pub type Message = [u8; MESSAGE_BYTES];
 /// Bytes from a cryptographic random generator, used for one handshake only.
 pub type Nonce = [u8; 16];
@@ -85,7 +86,9 @@ fn describe_migration(peer_version: u32) -> &'static str {
              another --data-dir, and run `farleaf init` and `farleaf restore FILE` with this version"
         }
         3 => {
-            ". It runs Farleaf 0.5.0. Stop all processes of the pool, and start them with this version"
+            ". It runs Farleaf 0.5.0. To upgrade in place, stop all compute servers and then all memory \
+             servers gracefully, start them with this version and the same --data-dir, and run \
+             `farleaf upgrade`"
         }
         _ => "",
     }
@@ -115,7 +118,7 @@ impl Fields {
             return Err(HandshakeError::WrongProtocol);
         }
         let peer = u32::from_le_bytes([message[8], message[9], message[10], message[11]]);
-        if peer != WIRE_VERSION {
+        if !(peer..=peer.saturating_add(message[13].into())).contains(&WIRE_VERSION) {
             return Err(HandshakeError::VersionMismatch { local: WIRE_VERSION, peer });
         }
         let mut fields = Self { flag: message[12] != 0, ..Self::default() };

@@ -16,8 +16,14 @@ impl FormatLevel {
     pub const LATEST: Self = Self::LEVEL_4;
 
     /// Returns the level that an upgrade from this one reaches.
-    pub fn get_next(self) -> Self {
+    pub const fn get_next(self) -> Self {
         Self(self.0 + 1)
+    }
+}
+
+impl Default for FormatLevel {
+    fn default() -> Self {
+        Self::LATEST
     }
 }
 

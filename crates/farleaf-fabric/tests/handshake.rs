@@ -80,6 +80,21 @@ fn another_protocol_or_version_is_named() {
 }
 
 #[test]
+fn a_peer_with_two_versions_is_accepted_if_one_is_that_of_this_process() {
+    for (offset, is_accepted) in [(-2, false), (-1, true), (0, true), (1, false)] {
+        let lowest_version = (WIRE_VERSION as u8).strict_add_signed(offset);
+        let result = run_handshake("", "", |_, it| (it[8], it[13]) = (lowest_version, 1));
+        assert_eq!(result.is_ok(), is_accepted, "lowest version {lowest_version}");
+    }
+}
+
+#[test]
+fn version_3_is_refused_with_the_upgrade_steps() {
+    let message = run_handshake("", "", |_, message| message[8] = 3).unwrap_err().to_string();
+    assert!(message.contains("0.5.0") && message.contains("`farleaf upgrade`"), "{message}");
+}
+
+#[test]
 fn earlier_versions_are_refused_with_the_migration_steps() {
     for version in 1..3 {
         let error = run_handshake("", "", |_, message| message[8] = version).unwrap_err();

@@ -3,7 +3,7 @@
 use farleaf_fabric::control::{Answer, Call, LeaseInfo, LeaseTable, ServerInfo, Start};
 use farleaf_fabric::handshake::{ClientHandshake, Message, ServerHandshake};
 use farleaf_fabric::wire::{ReplyHeader, ReplyStatus, encode_notice};
-use farleaf_fabric::{Epoch, Fabric, Incarnation, LeaseId, StartId, Token};
+use farleaf_fabric::{Epoch, Fabric, FormatLevel, Incarnation, LeaseId, StartId, Token};
 use fastrand::Rng;
 use futures::FutureExt;
 
@@ -45,6 +45,7 @@ fn a_corrupted_answer_completes_its_call() {
         scratch_slot_bytes: 1 << 20,
     };
     let row = LeaseInfo {
+        max_level: FormatLevel::LATEST,
         id: LeaseId(9),
         epoch: Epoch(3),
         slot: 1,
@@ -53,7 +54,11 @@ fn a_corrupted_answer_completes_its_call() {
     };
     let answers = [
         Answer::Server(info, vec![Start { id: StartId(1), position: 300 }; 3]),
-        Answer::Leases(LeaseTable { version: 1, leases: vec![row; 3] }),
+        Answer::Leases(LeaseTable {
+            version: 1,
+            max_level: FormatLevel::LATEST,
+            leases: vec![row; 3],
+        }),
         Answer::Opened { slot: 7 },
     ];
     let mut decoded_count = 0;

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call};
-use farleaf_fabric::{Address, Fabric, LeaseId, Link, LinkError, Region};
+use farleaf_fabric::{Address, Fabric, FormatLevel, LeaseId, Link, LinkError, Region};
 use farleaf_sim::{
     Crash, Cut, Direction, LinkSpeed, LinkVariation, Network, NetworkOptions, ServerId,
 };
@@ -22,7 +22,12 @@ async fn open_link(fabric: &Fabric) -> Rc<Link> {
     let link = fabric.connect(&SERVER.get_address());
     let Ok(Answer::Server(info, _)) = link.call(&Call::Describe).await else { panic!("no answer") };
     let lease = LeaseId(fabric.generate_random() >> 1);
-    let open = Call::Open { incarnation: info.incarnation, epoch: info.epoch, lease };
+    let open = Call::Open {
+        incarnation: info.incarnation,
+        epoch: info.epoch,
+        lease,
+        max_level: FormatLevel::LATEST,
+    };
     assert!(matches!(link.call(&open).await, Ok(Answer::Opened { .. })));
     link
 }

@@ -10,7 +10,7 @@ use clap::{Args, value_parser};
 use farleaf::Options;
 use farleaf::transport::{Driver, Fabric};
 use farleaf_fabric::control::{Answer, Call};
-use farleaf_fabric::{Address, LeaseId, Link, Region};
+use farleaf_fabric::{Address, FormatLevel, LeaseId, Link, Region};
 use futures::future::try_join_all;
 
 use super::print_figures;
@@ -68,7 +68,12 @@ async fn read_from_server(
         bail!("no description")
     };
     let lease = LeaseId(fabric.generate_random() >> 1 | 1);
-    let open = Call::Open { incarnation: server.incarnation, epoch: server.epoch, lease };
+    let open = Call::Open {
+        incarnation: server.incarnation,
+        epoch: server.epoch,
+        lease,
+        max_level: FormatLevel::LATEST,
+    };
     if let Answer::Refused(refusal) = link.call(&open).await? {
         bail!("the lease was refused: {refusal:?}");
     }

@@ -11,6 +11,7 @@ mod recover;
 mod serve;
 mod status;
 mod up;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -50,6 +51,8 @@ pub(crate) enum Command {
     Add(membership::AddArguments),
     /// Move all data off a memory server, and remove it from the pool
     Drain(membership::DrainArguments),
+    /// Raise the format level of a pool, once all of its programs run this release
+    Upgrade(upgrade::Arguments),
     /// Run a workload, check every answer, and report throughput and latency
     Bench(Box<bench::Arguments>),
     /// Run a local cluster under load and faults, and check its history against each promise
@@ -84,6 +87,7 @@ impl Command {
             Self::Restore(arguments) => arguments.run()?,
             Self::Add(arguments) => arguments.run()?,
             Self::Drain(arguments) => arguments.run()?,
+            Self::Upgrade(arguments) => arguments.run()?,
             Self::Bench(arguments) => return arguments.run(),
             Self::Chaos(arguments) => return arguments.run(),
             Self::ChaosCompute => farleaf_chaos::run_compute_server()?,

@@ -90,6 +90,7 @@ impl Display for StatusText<'_> {
         )?;
         writeln!(formatter, "live leases  {}", status.live_leases)?;
         writeln!(formatter, "epoch        {}", status.epoch)?;
+        writeln!(formatter, "format level {}", describe_level(status))?;
         if status.is_reconfiguring {
             writeln!(formatter, "changing     {} shards are moving", status.moving_shards)?;
         }
@@ -137,6 +138,15 @@ fn describe_redundancy(status: &Status) -> String {
         text += &format!("; {copied_shards} of {} are copied", copied_shards + copying_shards);
     }
     text
+}
+
+fn describe_level(status: &Status) -> String {
+    let level = status.format_level;
+    match &status.upgrade_obstacle {
+        Some(obstacle) => format!("{level}; no upgrade yet, since {}", obstacle.escape_debug()),
+        None if status.can_upgrade => format!("{level}; `farleaf upgrade` can raise it"),
+        None => level.to_string(),
+    }
 }
 
 fn describe_usage(used_bytes: u64, capacity_bytes: u64) -> String {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, Refusal};
 use farleaf_fabric::wire::Verb;
-use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, Timestamp};
+use farleaf_fabric::{Address, Epoch, FormatLevel, Incarnation, LeaseId, Region, Timestamp};
 
 use crate::support::*;
 
@@ -30,7 +30,8 @@ fn open_is_refused_for_each_documented_reason() {
         (Incarnation(1), Epoch(0), Refusal::WrongIncarnation),
         (INCARNATION, Epoch(1), Refusal::WrongEpoch),
     ] {
-        let call = Call::Open { incarnation, epoch, lease: LeaseId(1) };
+        let call =
+            Call::Open { incarnation, epoch, lease: LeaseId(1), max_level: FormatLevel::LATEST };
         assert_eq!(client.run_call(call), Answer::Refused(refusal));
     }
     client.run_call(Call::Revoke { lease: LeaseId(50) });

@@ -2,7 +2,7 @@
 
 use farleaf_fabric::control::{Answer, Call};
 use farleaf_fabric::wire::{METADATA_REGION_BYTES, Verb};
-use farleaf_fabric::{Address, Epoch, LeaseId, Region, Timestamp};
+use farleaf_fabric::{Address, Epoch, FormatLevel, LeaseId, Region, Timestamp};
 use farleaf_memory::{Connection, Execution, Memory, Request, Step};
 use fastrand::Rng;
 
@@ -95,6 +95,7 @@ fn a_corrupted_frame_is_refused_or_gets_a_well_formed_reply() {
                 incarnation: INCARNATION,
                 epoch: Epoch(0),
                 lease: LeaseId(2),
+                max_level: FormatLevel::LATEST,
             }),
             1 => {
                 encode_frame(&payload[random.usize(..1000)..][..random.usize(..40)], random.bool())
@@ -137,7 +138,7 @@ fn any_sequence_of_control_calls_is_answered() {
             let call = match call {
                 0 => Call::Reset { incarnation, epoch },
                 1..=2 => Call::RaiseEpoch { incarnation, epoch },
-                3..=8 => Call::Open { incarnation, epoch, lease },
+                3..=8 => Call::Open { incarnation, epoch, lease, max_level: FormatLevel::LATEST },
                 9..=10 => Call::Revoke { lease },
                 11..=13 => Call::Release { lease },
                 14 => Call::SetReady,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use farleaf_fabric::control::{Answer, Call, LeaseTable};
 use farleaf_fabric::handshake::{ClientHandshake, HandshakeError, MESSAGE_BYTES};
 use farleaf_fabric::wire::{ReplyHeader, ReplyStatus, RequestHeader, Verb};
-use farleaf_fabric::{Address, Incarnation, LeaseId, Region, Timestamp, Token};
+use farleaf_fabric::{Address, FormatLevel, Incarnation, LeaseId, Region, Timestamp, Token};
 use farleaf_memory::{Connection, Memory, MemoryOptions, Server};
 
 pub const INCARNATION: Incarnation = Incarnation(77);
@@ -92,6 +92,7 @@ pub trait Client: Sized {
             incarnation: info.incarnation,
             epoch: info.epoch,
             lease: LeaseId(id),
+            max_level: FormatLevel::LATEST,
         })
     }
 

@@ -10,7 +10,7 @@ use futures::future::{try_join, try_join_all};
 
 use super::change::Change;
 use super::configuration::FormerMember;
-use super::contact::{Contact, limit_request, send_call};
+use super::contact::{Contact, limit_request, list_leases, send_call};
 use super::copy::CHUNK_NODES;
 use super::error::{AdminError, ChangeError, JoinError};
 use super::format::claim_server;
@@ -81,6 +81,10 @@ async fn prepare_admission_at(
 ) -> Result<Change, AdminError> {
     let (fabric, configuration) = (&lease.fabric, &lease.configuration);
     let mut contact = Contact::connect(fabric, location).await?;
+    let level = configuration.level;
+    if limit_request(fabric, location, list_leases(&contact.link)).await?.max_level < level {
+        return Err(ChangeError::OutdatedServer { address: address.to_owned(), level }.into());
+    }
     if contact.info.epoch > Epoch(0)
         && configuration.find_member(contact.info.incarnation).is_none()
     {

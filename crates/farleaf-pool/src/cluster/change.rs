@@ -78,6 +78,8 @@ pub(super) enum Change {
     SealShards(Seal),
     /// Removes the sealed shards. Its proposer has seen them empty, under a lease of this epoch.
     ReturnShards,
+    /// Raises the format level by one. Its proposer has seen every member and live lease support that.
+    Upgrade,
 }
 
 impl Change {
@@ -193,6 +195,7 @@ impl Configuration {
             Change::ReturnShards => next.return_shards(&seal.expect("the proposer has a seal"))?,
             Change::Relocate { moves } => next.relocate_members(moves),
             &Change::SetRestoreState(state) => next.restore = state,
+            Change::Upgrade => next.level = self.level.get_next(),
             Change::Stop { address } => next.newer_server = Some(address.clone()),
             Change::Recover {
                 owner,

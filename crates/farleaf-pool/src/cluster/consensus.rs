@@ -8,14 +8,14 @@
 
 use std::rc::Rc;
 
-use farleaf_fabric::Link;
+use farleaf_fabric::{Link, SeededBug};
 use futures::future::{try_join, try_join_all};
 
 use super::acceptor::{AcceptorState, MAX_BALLOT, SESSION_BALLOT, find_latest_accepted};
 use super::change::Change;
 use super::configuration::Configuration;
 use super::contact::raise_epoch;
-use super::error::JoinError;
+use super::error::{ChangeError, JoinError};
 use super::joiner::Joiner;
 use super::lease::PartialLease;
 use super::metadata::{
@@ -116,7 +116,7 @@ impl PartialLease {
                 .result_checksum
                 .is_none_or(|it| it == Record::from_configuration(next).checksum)
         };
-        let computed = self.configuration.apply(&proposal.change).ok().filter(is_result);
+        let computed = self.compute_next(&proposal.change).ok().filter(is_result);
         let stored = match proposal.result_checksum.and(computed.as_ref()) {
             Some(_) => None,
             None => self.read_all_stored_next().await?.into_iter().find(is_result),
@@ -127,8 +127,16 @@ impl PartialLease {
         })
     }
 
+    fn compute_next(&self, change: &Change) -> Result<Configuration, ChangeError> {
+        let mut next = self.configuration.apply(change)?;
+        if self.fabric.has_bug(SeededBug("compute-other-result")) {
+            next.salvage_epoch = next.epoch;
+        }
+        Ok(next)
+    }
+
     fn create_proposal(&self, change: &Change) -> Proposal {
-        let next = self.configuration.apply(change).expect("the caller has validated the change");
+        let next = self.compute_next(change).expect("the caller has validated the change");
         let result_checksum = Some(Record::from_configuration(&next).checksum);
         Proposal { change: change.clone(), result_checksum }
     }
@@ -223,6 +231,7 @@ fn get_event_name(change: &Change) -> &'static str {
         Change::SealShards(_) => "seal_chosen",
         Change::ReturnShards => "return_chosen",
         Change::Relocate { .. } => "relocation_chosen",
+        Change::Upgrade => "upgrade_chosen",
         Change::Stop { .. } => "stop_chosen",
         Change::SetRestoreState(_) => "restore_step_chosen",
         Change::Recover { .. } | Change::ContinueRecovery { .. } => "recovery_step_chosen",

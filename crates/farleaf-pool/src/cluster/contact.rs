@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::control::{Answer, Call, LeaseTable, Refusal, ServerInfo};
-use farleaf_fabric::{Epoch, Fabric, Incarnation, LeaseId, Link};
+use farleaf_fabric::{Epoch, Fabric, FormatLevel, Incarnation, LeaseId, Link};
 use futures::FutureExt;
 
 use super::error::JoinError;
@@ -124,6 +124,8 @@ pub(super) struct Contact {
     pub(super) link: Rc<Link>,
     pub(super) info: ServerInfo,
     pub(super) starts: Starts,
+    /// That of this program.
+    pub(super) max_level: FormatLevel,
 }
 
 impl Contact {
@@ -146,7 +148,7 @@ impl Contact {
     pub(super) async fn describe_link(fabric: &Fabric, link: Rc<Link>) -> Result<Self, JoinError> {
         let (info, starts) =
             limit_request(fabric, link.get_address(), describe_server(&link)).await?;
-        Ok(Self { link, info, starts })
+        Ok(Self { link, info, starts, max_level: fabric.get_max_level() })
     }
 
     pub(super) fn get_address(&self) -> String {
@@ -156,7 +158,8 @@ impl Contact {
     /// Opens `lease` in the epoch that the server described, and returns its scratch slot.
     pub(super) async fn open_lease(&self, lease: LeaseId) -> Result<u32, JoinError> {
         let ServerInfo { incarnation, epoch, .. } = self.info;
-        match send_call(&self.link, &Call::Open { incarnation, epoch, lease }).await? {
+        let call = Call::Open { incarnation, epoch, lease, max_level: self.max_level };
+        match send_call(&self.link, &call).await? {
             Answer::Opened { slot } => Ok(slot),
             _ => Err(reject_answer(&self.link)),
         }

@@ -25,10 +25,8 @@ pub enum JoinError {
     #[error("memory server {address} is not formatted: run `farleaf init`")]
     NotFormatted { address: String },
     #[error(
-        "the pool of memory server {address} has format level {version}, and this program supports levels \
-         {} to {}: use the release that the pool runs",
-        FormatLevel::LEVEL_3,
-        FormatLevel::LATEST
+        "the pool of memory server {address} has format level {version}, which this program does not \
+         support: use the release that the pool runs"
     )]
     FormatVersion { address: String, version: u32 },
     #[error(
@@ -162,6 +160,15 @@ pub enum ChangeError {
          running, restart the new one, and repeat the command"
     )]
     ReplacementEvicted { address: String },
+    #[error(
+        "memory server {address} does not support format level {level}: restart it with the new release"
+    )]
+    OutdatedServer { address: String, level: FormatLevel },
+    #[error(
+        "{lease_count} live leases do not support format level {level}: restart every compute server and \
+         application with the new release"
+    )]
+    OutdatedLeases { lease_count: usize, level: FormatLevel },
     #[error("memory server {address} is still draining")]
     DrainRunning { address: String },
     #[error("the other memory servers have no room for the shards of {address}")]
@@ -227,7 +234,7 @@ pub enum FormatError {
     Unavailable(#[from] JoinError),
 }
 
-/// Why a server was not added or drained.
+/// Why a server was not added or drained, or the pool was not upgraded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum AdminError {

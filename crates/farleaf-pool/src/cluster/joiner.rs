@@ -305,6 +305,19 @@ impl Joiner {
 
     /// Connects to the known servers, and reads the configuration if it has changed.
     pub(super) async fn discover_pool(&self) -> Result<Discovery, JoinError> {
+        let discovery = self.find_configuration().await?;
+        let Configuration { level, members, .. } = &*discovery.configuration;
+        if *level > self.fabric.get_max_level() {
+            discovery.contacts.iter().for_each(|(contact, _)| contact.link.close());
+            return Err(JoinError::FormatVersion {
+                address: members[0].address.clone(),
+                version: level.0,
+            });
+        }
+        Ok(discovery)
+    }
+
+    async fn find_configuration(&self) -> Result<Discovery, JoinError> {
         self.load_shared_state();
         let mut contacts = self.survey_servers().await?;
         let known = self.configuration.borrow().clone();

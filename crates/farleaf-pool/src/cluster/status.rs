@@ -61,6 +61,12 @@ pub struct MemberStatus {
 pub struct Status {
     /// The number of the configuration.
     pub epoch: u64,
+    /// The format level.
+    pub format_level: u32,
+    /// Whether `farleaf upgrade` of this program would raise the format level.
+    pub can_upgrade: bool,
+    /// The member or the leases that do not support the next level, which this program does.
+    pub upgrade_obstacle: Option<String>,
     /// The members.
     pub memory_servers: Vec<MemberStatus>,
     /// Addresses at which a server is admitted again when it answers.
@@ -203,6 +209,12 @@ async fn read_status(
         _ => false,
     };
 
+    let has_next_level = configuration.level < lease.fabric.get_max_level();
+    let upgrade_obstacle = match has_next_level {
+        true => lease.find_upgrade_obstacle().await?.map(|obstacle| obstacle.to_string()),
+        false => None,
+    };
+
     let load = Load::new(configuration);
     let shard_bytes = u64::from(configuration.geometry.get_shard_nodes()) * NODE_BYTES as u64;
     let describe_member = |index: usize| {
@@ -226,6 +238,9 @@ async fn read_status(
     };
     Ok(Status {
         epoch: configuration.epoch.0,
+        format_level: configuration.level.0,
+        can_upgrade: has_next_level && upgrade_obstacle.is_none() && lost_members.is_empty(),
+        upgrade_obstacle,
         memory_servers: (0..configuration.members.len()).map(describe_member).collect(),
         evicted_servers: configuration.list_evicted_addresses().cloned().collect(),
         slow_servers: Vec::from_iter(

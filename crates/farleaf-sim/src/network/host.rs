@@ -76,6 +76,7 @@ impl Network {
         if let Some(bug) = self.options.seeded_bug {
             fabric.enable_bug(bug);
         }
+        fabric.set_max_level(self.options.memory.max_level);
         fabric.set_task_interruption_permille(self.options.task_interruption_permille);
         self.hosts.push(Host {
             program: Some(Box::pin(create_program(fabric.clone()))),

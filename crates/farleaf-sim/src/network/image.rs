@@ -105,7 +105,8 @@ impl Network {
     pub fn resume_server(&mut self, server: ServerId, image: Option<&Image>) {
         let Some(image) = image else { return self.restart_server(server) };
         tracing::info!(time = self.now.0, ?server, "resuming a server");
-        let memory = self.replace_memory(server, image.options);
+        let options = MemoryOptions { max_level: self.options.memory.max_level, ..image.options };
+        let memory = self.replace_memory(server, options);
         if self.options.disk.is_some() {
             image.replay(&memory).finish();
             self.attach_disk(

@@ -20,3 +20,4 @@ mod replacement;
 mod restarts;
 mod rolling_restart;
 mod slowness;
+mod upgrades;

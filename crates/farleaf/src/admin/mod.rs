@@ -59,7 +59,7 @@ pub enum AdminError {
     /// The pool was not formatted.
     #[error(transparent)]
     Format(#[from] FormatError),
-    /// A server was not added or drained.
+    /// A server was not added or drained, or the pool was not upgraded.
     #[error(transparent)]
     Membership(#[from] MembershipError),
     /// A recovery did not finish.
@@ -208,6 +208,13 @@ pub fn add_server(options: &Options, address: &str) -> Result<(), AdminError> {
     run_on_fabric(options, async |fabric, addresses| {
         cluster::add_server(fabric, addresses, address).await
     })
+}
+
+/// Raises the format level of the pool to the highest that this release supports, and returns that level.
+/// The pool may be in use. It fails while a memory server or a connected program runs an earlier release,
+/// and cannot be undone.
+pub fn upgrade_pool(options: &Options) -> Result<u32, AdminError> {
+    run_on_fabric(options, cluster::upgrade_pool).map(|level| level.0)
 }
 
 /// Moves all data off the member at `address` and removes it from the pool, without lowering the copy

@@ -30,7 +30,7 @@ fn an_interrupted_acceptance_leaves_the_whole_list_to_the_next_recovery() {
         if report.entries.is_none() && report.lost_ranges.is_empty() && report.lost_shards == 0 {
             continue;
         }
-        assert!(report.lost_ranges == expected_ranges, "after {verb_count} verbs");
+        assert!(report.lost_ranges == expected_ranges, "after {verb_count} verbs: {report:?}");
         scan_around(&mut cluster, worker, &expected_ranges);
         cluster.record_accepted_loss(start, &expected_ranges);
         accept_loss(&mut cluster);

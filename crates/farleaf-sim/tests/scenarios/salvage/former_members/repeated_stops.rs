@@ -14,6 +14,7 @@ use fastrand::Rng;
 use super::{
     ENTRY_COUNT, EVICTED, LOST, SPARE, create_four_members, create_pool, lose_server, read_all_keys,
 };
+use crate::salvage::FORCE;
 use crate::salvage::{run_recovery, start_recovery};
 use crate::support::*;
 
@@ -199,7 +200,7 @@ fn a_reinstated_member_that_no_session_has_used_is_raised() {
 }
 
 #[test]
-fn a_pool_resumes_if_one_server_is_killed_and_the_others_save_during_an_admission() {
+fn no_key_is_lost_if_one_server_loses_its_data_and_the_others_restart_during_an_admission() {
     let (mut cluster, worker) = create_pool(1, 4, None);
     cluster.network.restart_server(EVICTED);
     wait_for_admission(&mut cluster);
@@ -209,6 +210,8 @@ fn a_pool_resumes_if_one_server_is_killed_and_the_others_save_during_an_admissio
         cluster.network.resume_server(server, image.as_ref().filter(|_| server != LOST));
     }
     cluster.run_for(Duration::from_secs(5));
+    let report = run_recovery(&mut cluster, FORCE);
+    assert_eq!((report.refusal, report.lost_ranges), (None, Vec::new()));
     assert_eq!(read_all_keys(&mut cluster, worker), 0);
     assert_eq!(cluster.finish().entries, ENTRY_COUNT);
 }
