@@ -21,6 +21,9 @@ servers keep their data through a crash, it takes a lost disk and a restart of a
 **Fix.** Members that have all restarted evict nobody until all members have answered together. `recover` names that risk if the missing member is empty, and
 goes on with `--force`. It does not need `--accept-loss`, which would also make the lost ranges of a larger failure read as absent.
 
+The first version also refused if the missing member answered with an old image. That stopped the pool after a power cut in which one disk had lost its last blocks. It gained nothing: an image
+that the others prove to be old predates any recovery that gave them up, so all data directories were rolled back together.
+
 One of two members never evicts the other. That deletes `lone_member.rs`, a word that every join wrote to every member, a rule that depended on whether an address is a host name,
 and a known window between its probe and its ballot. A plain `recover` replaces a member of two that has restarted empty.
 

@@ -11,7 +11,7 @@ machine. They do, but that pool can wait.
 
 **Fix.** A process that has compared the start records of all members marks the running start of each as verified. An eviction needs a survivor with
 a verified start, or one that never resumed from an image, or an empty server or an old image at the missing address. `status` reports the stop.
-The empty server and the old image were [later found](bug-second-pool-beside-empty-server.md) to prove nothing.
+The empty server was [later found](bug-second-pool-beside-empty-server.md) to prove nothing.
 
 `recover --force` at first overrode this refusal, and served the old values with "ok". A model-run test of the recovery showed that. Like every risk of old data, it now needs `--accept-loss`, also if
 another risk is present.

@@ -90,17 +90,6 @@ impl SavingPool {
         indexes.iter().for_each(|&index| self.pool.nodes[index].restart().unwrap());
     }
 
-    /// Checks that only the server at `index` lacks its data after a restart of all, and replaces it.
-    fn replace_restarted_server(&self, index: usize) {
-        let output = run_to_exit(&mut self.pool.create_command(&["status", "--json"]), 1);
-        let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
-        for member in status["memory_servers"].as_array().unwrap() {
-            let is_restarted = member["address"] == self.pool.nodes[index].get_address();
-            assert_eq!(member["state"], if is_restarted { "restarted" } else { "up" });
-        }
-        self.pool.create_command(&["recover", "--force"]).expect_json();
-    }
-
     fn locate_image(&self, index: usize) -> PathBuf {
         self.directory.path().join(format!("{}/image", self.base_port + index as u16))
     }
@@ -215,7 +204,11 @@ fn a_server_with_a_missing_or_truncated_image_starts_empty_beside_servers_that_r
             fs::write(pool.locate_image(2), &image[..image.len() / 2]).unwrap();
         }
         pool.start_servers(&[2, 0, 1]);
-        pool.replace_restarted_server(2);
+        let output = run_to_exit(&mut pool.pool.create_command(&["status", "--json"]), 1);
+        let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let states = status["memory_servers"].as_array().unwrap().iter().map(|it| &it["state"]);
+        assert!(states.eq(["up", "up", "restarted"]), "{status}");
+        pool.pool.run(&["recover", "--force"]);
         let client = pool.pool.connect_client();
         pool.pool.wait_for_redundancy();
         client.close();
@@ -235,7 +228,8 @@ fn a_copy_of_an_image_is_not_trusted_after_later_writes() {
     fs::remove_dir_all(pool.locate_image(0).with_file_name("resumed")).unwrap();
     fs::write(pool.locate_image(0), old_image).unwrap();
     pool.start_servers(&[0, 1, 2]);
-    pool.replace_restarted_server(0);
+    let status = pool.pool.create_command(&["status"]).expect_json();
+    assert_eq!(status["memory_servers"][0]["state"], "restarted");
     pool.assert_entries("second");
     let _client = pool.pool.connect_client();
     pool.pool.wait_for_redundancy();

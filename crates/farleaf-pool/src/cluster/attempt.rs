@@ -256,7 +256,7 @@ impl<'a> Attempt<'a> {
                 Ok(contact) if !self.joiner.known_starts.is_member(&contact, incarnation) => {
                     let configuration = self.lease.borrow().configuration.clone();
                     reply = reject_later_member(self.joiner, &configuration, contact).await?;
-                    JoinError::Restarted { address: address.clone() }
+                    JoinError::Restarted { address: address.clone(), has_old_image: false }
                 }
                 Ok(contact) if contact.info.epoch > epoch => {
                     let is_accepted = self.fabric.has_bug(SeededBug("open-in-later-epoch"));
@@ -419,7 +419,7 @@ impl<'a> Attempt<'a> {
                 let have_resumed = self.starts.borrow().iter().flatten().all(Starts::has_resumed);
                 let was_unverified = have_resumed
                     && !self.fabric.has_bug(SeededBug("evict-verifying-member"))
-                    && lease.check_unverified_images().await?;
+                    && lease.check_unverified_images(&get_error()).await?;
                 lease
                     .run_vote(self.joiner, suspect, was_unverified, get_error, wait_until_open())
                     .await?;

@@ -26,9 +26,10 @@ pub(super) fn send_call(
         match answer.await.map_err(|error| JoinError::from_link_error(&link, error))? {
             Answer::Refused(refusal) => Err(match refusal {
                 Refusal::NoFreeSlot => JoinError::NoFreeSlot { address: link.get_address().into() },
-                Refusal::WrongIncarnation => {
-                    JoinError::Restarted { address: link.get_address().into() }
-                }
+                Refusal::WrongIncarnation => JoinError::Restarted {
+                    address: link.get_address().into(),
+                    has_old_image: false,
+                },
                 Refusal::WrongEpoch | Refusal::LeaseUnavailable => JoinError::Reconfiguring,
             }),
             answer => Ok(answer),

@@ -50,7 +50,7 @@ pub enum JoinError {
     )]
     PoolLost,
     #[error("memory server {address} has restarted empty or from an old image")]
-    Restarted { address: String },
+    Restarted { address: String, has_old_image: bool },
     #[error("memory server {address} has no scratch slot for another lease")]
     NoFreeSlot { address: String },
     #[error("the pool is changing its configuration")]
@@ -87,6 +87,11 @@ impl JoinError {
 
     pub(super) fn from_silence(address: &str) -> Self {
         Self::Unreachable { address: address.to_owned(), reason: SILENCE_REASON.to_owned() }
+    }
+
+    /// Returns whether the member itself has answered, with contents that the other members prove to be old.
+    pub(super) fn is_old_image(&self) -> bool {
+        matches!(self, Self::Restarted { has_old_image: true, .. })
     }
 
     /// Returns whether a server has neither answered nor refused a connection.

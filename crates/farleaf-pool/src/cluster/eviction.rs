@@ -88,8 +88,8 @@ impl PartialLease {
                 let address = self.configuration.members[suspect].address.clone();
                 error = JoinError::CannotEvict(ChangeError::NoMajority { address });
             } else if tally.has_quorum && is_turn {
-                match self.prepare_eviction(suspect).await {
-                    Ok(_) if was_unverified => {
+                match self.prepare_eviction(suspect, &error).await {
+                    Ok(_) if was_unverified && !error.is_old_image() => {
                         joiner.clear_suspect();
                         return Err(JoinError::Reconfiguring);
                     }
@@ -160,16 +160,20 @@ impl PartialLease {
     }
 
     /// Returns the change that evicts `suspect`, unless that would discard the only complete copy
-    /// of a shard, or the only evidence that the other members have old data.
+    /// of a shard, or the only evidence that the other members have old data. `error` is why it is missing.
     /// Markers are never cleared, so the result stays valid throughout the epoch.
-    async fn prepare_eviction(&self, suspect: usize) -> Result<Change, JoinError> {
+    async fn prepare_eviction(
+        &self,
+        suspect: usize,
+        error: &JoinError,
+    ) -> Result<Change, JoinError> {
         let configuration = &self.configuration;
         let member = &configuration.members[suspect];
         let change = Change::Evict { address: member.address.clone() };
         configuration.apply(&change).map_err(JoinError::CannotEvict)?;
         let (progress, has_unverified_images) = futures::try_join!(
             self.read_progress(&configuration.transfers),
-            self.check_unverified_images()
+            self.check_unverified_images(error)
         )?;
         if has_unverified_images {
             let address = member.address.clone();

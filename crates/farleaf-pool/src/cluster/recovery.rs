@@ -301,7 +301,10 @@ impl Recovery {
                 Ok((
                     sources,
                     FormerCopies::connect(&self.joiner, &lease, &lost_shards).await?,
-                    !lease.list_missing().is_empty() && lease.check_unverified_images().await?,
+                    match errors.iter().flatten().find(|error| !error.is_old_image()) {
+                        Some(error) => lease.check_unverified_images(error).await?,
+                        None => false,
+                    },
                 ))
             };
             lease.run_with_heartbeats(find_copies).await?

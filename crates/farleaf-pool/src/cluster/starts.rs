@@ -381,9 +381,15 @@ impl PartialLease {
         }
     }
 
-    /// Returns whether only a missing member could prove that the open members have the latest data: each of
-    /// them has restarted since all members last answered together.
-    pub(super) async fn check_unverified_images(&self) -> Result<bool, JoinError> {
+    /// Returns whether only a member that is missing with `error` could prove that the open members have the latest
+    /// data: each of them has restarted since all members last answered together. Its old image has proved that.
+    pub(super) async fn check_unverified_images(
+        &self,
+        error: &JoinError,
+    ) -> Result<bool, JoinError> {
+        if error.is_old_image() {
+            return Ok(false);
+        }
         let checks = self.list_links().map(async |(_, link)| {
             let (word, (_, starts)) =
                 futures::try_join!(read_word(link, VERIFIED_START_WORD), describe_server(link))?;

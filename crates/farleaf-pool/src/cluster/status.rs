@@ -205,7 +205,10 @@ async fn read_status(
     let lost_members: Vec<_> = (0..errors.len()).filter(|&member| is_lost(member)).collect();
     let can_evict = match lost_members[..] {
         [] => true,
-        [_] => errors.len() >= MIN_MEMBERS && !lease.check_unverified_images().await?,
+        [member] => {
+            let error = errors[member].as_ref().expect("it is lost");
+            errors.len() >= MIN_MEMBERS && !lease.check_unverified_images(error).await?
+        }
         _ => false,
     };
 

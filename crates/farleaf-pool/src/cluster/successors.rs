@@ -27,7 +27,9 @@ impl PartialLease {
         // The empty server may run at an address that another server has left. It still gets that of the
         // missing member, so that both stay in the configuration until a relocation.
         let claims = missing.iter().filter_map(|&member| match &errors[member] {
-            Some(JoinError::Restarted { address }) => Some(self.claim_successor(member, address)),
+            Some(JoinError::Restarted { address, .. }) => {
+                Some(self.claim_successor(member, address))
+            }
             _ => None,
         });
         let mut incarnations = BTreeSet::new();

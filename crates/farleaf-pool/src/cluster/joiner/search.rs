@@ -62,7 +62,12 @@ impl Replies {
             let other = configuration.list_servers().find(|it| it.0 == found);
             match other.filter(|it| found != incarnation && visited.insert(it.1)) {
                 Some((_, other_address)) => current = other_address,
-                None => return JoinError::Restarted { address: current.to_owned() },
+                None => {
+                    return JoinError::Restarted {
+                        address: current.to_owned(),
+                        has_old_image: found == incarnation,
+                    };
+                }
             }
         }
         if current == address {
