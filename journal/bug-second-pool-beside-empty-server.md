@@ -26,6 +26,7 @@ that the others prove to be old predates any recovery that gave them up, so all 
 
 One of two members never evicts the other. That deletes `lone_member.rs`, a word that every join wrote to every member, a rule that depended on whether an address is a host name,
 and a known window between its probe and its ballot. A plain `recover` replaces a member of two that has restarted empty.
+Deleting every step of a lone member went too far: a single crash beside a pending eviction then stopped a pool of three. So one of two may still reinstate the third.
 
 **What remains** is in [the entry on forced recoveries](bug-old-data-after-recovery.md).
 

@@ -85,6 +85,12 @@ impl PartialLease {
             let may_propose = self.members.len() >= MIN_MEMBERS
                 || self.fabric.has_bug(SeededBug("evict-without-majority"));
             if !may_propose {
+                // Both members would compute the same reinstatement, and a session needs the promises of both.
+                if matches!(error, JoinError::Restarted { .. })
+                    && let Some(change) = self.prepare_reinstatement(joiner).await?
+                {
+                    self.install_next(joiner, Some(&change)).await?;
+                }
                 let address = self.configuration.members[suspect].address.clone();
                 error = JoinError::CannotEvict(ChangeError::NoMajority { address });
             } else if tally.has_quorum && is_turn {
