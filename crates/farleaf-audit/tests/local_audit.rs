@@ -28,6 +28,7 @@ fn create_options(farleaf: PathBuf, duration: Duration) -> local::Options {
         capacity: "64MiB".into(),
         torn_reads: true,
         late_writes: false,
+        crashes: false,
         farleaf: Some(farleaf),
     }
 }
@@ -54,6 +55,15 @@ fn no_write_takes_effect_after_a_later_one_when_its_sender_is_cut_off_or_reset()
     let (_, report) = run_audit(&options);
     assert!(report.violations.is_empty(), "{report}");
     assert!(report.counts.contains_key("operations with an unknown outcome"), "{report}");
+}
+
+#[test]
+fn crashes_of_memory_servers_lose_nothing() {
+    let mut options = create_options(build_farleaf(), Duration::from_secs(15));
+    options.crashes = true;
+    let (_, report) = run_audit(&options);
+    assert!(report.violations.is_empty(), "{report}");
+    assert!(report.counts.keys().any(|name| name.starts_with("crashes")), "{report}");
 }
 
 #[test]

@@ -163,9 +163,13 @@ impl RunArguments {
         PoolSettings { addresses, cache_bytes: self.cache, preload_cache: false }
     }
 
-    pub(crate) fn describe_environment(&self, memory_servers: usize) -> Environment {
+    pub(crate) fn describe_environment(
+        &self,
+        memory_servers: usize,
+        durable: Option<bool>,
+    ) -> Environment {
         let driver = format!("{:?}", self.driver).to_lowercase();
-        Environment { driver, memory_servers, cores: count_cores() }
+        Environment { driver, memory_servers, durable, cores: count_cores() }
     }
 }
 

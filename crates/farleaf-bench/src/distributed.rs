@@ -193,7 +193,7 @@ impl ProcessArguments {
         let (setup, steps) = self.create_setup().context(UsageError)?;
         let mut result = ProcessResult {
             plan: setup.plan.clone(),
-            environment: self.run.describe_environment(self.memory.len()),
+            environment: self.run.describe_environment(self.memory.len(), None),
             process_index: self.process_index,
             phase: self.phase,
             steps: steps.clone(),

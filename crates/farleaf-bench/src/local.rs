@@ -17,7 +17,7 @@ use clap::{Args, value_parser};
 
 use crate::arguments::{DriverName, OutputArguments, RunArguments, UsageError, count_cores};
 use crate::driver::Target;
-use crate::fault::{Fault, list_compute_faults, list_killed_processes, parse_fault};
+use crate::fault::{Fault, FaultKind, list_compute_faults, list_killed_processes, parse_fault};
 use crate::pace::RAMP_SHARES;
 use crate::plan::Plan;
 use crate::recovery::BASELINE_PERIOD;
@@ -109,8 +109,8 @@ impl LocalArguments {
         }
         ensure!(
             self.run.driver != DriverName::Valkey
-                || !(self.check || self.cluster.has_existing_pool()),
-            "--driver valkey allows neither --check nor --memory"
+                || !(self.check || self.cluster.is_durable() != Some(false)),
+            "--driver valkey allows neither --check nor --memory nor --durable"
         );
         Ok(plan)
     }
@@ -165,7 +165,11 @@ impl LocalArguments {
                     + ramp_count * sizing::estimate_operation_bytes(plan)
             }
         };
-        self.cluster.start_pool(estimate_bytes, token)
+        let mut deployment = self.cluster.start_pool(estimate_bytes, token)?;
+        if self.faults.iter().all(|fault| fault.kind != FaultKind::MemoryRestart) {
+            deployment.unlink_images();
+        }
+        Ok(deployment)
     }
 
     /// Applies `--pin` to the processes that are running.
@@ -191,8 +195,9 @@ impl LocalArguments {
             DriverName::Client => Target::Client(pool.clone()),
             DriverName::Valkey => Target::Valkey(pool.addresses.clone()),
         };
-        let mut report =
-            Report::new(&plan, self.run.describe_environment(deployment.count_servers()?));
+        let environment =
+            self.run.describe_environment(deployment.count_servers()?, self.cluster.is_durable());
+        let mut report = Report::new(&plan, environment);
         let mut fleet = Fleet::start(deployment.get_launcher(), &plan, &target)?;
         self.pin_processes(&plan, &deployment, &fleet)?;
         if !self.no_load {

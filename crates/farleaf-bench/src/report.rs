@@ -29,6 +29,8 @@ pub(crate) type CpuSeconds = BTreeMap<&'static str, f64>;
 pub(crate) struct Environment {
     pub(crate) driver: String,
     pub(crate) memory_servers: usize,
+    /// Whether the memory servers have a redo log. It is unknown for an existing pool.
+    pub(crate) durable: Option<bool>,
     /// The cores of this machine, or of the machines of all generator processes.
     pub(crate) cores: usize,
 }

@@ -21,13 +21,14 @@ use crate::{COMPUTE_SUBCOMMAND, Settings};
 
 /// The history of a compute server waits in its pipe while the controller is not scheduled.
 const PIPE_BYTES: usize = 1 << 20;
+/// `SIGKILL` alone drops only the records since the start of the last write, which is too few to expose an
+/// early acknowledgement reliably. So the writes of a victim can fail for this long before it.
+const WRITE_FAILURE_PERIOD: Duration = Duration::from_millis(20);
 
 /// The pool knows a memory server by the address of its proxy.
 struct MemoryServer {
     process: MemoryNode,
     proxy: Proxy,
-    /// Its image at its last graceful stop.
-    image: Option<File>,
 }
 
 impl MemoryServer {
@@ -67,6 +68,8 @@ pub(crate) struct Cluster {
     compute_servers: Vec<ComputeServer>,
     memory_servers: Vec<MemoryServer>,
     disruptions: Vec<Disruption>,
+    /// The image for the next [`Disruption::RestoreImage`].
+    image_copy: Option<File>,
 }
 
 impl Cluster {
@@ -92,6 +95,7 @@ impl Cluster {
             compute_servers: Vec::new(),
             memory_servers: Vec::new(),
             disruptions: Vec::new(),
+            image_copy: None,
         };
         for _ in 0..settings.memory_servers {
             cluster.start_memory_server()?;
@@ -113,7 +117,7 @@ impl Cluster {
         let process = self.memory_launcher.start_node(None)?;
         let proxy = self.network.start_proxy(process.node.get_address().parse()?)?;
         let address = proxy.get_address().to_string();
-        self.memory_servers.push(MemoryServer { process, proxy, image: None });
+        self.memory_servers.push(MemoryServer { process, proxy });
         Ok(address)
     }
 
@@ -126,16 +130,50 @@ impl Cluster {
         let servers = &mut self.memory_servers[indexes];
         servers.iter().for_each(|server| server.proxy.set_upstream(None));
         let nodes = servers.iter_mut().map(|server| &mut server.process).collect();
-        for (image, server) in MemoryNode::stop_all(nodes)?.into_iter().zip(servers) {
-            server.image = Some(image);
+        MemoryNode::stop_all(nodes)
+    }
+
+    /// Kills the memory servers at `indexes` at the same instant. Their images stay.
+    pub(crate) fn crash_memory_servers(
+        &mut self,
+        indexes: &[usize],
+        fails_writes: bool,
+    ) -> Result<Duration> {
+        let start = self.assignment.clock.get_time();
+        if fails_writes {
+            indexes.iter().try_for_each(|&it| self.memory_servers[it].process.fail_writes())?;
+            thread::sleep(WRITE_FAILURE_PERIOD);
         }
+        // A kill returns only when the memory of the process is freed, and the others must not run meanwhile.
+        indexes.iter().for_each(|&index| self.get_process(Target::Memory(index)).pause());
+        for &index in indexes {
+            self.inject_disruption(Disruption::Crash(index))?;
+        }
+        Ok(start)
+    }
+
+    /// Returns how many of the memory servers at `indexes` are writing a checkpoint.
+    pub(crate) fn count_checkpoints(&self, indexes: &[usize]) -> Result<usize> {
+        let nodes = indexes.iter().map(|&index| &self.memory_servers[index].process);
+        nodes.map(|node| node.is_checkpointing().map(usize::from)).sum()
+    }
+
+    /// See [`MemoryLauncher::interrupt_start`]. The memory server at `index` has crashed.
+    pub(crate) fn interrupt_start(&self, index: usize, byte_count: u64) -> Result<bool> {
+        self.memory_launcher.interrupt_start(&self.memory_servers[index].process.image, byte_count)
+    }
+
+    /// Copies the image of the stopped memory server at `index`.
+    pub(crate) fn copy_image(&mut self, index: usize) -> Result<()> {
+        self.image_copy = Some(self.memory_servers[index].process.copy_image()?);
         Ok(())
     }
 
     /// Starts the servers from their images, and then makes all of them reachable.
     fn resume_memory_servers(&mut self, indexes: Range<usize>) -> Result<()> {
         let servers = &mut self.memory_servers[indexes];
-        let start_node = |it: &MemoryServer| self.memory_launcher.start_node(it.image.as_ref());
+        let start_node =
+            |it: &MemoryServer| self.memory_launcher.start_node(Some(&it.process.image));
         let nodes: Vec<_> = servers.iter().map(start_node).collect::<Result<_>>()?;
         servers.iter_mut().zip(nodes).try_for_each(|(server, node)| server.replace_node(node))
     }
@@ -177,7 +215,7 @@ impl Cluster {
                 | Disruption::Pause(target)
                 | Disruption::Cut(target, _) => target == Target::Compute(index),
                 Disruption::CutLink { compute, .. } => compute == index,
-                Disruption::Stop(_) | Disruption::RestoreImage(_) => false,
+                Disruption::Stop(_) | Disruption::Crash(_) | Disruption::RestoreImage(_) => false,
             })
         };
         let servers = self.compute_servers.iter().enumerate();
@@ -203,7 +241,15 @@ impl Cluster {
                 self.stop_memory_servers(self.select_memory_servers(index))?;
                 return Ok(start);
             }
-            Disruption::RestoreImage(index) => self.resume_memory_servers(index..index + 1)?,
+            Disruption::Crash(index) => {
+                self.memory_servers[index].proxy.set_upstream(None);
+                self.get_process(Target::Memory(index)).kill();
+            }
+            Disruption::RestoreImage(index) => {
+                let image = self.image_copy.take().expect("an earlier step has copied the image");
+                let node = self.memory_launcher.start_node(Some(&image))?;
+                self.memory_servers[index].replace_node(node)?;
+            }
             Disruption::Pause(target) => self.get_process(target).pause(),
             Disruption::Cut(target, direction) => self.add_cut(&[target], direction)?,
             Disruption::CutLink { compute, memory, direction } => {
@@ -243,6 +289,7 @@ impl Cluster {
                 Disruption::Stop(index) => {
                     self.resume_memory_servers(self.select_memory_servers(index))?
                 }
+                Disruption::Crash(index) => self.resume_memory_servers(index..index + 1)?,
                 Disruption::Pause(target) => self.get_process(target).resume(),
                 Disruption::Cut(..) | Disruption::CutLink { .. } | Disruption::RestoreImage(_) => {}
             }

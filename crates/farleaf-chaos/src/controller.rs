@@ -11,15 +11,18 @@ use crate::Settings;
 use crate::audit::{Auditor, MAX_VIOLATIONS};
 use crate::clock::Clock;
 use crate::cluster::Cluster;
-use crate::faults::{Fault, Schedule, Step};
+use crate::faults::{Fault, Phase, Schedule, Step};
 use crate::locks::LockSampler;
 use crate::recorder::Recorder;
 use crate::recovery::measure_recovery;
-use crate::report::FaultRecord;
+use crate::report::{CrashCounts, FaultRecord};
 
 /// The cluster must recover from any fault within this time, without an operator.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A crash waits this long for its phase. At a low rate, the next checkpoint can be later.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(20);
+const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// No fault starts while more generations than this wait for their check, and the run ends at twice
 /// as many, so that its memory is bounded.
 const MAX_GENERATION_BACKLOG: usize = 60;
@@ -31,6 +34,7 @@ pub(crate) struct Controller<'a> {
     pub(crate) recorder: &'a Recorder,
     pub(crate) auditor: &'a Auditor<'a>,
     pub(crate) faults: &'a mut Vec<FaultRecord>,
+    pub(crate) crashes: &'a mut CrashCounts,
 }
 
 /// The index of a memory server, and the thread that adds its successor and drains it.
@@ -72,8 +76,18 @@ impl Controller<'_> {
         tracing::debug!(?fault, "injecting");
         let mut starts = Vec::new();
         let mut replacement = None;
-        for &step in &fault.steps {
-            match step {
+        for step in &fault.steps {
+            match *step {
+                Step::Crash { ref indexes, phase, delay, fails_writes } => {
+                    self.wait_for_phase(indexes, phase, delay)?;
+                    starts.push(self.cluster.crash_memory_servers(indexes, fails_writes)?)
+                }
+                Step::InterruptStart { index, byte_count } => {
+                    let is_starting = self.cluster.interrupt_start(index, byte_count)?;
+                    self.crashes
+                        .add_count(if is_starting { Phase::Replay } else { Phase::Load }, 1);
+                }
+                Step::CopyImage(index) => self.cluster.copy_image(index)?,
                 Step::Inject(disruption) => {
                     starts.push(self.cluster.inject_disruption(disruption)?)
                 }
@@ -125,6 +139,32 @@ impl Controller<'_> {
         }
         self.faults.push(record);
         Ok(())
+    }
+
+    /// Waits for the time of a [`Step::Crash`], and counts its victims by their phase.
+    fn wait_for_phase(&mut self, indexes: &[usize], phase: Phase, delay: Duration) -> Result<()> {
+        let deadline = self.clock.get_time() + PHASE_TIMEOUT;
+        while self.count_in_phase(indexes, phase)? == 0 && self.clock.get_time() < deadline {
+            self.sleep_until(self.clock.get_time() + PHASE_POLL_INTERVAL)?;
+        }
+        thread::sleep(delay);
+        let hit_count = self.count_in_phase(indexes, phase)?;
+        self.crashes.add_count(phase, hit_count);
+        self.crashes.add_count(Phase::Load, indexes.len() - hit_count);
+        Ok(())
+    }
+
+    /// Returns how many of the running memory servers at `indexes` are in `phase`.
+    fn count_in_phase(&self, indexes: &[usize], phase: Phase) -> Result<usize> {
+        match phase {
+            Phase::Load => Ok(indexes.len()),
+            Phase::Checkpoint => self.cluster.count_checkpoints(indexes),
+            Phase::Replay => Ok(0),
+            Phase::Replication => {
+                let status = admin::get_status(&self.cluster.create_options());
+                Ok(if status.is_ok_and(|it| it.copying_shards > 0) { indexes.len() } else { 0 })
+            }
+        }
     }
 
     fn start_replacement(&mut self, index: usize) -> Result<Replacement> {

@@ -17,6 +17,10 @@ const SHORT_HOLD_MS: std::ops::Range<u64> = 50..1300;
 const DELAY_MS: std::ops::Range<u64> = 650..900;
 /// The second part of a combined fault starts within this time, during the first one's recovery.
 const MAX_COMBINED_DELAY_MS: u64 = 600;
+/// A crash follows the start of its phase within this time.
+const MAX_PHASE_DELAY_MS: u64 = 40;
+/// A start is interrupted after it has read this much. It reads its pages, and a log of at least 64 MiB.
+const START_READ_BYTES: std::ops::Range<u64> = 1 << 20..80 << 20;
 
 /// What happens to the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
@@ -46,6 +50,16 @@ pub enum FaultKind {
     PoolRestart,
     /// A pool restart, after which one memory server is replaced by one with a copy of its image
     OldImage,
+    /// SIGKILL some memory servers, at once or within 0.6 s, and restart them from their images
+    MemoryCrash,
+    /// SIGKILL all memory servers at once, and restart them from their images
+    PoolCrash,
+    /// SIGKILL some or all memory servers during a checkpoint
+    CheckpointCrash,
+    /// SIGKILL some or all memory servers, and again while they replay their logs
+    ReplayCrash,
+    /// SIGKILL a memory server, and some or all others during its re-replication
+    ReplicationCrash,
     /// SIGSTOP a memory server
     MemoryPause,
     /// Cut a memory server off
@@ -97,7 +111,9 @@ pub(crate) enum Disruption {
     },
     /// `SIGTERM` to the memory server with this index, or to all.
     Stop(Option<usize>),
-    /// Replaces a memory server, without a gap, by one that starts from its last image again.
+    /// `SIGKILL` to a memory server whose image stays.
+    Crash(usize),
+    /// Replaces a memory server, without a gap, by one that starts from the [`Step::CopyImage`].
     RestoreImage(usize),
 }
 
@@ -105,14 +121,42 @@ impl Disruption {
     pub(crate) fn ends_process(self, target: Target) -> bool {
         match (self, target) {
             (Self::Stop(stopped), Target::Memory(index)) => stopped.is_none_or(|it| it == index),
+            (Self::Crash(crashed), Target::Memory(index)) => crashed == index,
             _ => self == Self::Kill(target),
         }
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a memory server is doing when it crashes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Phase {
+    /// None of the others, as far as was observed.
+    Load,
+    Checkpoint,
+    /// It reads its image, and does not listen yet.
+    Replay,
+    Replication,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     Inject(Disruption),
+    /// Crashes the memory servers at `indexes` together, `delay` after one of them is in `phase`.
+    Crash {
+        indexes: Vec<usize>,
+        phase: Phase,
+        delay: Duration,
+        /// Whether their last writes to the disk fail.
+        fails_writes: bool,
+    },
+    /// Starts a memory server that has crashed, and kills it once it has read `byte_count` bytes.
+    InterruptStart {
+        index: usize,
+        byte_count: u64,
+    },
+    /// Copies the image of a stopped memory server.
+    CopyImage(usize),
     Sleep(Duration),
     WaitForRedundancy,
     /// Runs `farleaf recover`.
@@ -152,7 +196,8 @@ impl Schedule {
     }
 
     pub(crate) fn draw_fault(&mut self) -> Fault {
-        use {Disruption::*, FaultKind::*, Step::*};
+        use Disruption::{Cut, CutLink, Kill, Pause, RestoreImage, Stop};
+        use {FaultKind::*, Step::*};
 
         if self.round.is_empty() {
             self.round = self.kinds.clone();
@@ -189,13 +234,17 @@ impl Schedule {
                 random.shuffle(&mut indexes);
                 indexes
                     .into_iter()
-                    .flat_map(|it| [Inject(Stop(Some(it))), delay, Reverse])
+                    .flat_map(|it| [Inject(Stop(Some(it))), delay.clone(), Reverse])
                     .collect()
             }
             PoolRestart => vec![Inject(Stop(None)), hold],
             OldImage => {
                 let restore = Inject(RestoreImage(memory_index));
-                vec![Inject(Stop(None)), Reverse, hold, WaitForRedundancy, restore]
+                let copy = CopyImage(memory_index);
+                vec![Inject(Stop(None)), copy, Reverse, hold, WaitForRedundancy, restore]
+            }
+            MemoryCrash | PoolCrash | CheckpointCrash | ReplayCrash | ReplicationCrash => {
+                draw_crashes(random, kind, self.memory_count)
             }
             MemoryPause => vec![Inject(Pause(memory)), hold],
             MemoryCut => vec![Inject(Cut(memory, None)), hold],
@@ -222,6 +271,47 @@ impl Schedule {
         };
         Fault { kind, steps }
     }
+}
+
+/// Returns the steps of a fault in which memory servers crash. At most one of them loses its image.
+fn draw_crashes(random: &mut Rng, kind: FaultKind, memory_count: usize) -> Vec<Step> {
+    let mut indexes: Vec<_> = (0..memory_count).collect();
+    random.shuffle(&mut indexes);
+    let mut steps = Vec::new();
+    if kind == FaultKind::ReplicationCrash {
+        let index = indexes.pop().expect("a pool has members");
+        let loses_image = random.bool();
+        steps.push(Step::Inject(match loses_image {
+            true => Disruption::Kill(Target::Memory(index)),
+            false => Disruption::Crash(index),
+        }));
+    }
+    if kind == FaultKind::MemoryCrash || (kind != FaultKind::PoolCrash && random.bool()) {
+        indexes.truncate(random.usize(1..=indexes.len()));
+    }
+    let phase = match kind {
+        FaultKind::CheckpointCrash => Phase::Checkpoint,
+        FaultKind::ReplicationCrash => Phase::Replication,
+        _ => Phase::Load,
+    };
+    let fails_writes = random.u8(..3) > 0;
+    if kind == FaultKind::MemoryCrash && random.bool() {
+        let max_delay_ms = MAX_COMBINED_DELAY_MS / indexes.len() as u64;
+        steps.extend(indexes.iter().map(|&index| {
+            let delay = Duration::from_millis(random.u64(..=max_delay_ms));
+            Step::Crash { indexes: vec![index], phase, delay, fails_writes }
+        }));
+    } else {
+        let delay = Duration::from_millis(random.u64(..MAX_PHASE_DELAY_MS));
+        steps.push(Step::Crash { indexes: indexes.clone(), phase, delay, fails_writes });
+    }
+    if kind == FaultKind::ReplayCrash {
+        let interrupt_start =
+            |index| Step::InterruptStart { index, byte_count: random.u64(START_READ_BYTES) };
+        steps.extend(indexes.into_iter().map(interrupt_start));
+    }
+    steps.push(Step::Sleep(Duration::from_millis(random.u64(SHORT_HOLD_MS))));
+    steps
 }
 
 #[cfg(test)]

@@ -1,34 +1,74 @@
-//! Starts memory servers, empty or from an image, and takes the images of those that stop.
+//! Starts memory servers, empty or from an image, and stops them.
 //!
 //! An image is kept as an open file without a name, and the data directory exists only during a
 //! start. So a run that is killed leaves no file behind.
 
+use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Seek};
-use std::os::unix::fs::DirBuilderExt;
+use std::io::{self, Read, Seek, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{process, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use farleaf_launcher::{Launcher, MemorySettings, Node};
-use farleaf_memory::IMAGE_FILE_NAME;
+use farleaf_memory::{DAMAGED_FILE_NAME, IMAGE_FILE_NAME};
 use farleaf_socket::BoundSocket;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tempfile::TempDir;
+
+const START_POLL_INTERVAL: Duration = Duration::from_micros(500);
 
 /// A memory server and the image that it writes.
 pub(crate) struct MemoryNode {
     pub(crate) node: Node,
-    image: File,
+    pub(crate) image: File,
+    metrics_address: SocketAddr,
 }
 
 impl MemoryNode {
-    /// Sends `SIGTERM` to all `nodes`, and returns the image of each.
-    pub(crate) fn stop_all(mut nodes: Vec<&mut Self>) -> Result<Vec<File>> {
+    /// Sends `SIGTERM` to all `nodes`, and waits until they have stopped.
+    pub(crate) fn stop_all(mut nodes: Vec<&mut Self>) -> Result<()> {
         nodes.iter_mut().for_each(|it| it.node.terminate());
-        let take_image = |it: &mut Self| {
+        nodes.into_iter().try_for_each(|it| {
             let status = it.node.wait_for_exit()?;
             ensure!(status.success(), "a memory server failed to stop: {status}");
-            Ok(it.image.try_clone()?)
+            Ok(())
+        })
+    }
+
+    /// Returns a copy of the image of this stopped server.
+    pub(crate) fn copy_image(&mut self) -> Result<File> {
+        let mut copy = tempfile::tempfile()?;
+        self.image.rewind()?;
+        io::copy(&mut self.image, &mut copy)?;
+        Ok(copy)
+    }
+
+    /// Makes every further write to the image fail. The server confirms no change, and soon exits.
+    pub(crate) fn fail_writes(&self) -> Result<()> {
+        let limit = Rlimit { current: Some(0), maximum: Some(0) };
+        prlimit(Pid::from_raw(self.node.get_id().cast_signed()), Resource::Fsize, limit)?;
+        Ok(())
+    }
+
+    /// A checkpoint runs while half of the log is used.
+    pub(crate) fn is_checkpointing(&self) -> Result<bool> {
+        let (mut stream, mut text) = (TcpStream::connect(self.metrics_address)?, String::new());
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+        stream.read_to_string(&mut text)?;
+        let metrics: HashMap<_, _> = text.lines().filter_map(|it| it.split_once(' ')).collect();
+        let get_gauge = |name: &str| -> Result<u64> {
+            Ok(metrics
+                .get(name)
+                .with_context(|| format!("the metric {name} is missing"))?
+                .parse()?)
         };
-        nodes.into_iter().map(take_image).collect()
+        let used_bytes = get_gauge("farleaf_memory_log_used_bytes")?;
+        Ok(2 * used_bytes >= get_gauge("farleaf_memory_log_limit_bytes")?)
     }
 }
 
@@ -45,20 +85,54 @@ impl MemoryLauncher {
         Ok(Self { launcher, settings, directory })
     }
 
-    /// Starts a server on a free port, from a copy of `image` if there is one.
+    /// Starts a server on a free port. It resumes from `image` and writes to it, if there is one.
     pub(crate) fn start_node(&self, image: Option<&File>) -> Result<MemoryNode> {
-        // No other socket gets this port, and the server can still listen on it.
-        let reservation = BoundSocket::bind("127.0.0.1:0", None)?;
+        let (reservation, directory) = self.create_directory(image)?;
+        let metrics_reservation = reserve_port()?;
+        let metrics_address = metrics_reservation.get_address();
+        let mut settings = self.settings.clone();
+        settings.extra_arguments.push(format!("--metrics={metrics_address}"));
         let port = reservation.get_address().port();
-        let directory = self.directory.path().join(port.to_string());
-        DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
-        if let Some(mut image) = image {
-            image.rewind()?;
-            io::copy(&mut image, &mut File::create(directory.join(IMAGE_FILE_NAME))?)?;
-        }
-        let node = self.launcher.start_memory_servers(1, &self.settings, Some(port))?.remove(0);
+        let node = self.launcher.start_memory_servers(1, &settings, Some(port))?.remove(0);
+        // The other replicas would hide this loss.
+        ensure!(!directory.join(DAMAGED_FILE_NAME).exists(), "a memory server rejected its image");
         let image = File::open(directory.join(IMAGE_FILE_NAME))?;
         fs::remove_dir_all(&self.directory)?;
-        Ok(MemoryNode { node, image })
+        Ok(MemoryNode { node, image, metrics_address })
     }
+
+    /// Starts a server from `image`, and kills it once it has read `byte_count` bytes or listens. Returns
+    /// whether it did not listen yet.
+    pub(crate) fn interrupt_start(&self, image: &File, byte_count: u64) -> Result<bool> {
+        let (reservation, _) = self.create_directory(Some(image))?;
+        let address = reservation.get_address();
+        let mut process = self.launcher.spawn_memory_server(&self.settings, address.port())?;
+        let observer = procfs::process::Process::new(process.get_id().cast_signed())?;
+        while observer.io()?.rchar < byte_count && TcpStream::connect(address).is_err() {
+            ensure!(process.get_exit_status().is_none(), "a memory server failed to start");
+            thread::sleep(START_POLL_INTERVAL);
+        }
+        process.pause();
+        let is_starting = TcpStream::connect(address).is_err();
+        process.kill();
+        fs::remove_dir_all(&self.directory)?;
+        Ok(is_starting)
+    }
+
+    /// Returns a free port and its data directory, which has a link to `image` if there is one.
+    fn create_directory(&self, image: Option<&File>) -> Result<(BoundSocket, PathBuf)> {
+        let reservation = reserve_port()?;
+        let directory = self.directory.path().join(reservation.get_address().port().to_string());
+        DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+        if let Some(image) = image {
+            let target = format!("/proc/{}/fd/{}", process::id(), image.as_raw_fd());
+            symlink(target, directory.join(IMAGE_FILE_NAME))?;
+        }
+        Ok((reservation, directory))
+    }
+}
+
+/// No other socket gets this port, and a server can still listen on it.
+fn reserve_port() -> io::Result<BoundSocket> {
+    BoundSocket::bind("127.0.0.1:0", None)
 }

@@ -40,7 +40,7 @@ use crate::clock::Clock;
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::recorder::Recorder;
-use crate::report::Space;
+use crate::report::{CrashCounts, Space};
 use crate::timeline::Timeline;
 
 /// The subcommand under which the current executable must call [`run_compute_server`].
@@ -68,7 +68,7 @@ pub fn run_chaos(settings: &Settings) -> Result<Report> {
     let capacity_bytes = admin::get_status(&cluster.create_options())?.capacity_bytes;
     let archive = auditor.store_archive()?;
 
-    let mut faults = Vec::new();
+    let (mut faults, mut crashes) = (Vec::new(), CrashCounts::new());
     let is_load_stopped = AtomicBool::new(false);
     let load_start = clock.get_time();
     let (has_progress, load_end) = thread::scope(|scope| {
@@ -76,9 +76,9 @@ pub fn run_chaos(settings: &Settings) -> Result<Report> {
             scope.spawn(|| auditor.report_failure(auditor.audit_generations(&is_load_stopped)));
         }
         scope.spawn(|| auditor.overwrite_unknown_writes(&is_load_stopped));
-        let (cluster, faults) = (&mut cluster, &mut faults);
+        let (cluster, faults, crashes) = (&mut cluster, &mut faults, &mut crashes);
         let mut controller =
-            Controller { settings, clock, cluster, recorder: &recorder, auditor, faults };
+            Controller { settings, clock, cluster, recorder: &recorder, auditor, faults, crashes };
         let load_result = controller.run_schedule(settings.create_schedule(seed));
         let has_progress = load_result.is_ok();
         auditor.report_failure(load_result);
@@ -93,7 +93,15 @@ pub fn run_chaos(settings: &Settings) -> Result<Report> {
     let violations = auditor.close();
     recorder.get_timeline().write_svg(path, &faults)?;
     let space = Space::new(capacity_bytes, auditor.get_deleted_bytes(), &faults);
-    Ok(Report::new(seed, load_end - load_start, recorder.get_totals(), &faults, space, violations))
+    Ok(Report::new(
+        seed,
+        load_end - load_start,
+        recorder.get_totals(),
+        &faults,
+        crashes,
+        space,
+        violations,
+    ))
 }
 
 /// Waits until recovery and the background sweep have nothing left to repair.

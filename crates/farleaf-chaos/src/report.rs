@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::faults::FaultKind;
+use crate::faults::{FaultKind, Phase};
 use crate::recorder::Totals;
 use crate::recovery::Recovery;
 
@@ -22,6 +22,34 @@ pub(crate) struct FaultRecord {
     pub(crate) locks_free: Option<Duration>,
     /// The used bytes of the pool after the recovery.
     pub(crate) used_bytes: Option<u64>,
+}
+
+/// The crashes of memory servers whose images stayed, by the phase that was observed just before each.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct CrashCounts(BTreeMap<Phase, usize>);
+
+impl CrashCounts {
+    pub(crate) fn new() -> Self {
+        let phases = [Phase::Load, Phase::Checkpoint, Phase::Replay, Phase::Replication];
+        Self(phases.map(|phase| (phase, 0)).into())
+    }
+
+    pub(crate) fn add_count(&mut self, phase: Phase, count: usize) {
+        *self.0.entry(phase).or_default() += count;
+    }
+}
+
+impl fmt::Display for CrashCounts {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{} crashes of memory servers: {} in a checkpoint, {} in a replay, {} in a re-replication",
+            self.0.values().sum::<usize>(),
+            self.0[&Phase::Checkpoint],
+            self.0[&Phase::Replay],
+            self.0[&Phase::Replication],
+        )
+    }
 }
 
 /// How much data has passed through the pool, and how much of the pool it has taken.
@@ -149,6 +177,7 @@ pub struct Report {
     failed_operations: BTreeMap<String, u64>,
     faults: usize,
     fault_kinds: BTreeMap<FaultKind, KindSummary>,
+    crashes: CrashCounts,
     max_write_stall_ms: u64,
     #[serde(flatten)]
     space: Space,
@@ -162,6 +191,7 @@ impl Report {
         duration: Duration,
         totals: Totals,
         faults: &[FaultRecord],
+        crashes: CrashCounts,
         space: Space,
         violations: Vec<String>,
     ) -> Self {
@@ -182,6 +212,7 @@ impl Report {
                 .map(|(kind, all)| (*kind, KindSummary::new(all)))
                 .collect(),
             max_write_stall_ms: max_write_stall.unwrap_or_default().as_millis() as u64,
+            crashes,
             space,
             violations: violations.len(),
             violation_details: violations,
@@ -232,7 +263,7 @@ impl fmt::Display for Report {
                 ],
             )?;
         }
-        writeln!(formatter, "\n{}", self.space)?;
+        writeln!(formatter, "\n{}\n{}", self.crashes, self.space)?;
         for (message, count) in &self.failed_operations {
             writeln!(formatter, "{count} operations failed with \"{message}\"")?;
         }

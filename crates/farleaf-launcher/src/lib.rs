@@ -101,6 +101,17 @@ impl Launcher {
         settings: &MemorySettings,
         base_port: Option<u16>,
     ) -> Result<Vec<Node>> {
+        let (launcher, arguments) = self.configure_memory_server(settings);
+        launcher.start_nodes(count, &arguments, base_port)
+    }
+
+    /// Starts a memory server on `port`, and does not wait until it listens.
+    pub fn spawn_memory_server(&self, settings: &MemorySettings, port: u16) -> Result<Process> {
+        let (launcher, arguments) = self.configure_memory_server(settings);
+        Ok(launcher.spawn_node(&arguments, &format!("127.0.0.1:{port}"))?.process)
+    }
+
+    fn configure_memory_server(&self, settings: &MemorySettings) -> (Self, Vec<String>) {
         let mut arguments = vec![
             "memory".to_owned(),
             format!("--capacity={}", settings.capacity_bytes),
@@ -113,7 +124,7 @@ impl Launcher {
             Some(path) => launcher = launcher.with_variable(DATA_DIRECTORY_VARIABLE, path),
             None => arguments.push("--no-save".to_owned()),
         }
-        launcher.start_nodes(count, &arguments, base_port)
+        (launcher, arguments)
     }
 
     /// Starts `count` RESP servers for the formatted pool at `memory_addresses`.

@@ -33,6 +33,7 @@ pub struct Cluster {
     pub compute_addresses: Vec<String>,
     /// A memory server finds its image by its port.
     memory_ports: Vec<(u16, OwnedFd)>,
+    metrics_ports: Vec<(u16, OwnedFd)>,
     options: Options,
     data_directory: PathBuf,
     log_path: PathBuf,
@@ -52,14 +53,15 @@ impl Cluster {
         let proxies = (0..MEMORY_SERVER_COUNT)
             .map(|index| Ok(network.start_proxy(index)?.to_string()))
             .collect::<Result<Vec<_>>>()?;
+        let reserve_ports =
+            || (0..MEMORY_SERVER_COUNT).map(|_| reserve_port()).collect::<Result<_>>();
         let mut cluster = Self {
             network,
             memory_nodes: Vec::new(),
             compute_nodes: Vec::new(),
             compute_addresses: vec![String::new(); COMPUTE_SERVER_COUNT],
-            memory_ports: (0..MEMORY_SERVER_COUNT)
-                .map(|_| reserve_port())
-                .collect::<Result<_>>()?,
+            memory_ports: reserve_ports()?,
+            metrics_ports: reserve_ports()?,
             options: options.clone(),
             data_directory: directory.join("data"),
             log_path: directory.join("servers.log"),
@@ -85,19 +87,36 @@ impl Cluster {
         Ok(command)
     }
 
-    pub fn start_memory_server(&self, index: usize) -> Result<Node> {
+    /// Starts a memory server that is not reachable yet.
+    pub fn spawn_memory_server(&self, index: usize) -> Result<Node> {
         let mut command =
             self.make_command(&["memory", "--threads", "1", "--capacity", &self.options.capacity])?;
         command.env("FARLEAF_DATA_DIR", &self.data_directory);
         command.args(self.options.torn_reads.then_some("--force-torn-reads"));
-        let mut node = Node::spawn_process(command, self.memory_ports[index].0)?;
+        command.arg(format!("--metrics=127.0.0.1:{}", self.get_metrics_port(index)));
+        Node::spawn_process(command, self.get_port(index))
+    }
+
+    pub fn start_memory_server(&self, index: usize) -> Result<Node> {
+        let mut node = self.spawn_memory_server(index)?;
         let address = node.read_address()?;
+        // No fault damages an image, and the other replicas would hide this loss.
+        let damaged_path = self.get_image_path(index).with_extension("damaged");
+        ensure!(!damaged_path.exists(), "memory server {index} has rejected its image");
         self.network.update_routes(|routes| routes.memory_addresses[index] = Some(address));
         Ok(node)
     }
 
+    pub fn get_port(&self, index: usize) -> u16 {
+        self.memory_ports[index].0
+    }
+
+    pub fn get_metrics_port(&self, index: usize) -> u16 {
+        self.metrics_ports[index].0
+    }
+
     pub fn get_image_path(&self, index: usize) -> PathBuf {
-        self.data_directory.join(self.memory_ports[index].0.to_string()).join("image")
+        self.data_directory.join(self.get_port(index).to_string()).join("image")
     }
 
     /// Stops all memory servers gracefully, calls `while_stopped`, and starts them again.

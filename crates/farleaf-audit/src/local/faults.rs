@@ -9,6 +9,7 @@ use rustix::process::Signal;
 
 use super::Options;
 use super::cluster::{COMPUTE_SERVER_COUNT, Cluster, MEMORY_SERVER_COUNT};
+use super::crash::{Crash, CrashCounts, Phase};
 use super::proxy::{Cut, Direction};
 use crate::history::{ComputeFault, Operation};
 use crate::workload::Recorder;
@@ -53,6 +54,8 @@ enum Fault {
     Memory(usize, Action),
     /// `SIGTERM` to a memory server, and the same command line when the fault ends.
     Stop(usize),
+    /// The same command lines start the victims when the fault ends.
+    Crash(Crash),
     /// Every memory server stops gracefully, and this one resumes from its image of an earlier stop.
     OldImage(usize),
     SlowCompute(usize, Duration),
@@ -77,6 +80,29 @@ fn generate_late_write_round(rng: &mut Rng) -> Vec<(Vec<Fault>, Duration)> {
         (vec![Fault::Compute(sender, Action::Cut(Some(Direction::Requests)))], WITHIN_LEASE),
         (vec![Fault::Reset { holder, sender, memory }], WITHIN_SESSION),
     ]
+}
+
+/// Returns scenarios in which memory servers crash, and at most one of them loses its image.
+fn generate_crash_round(rng: &mut Rng) -> Vec<(Vec<Fault>, Duration)> {
+    let mut indexes: Vec<_> = (0..MEMORY_SERVER_COUNT).collect();
+    let crash = |indexes: &[usize], phase| Fault::Crash(Crash::new(indexes, phase));
+    let mut scenarios = vec![vec![crash(&indexes, Phase::Load)]];
+    for phase in [Phase::Load, Phase::Checkpoint, Phase::Replay, Phase::Replication] {
+        rng.shuffle(&mut indexes);
+        let is_whole_pool = phase != Phase::Load && rng.bool();
+        let count = if is_whole_pool { indexes.len() } else { rng.usize(2..=indexes.len()) };
+        let (first, others) = indexes[..count].split_at(1);
+        scenarios.push(match phase {
+            Phase::Replication if rng.bool() => {
+                vec![Fault::Memory(first[0], Action::Kill), crash(others, phase)]
+            }
+            Phase::Load | Phase::Replication => {
+                vec![crash(first, Phase::Load), crash(others, phase)]
+            }
+            Phase::Checkpoint | Phase::Replay => vec![crash(&indexes[..count], phase)],
+        });
+    }
+    scenarios.into_iter().map(|faults| (faults, Duration::from_millis(rng.u64(..1800)))).collect()
 }
 
 /// Returns one round of scenarios: lists of overlapping faults, each with its duration. No scenario
@@ -121,6 +147,7 @@ fn generate_round(rng: &mut Rng) -> Vec<(Vec<Fault>, Duration)> {
     round.push((vec![Fault::SlowCompute(compute, delay)], LONG_FAULT));
     round.push((vec![Fault::SlowMemory(memory, delay)], LONG_FAULT));
     round.extend(generate_late_write_round(rng));
+    round.extend(generate_crash_round(rng));
     rng.shuffle(&mut round);
     round
 }
@@ -131,6 +158,7 @@ pub struct Injector<'a> {
     pub compute_faults: Vec<ComputeFault>,
     /// One dump for each scenario that hits one memory server and nothing else.
     pub dumps: Vec<Operation>,
+    pub crash_counts: CrashCounts,
 }
 
 impl Injector<'_> {
@@ -147,6 +175,8 @@ impl Injector<'_> {
             if round.is_empty() {
                 round = if options.late_writes {
                     generate_late_write_round(&mut rng)
+                } else if options.crashes {
+                    generate_crash_round(&mut rng)
                 } else {
                     generate_round(&mut rng)
                 };
@@ -160,10 +190,11 @@ impl Injector<'_> {
             let seconds = clock.get_time_ns() as f64 / 1e9;
             eprintln!("{seconds:8.3} s: {faults:?} for {fault_duration:?}");
             for (index, &fault) in faults.iter().enumerate() {
-                if index > 0 {
+                let awaits_phase = matches!(fault, Fault::Crash(it) if it.phase != Phase::Load);
+                if index > 0 && !awaits_phase {
                     thread::sleep(Duration::from_millis(rng.u64(..900)));
                 }
-                self.begin_fault(fault)?;
+                self.begin_fault(fault, &mut Rng::with_seed(rng.get_seed()))?;
             }
             let start_ns = clock.get_time_ns();
             thread::sleep(fault_duration);
@@ -183,7 +214,7 @@ impl Injector<'_> {
         }
     }
 
-    fn begin_fault(&mut self, fault: Fault) -> Result<()> {
+    fn begin_fault(&mut self, fault: Fault, rng: &mut Rng) -> Result<()> {
         let Cluster { network, compute_nodes, memory_nodes, .. } = self.cluster;
         let (compute, memory_index, direction) = match fault {
             Fault::Compute(index, Action::Kill) => {
@@ -195,6 +226,9 @@ impl Injector<'_> {
                 network.update_routes(|routes| routes.memory_addresses[index] = None);
                 memory_nodes[index].send_signal(Signal::KILL)?;
                 return Ok(fs::remove_file(self.cluster.get_image_path(index))?);
+            }
+            Fault::Crash(crash) => {
+                return crash.kill_victims(self.cluster, rng, &mut self.crash_counts);
             }
             Fault::Stop(index) => return memory_nodes[index].send_signal(Signal::TERM),
             Fault::Compute(index, Action::Pause) => {
@@ -228,14 +262,15 @@ impl Injector<'_> {
 
     /// A server that restarts alone is evicted, and its image is then not used at all.
     fn resume_from_old_image(&mut self, index: usize) -> Result<()> {
-        let (path, mut image) = (self.cluster.get_image_path(index), Vec::new());
-        self.cluster.restart_pool(|| fs::read(&path).map(|bytes| image = bytes))?;
+        let path = self.cluster.get_image_path(index);
+        let copy_path = path.with_extension("copy");
+        self.cluster.restart_pool(|| fs::copy(&path, &copy_path).map(drop))?;
         self.cluster.wait_until_redundant()?;
         thread::sleep(FAULT_GAP);
         self.cluster.restart_pool(|| {
             // As after the rollback of its volume, the server itself cannot tell.
             fs::remove_dir_all(path.with_file_name("resumed"))?;
-            fs::write(&path, image)
+            fs::rename(&copy_path, &path)
         })
     }
 
@@ -248,7 +283,13 @@ impl Injector<'_> {
                 self.recorder.addresses.write().unwrap()[index] = Some(address);
             }
             Fault::Memory(index, Action::Kill) => {
+                cluster.memory_nodes[index].wait_for_kill()?;
                 cluster.memory_nodes[index] = cluster.start_memory_server(index)?;
+            }
+            Fault::Crash(crash) => {
+                for index in crash.list_victims() {
+                    cluster.memory_nodes[index] = cluster.start_memory_server(index)?;
+                }
             }
             Fault::Stop(index) => {
                 cluster.memory_nodes[index].wait_for_exit()?;

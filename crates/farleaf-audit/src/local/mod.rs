@@ -1,6 +1,7 @@
 //! The audit on one machine: a pool on loopback, with faults.
 
 mod cluster;
+mod crash;
 mod dump;
 mod faults;
 mod loss;
@@ -40,6 +41,9 @@ pub struct Options {
     /// Inject only the faults after which a write that has failed can reach its leaf late.
     #[arg(long)]
     pub late_writes: bool,
+    /// Inject only crashes of memory servers whose images stay.
+    #[arg(long, conflicts_with = "late_writes")]
+    pub crashes: bool,
     /// The binary to audit [default: `farleaf` in the directory of this program].
     #[arg(long)]
     pub farleaf: Option<PathBuf>,
@@ -63,10 +67,12 @@ pub fn run_audit(options: &Options, directory: &Path) -> Result<(History, Report
         recorder: &recorder,
         compute_faults: Vec::new(),
         dumps: Vec::new(),
+        crash_counts: Default::default(),
     };
     let (mut history, result) = recorder.record_during(|| injector.inject_faults(options));
     history.compute_faults = injector.compute_faults;
     history.operations.extend(injector.dumps);
+    let crash_counts = injector.crash_counts;
     history.read_back_index = history.operations.len();
     let result = result
         .and_then(|()| read_back::append_scans(&mut history, &cluster.compute_addresses))
@@ -79,6 +85,7 @@ pub fn run_audit(options: &Options, directory: &Path) -> Result<(History, Report
     let mut report = check_history(&history);
     report.violations.extend(loss_report.violations);
     report.counts.extend(loss_report.counts);
+    crash_counts.into_iter().for_each(|(name, count)| report.add_count(name, count));
     if let Err(error) = result {
         report.add_violation(Promise::Recovery, format!("{error:#}"));
     }

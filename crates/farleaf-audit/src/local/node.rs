@@ -5,7 +5,9 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, kill_process, prlimit, set_parent_process_death_signal,
+};
 
 pub struct Node {
     child: Child,
@@ -52,6 +54,17 @@ impl Node {
     /// Waits until a process that was killed has released its port and its data directory.
     pub fn wait_for_kill(&mut self) -> Result<()> {
         Ok(self.child.wait().map(drop)?)
+    }
+
+    /// Makes every further write of the process to a file fail.
+    pub fn fail_writes(&mut self) -> Result<()> {
+        let limit = Rlimit { current: Some(0), maximum: Some(0) };
+        Ok(prlimit(Some(Pid::from_child(&self.child)), Resource::Fsize, limit).map(drop)?)
+    }
+
+    /// Sends `SIGKILL`, unless the process has exited.
+    pub fn kill_process(&mut self) -> Result<()> {
+        Ok(self.child.kill()?)
     }
 
     pub fn send_signal(&mut self, signal: Signal) -> Result<()> {

@@ -2,14 +2,15 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use farleaf::admin::{self, CheckReport, Status};
 use farleaf::{Options, TOKEN_VARIABLE};
+use tempfile::TempDir;
 
 use super::sizing::get_available_bytes;
 use super::valkey::ValkeyCluster;
@@ -29,7 +30,7 @@ pub(crate) struct ClusterArguments {
     /// Write the test data into this existing pool instead of a local cluster. FARLEAF_MEMORY is
     /// ignored
     #[arg(long, value_name = "ADDRS", value_delimiter = ',')]
-    #[arg(conflicts_with_all = ["memory_servers", "capacity"])]
+    #[arg(conflicts_with_all = ["memory_servers", "capacity", "durable"])]
     memory: Vec<String>,
     /// The number of local memory servers [default: 3 to 12, by the cores]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
@@ -43,11 +44,19 @@ pub(crate) struct ClusterArguments {
     /// The latency that each memory server injects
     #[arg(long, value_name = "DURATION", default_value = "5us", value_parser = parse_duration)]
     latency: Duration,
+    /// Give each memory server a redo log, in a temporary subdirectory of DIR [default: --no-save]
+    #[arg(long, value_name = "DIR", num_args = 0..=1, default_missing_value = ".")]
+    durable: Option<PathBuf>,
 }
 
 impl ClusterArguments {
     pub(crate) fn has_existing_pool(&self) -> bool {
         self.memory.iter().any(|address| !address.trim().is_empty())
+    }
+
+    /// Returns whether the memory servers have a redo log, or `None` for an existing pool.
+    pub(super) fn is_durable(&self) -> Option<bool> {
+        (!self.has_existing_pool()).then_some(self.durable.is_some())
     }
 
     /// Returns the number of memory servers that [`ClusterArguments::start_pool`] starts.
@@ -86,7 +95,13 @@ impl ClusterArguments {
         );
         let _progress =
             Progress::start(format!("Starting {count} memory servers of {}", ByteSize(capacity)));
+        let create_directory = |parent: &Path| {
+            TempDir::with_prefix_in("farleaf-bench-", parent)
+                .with_context(|| format!("cannot use --durable {}", parent.display()))
+        };
+        deployment.data_directory = self.durable.as_deref().map(create_directory).transpose()?;
         let settings = MemorySettings {
+            data_directory: deployment.data_directory.as_ref().map(|it| it.path().into()),
             thread_count: self.memory_threads.into(),
             latency: self.latency,
             ..MemorySettings::new(capacity)
@@ -115,6 +130,7 @@ pub(crate) struct Deployment {
     resp_servers: Vec<Node>,
     memory_servers: Vec<Node>,
     valkey: Option<ValkeyCluster>,
+    data_directory: Option<TempDir>,
 }
 
 impl Deployment {
@@ -130,6 +146,7 @@ impl Deployment {
             resp_servers: Vec::new(),
             memory_servers: Vec::new(),
             valkey: None,
+            data_directory: None,
         })
     }
 
@@ -148,6 +165,11 @@ impl Deployment {
 
     pub(super) fn get_memory_servers(&mut self) -> &mut [Node] {
         &mut self.memory_servers
+    }
+
+    /// The memory servers keep their images open, so a run that is killed afterwards leaves no file.
+    pub(super) fn unlink_images(&mut self) {
+        self.data_directory = None;
     }
 
     pub(super) fn count_servers(&self) -> Result<usize> {

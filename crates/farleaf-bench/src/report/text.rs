@@ -199,7 +199,8 @@ impl Report {
 
 impl Display for Report {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
-        let super::Environment { driver, memory_servers, cores, .. } = &self.environment;
+        let super::Environment { driver, memory_servers, durable, cores } = &self.environment;
+        let redo_log = durable.map_or("unknown", |is_on| if is_on { "on" } else { "off" });
         let entries = format_count(self.entries as f64);
         let name = self.workload.escape_debug();
         write_field(
@@ -208,7 +209,7 @@ impl Display for Report {
             format_args!("{name}, {entries} entries, event time {} to {}", self.start, self.end),
         )?;
         let cluster = format_args!(
-            "{memory_servers} memory servers, {} compute servers, {cores} cores, {driver} driver",
+            "{memory_servers} memory servers, {} compute servers, {cores} cores, {driver} driver, redo log {redo_log}",
             self.compute_servers
         );
         write_field(output, "Cluster", cluster)?;

@@ -20,6 +20,24 @@ fn bench_ignores_the_pool_of_the_environment() {
 }
 
 #[test]
+fn the_report_says_whether_the_redo_log_was_on() {
+    let directory = tempfile::tempdir().unwrap();
+    let create_bench = |arguments: &[&str]| {
+        let mut command = create_command(&["bench", "--compute-servers=1", "--memory-servers=3"]);
+        command.args(["--entries=2000", "--rate=500", "--duration=100ms", "--write-timeout=60s"]);
+        command.arg("--warmup=0s").args(arguments).current_dir(&directory);
+        command
+    };
+    let text = create_bench(&[]).expect_success();
+    assert!(text.contains("redo log off"), "{text}");
+    let output = run_to_exit(&mut create_bench(&["--durable", "--json"]), 0);
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["durable"], true, "{report}");
+    assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0, "no image stays");
+    create_bench(&["--durable=missing"]).expect_failure(1, "cannot use --durable missing");
+}
+
+#[test]
 fn bench_refuses_a_retention_that_outpaces_its_range_deletes() {
     create_command(&["bench", "--keep=1e-300"]).expect_failure(2, "--keep is 1e-300");
 }

@@ -36,6 +36,15 @@ fn graceful_restarts_and_old_images_break_no_promise() {
 }
 
 #[test]
+fn crashes_in_each_phase_break_no_promise() {
+    for kind in ["checkpoint-crash", "replay-crash", "replication-crash"] {
+        let (report, _) = run_chaos(&["--duration=3s", &format!("--faults={kind}")], 0);
+        let crash_counts = report["crashes"].as_object().unwrap();
+        assert!(report["violations"] == 0 && crash_counts.values().any(|it| it != 0), "{report}");
+    }
+}
+
+#[test]
 fn the_locks_of_a_killed_compute_server_are_measured_beside_single_deletes() {
     let (report, _) = run_chaos(&["--duration=3s", "--faults=compute-kill", "--single-deletes"], 0);
     assert!(report["fault_kinds"]["compute-kill"]["locks_free_ms"]["max"].is_number(), "{report}");
