@@ -309,6 +309,29 @@ fn an_interrupted_restore_excludes_other_clients_until_it_is_repeated() {
 }
 
 #[test]
+fn a_restore_that_another_has_replaced_fails_at_its_last_step() {
+    let (entries, target) = (create_entries(1, 1), Site::start(3, &Entries::new()));
+    let [first_dump, second_dump] = [&create_entries(5000, 1000), &entries].map(|entries| {
+        let source = Site::start(3, entries);
+        source.run("dump index.dump");
+        source.read_file("index.dump")
+    });
+    let mut command = target.create_command("restore -");
+    let mut restore = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut input = restore.stdin.take().unwrap();
+    let (data_blocks, end) = first_dump.split_at(first_dump.len() - 8);
+    input.write_all(data_blocks).unwrap();
+    // The restore stores its last block meanwhile. If it is slower, it fails at that block instead.
+    thread::sleep(Duration::from_secs(1));
+    target.write_file("index.dump", second_dump);
+    target.run("restore index.dump");
+    input.write_all(end).ok();
+    drop(input);
+    assert_eq!(restore.wait().unwrap().code(), Some(1));
+    target.assert_entries(&entries);
+}
+
+#[test]
 fn a_restore_that_is_abandoned_stores_no_further_entry() {
     let (source, target) =
         (Site::start(3, &create_entries(8000, 1000)), Site::start(3, &Entries::new()));

@@ -39,6 +39,9 @@ impl RestorePhase {
 pub struct RestoreState {
     /// The progress of a restore into a new pool.
     pub phase: RestorePhase,
+    /// The owner of the last restore that has filled a new pool. By this, an owner tells its own last
+    /// step from that of a restore which has replaced it.
+    pub finished_owner: Option<u64>,
     /// The last `salvage_epoch` whose lost ranges were restored from a complete dump, or 0.
     pub repaired_epoch: Epoch,
 }

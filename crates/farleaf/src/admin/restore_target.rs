@@ -160,6 +160,7 @@ impl RestoreTarget {
     pub(super) fn finish_restore(&mut self) -> Result<(), AdminError> {
         let mut state = self.history.restore;
         if self.ranges.is_none() {
+            state.finished_owner = state.phase.get_owner().or(state.finished_owner);
             state.phase = RestorePhase::Idle;
         } else if self.finishes_repair {
             state.repaired_epoch.0 = self.history.loss_epoch;
