@@ -30,6 +30,6 @@ Deleting every step of a lone member went too far: a single crash beside a pendi
 
 **What remains** is in [the entry on forced recoveries](bug-old-data-after-recovery.md).
 
-**Tests.** `scenarios/salvage/old_data.rs`: `abandoned_servers_serve_nothing_while_an_empty_server_has_the_address_of_the_survivor` and
-`an_abandoned_member_of_two_serves_nothing_although_it_has_not_restarted`, which both read the old value before, and
+**Tests.** `scenarios/salvage/old_data.rs`: `abandoned_servers_serve_nothing_while_an_empty_server_has_the_address_of_the_survivor`, which was an expected failure,
+`an_abandoned_member_of_two_serves_nothing_although_it_has_not_restarted`, with the seeded bug `evict-without-majority`, and
 `a_member_that_is_empty_after_a_restart_of_all_is_replaced_by_a_forced_recovery`.

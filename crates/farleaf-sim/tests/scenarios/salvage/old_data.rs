@@ -315,8 +315,9 @@ fn abandoned_servers_serve_nothing_while_an_empty_server_has_the_address_of_the_
     assert_eq!(run_recovery(&mut cluster, RecoveryOptions::default()).refusal, Some(risk));
 }
 
-#[test]
-fn an_abandoned_member_of_two_serves_nothing_although_it_has_not_restarted() {
+/// Gives up one of two members while it is paused. Returns whether it serves its old value afterwards, when an
+/// empty server has the address of the other.
+fn abandon_one_of_two_members(bug: Option<SeededBug>) -> bool {
     let mut cluster = create_pool(3);
     cluster.network.kill_server(ServerId(0));
     write_value(&mut cluster, b"old");
@@ -327,8 +328,15 @@ fn an_abandoned_member_of_two_serves_nothing_although_it_has_not_restarted() {
     cluster.network.kill_server(ServerId(0));
     cluster.network.restart_server(ServerId(2));
     cluster.network.set_server_paused(ServerId(1), false);
+    cluster.network.options.seeded_bug = bug;
     let worker = cluster.start_worker();
-    assert!(!check_old_value(&mut cluster, worker));
+    check_old_value(&mut cluster, worker)
+}
+
+#[test]
+fn an_abandoned_member_of_two_serves_nothing_although_it_has_not_restarted() {
+    assert!(!abandon_one_of_two_members(None));
+    assert!(abandon_one_of_two_members(Some(SeededBug("evict-without-majority"))));
 }
 
 #[test]
