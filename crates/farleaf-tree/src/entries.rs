@@ -1,6 +1,9 @@
 //! A list of keys and values in one buffer.
 
-use std::ops::Range;
+use std::cmp::Ordering;
+use std::ops::{Range, RangeInclusive};
+
+use smallvec::SmallVec;
 
 use crate::key::{Probe, compare_keys};
 
@@ -45,6 +48,14 @@ impl<'a> StoredValue<'a> {
     pub(crate) fn from_inline(bytes: &'a [u8]) -> Self {
         Self { bytes, is_reference: false }
     }
+}
+
+/// The net change of one key in a commit.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Edit<'a> {
+    pub(crate) key: &'a [u8],
+    /// `None` removes the key, which may be absent.
+    pub(crate) value: Option<StoredValue<'a>>,
 }
 
 /// Consecutive entries of a block whose keys, and whose inline values, have one length.
@@ -229,14 +240,6 @@ impl Entries {
         append_leading(target, &self.bytes[slot.offset as usize + prefix_length..], length);
     }
 
-    /// Starts loading the last `count` entries into the processor's cache, if they were appended in
-    /// about their order.
-    pub(crate) fn prefetch_newest(&self, count: usize) {
-        let byte_count = count * self.bytes.len() / self.len().max(1);
-        farleaf_fabric::prefetch(&self.slots[self.len().saturating_sub(count)..]);
-        farleaf_fabric::prefetch(&self.bytes[self.bytes.len().saturating_sub(byte_count)..]);
-    }
-
     /// Returns the key at `index`, followed by its value.
     #[inline]
     pub(crate) fn get_key_and_value(&self, index: usize) -> &[u8] {
@@ -324,6 +327,33 @@ impl Entries {
             self.slots.push(Slot { offset: self.bytes.len() as u32, ..other.slots[index] });
             other.copy_suffix_and_value(index, 0, &mut self.bytes);
         }
+    }
+
+    /// Applies `edits`, whose keys ascend, to ascending entries. Returns the lowest and the highest index
+    /// of the new keys.
+    pub(crate) fn apply_edits(&mut self, edits: &[Edit<'_>]) -> Option<RangeInclusive<usize>> {
+        let start = self.search_key(edits.first()?.key).unwrap_or_else(|index| index);
+        let later = SmallVec::<[Slot; NEWEST_COUNT]>::from_slice(&self.slots[start..]);
+        let (mut later, mut inserted) = (&later[..], None::<RangeInclusive<usize>>);
+        self.slots.truncate(start);
+        self.slots.reserve(later.len() + edits.len());
+        for &Edit { key, value } in edits {
+            let mut is_present = false;
+            while let Some((slot, rest)) = later.split_first()
+                && let ordering @ (Ordering::Less | Ordering::Equal) =
+                    compare_keys(self.split_entry(slot).0, key)
+            {
+                (later, is_present) = (rest, ordering.is_eq());
+                self.slots.extend((!is_present).then_some(*slot));
+            }
+            let Some(value) = value else { continue };
+            if !is_present {
+                inserted = Some(inserted.map_or(self.len(), |it| *it.start())..=self.len());
+            }
+            self.push_stored(&[], key, value);
+        }
+        self.slots.extend_from_slice(later);
+        inserted
     }
 
     /// Iterates over the key lengths and the value tags at `indexes`. A value tag is twice the

@@ -71,12 +71,6 @@ impl WriteOrder {
         self.stamps.get_or_init(|| vec![Cell::new(0); BUCKET_COUNT].into())
     }
 
-    /// Starts loading the stamp of `bucket` into the processor's cache.
-    #[inline]
-    pub(crate) fn prefetch_stamp(&self, bucket: usize) {
-        farleaf_fabric::prefetch(&self.get_stamps()[bucket]);
-    }
-
     /// Returns whether `echo` is later than every write to a key of `bucket`.
     #[inline]
     pub(crate) fn is_current(

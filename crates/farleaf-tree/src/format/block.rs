@@ -30,7 +30,7 @@ use crate::request::Bytes;
 const LEVEL_OFFSET: usize = CHECKSUM_BYTES + LONG_DESCRIPTOR_BYTES;
 
 #[inline]
-fn get_value_tag(value: StoredValue<'_>) -> usize {
+pub(super) fn get_value_tag(value: StoredValue<'_>) -> usize {
     value.bytes.len() * 2 + usize::from(value.is_reference)
 }
 
@@ -326,7 +326,7 @@ pub(crate) fn encode_excerpt(checksum_key: &ChecksumKey, leaf: &Node, probe: Pro
 pub(super) struct BlockPlan<'a> {
     node: &'a Node,
     indexes: Range<usize>,
-    fences: [&'a [u8]; 2],
+    form: BlockForm<'a>,
     descriptor: Descriptor,
 }
 
@@ -337,19 +337,91 @@ impl<'a> BlockPlan<'a> {
     pub(super) fn new(
         node: &'a Node,
         indexes: Range<usize>,
-        [low, high]: [&'a [u8]; 2],
+        fences: [&'a [u8]; 2],
         position: BlockPosition,
         max_bytes: usize,
     ) -> Option<Self> {
-        let count = indexes.len();
-        if count > MAX_ENTRY_COUNT {
-            return None;
-        }
-        let prefix_length = count_common_bytes(low, high).min(MAX_PREFIX_LENGTH);
+        let form = BlockForm { fences, position, level: node.level, is_frozen: node.is_frozen };
+        let prefix_length = form.get_prefix_length();
         let lengths = || {
             let lengths = node.entries.iterate_lengths(indexes.clone());
             lengths.map(|(key_length, value_tag)| (key_length - prefix_length, value_tag))
         };
+        let descriptor =
+            form.create_descriptor(prefix_length, indexes.len(), lengths, max_bytes)?;
+        Some(Self { node, indexes, form, descriptor })
+    }
+
+    /// Appends the block as it is stored at `offset` of the node `pointer`, padded to whole words.
+    #[inline]
+    pub(super) fn encode(
+        &self,
+        checksum_key: &ChecksumKey,
+        pointer: Pointer,
+        offset: usize,
+        target: &mut Vec<u8>,
+    ) {
+        let Self { node, form, descriptor, .. } = *self;
+        let prefix_length = usize::from(descriptor.prefix_length);
+        form.encode(descriptor, (checksum_key, pointer, offset), target, |target| {
+            for index in self.indexes.clone() {
+                let get_lengths = || {
+                    (
+                        node.entries.get_key(index).len() - prefix_length,
+                        node.entries.get_stored(index),
+                    )
+                };
+                append_lengths(descriptor, get_lengths, target);
+                node.entries.copy_suffix_and_value(index, prefix_length, target);
+            }
+        });
+    }
+}
+
+/// Appends the suffix length and the value tag of an entry, unless `descriptor` has them.
+#[inline(always)]
+pub(super) fn append_lengths<'a>(
+    descriptor: Descriptor,
+    get_lengths: impl Fn() -> (usize, StoredValue<'a>),
+    target: &mut Vec<u8>,
+) {
+    if descriptor.suffix_code == 0 {
+        push_varint(target, get_lengths().0);
+    }
+    if descriptor.tag_code == 0 {
+        push_varint(target, get_value_tag(get_lengths().1));
+    }
+}
+
+/// Everything that a block stores besides its entries.
+#[derive(Clone, Copy)]
+pub(super) struct BlockForm<'a> {
+    pub(super) fences: [&'a [u8]; 2],
+    pub(super) position: BlockPosition,
+    pub(super) level: u8,
+    pub(super) is_frozen: bool,
+}
+
+impl BlockForm<'_> {
+    #[inline(always)]
+    fn get_prefix_length(&self) -> usize {
+        count_common_bytes(self.fences[0], self.fences[1]).min(MAX_PREFIX_LENGTH)
+    }
+
+    /// Returns the descriptor for `count` entries, whose suffix lengths and value tags `lengths` lists.
+    /// Returns `None` if the block would have more than `max_bytes`.
+    #[inline(always)]
+    pub(super) fn create_descriptor<I: Iterator<Item = (usize, usize)>>(
+        &self,
+        prefix_length: usize,
+        count: usize,
+        lengths: impl Fn() -> I,
+        max_bytes: usize,
+    ) -> Option<Descriptor> {
+        let Self { fences: [low, high], position, level, is_frozen } = *self;
+        if count > MAX_ENTRY_COUNT {
+            return None;
+        }
         let (first_length, first_tag) = lengths().next().unwrap_or_default();
         let (mut byte_count, mut length_difference, mut tag_difference) = (0, 0, 0);
         for (suffix_length, tag) in lengths() {
@@ -358,7 +430,7 @@ impl<'a> BlockPlan<'a> {
             tag_difference |= tag ^ first_tag;
         }
         // The header of the node supplies the prefix of the first block, and each fence the next.
-        let is_explicit = node.level > 0 || (position.is_first && prefix_length > LOW_BYTES);
+        let is_explicit = level > 0 || (position.is_first && prefix_length > LOW_BYTES);
         let mut descriptor = Descriptor {
             length: 0,
             entry_count: count as u16,
@@ -369,7 +441,7 @@ impl<'a> BlockPlan<'a> {
             tag_code: first_tag as u16 + 1,
             flags: u8::from(position.is_first) * FIRST
                 + u8::from(position.is_last) * LAST
-                + u8::from(node.is_frozen) * FROZEN
+                + u8::from(is_frozen) * FROZEN
                 + u8::from(position.is_reversed) * REVERSED
                 + u8::from(is_explicit) * EXPLICIT,
             is_short: length_difference | tag_difference == 0,
@@ -391,39 +463,30 @@ impl<'a> BlockPlan<'a> {
             return None;
         }
         descriptor.length = byte_count as u16;
-        Some(Self { node, indexes, fences: [low, high], descriptor })
+        Some(descriptor)
     }
 
     /// Appends the block as it is stored at `offset` of the node `pointer`, padded to whole words.
-    #[inline]
+    #[inline(always)]
     pub(super) fn encode(
         &self,
-        checksum_key: &ChecksumKey,
-        pointer: Pointer,
-        offset: usize,
+        descriptor: Descriptor,
+        (checksum_key, pointer, offset): (&ChecksumKey, Pointer, usize),
         target: &mut Vec<u8>,
+        append_entries: impl FnOnce(&mut Vec<u8>),
     ) {
-        let Self { node, fences, descriptor, .. } = *self;
         let (start, prefix_length) = (target.len(), usize::from(descriptor.prefix_length));
-        let prefix = &fences[0][..prefix_length];
+        let prefix = &self.fences[0][..prefix_length];
         target.extend_from_slice(&(u128::from(descriptor.encode()) << 64).to_le_bytes());
         target.truncate(start + CHECKSUM_BYTES + descriptor.get_byte_count());
         if descriptor.has_flag(EXPLICIT) {
-            target.push(node.level);
+            target.push(self.level);
             target.extend_from_slice(prefix);
         }
-        for suffix in fences.map(|fence| &fence[prefix_length..]) {
+        for suffix in self.fences.map(|fence| &fence[prefix_length..]) {
             append_leading(target, suffix, suffix.len());
         }
-        for index in self.indexes.clone() {
-            if descriptor.suffix_code == 0 {
-                push_varint(target, node.entries.get_key(index).len() - prefix_length);
-            }
-            if descriptor.tag_code == 0 {
-                push_varint(target, get_value_tag(node.entries.get_stored(index)));
-            }
-            node.entries.copy_suffix_and_value(index, prefix_length, target);
-        }
+        append_entries(target);
         let length = usize::from(descriptor.length);
         assert_eq!(target.len() - start, length, "a block has the length of its plan");
         let (checksum, body) = target[start..].split_at_mut(CHECKSUM_BYTES);

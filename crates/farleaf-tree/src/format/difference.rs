@@ -22,9 +22,7 @@ use super::geometry::{
     FORECAST_BYTES, FORECAST_OFFSET, HEADER_BYTES, MAX_SLOT_COUNT, SlotGeometry,
 };
 use super::image::Image;
-use super::node::Node;
-use crate::entries::SHORT_BYTES;
-use crate::key::{Probe, compare_keys};
+use crate::key::compare_keys;
 
 /// Two writes with a gap of at most this size become one, which saves a verb.
 const MAX_GAP_BYTES: u16 = 16;
@@ -33,7 +31,7 @@ const MAX_GAP_BYTES: u16 = 16;
 #[derive(Default)]
 pub(crate) struct Difference {
     /// Offsets of old blocks, and their complemented checksums.
-    retired: Vec<(u16, [u8; CHECKSUM_BYTES])>,
+    retired: SmallVec<[(u16, [u8; CHECKSUM_BYTES]); 2]>,
     /// Ascending ranges of the new image.
     written: SmallVec<[Range<u16>; 4]>,
     /// Neither image has a block where the forecast goes.
@@ -43,7 +41,8 @@ pub(crate) struct Difference {
 
 impl Difference {
     /// Adds a write that starts after the start of the previous one.
-    fn add_write(&mut self, range: Range<usize>) {
+    #[inline]
+    pub(super) fn add_write(&mut self, range: Range<usize>) {
         let range = range.start as u16..range.end.next_multiple_of(8) as u16;
         match self.written.last_mut() {
             Some(last) if range.start <= last.end + MAX_GAP_BYTES => {
@@ -51,6 +50,12 @@ impl Difference {
             }
             _ => self.written.push(range),
         }
+    }
+
+    /// Retires the block in `slot` of `old`.
+    pub(super) fn retire_block(&mut self, old: &Image, slot: usize) {
+        let offset = old.layout.geometry.get_offset(slot);
+        self.retired.push((offset as u16, (!old.get_checksum(slot)).to_le_bytes()));
     }
 
     fn is_written(&self, offset: usize) -> bool {
@@ -142,7 +147,7 @@ impl Image {
                     == Validity::Retired
             };
             if !(*is_kept || self.has_retired_block && is_retired()) {
-                difference.retired.push((offset as u16, (!self.get_checksum(slot)).to_le_bytes()));
+                difference.retire_block(self, slot);
             }
         }
         let has_new_header = self.bytes[..HEADER_BYTES] != new.bytes[..HEADER_BYTES];
@@ -166,61 +171,5 @@ impl Image {
         }
         assert!(difference.retired.is_empty() || !difference.written.is_empty());
         (!difference.written.is_empty()).then_some(difference)
-    }
-
-    /// Makes this the image of `leaf`, which differs from it only between two keys, and returns
-    /// what to write. Returns `None`, having changed nothing, if the leaf needs a new layout.
-    pub(crate) fn splice(
-        &mut self,
-        checksum_key: &ChecksumKey,
-        pointer: Pointer,
-        leaf: &Node,
-        keys: [&[u8]; 2],
-    ) -> Option<Difference> {
-        debug_assert_eq!(leaf.level, 0, "only a leaf is spliced");
-        let layout = Some(&self.layout).filter(|_| !self.has_retired_block)?;
-        let [first, last] = keys.map(|key| layout.find_block(Probe::at(key)));
-        let (old_count, count) =
-            (layout.boundaries[layout.get_block_count()].index, leaf.entries.len());
-        let mut indexes =
-            SmallVec::<[usize; MAX_SLOT_COUNT + 2]>::from_slice(&[layout.boundaries[first].index]);
-        let mut index = indexes[0];
-        for boundary in &layout.boundaries[first + 1..=last] {
-            let is_below =
-                |&index: &usize| compare_keys(leaf.entries.get_key(index), &boundary.fence).is_lt();
-            index += (index..count).take_while(is_below).count();
-            indexes.push(index);
-        }
-        indexes.push(layout.boundaries[last + 1].index + count - old_count);
-        let mut plans = SmallVec::<[_; 4]>::new();
-        for (index, range) in (first..).zip(indexes.array_windows()) {
-            plans.push((layout.get_slot(index), layout.plan_block(leaf, index, *range)?));
-        }
-        if layout.is_reversed {
-            plans.reverse();
-        }
-
-        let (mut difference, mut block) = (Difference::default(), Vec::new());
-        for (position, (slot, plan)) in plans.iter().enumerate() {
-            let offset = layout.geometry.get_offset(*slot);
-            block.clear();
-            block.reserve(layout.geometry.get_stride() + 2 * SHORT_BYTES);
-            plan.encode(checksum_key, pointer, offset, &mut block);
-            let range = offset..offset + block.len();
-            self.bytes.resize(self.bytes.len().max(range.end), 0);
-            // A commit always writes, even if its operations restore the bytes.
-            let is_needed = position + 1 == plans.len() && difference.written.is_empty();
-            if is_needed || self.bytes[range.clone()] != block[..] {
-                self.bytes[range.clone()].copy_from_slice(&block);
-                difference.add_write(range);
-            }
-        }
-        drop(plans);
-        let (changed, following) = self.layout.boundaries[first..].split_at_mut(indexes.len());
-        changed.iter_mut().zip(indexes).for_each(|(boundary, index)| boundary.index = index);
-        following
-            .iter_mut()
-            .for_each(|boundary| boundary.index = boundary.index + count - old_count);
-        Some(difference)
     }
 }

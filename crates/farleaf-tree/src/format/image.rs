@@ -12,7 +12,8 @@ use super::layout::Boundary;
 pub(crate) use super::layout::Layout;
 use super::node::{Child, Node};
 use crate::entries::{Entries, SHORT_BYTES};
-use crate::key::{KeyBuffer, Probe, copy_bytes};
+use crate::key::{KeyBuffer, Probe, copy_bytes, join_key};
+use crate::request::Bytes;
 
 /// The bytes of a node, up to the end of its last used slot.
 pub(crate) struct Image {
@@ -87,6 +88,28 @@ impl Image {
             let end = self.layout.geometry.get_offset(slot) + self.get_block(slot).len();
             self.bytes[end..end.next_multiple_of(8)].fill(byte);
         }
+    }
+
+    #[inline]
+    pub(crate) fn get_entry_count(&self) -> usize {
+        self.layout.boundaries[self.layout.get_block_count()].index
+    }
+
+    /// Returns the highest key of a leaf.
+    pub(crate) fn find_last_key(&self) -> Option<Bytes> {
+        (0..self.layout.get_block_count()).rev().find_map(|index| {
+            let block = self.get_block(self.layout.get_slot(index));
+            let prefix = &self.layout.boundaries[index].fence[..block.get_prefix_length()];
+            Some(join_key(prefix, block.iterate_entries().last()?.0))
+        })
+    }
+
+    /// Returns the number of entries of a leaf that are not below `key`, which it covers.
+    pub(crate) fn count_entries_from(&self, key: &[u8]) -> usize {
+        let get_block = |index| self.get_block(self.layout.get_slot(index));
+        let indexes = self.layout.find_block(Probe::at(key))..self.layout.get_block_count();
+        let below_count = get_block(indexes.start).count_entries_below(key);
+        indexes.map(|index| get_block(index).get_entry_count()).sum::<usize>() - below_count
     }
 
     /// Returns the reference to this node.

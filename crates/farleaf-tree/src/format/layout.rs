@@ -20,7 +20,7 @@ use crate::request::Bytes;
 /// The low fence of a block, or the high fence of the node.
 pub(super) struct Boundary {
     pub(super) fence: Bytes,
-    /// The number of entries below the fence.
+    /// The number of entries below the fence. An [edit](super::edit) updates only that of the last boundary.
     pub(super) index: usize,
 }
 
@@ -100,6 +100,12 @@ impl Layout {
         inner.partition_point(|boundary| !probe.is_before(&boundary.fence))
     }
 
+    #[inline(always)]
+    pub(super) fn get_position(&self, index: usize) -> BlockPosition {
+        let (is_first, is_last) = (index == 0, index + 1 == self.get_block_count());
+        BlockPosition { is_first, is_last, is_reversed: self.is_reversed }
+    }
+
     /// Plans the block at `index` for the entries of `node` at `start..end`, if they fit.
     #[inline(always)]
     pub(super) fn plan_block<'a>(
@@ -108,11 +114,7 @@ impl Layout {
         index: usize,
         [start, end]: [usize; 2],
     ) -> Option<BlockPlan<'a>> {
-        let position = BlockPosition {
-            is_first: index == 0,
-            is_last: index + 1 == self.get_block_count(),
-            is_reversed: self.is_reversed,
-        };
+        let position = self.get_position(index);
         BlockPlan::new(
             node,
             start..end,

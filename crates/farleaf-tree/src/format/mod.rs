@@ -14,9 +14,11 @@
 
 pub(crate) mod block;
 mod checksum;
+pub(crate) mod cursor;
 mod dense_split;
 mod descriptor;
 mod difference;
+pub(crate) mod edit;
 pub(crate) mod forecast;
 pub(crate) mod geometry;
 mod grid;

@@ -40,6 +40,19 @@ impl<'a> Packer<'a> {
             true => self.geometry.count_tail_slots(),
             false => self.geometry.get_slot_count(),
         };
+        Ok(Layout {
+            geometry: self.geometry,
+            is_reversed: is_run_end && self.node.prefers_reversed,
+            is_irregular: !is_run_end || self.node.level > 0,
+            boundaries: self.list_dense_boundaries(block_count)?,
+        })
+    }
+
+    /// Returns the boundaries of up to `block_count` blocks, of which all but the last are full.
+    pub(super) fn list_dense_boundaries(
+        &self,
+        block_count: usize,
+    ) -> Result<Vec<Boundary>, Overflow> {
         let indexes = self.pack_densely(0, block_count)?;
         if indexes.last() != Some(&self.node.entries.len()) {
             return Err(Overflow::Node);
@@ -49,12 +62,7 @@ impl<'a> Packer<'a> {
             let fence = if is_end { &self.node.high } else { self.get_dense_fence(index) };
             Boundary { fence: copy_bytes(fence), index }
         };
-        Ok(Layout {
-            geometry: self.geometry,
-            is_reversed: is_run_end && self.node.prefers_reversed,
-            is_irregular: !is_run_end || self.node.level > 0,
-            boundaries: indexes.iter().enumerate().map(create_boundary).collect(),
-        })
+        Ok(indexes.iter().enumerate().map(create_boundary).collect())
     }
 
     /// Returns how many entries from `start` on fit in one node.

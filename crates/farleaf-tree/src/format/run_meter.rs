@@ -62,40 +62,48 @@ pub(crate) struct RunMeter {
 }
 
 impl RunMeter {
-    /// Records that a commit adds `insert_count` entries to `tail`, the lowest at `first_index`.
+    /// Records that a commit adds `insert_count` entries to the tail, which then ends with `newest_key` and has
+    /// `changed_count` entries from the lowest new one on.
     pub(crate) fn record_tail(
         &mut self,
-        tail: &Node,
-        first_index: usize,
+        newest_key: &[u8],
+        changed_count: usize,
         insert_count: usize,
         now: Timestamp,
     ) {
         (self.insert_count, self.last_insert_at) = (self.insert_count + insert_count, now);
-        self.changed_count +=
-            ((tail.entries.len() - first_index) as f32 - self.changed_count) / 8.0;
+        self.changed_count += (changed_count as f32 - self.changed_count) / 8.0;
         let halvings = INITIAL_HALVINGS.saturating_sub(self.interval_count.saturating_sub(1));
         let is_complete = |sample: &Sample| {
             now - sample.time >= INTERVAL.0 / (1 << halvings)
                 && self.insert_count - sample.insert_count >= INTERVAL.1 >> halvings
         };
-        if let Some(key) = tail.entries.get_last_key()
-            && self.samples.last().is_none_or(is_complete)
-        {
+        if self.samples.last().is_none_or(is_complete) {
             self.samples.drain(..self.samples.len().saturating_sub(1));
             self.samples.push(Sample {
                 time: now,
-                newest_key: copy_bytes(key),
+                newest_key: copy_bytes(newest_key),
                 insert_count: self.insert_count,
             });
             self.interval_count = self.interval_count.saturating_add(1);
         }
     }
 
-    /// Records that `leaf`, which has been split off the tail, has `insert_count` new entries.
-    pub(crate) fn record_leaf(&mut self, leaf: &Node, insert_count: usize) {
+    /// Records that the leaf from `low` on, which has been split off the tail, has `insert_count` new entries.
+    pub(crate) fn record_leaf(&mut self, low: &[u8], insert_count: usize) {
         self.insert_count += insert_count;
-        self.leaves.add_entries(&leaf.low, insert_count);
-        if self.sample_entry_count.take_if(|count| leaf.entries.len() >= *count).is_some() {
+        self.leaves.add_entries(low, insert_count);
+    }
+
+    /// Returns whether [`RunMeter::sample_spacing`] would use a leaf with `entry_count` entries.
+    pub(crate) fn needs_sample(&self, entry_count: usize) -> bool {
+        self.sample_entry_count.is_some_and(|count| entry_count >= count)
+    }
+
+    /// Measures the spacing of the keys of `leaf`, if a sample has been requested and it is full enough.
+    pub(crate) fn sample_spacing(&mut self, leaf: &Node) {
+        if self.needs_sample(leaf.entries.len()) {
+            self.sample_entry_count = None;
             let sample = f32::from(u8::from(Spacing::measure(leaf, 0) == Spacing::Random));
             let share = self.random_share.get_or_insert(sample);
             *share += (sample - *share) / 8.0;

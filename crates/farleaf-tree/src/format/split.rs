@@ -68,14 +68,6 @@ impl SplitHint {
             Some(range) => index.min(*range.start())..=index.max(range.end() + 1),
         });
     }
-
-    /// Records a removal at `index` that leaves `entry_count` entries.
-    pub(crate) fn record_removal(&mut self, index: usize, entry_count: usize) {
-        let shift =
-            |other: usize| (other - usize::from(other > index)).min(entry_count.saturating_sub(1));
-        self.inserted =
-            self.inserted.take().map(|range| shift(*range.start())..=shift(*range.end()));
-    }
 }
 
 /// The index of the first entry of the upper part, and the fence between the parts.

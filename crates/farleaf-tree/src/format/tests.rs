@@ -10,6 +10,8 @@ use fastrand::Rng;
 
 use super::block::{Block, encode_excerpt};
 use super::checksum::{CHECKSUM_BYTES, compute_checksum};
+use super::cursor::BlockCursor;
+use super::edit::LeafEditor;
 use super::forecast::{Forecast, LeafExtent};
 use super::geometry::{HEADER_BYTES, SlotGeometry};
 use super::image::{Image, Layout, decode_node};
@@ -18,6 +20,7 @@ use super::node::{Child, Node};
 use super::overflow;
 use super::split::{SplitHint, split_node};
 use super::view::View;
+use crate::entries::Edit;
 use crate::entries::{Entries, StoredValue};
 use crate::key::{Probe, interpolate};
 use crate::request::{Bytes, MAX_KEY_BYTES};
@@ -421,8 +424,8 @@ fn a_torn_read_never_joins_a_link_and_blocks_that_do_not_fit() {
 }
 
 #[test]
-fn splices_of_a_growing_run_keep_the_image_whole() {
-    let mut splice_count = 0;
+fn edits_of_a_growing_run_keep_the_image_whole() {
+    let mut edited_count = 0;
     for seed in 0..100 {
         let mut random = Rng::with_seed(seed);
         let create_key = |number: u64| [&[1], &number.to_be_bytes()[..], &[7; 4]].concat();
@@ -441,19 +444,33 @@ fn splices_of_a_growing_run_keep_the_image_whole() {
                 .map(|_| create_key(step * 10 + random.u64(..lateness)))
                 .collect();
             keys.sort();
+            keys.dedup();
+            let mut edits = Vec::new();
             for key in &keys {
-                match leaf.entries.search_key(key) {
-                    Ok(index) => leaf.entries.remove(index..index + 1),
-                    Err(index) => leaf.entries.insert(
-                        index,
-                        key,
-                        StoredValue::from_inline(&[9; 16][..random.usize(15..17)]),
-                    ),
+                let position = leaf.entries.search_key(key);
+                let stored = position.ok().map(|index| leaf.entries.get_stored(index));
+                assert_eq!(BlockCursor::new(&image).find_value(key), stored);
+                let value = Some(StoredValue::from_inline(&[9; 16][..random.usize(15..17)]));
+                let value = value.filter(|_| random.usize(..8) > 4 * usize::from(position.is_ok()));
+                match (position, value) {
+                    (Ok(index), None) => leaf.entries.remove(index..index + 1),
+                    (Ok(index), Some(value)) => leaf.entries.replace_value(index, value),
+                    (Err(index), Some(value)) => leaf.entries.insert(index, key, value),
+                    (Err(_), None) => {}
                 }
+                edits.push(Edit { key, value });
             }
-            let mut difference =
-                image.splice(&KEY, POINTER, &leaf, [&keys[0], &keys[keys.len() - 1]]);
-            splice_count += usize::from(difference.is_some());
+            let mut merged = old.entries.clone();
+            merged.apply_edits(&edits);
+            assert_eq!(merged, leaf.entries);
+            let buffer = &mut Vec::new();
+            let mut editor =
+                LeafEditor { checksum_key: &KEY, pointer: POINTER, max_entries: None, buffer };
+            let mut difference = editor.apply_edits(&mut image, &edits);
+            let expected = if difference.is_some() { &leaf } else { &old };
+            assert_eq!(image.decode_entries(), expected.entries);
+            assert_eq!(image.find_last_key().as_deref(), expected.entries.get_last_key());
+            edited_count += usize::from(difference.is_some());
             if difference.is_none() {
                 let Some(layout) = Layout::plan(&leaf, None) else { break };
                 let new_image = Image::encode(&KEY, POINTER, &leaf, layout);
@@ -474,7 +491,7 @@ fn splices_of_a_growing_run_keep_the_image_whole() {
             }
         }
     }
-    assert!(splice_count > 1000, "splice_count is {splice_count}");
+    assert!(edited_count > 1000, "edited_count is {edited_count}");
 }
 
 #[test]

@@ -3,16 +3,17 @@
 use std::ops::{Deref, DerefMut};
 use std::rc::{Rc, Weak};
 
-use std::time::Duration;
-
-use farleaf_fabric::{Permit, Timestamp};
+use farleaf_fabric::Permit;
 use farleaf_pool::Lock;
 
 use super::state::{LockedNode, NodeLockState};
 use super::{LockOutcome, LockTable};
-use crate::admission::LATE_WRITE_TIME;
-use crate::format::image::Image;
-use crate::format::node::Node;
+use crate::entries::Edit;
+use crate::format::edit::LeafEditor;
+use crate::format::image::{Difference, Image};
+use crate::format::node::{Child, Node};
+use crate::key::Probe;
+use crate::request::Bytes;
 
 /// The exclusive right of one task to use a node.
 pub(crate) struct LocalLatch {
@@ -32,7 +33,7 @@ impl LocalLatch {
         };
         self.table.inbox.expect_contention();
         self.state.history.set(self.table.order.start_history());
-        LockOutcome::Locked(self.attach_lock(LockedNode { lock, node, image }))
+        LockOutcome::Locked(self.attach_lock(LockedNode::new(lock, node, image)))
     }
 
     #[inline]
@@ -58,11 +59,32 @@ impl LocalLatch {
 impl Drop for LocalLatch {
     fn drop(&mut self) {
         self.announce_caching();
+        // Late writes only edit the image. Its entries would double the memory of a held leaf.
+        if let Some(locked) = self.locked.as_mut().filter(|it| it.is_decoded && it.node.level == 0)
+            && !self.state.is_tail()
+        {
+            locked.discard_entries();
+        }
         let parked = self.state.parked.replace(self.locked.take());
         debug_assert!(parked.is_none(), "only the holder of the latch has the locked node");
         self.state.serving_ticket.update(|ticket| ticket.wrapping_add(1));
         self.state.latch_released.notify_all();
         self.table.release_if_unused(&self.state);
+    }
+}
+
+/// The parts of a locked node that are known without its entries.
+pub(crate) struct Outline<'a> {
+    pub(crate) level: u8,
+    pub(crate) low: &'a Bytes,
+    pub(crate) high: &'a Bytes,
+    pub(crate) left: Option<Child>,
+}
+
+impl Outline<'_> {
+    #[inline]
+    pub(crate) fn covers(&self, probe: Probe<'_>) -> bool {
+        probe.is_within(self.low, self.high)
     }
 }
 
@@ -75,13 +97,61 @@ impl Guard {
         &self.0.state
     }
 
-    /// Returns how long ago the keys of this leaf were the newest of their run, up to [`LATE_WRITE_TIME`].
-    pub(crate) fn get_lateness(&self, now: Timestamp) -> Duration {
-        match self.0.state.split_off_at.get() {
-            _ if self.node.is_run_end() => Duration::ZERO,
-            Some(time) => LATE_WRITE_TIME.min(now - time),
-            None => LATE_WRITE_TIME,
-        }
+    #[inline]
+    fn get_locked(&self) -> &LockedNode {
+        self.0.locked.as_ref().expect("a guard has the lock")
+    }
+
+    /// Returns the locked node, whose entries may be missing.
+    #[inline]
+    pub(super) fn get_undecoded(&mut self) -> &mut LockedNode {
+        self.0.locked.as_mut().expect("a guard has the lock")
+    }
+
+    /// Starts loading the state and the locked node into the processor's cache.
+    #[inline]
+    pub(crate) fn prefetch_node(&self) {
+        farleaf_fabric::prefetch(&*self.0.state);
+        farleaf_fabric::prefetch(self.get_locked());
+    }
+
+    #[inline]
+    pub(crate) fn get_lock(&self) -> &Lock {
+        &self.get_locked().lock
+    }
+
+    #[inline]
+    pub(crate) fn get_image(&self) -> &Image {
+        &self.get_locked().image
+    }
+
+    #[inline]
+    pub(crate) fn get_outline(&self) -> Outline<'_> {
+        let Node { level, low, high, left, .. } = &self.get_locked().node;
+        Outline { level: *level, low, high, left: *left }
+    }
+
+    /// Makes the entries of the node available, which a dereference of the guard requires.
+    #[inline]
+    pub(crate) fn decode_entries(&mut self) {
+        self.get_undecoded().decode_entries();
+    }
+
+    /// Applies `edits` to the image of a live leaf as [`LeafEditor::apply_edits`] does. A success discards the
+    /// decoded entries.
+    #[inline]
+    pub(crate) fn edit_blocks(&mut self, edits: &[Edit<'_>]) -> Option<Difference> {
+        let LocalLatch { table, state, locked, .. } = &mut self.0;
+        let locked = locked.as_mut().expect("a guard has the lock");
+        let mut editor = LeafEditor {
+            checksum_key: table.session.get_checksum_key(),
+            pointer: state.pointer,
+            max_entries: table.worker.options.max_node_entries,
+            buffer: &mut table.edit_buffer.borrow_mut(),
+        };
+        let difference = editor.apply_edits(&mut locked.image, edits)?;
+        locked.discard_entries();
+        Some(difference)
     }
 
     /// Discards the changes since the last commit, and returns the node that had them.
@@ -122,14 +192,16 @@ impl Deref for Guard {
 
     #[inline]
     fn deref(&self) -> &LockedNode {
-        self.0.locked.as_ref().expect("a guard has the lock")
+        assert!(self.get_locked().is_decoded, "decode_entries precedes the use of the entries");
+        self.get_locked()
     }
 }
 
 impl DerefMut for Guard {
     #[inline]
     fn deref_mut(&mut self) -> &mut LockedNode {
-        self.0.locked.as_mut().expect("a guard has the lock")
+        assert!(self.get_locked().is_decoded, "decode_entries precedes the use of the entries");
+        self.get_undecoded()
     }
 }
 

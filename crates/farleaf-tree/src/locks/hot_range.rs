@@ -6,9 +6,11 @@ use std::rc::Rc;
 use farleaf_fabric::{LeaseId, Timestamp};
 use farleaf_pool::layout::Pointer;
 
-use super::Guard;
+use super::guard::Outline;
+use super::{Guard, LockedNode};
+use crate::entries::Edit;
 use crate::format::run_meter::RunMeter;
-use crate::format::split::SplitHint;
+use crate::key::{OPEN_RANGE_POSITION, copy_bytes, interpolate};
 
 /// A contended leaf, and the leaves that were split off it.
 pub(crate) struct HotRange {
@@ -38,31 +40,41 @@ impl HotRange {
         })
     }
 
-    /// Counts the `insert_count` inserts of a commit, which `hint` describes, and chooses the order of
-    /// the blocks of a tail.
+    /// Counts the `insert_count` inserts among `edits`, which are about to be applied to the leaf of `guard`, and
+    /// chooses the order of the blocks of a tail.
+    #[inline]
     pub(crate) fn record_inserts(
         guard: &mut Guard,
+        edits: &[Edit<'_>],
         insert_count: usize,
-        hint: &SplitHint,
         now: Timestamp,
     ) {
         let state = guard.get_state().clone();
-        let (Some(inserted), Some(range)) = (&hint.inserted, &mut *state.hot_range.borrow_mut())
-        else {
+        let (1.., Some(range)) = (insert_count, &mut *state.hot_range.borrow_mut()) else { return };
+        let (image, Outline { low, high, .. }) = (guard.get_image(), guard.get_outline());
+        let is_near_low = |key: &[u8]| interpolate(key, low, high) < OPEN_RANGE_POSITION;
+        let newest_key = Some(edits[edits.len() - 1].key)
+            .filter(|key| is_near_low(key))
+            .map(|key| image.find_last_key().unwrap_or_default().max(copy_bytes(key)));
+        let Some(newest_key) = newest_key.filter(|key| is_near_low(key)) else {
+            let mut meter = range.meter.borrow_mut();
+            meter.record_leaf(low, insert_count);
+            if meter.needs_sample(image.get_entry_count()) {
+                guard.decode_entries();
+                meter.sample_spacing(&guard.node);
+            }
             return;
         };
-        let super::LockedNode { node, image, .. } = &mut **guard;
-        if !node.is_run_end() {
-            return range.meter.borrow_mut().record_leaf(node, insert_count);
-        }
         // A split has separated two runs of ascending keys, such as two depots that began in one leaf.
         if range.tail != state.pointer && range.successor.get().is_none() {
             *range = Self::new(state.pointer);
         }
         range.is_established.update(|it| it || Rc::strong_count(range) > 1);
         let mut meter = range.meter.borrow_mut();
+        let changed_count = image.count_entries_from(edits[0].key) + insert_count;
+        meter.record_tail(&newest_key, changed_count, insert_count, now);
+        let LockedNode { node, image, .. } = guard.get_undecoded();
         meter.inherited = image.forecast.take().or(meter.inherited.take());
-        meter.record_tail(node, *inserted.start(), insert_count, now);
         let prefers_reversed =
             |entry_count| meter.prefers_reversed(node.prefers_reversed, entry_count);
         node.prefers_reversed = range.forecast_entry_count.get().is_some_and(prefers_reversed);

@@ -33,7 +33,7 @@ use crate::format::geometry::HEADER_BYTES;
 use crate::format::image::Image;
 use crate::format::node::Node;
 use crate::key::Probe;
-use crate::range_map::RangeMap;
+use crate::range_map::{PREFETCH_GROUP, RangeMap};
 use crate::request::{Bytes, Span};
 use crate::write_order::WriteOrder;
 
@@ -77,6 +77,7 @@ pub(crate) struct LockTable {
     leaf_count: Cell<usize>,
     has_cached: Cell<bool>,
     cached_added: Notify,
+    edit_buffer: RefCell<Vec<u8>>,
 }
 
 deref_to_context!(LockTable);
@@ -98,6 +99,7 @@ impl LockTable {
             leaf_count: Cell::default(),
             has_cached: Cell::default(),
             cached_added: Notify::default(),
+            edit_buffer: RefCell::default(),
         });
         table.spawner.spawn(table.clone().release_idle_nodes());
         table
@@ -123,7 +125,20 @@ impl LockTable {
     pub(crate) fn find_held_leaf(&self, probe: Probe<'_>) -> Option<Rc<NodeLockState>> {
         let leaves = self.leaves.borrow();
         let state = leaves.find(probe)?;
-        (!probe.is_before(&state.span.borrow().as_ref()?.low)).then(|| state.clone())
+        state.starts_below(probe).then(|| state.clone())
+    }
+
+    /// Returns for each of `probes` the only leaf that [`LockTable::find_held_leaf`] can return, which is
+    /// the case if it [starts below](NodeLockState::starts_below) the probe. Their cache misses overlap.
+    #[inline]
+    pub(crate) fn find_candidate_leaves(
+        &self,
+        probes: &[Probe<'_>],
+    ) -> [Option<Rc<NodeLockState>>; PREFETCH_GROUP] {
+        let leaves = self.leaves.borrow();
+        let states = leaves.seek_group(probes).map(|cursor| Some(leaves.get(cursor?)));
+        states.iter().flatten().for_each(|&state| farleaf_fabric::prefetch(&**state));
+        states.map(Option::<&Rc<_>>::cloned)
     }
 
     /// Returns the low fence of the first locked leaf that is right of `probe`.
@@ -169,6 +184,17 @@ impl LockTable {
         let state = entry.insert(Rc::new(NodeLockState::new(pointer))).clone();
         state.next_ticket.set(1);
         Some(LocalLatch { table: self.clone(), state, locked: None, permit: None })
+    }
+
+    /// Returns the guard of a held leaf that no task uses or waits for. Its entries may not be decoded.
+    #[inline]
+    pub(crate) fn try_take_leaf(self: &Rc<Self>, state: &Rc<NodeLockState>) -> Option<Guard> {
+        let is_free = state.next_ticket.get() == state.serving_ticket.get();
+        let locked = (is_free && state.is_held_leaf()).then(|| state.parked.take())??;
+        state.next_ticket.update(|ticket| ticket.wrapping_add(1));
+        farleaf_fabric::prefetch(&*locked);
+        let (table, state) = (self.clone(), state.clone());
+        Some(Guard(LocalLatch { table, state, locked: Some(locked), permit: None }))
     }
 
     /// Returns a latch that has the lock, or else the permit that locking needs.
@@ -233,7 +259,9 @@ impl LockTable {
     ) -> LocalLatch {
         let ticket = state.next_ticket.replace(state.next_ticket.get().wrapping_add(1));
         state.latch_released.wait_until(|| state.serving_ticket.get() == ticket).await;
-        LocalLatch { table: self.clone(), locked: state.parked.take(), state, permit }
+        let mut locked = state.parked.take();
+        locked.iter_mut().for_each(|locked| locked.decode_entries());
+        LocalLatch { table: self.clone(), locked, state, permit }
     }
 
     fn index_leaf(&self, state: &Rc<NodeLockState>, node: &Node) {

@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use farleaf_fabric::{Link, Permit, SeededBug, Ticket};
 use farleaf_pool::table::NodeState;
-use farleaf_pool::{NoWritableNode, Priority, wait_for_reply};
+use farleaf_pool::{NoWritableNode, PendingCommit, Priority, wait_for_reply};
 
 use super::Structure;
 use super::merge::Adoption;
@@ -28,7 +28,6 @@ use crate::locks::{Guard, LockedNode};
 
 /// The buffer of a node is compacted when replaced entries have grown it to this size.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
-const PREFETCHED_ENTRY_COUNT: usize = 160;
 
 /// What a commit knows about the change of its node.
 pub(crate) struct Change<'a> {
@@ -37,8 +36,6 @@ pub(crate) struct Change<'a> {
     /// Whether a value was replaced. Even a shorter one can need a split, which must not use the reserve.
     pub(crate) has_overwrite: bool,
     pub(crate) overflow: OverflowChanges,
-    /// The lowest and the highest key that has changed, if nothing else has.
-    pub(crate) keys: Option<[&'a [u8]; 2]>,
     /// A write that must have been executed before the change is visible.
     pub(crate) prerequisite: Option<Ticket>,
     /// Evaluated after the last wait that precedes the writes.
@@ -75,16 +72,9 @@ impl Structure {
         if !self.fabric.has_bug(SeededBug("bulk-change-keeps-history")) {
             guard.get_state().history.set(self.locks.order.start_history());
         }
-        let (keys, prerequisite, should_cancel) = (None, None, &|| false);
-        let change = Change {
-            hint,
-            priority,
-            has_overwrite: false,
-            overflow,
-            keys,
-            prerequisite,
-            should_cancel,
-        };
+        let (prerequisite, should_cancel) = (None, &|| false);
+        let change =
+            Change { hint, priority, has_overwrite: false, overflow, prerequisite, should_cancel };
         let commit = Box::pin(self.post_commit(guard, change)).await?;
         self.finish_commit(commit.expect("nothing cancels it")).await;
         Ok(())
@@ -107,19 +97,16 @@ impl Structure {
         mut change: Change<'_>,
     ) -> Result<Option<PostedCommit>, NoWritableNode> {
         let mut commit = PostedCommit::default();
-        let spliced =
-            change.keys.filter(|_| change.overflow.is_empty() && !(change.should_cancel)());
-        let difference = match spliced.and_then(|keys| self.splice_leaf(guard, keys)) {
-            Some(difference) => Some(difference),
-            None => match Box::pin(self.encode_node(guard, &mut change, &mut commit)).await {
-                Ok(Some(difference)) => difference,
-                result => {
-                    guard.restore_node();
-                    return result.map(|_| None);
-                }
-            },
+        let difference = match Box::pin(self.encode_node(guard, &mut change, &mut commit)).await {
+            Ok(Some(difference)) => difference,
+            result => {
+                guard.restore_node();
+                return result.map(|_| None);
+            }
         };
-
+        if guard.node.entries.get_byte_count() > MAX_BUFFER_BYTES {
+            guard.node.entries.compact();
+        }
         self.post_difference(guard, difference, change.prerequisite, &mut commit).await;
         // The next commit may claim the same overflow nodes again.
         if !change.overflow.is_empty() {
@@ -129,15 +116,55 @@ impl Structure {
         Ok(Some(commit))
     }
 
-    /// As [`Structure::post_commit`], for a leaf that has not changed.
-    pub(crate) async fn confirm_leaf(
+    /// As [`Structure::post_commit`], for a leaf whose image has been edited by `difference`, or has not changed.
+    pub(crate) async fn post_edit(
         &self,
-        guard: &mut Guard,
+        guard: &Guard,
+        difference: Option<Difference>,
         prerequisite: Option<Ticket>,
     ) -> PostedCommit {
         let mut commit = PostedCommit::default();
-        self.post_difference(guard, None, prerequisite, &mut commit).await;
+        self.post_difference(guard, difference, prerequisite, &mut commit).await;
         commit
+    }
+
+    /// Posts step 2 for the `difference` of the image of `guard`, whose node must be writable.
+    #[inline]
+    pub(crate) fn replicate_difference(
+        &self,
+        guard: &Guard,
+        difference: &mut Difference,
+        prerequisite: Option<Ticket>,
+    ) -> PendingCommit {
+        if self.fabric.has_bug(SeededBug("keep-moved-blocks")) {
+            difference.forget_retirements();
+        }
+        let [backup, _] = self.session.get_replica_links(guard.get_state().pointer.node);
+        self.expedite_if_urgent(guard, backup);
+        let patches = difference.list_patches(guard.get_image());
+        self.session.start_commit(guard.get_lock(), patches, prerequisite)
+    }
+
+    /// Posts step 3 for the same `difference`, and returns the write that makes it visible.
+    #[inline]
+    pub(crate) fn publish_difference(
+        &self,
+        guard: &Guard,
+        difference: &Difference,
+        commit: PendingCommit,
+    ) -> Ticket {
+        let [_, primary] = self.session.get_replica_links(guard.get_state().pointer.node);
+        self.expedite_if_urgent(guard, primary);
+        self.update_statistics(|statistics| statistics.commits += 1);
+        commit.publish(&self.session, guard.get_lock(), difference.list_patches(guard.get_image()))
+    }
+
+    /// Other workers wait for a contended leaf, and readers for a downlink, so those skip the pace.
+    #[inline]
+    fn expedite_if_urgent(&self, guard: &Guard, link: &Link) {
+        if guard.get_outline().level > 0 || guard.get_state().is_cached(self.fabric.get_time()) {
+            link.expedite();
+        }
     }
 
     /// Waits until `commit` is published, and starts step 4.
@@ -161,15 +188,6 @@ impl Structure {
         {
             guard.get_state().needs_compaction.set(true);
         }
-    }
-
-    /// Returns what to write for a leaf that has changed only between two keys, if its layout holds.
-    fn splice_leaf(&self, guard: &mut Guard, keys: [&[u8]; 2]) -> Option<Difference> {
-        let pointer = guard.get_state().pointer;
-        let LockedNode { node, image, .. } = &mut **guard;
-        let fits = self.worker.options.max_node_entries.is_none_or(|max| node.entries.len() <= max);
-        (fits && !image.has_retired_block)
-            .then(|| image.splice(self.session.get_checksum_key(), pointer, node, keys))?
     }
 
     /// Replaces `guard.image` and runs step 1. Returns what to write, or `None` after a cancellation.
@@ -218,7 +236,6 @@ impl Structure {
             self.fabric.count_event("commit_refused_without_backup");
             return Err(NoWritableNode);
         }
-        guard.node.entries.prefetch_newest(PREFETCHED_ENTRY_COUNT);
         farleaf_fabric::prefetch(&guard.image.bytes[..]);
         let has_grown = change.priority != Priority::Structure || change.hint.inserted.is_some();
         let mut layout = Layout::plan(&guard.node, self.worker.options.max_node_entries);
@@ -261,7 +278,7 @@ impl Structure {
         // A split can leave a tail empty.
         let is_run_end = source.node.is_run_end() || source.node.entries.is_empty();
         for NewNode { spare, node, image, permit } in new_nodes {
-            let locked = LockedNode { lock: spare.lock, node, image };
+            let locked = LockedNode::new(spare.lock, node, image);
             let guard = self.locks.add_new_node(spare.pointer, locked).await;
             guard.get_state().inherit_state(source.get_state(), is_run_end, self.fabric.get_time());
             guards.push((guard, permit));
@@ -272,22 +289,21 @@ impl Structure {
         guards
     }
 
-    /// Writes the part of `guard.image` that has changed to the backup, and posts it to the primary.
-    /// Other workers wait for a contended leaf, and readers for a downlink, so those skip the pace.
+    /// Runs step 2 and posts step 3. Without a `difference`, it proves that the lock was held.
     async fn post_difference(
         &self,
-        guard: &mut Guard,
+        guard: &Guard,
         difference: Option<Difference>,
         prerequisite: Option<Ticket>,
         commit: &mut PostedCommit,
     ) {
         let (session, pointer) = (&self.session, guard.get_state().pointer);
-        let is_urgent = guard.node.level > 0 || guard.get_state().is_cached(self.fabric.get_time());
-        let [backup, primary] = session.get_replica_links(pointer.node);
-        let expedite = |link: &Link| _ = is_urgent.then(|| link.expedite());
         let Some(mut difference) = difference else {
-            [backup, primary].into_iter().for_each(expedite);
-            session.confirm_lock(&guard.lock).await;
+            session
+                .get_replica_links(pointer.node)
+                .into_iter()
+                .for_each(|link| self.expedite_if_urgent(guard, link));
+            session.confirm_lock(guard.get_lock()).await;
             commit.frame_count += 1;
             // Writes that cancel out change no block, but their answers show each other's effects.
             return wait_for_write(prerequisite).await;
@@ -295,28 +311,17 @@ impl Structure {
         commit.forecast.as_ref().inspect(|forecast| {
             difference.add_forecast(self.session.get_checksum_key(), pointer, forecast)
         });
-        if self.fabric.has_bug(SeededBug("keep-moved-blocks")) {
-            difference.forget_retirements();
-        }
         session.wait_until_writable(pointer.node).await;
-        expedite(backup);
-        let patches = || difference.list_patches(&guard.image);
-        let pending = session.start_commit(&guard.lock, patches(), prerequisite);
+        let pending = self.replicate_difference(guard, &mut difference, prerequisite);
         pending.wait_for_replication().await;
-        expedite(primary);
-        let publication = pending.publish(session, &guard.lock, patches());
+        let publication = self.publish_difference(guard, &difference, pending);
         commit.frame_count += 2;
-        if guard.node.level == 0 {
+        if guard.get_outline().level == 0 {
             commit.publication = Some(publication);
         } else {
             wait_for_reply(publication).await;
-
             self.worker.cache.borrow_mut().insert_written(pointer, &guard.image, &difference);
         }
-        if guard.node.entries.get_byte_count() > MAX_BUFFER_BYTES {
-            guard.node.entries.compact();
-        }
-        self.update_statistics(|statistics| statistics.commits += 1);
     }
 }
 

@@ -157,7 +157,7 @@ impl Forecaster {
         let plan = run.plan.as_ref()?;
         let parts = split_at_fences(tail, &fences, plan.get_capacity().geometry, max_entries);
         meter.request_sample(plan.get_leaf_entry_count());
-        meter.record_leaf(&parts[0].0, 0);
+        meter.sample_spacing(&parts[0].0);
         let has_nodes = plan.get_pointer(fences.len() - 1).is_some();
         if !has_nodes && plan.has_begun() {
             self.end_plan(run);

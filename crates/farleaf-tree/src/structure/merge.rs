@@ -147,7 +147,6 @@ impl Structure {
             priority: Priority::Structure,
             has_overwrite: false,
             overflow: Default::default(),
-            keys: None,
             prerequisite: None,
             should_cancel: &|| false,
         };

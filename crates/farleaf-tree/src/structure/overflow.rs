@@ -25,7 +25,7 @@ pub(crate) struct OverflowChanges {
 
 impl OverflowChanges {
     #[inline]
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.linked.is_empty() && self.unlinked.is_empty()
     }
 

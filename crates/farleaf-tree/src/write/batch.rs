@@ -1,4 +1,4 @@
-//! One batch of operations on a locked leaf: it is applied, committed and answered together.
+//! One batch of operations on a locked leaf: it is evaluated, committed and answered together.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -6,20 +6,43 @@ use std::time::Duration;
 use farleaf_fabric::{SeededBug, Ticket, Timestamp};
 use farleaf_pool::{Inbox, NoWritableNode, Priority};
 
-use super::mutation::LeafChanges;
+use super::evaluation::{Evaluation, LeafChanges};
+use super::large_values::{LargeValues, Reference};
 use crate::context::{Context, deref_to_context};
 use crate::delegation::{ParkedWrites, Responder};
-use crate::key::compare_keys;
+use crate::entries::Edit;
+use crate::format::image::Difference;
+use crate::format::split::SplitHint;
 use crate::locks::{Guard, HotRange};
 use crate::operation::{Operation, OperationResult};
 use crate::structure::{Change, PostedCommit, Structure};
 
-/// The operations of a commit that has been posted, with their results.
+/// Operations that have been evaluated, and their results.
 #[must_use]
-pub(super) struct PostedBatch {
-    commit: PostedCommit,
+pub(super) struct Batch {
     operations: Vec<Operation>,
     results: Vec<OperationResult>,
+    remote_count: usize,
+    /// The entries of the leaf before the batch, if that removes any.
+    initial_count: Option<usize>,
+}
+
+impl Batch {
+    #[inline]
+    pub(super) fn is_answered(&self) -> bool {
+        self.operations.is_empty()
+    }
+}
+
+/// Where the edits of a batch are, until they are committed.
+#[must_use]
+pub(super) enum Staging {
+    /// In the image of the leaf, whose blocks had room.
+    Blocks(Difference),
+    /// In the entries of the leaf, which needs a new layout or a split.
+    Entries(SplitHint, LeafChanges),
+    /// There are none.
+    Unchanged,
 }
 
 /// The reason why a batch was not committed. It keeps its operations, and the leaf is unchanged.
@@ -40,86 +63,179 @@ pub(super) struct BatchCommitter {
 deref_to_context!(BatchCommitter);
 
 impl BatchCommitter {
-    /// Applies `operations`, which `guard` covers and which left their queue at `taken_at`, and posts
-    /// their commit. The guard may then be dropped. [`BatchCommitter::finish_batch`] must follow.
-    pub(super) async fn post_batch(
+    /// Evaluates `operations`, which `guard` covers, and applies their edits to the local copy of the leaf.
+    /// `transfers` are their large values, if they have needed any.
+    #[inline]
+    pub(super) fn stage_batch(
         &self,
         guard: &mut Guard,
         mut operations: Vec<Operation>,
-        taken_at: Timestamp,
-    ) -> Result<PostedBatch, BatchError> {
-        operations.retain(|operation| operation.set_may_apply(self, operation.is_write()));
-        debug_assert!(
-            operations.iter().all(|it| guard.node.covers(it.action.get_probe()))
-                && !guard.node.is_frozen,
-            "a batch is applied to the live leaf of its keys"
-        );
-        let (initial_count, mut changes) = (guard.node.entries.len(), LeafChanges::default());
-        let results = self.apply_operations(guard, &mut operations, &mut changes).await;
+        transfers: Option<(Vec<Reference>, LargeValues)>,
+    ) -> (Batch, Staging) {
+        // A commit that has waited for a transfer may have to be cancelled, which an edited image cannot be.
+        let may_edit_blocks = transfers.is_none();
+        let (references, large_values) = transfers.unwrap_or_default();
+        let mut evaluation = Evaluation::default();
+        let mut results =
+            self.evaluate_batch(guard, &operations, (&references, &large_values), &mut evaluation);
+        let Evaluation { edits, changes, regrouping, .. } = &mut evaluation;
+        HotRange::record_inserts(guard, edits, changes.insert_count, self.fabric.get_time());
+        let initial_count = changes.has_shrunk.then(|| guard.get_image().get_entry_count());
+        let staging = stage_edits(guard, edits, std::mem::take(changes), may_edit_blocks);
+        let regrouping = std::mem::take(regrouping);
+        drop(evaluation);
+        self.regroup_batch(&mut operations, &mut results, regrouping);
+        let remote_count = self.record_senders(guard, &operations);
+        (Batch { operations, results, remote_count, initial_count }, staging)
+    }
+
+    /// Records who writes to the leaf, and returns how many of `operations` are remote. A write that is parked
+    /// or declined does not count, or a handoff would lead to the next one.
+    #[inline]
+    fn record_senders(&self, guard: &Guard, operations: &[Operation]) -> usize {
         let now = self.fabric.get_time();
-        HotRange::record_inserts(guard, changes.insert_count, &changes.hint, now);
         let remote_count = operations.iter().filter(|operation| operation.is_remote()).count();
         if guard.get_state().is_cached(now) {
-            self.record_lateness(&operations, guard.get_lateness(now));
+            self.record_lateness(operations, guard.get_state().get_lateness(now));
         }
-        // A write that is parked or declined does not count, or a handoff would lead to the next one.
         if let Some(range) = &*guard.get_state().hot_range.borrow() {
             let local_count = operations.len() - remote_count;
             range.operation_counts.update(|[local, remote]| {
                 [local + local_count as u32, remote + remote_count as u32]
             });
         }
-        // The answers follow the commit on its connection if the mailbox is on its primary.
-        let is_at_home = self.session.get_primary_index(guard.get_state().pointer.node)
-            == self.session.directory.get_own_home();
-        let keys = find_changed_keys(&operations, &results);
-        let is_ordered = is_at_home && keys.is_some();
+        remote_count
+    }
+
+    /// Stages `operations`, which left their queue at `taken_at`, after the transfers of their large values,
+    /// and posts their commit. The guard may then be dropped. [`BatchCommitter::finish_batch`] must follow.
+    pub(super) async fn post_operations(
+        &self,
+        guard: &mut Guard,
+        operations: Vec<Operation>,
+        taken_at: Timestamp,
+    ) -> Result<(Batch, PostedCommit), BatchError> {
+        let transfers = self.transfer_large_values(guard, &operations).await;
+        let (batch, staging) = self.stage_batch(guard, operations, transfers);
+        self.post_batch(guard, batch, staging, taken_at).await
+    }
+
+    /// As [`BatchCommitter::post_operations`], for a batch that has been staged.
+    pub(super) async fn post_batch(
+        &self,
+        guard: &mut Guard,
+        mut batch: Batch,
+        staging: Staging,
+        taken_at: Timestamp,
+    ) -> Result<(Batch, PostedCommit), BatchError> {
         let prerequisite =
-            (remote_count > 0 && !is_ordered).then(|| self.get_offset_write()).flatten();
+            self.get_prerequisite(guard, &batch, !matches!(staging, Staging::Unchanged));
         // No operation was stale at `taken_at`, so only a wait needs this check.
         let should_cancel = &|| {
             self.fabric.get_time() > taken_at
-                && operations.iter().any(|it| self.responder.is_expired(it))
+                && batch.operations.iter().any(|it| self.responder.is_expired(it))
         };
-        let commit = if keys.is_some() || guard.image.has_retired_block {
-            let priority = if changes.has_grown { Priority::Growth } else { Priority::Structure };
-            let (hint, overflow) = (&changes.hint, changes.overflow);
-            let change = Change {
-                hint,
-                priority,
-                has_overwrite: changes.has_overwrite,
-                overflow,
-                keys,
-                prerequisite,
-                should_cancel,
-            };
-            self.structure.post_commit(guard, change).await
-        } else if operations.is_empty() {
-            Ok(Some(PostedCommit::default()))
-        } else {
-            Ok(Some(self.structure.confirm_leaf(guard, prerequisite).await))
+        let commit = match staging {
+            Staging::Unchanged if batch.operations.is_empty() => Ok(Some(PostedCommit::default())),
+            Staging::Unchanged => {
+                Ok(Some(self.structure.post_edit(guard, None, prerequisite).await))
+            }
+            Staging::Blocks(difference) => {
+                Ok(Some(self.structure.post_edit(guard, Some(difference), prerequisite).await))
+            }
+            Staging::Entries(hint, LeafChanges { has_grown, has_overwrite, overflow, .. }) => {
+                let priority = if has_grown { Priority::Growth } else { Priority::Structure };
+                let change = Change {
+                    hint: &hint,
+                    priority,
+                    has_overwrite,
+                    overflow,
+                    prerequisite,
+                    should_cancel,
+                };
+                self.structure.post_commit(guard, change).await
+            }
         };
         let Ok(Some(commit)) = commit else {
-            operations.retain(|operation| operation.set_may_apply(self, false));
+            batch.operations.retain(|operation| operation.set_may_apply(self, false));
             return Err(match commit {
-                Ok(_) => BatchError::Cancelled(operations),
-                Err(NoWritableNode) => BatchError::NoWritableNode(operations),
+                Ok(_) => BatchError::Cancelled(batch.operations),
+                Err(NoWritableNode) => BatchError::NoWritableNode(batch.operations),
             });
         };
-        if changes.has_shrunk {
+        self.record_publication(
+            guard,
+            &mut batch,
+            commit.publication.is_some(),
+            commit.frame_count,
+        );
+        Ok((batch, commit))
+    }
+
+    /// Returns whether the answers follow a commit of the leaf on its connection.
+    #[inline]
+    fn is_at_home(&self, guard: &Guard) -> bool {
+        self.session.get_primary_index(guard.get_state().pointer.node)
+            == self.session.directory.get_own_home()
+    }
+
+    /// Returns the write that the commit of `batch` must wait for, unless it follows that on its connection.
+    #[inline]
+    pub(super) fn get_prerequisite(
+        &self,
+        guard: &Guard,
+        batch: &Batch,
+        has_edits: bool,
+    ) -> Option<Ticket> {
+        let is_ordered = has_edits && self.is_at_home(guard);
+        (batch.remote_count > 0 && !is_ordered).then(|| self.get_offset_write()).flatten()
+    }
+
+    /// Follows the last write of the commit of `batch`, which took `frame_count` frames. If that write
+    /// `is_in_flight` to the home of this worker, the remote operations are answered behind it.
+    #[inline]
+    pub(super) fn record_publication(
+        &self,
+        guard: &mut Guard,
+        batch: &mut Batch,
+        is_in_flight: bool,
+        frame_count: u32,
+    ) {
+        if let Some(initial_count) = batch.initial_count {
+            guard.decode_entries();
             self.structure.note_shrinkage(guard, initial_count);
         }
-        let is_answered_now = commit.publication.is_some()
-            && (is_at_home || self.fabric.has_bug(SeededBug("answer-before-publication")));
-        let frame_count = commit.frame_count + u32::from(!is_answered_now);
-        self.update_statistics(|it| {
-            it.delegated_frames += u64::from(frame_count) * remote_count as u64
-        });
-        let mut batch = PostedBatch { commit, operations, results };
-        if is_answered_now {
-            self.answer_remote_operations(&mut batch);
+        let is_answered_now = is_in_flight
+            && (self.is_at_home(guard)
+                || self.fabric.has_bug(SeededBug("answer-before-publication")));
+        let frame_count = u64::from(frame_count) + u64::from(!is_answered_now);
+        self.update_statistics(|it| it.delegated_frames += frame_count * batch.remote_count as u64);
+        if is_answered_now && batch.remote_count > 0 {
+            let (operations, results) =
+                (std::mem::take(&mut batch.operations), std::mem::take(&mut batch.results));
+            for (operation, result) in operations.into_iter().zip(results) {
+                if operation.is_remote() {
+                    self.responder.deliver_result(operation.origin, result);
+                } else {
+                    batch.operations.push(operation);
+                    batch.results.push(result);
+                }
+            }
         }
-        Ok(batch)
+    }
+
+    /// Waits until `commit` is published, and delivers the remaining results of `batch`.
+    pub(super) async fn finish_batch(&self, (batch, commit): (Batch, PostedCommit)) {
+        self.structure.finish_commit(commit).await;
+        self.deliver_results(batch);
+    }
+
+    /// Delivers the remaining results of `batch`, whose commit is published.
+    #[inline]
+    pub(super) fn deliver_results(&self, Batch { operations, results, .. }: Batch) {
+        for (operation, result) in operations.into_iter().zip(results) {
+            self.responder.deliver_result(operation.origin, result);
+        }
     }
 
     /// Tells the [`Lockstep`](crate::lockstep::Lockstep) of the worker of each operation about `lateness`.
@@ -137,29 +253,6 @@ impl BatchCommitter {
         }
     }
 
-    /// Waits until the commit is published, and delivers the remaining results.
-    pub(super) async fn finish_batch(
-        &self,
-        PostedBatch { commit, operations, results }: PostedBatch,
-    ) {
-        self.structure.finish_commit(commit).await;
-        for (operation, result) in operations.into_iter().zip(results) {
-            self.responder.deliver_result(operation.origin, result);
-        }
-    }
-
-    fn answer_remote_operations(&self, batch: &mut PostedBatch) {
-        let operations = std::mem::take(&mut batch.operations);
-        for (operation, result) in operations.into_iter().zip(std::mem::take(&mut batch.results)) {
-            if operation.is_remote() {
-                self.responder.deliver_result(operation.origin, result);
-            } else {
-                batch.operations.push(operation);
-                batch.results.push(result);
-            }
-        }
-    }
-
     /// Returns the write of the consumed offset. Until it is stored no effect of a delegated write may
     /// be visible, since its sender runs it again if this worker fails.
     fn get_offset_write(&self) -> Option<Ticket> {
@@ -169,20 +262,24 @@ impl BatchCommitter {
     }
 }
 
-/// Returns the lowest and the highest key of the writes that were applied.
-fn find_changed_keys<'a>(
-    operations: &'a [Operation],
-    results: &[OperationResult],
-) -> Option<[&'a [u8]; 2]> {
-    let applied = operations
-        .iter()
-        .zip(results)
-        .filter(|(_, result)| matches!(result, OperationResult::Written { applied: true, .. }));
-    let keys = applied.map(|(operation, _)| [operation.action.get_probe().key; 2]);
-    keys.reduce(|[first, last], [key, _]| {
-        [
-            if compare_keys(key, first).is_lt() { key } else { first },
-            if compare_keys(key, last).is_gt() { key } else { last },
-        ]
-    })
+/// Applies `edits` to the local copy of a leaf: to its blocks if they have room, and otherwise to its entries.
+#[inline]
+fn stage_edits(
+    guard: &mut Guard,
+    edits: &[Edit<'_>],
+    changes: LeafChanges,
+    may_edit_blocks: bool,
+) -> Staging {
+    if edits.is_empty() && !guard.get_image().has_retired_block {
+        Staging::Unchanged
+    } else if may_edit_blocks
+        && changes.overflow.is_empty()
+        && let Some(difference) = guard.edit_blocks(edits)
+    {
+        Staging::Blocks(difference)
+    } else {
+        guard.decode_entries();
+        let inserted = guard.node.entries.apply_edits(edits);
+        Staging::Entries(SplitHint { inserted, ..SplitHint::default() }, changes)
+    }
 }

@@ -15,9 +15,9 @@ use farleaf_pool::{Lock, PendingCommit, PostedLock, is_lock_cached};
 use smallvec::SmallVec;
 
 use super::combiner::Combiner;
-use super::mutation::{Effect, LeafChanges, apply_mutation};
+use super::mutation::{Effect, apply_mutation};
 use crate::context::{Context, deref_to_context};
-use crate::entries::StoredValue;
+use crate::entries::{Edit, StoredValue};
 use crate::format::geometry::HEADER_BYTES;
 use crate::format::image::decode_node;
 use crate::format::leaf_part::{LeafPart, PartDifference};
@@ -402,7 +402,7 @@ fn edit_blocks(
         return Some((result, None));
     }
     let value = effect.get_value().map(StoredValue::from_inline);
-    LeafChanges::default().store_value(&mut part.node, position, &write.key, value);
+    part.node.entries.apply_edits(&[Edit { key: &write.key, value }]);
     let difference = part.encode(view.checksum_key).or_else(|| part.encode_with_neighbors(view))?;
     let min_bytes = part.get_max_bytes() as f32 * MIN_BLOCK_FILL;
     (value.is_some() || difference.get_byte_count() as f32 >= min_bytes)

@@ -1,25 +1,43 @@
 //! Combining: everything that is queued for a leaf becomes one commit.
 //!
 //! The commits of contended leaves start together, after each poll of the mailbox, so that they share
-//! their frames. Any other commit starts at once.
+//! their frames. Any other commit starts at once. One task starts all of them, and those that only edit blocks
+//! of a held leaf go straight to the [`CommitPipeline`]. A commit gets a task of its own only to wait for a lock,
+//! a shard, large values or new nodes.
 
 use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
 use std::rc::Rc;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use farleaf_fabric::{Purpose, Semaphore};
+use farleaf_fabric::{Purpose, Semaphore, Timestamp};
+use smallvec::SmallVec;
 
-use super::batch::{BatchCommitter, BatchError, PostedBatch};
+use super::batch::{Batch, BatchCommitter, BatchError, Staging};
 use super::contention::ContentionPredictor;
+use super::large_values::needs_transfer;
 use super::locking::LeafLocker;
+use super::pipeline::CommitPipeline;
 use super::queues::{LeafQueue, LeafQueues};
 use crate::context::{Context, deref_to_context};
 use crate::delegation::Delegator;
 use crate::locks::{Guard, HotRange, NodeLockState};
 use crate::operation::Operation;
-use crate::structure::Structure;
+use crate::range_map::PREFETCH_GROUP;
+use crate::structure::{PostedCommit, Structure};
 
-const PREFETCHED_ENTRY_COUNT: usize = 20;
+/// The blocks of this many operations of a leaf are prefetched.
+const PREFETCHED_OPERATION_COUNT: usize = 6;
+
+/// One use of a leaf by its queue.
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    /// When its operations left the queue.
+    taken_at: Timestamp,
+    /// The cycle in which it has taken the whole queue, if it has.
+    cycle: Option<u64>,
+}
 
 pub(super) struct Combiner {
     context: Rc<Context>,
@@ -27,9 +45,13 @@ pub(super) struct Combiner {
     pub(super) queues: Rc<LeafQueues>,
     pub(super) locker: LeafLocker,
     pub(super) committer: BatchCommitter,
-    /// The leaves whose commits start with the next cycle.
+    pipeline: CommitPipeline,
+    /// The leaves whose commits start with the next cycle, and those whose commits start now.
     due_leaves: RefCell<Vec<Rc<NodeLockState>>>,
+    ready_leaves: RefCell<Vec<Rc<NodeLockState>>>,
     cycle_count: Cell<u64>,
+    /// Of [`Combiner::run_commits`], while that waits.
+    waker: Cell<Option<Waker>>,
     /// Lets one refused write per poll be followed by the next one.
     pub(super) refusal_permit: Rc<Semaphore>,
 }
@@ -37,7 +59,7 @@ pub(super) struct Combiner {
 deref_to_context!(Combiner);
 
 impl Combiner {
-    pub(super) fn new(committer: BatchCommitter, delegator: Rc<Delegator>) -> Rc<Self> {
+    pub(super) fn start(committer: BatchCommitter, delegator: Rc<Delegator>) -> Rc<Self> {
         let BatchCommitter { context, structure, responder, .. } = &committer;
         let queues = LeafQueues::new(context.clone(), structure.locks.clone(), responder.clone());
         let locker = LeafLocker {
@@ -48,31 +70,33 @@ impl Combiner {
             responder: responder.clone(),
             contention: ContentionPredictor::new(context.clone(), queues.clone()),
         };
-        Rc::new(Self {
+        let combiner = Rc::new(Self {
             context: context.clone(),
             structure: structure.clone(),
+            pipeline: CommitPipeline::new(context.session.get_member_count()),
             queues,
             locker,
             committer,
             due_leaves: RefCell::default(),
+            ready_leaves: RefCell::default(),
             cycle_count: Cell::default(),
+            waker: Cell::default(),
             refusal_permit: Semaphore::new(1),
-        })
+        });
+        combiner.spawner.spawn(Purpose::Commit.instrument(combiner.clone().run_commits()));
+        combiner
     }
 
     /// Adds `operation` to the next commit of the leaf of `state`.
     #[inline]
-    pub(super) fn enqueue_operation(
-        self: &Rc<Self>,
-        state: &Rc<NodeLockState>,
-        operation: Operation,
-    ) {
+    pub(super) fn enqueue_operation(&self, state: &Rc<NodeLockState>, operation: Operation) {
         if self.queues.add_operation(state, operation) {
             self.schedule_commit(state.clone(), false);
         }
     }
 
-    fn schedule_commit(self: &Rc<Self>, state: Rc<NodeLockState>, is_overdue: bool) {
+    #[inline]
+    fn schedule_commit(&self, state: Rc<NodeLockState>, is_overdue: bool) {
         if !is_overdue
             && state.is_cached(self.fabric.get_time())
             && !self.structure.admission.get_commit_cycle().is_zero()
@@ -80,32 +104,114 @@ impl Combiner {
             self.committer.inbox.expect_requests();
             return self.due_leaves.borrow_mut().push(state);
         }
-        self.spawner.spawn(Purpose::Commit.instrument(self.clone().run_commit_task(state)));
+        self.ready_leaves.borrow_mut().push(state);
+        self.wake_task();
     }
 
     /// Starts the commits of the contended leaves.
-    pub(super) fn start_cycle(self: &Rc<Self>) {
+    pub(super) fn start_cycle(&self) {
         self.cycle_count.update(|count| count + 1);
-        self.due_leaves.borrow_mut().drain(..).for_each(|state| self.schedule_commit(state, true));
-    }
-
-    /// Locks the leaf of `state` and commits its queue once.
-    async fn run_commit_task(self: Rc<Self>, state: Rc<NodeLockState>) {
-        let (guard, cycle) = (self.locker.lock_leaf(&state).await, self.cycle_count.get());
-        let (mut batch, mut is_complete) = (None, true);
-        if let Some(mut guard) = guard {
-            (batch, is_complete) = self.commit_queue(&mut guard).await;
-        }
-        if !self.queues.remove_if_empty(&state) {
-            self.schedule_commit(state, !is_complete || self.cycle_count.get() != cycle);
-        }
-        if let Some(batch) = batch {
-            self.committer.finish_batch(batch).await;
+        if !self.due_leaves.borrow().is_empty() {
+            self.ready_leaves.borrow_mut().append(&mut self.due_leaves.borrow_mut());
+            self.wake_task();
         }
     }
 
-    /// Returns as many of the queued operations as one commit takes, and whether those are all.
-    fn take_batch(&self, state: &NodeLockState) -> (Vec<Operation>, bool) {
+    #[inline]
+    fn wake_task(&self) {
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// Advances the pipeline, and starts the commits of the ready leaves.
+    async fn run_commits(self: Rc<Self>) {
+        let mut leaves = Vec::new();
+        poll_fn(|context| {
+            self.waker.take();
+            loop {
+                let end_turn = |state, turn| self.end_turn(state, Some(turn));
+                self.pipeline.publish_commits(&self.committer, context, end_turn);
+                self.pipeline.answer_commits(&self.committer, context);
+                std::mem::swap(&mut leaves, &mut *self.ready_leaves.borrow_mut());
+                if leaves.is_empty() {
+                    self.waker.set(Some(context.waker().clone()));
+                    return Poll::Pending;
+                }
+                leaves.chunks(PREFETCH_GROUP).for_each(|group| self.start_commits(group));
+                leaves.clear();
+            }
+        })
+        .await
+    }
+
+    /// Starts the commits of `leaves`. Each pass prefetches what the next one needs of all of them.
+    fn start_commits(self: &Rc<Self>, leaves: &[Rc<NodeLockState>]) {
+        let mut guards = SmallVec::<[Guard; PREFETCH_GROUP]>::new();
+        for state in leaves {
+            match self.locker.try_take_leaf(state) {
+                Some(guard) => guards.push(guard),
+                None => self.spawn_task(self.clone().lock_and_commit(state.clone())),
+            }
+        }
+        guards.iter().for_each(|guard| guard.get_image().prefetch_fences());
+        for guard in &guards {
+            self.queues.with_queue(guard.get_state(), |LeafQueue { operations, .. }| {
+                let keys = operations.iter().map(|it| it.action.get_probe().key);
+                keys.take(PREFETCHED_OPERATION_COUNT)
+                    .for_each(|key| guard.get_image().prefetch_block(key));
+            });
+        }
+        guards.into_iter().for_each(|guard| self.commit_queue(guard));
+    }
+
+    fn spawn_task(&self, task: impl Future<Output = ()> + 'static) {
+        self.spawner.spawn(Purpose::Commit.instrument(task));
+    }
+
+    async fn lock_and_commit(self: Rc<Self>, state: Rc<NodeLockState>) {
+        let Some(guard) = self.locker.lock_leaf(&state).await else {
+            return self.end_turn(state, None);
+        };
+        if self.queues.has_write(&state) {
+            // Operations that time out during this wait are still reported as not applied.
+            self.session.wait_until_writable(state.pointer.node).await;
+        }
+        self.commit_queue(guard);
+        self.wake_task();
+    }
+
+    /// Starts one commit for the queue of `guard`, whose leaf is writable if that has a write.
+    fn commit_queue(self: &Rc<Self>, mut guard: Guard) {
+        let (mut operations, turn) = self.take_batch(guard.get_state());
+        self.queues.retain_applicable(&guard, &mut operations);
+        self.cache_if_contended(&mut guard, &operations);
+        if needs_transfer(&guard, &operations) {
+            let combiner = self.clone();
+            return self.spawn_task(async move {
+                let posted =
+                    combiner.committer.post_operations(&mut guard, operations, turn.taken_at).await;
+                combiner.finish_commit(guard, posted, turn).await;
+            });
+        }
+        match self.committer.stage_batch(&mut guard, operations, None) {
+            (batch, Staging::Blocks(difference)) => {
+                self.pipeline.start_commit(&self.committer, guard, difference, batch, turn)
+            }
+            (batch, staging) => {
+                let combiner = self.clone();
+                self.spawn_task(async move {
+                    let posted = combiner
+                        .committer
+                        .post_batch(&mut guard, batch, staging, turn.taken_at)
+                        .await;
+                    combiner.finish_commit(guard, posted, turn).await;
+                });
+            }
+        }
+    }
+
+    /// Removes as many of the queued operations as one commit takes.
+    #[inline]
+    fn take_batch(&self, state: &NodeLockState) -> (Vec<Operation>, Turn) {
         let mut budget = self.structure.admission.get_commit_budget();
         let fits = |operation: &&Operation| {
             operation.get_write().is_none_or(|it| {
@@ -115,48 +221,64 @@ impl Combiner {
         self.queues.with_queue(state, |LeafQueue { operations, failed_attempt, .. }| {
             *failed_attempt = None;
             let count = operations.iter().take_while(fits).count();
-            match count == operations.len() {
-                true => (std::mem::take(operations), true),
-                false => (operations.drain(..count).collect(), false),
-            }
+            let cycle = (count == operations.len()).then(|| self.cycle_count.get());
+            let batch = match cycle {
+                Some(_) => std::mem::take(operations),
+                None => operations.drain(..count).collect(),
+            };
+            (batch, Turn { taken_at: self.fabric.get_time(), cycle })
         })
     }
 
-    /// Posts one commit. Also returns whether it has taken the whole queue.
-    async fn commit_queue(&self, guard: &mut Guard) -> (Option<PostedBatch>, bool) {
-        let state = guard.get_state().clone();
-        if self.queues.has_write(&state) {
-            // Operations that time out during this wait are still reported as not applied.
-            self.session.wait_until_writable(state.pointer.node).await;
-        }
-        // A late write can be anywhere in its leaf.
-        let entries = &guard.node.entries;
-        entries.prefetch_newest(if state.is_tail() {
-            PREFETCHED_ENTRY_COUNT
-        } else {
-            entries.len()
-        });
-        let ((mut operations, is_complete), now) =
-            (self.take_batch(&state), self.fabric.get_time());
-        self.queues.retain_applicable(&guard.node, &mut operations);
+    /// Keeps the leaf locked after the commit of `operations`, if more are likely to follow.
+    #[inline]
+    fn cache_if_contended(&self, guard: &mut Guard, operations: &[Operation]) {
         if operations.len() > 1
             || operations.iter().any(Operation::is_remote)
-            || state.is_cached(now)
-            || self.locker.contention.expects_other_writers(guard, &operations)
+            || guard.get_state().is_cached(self.fabric.get_time())
+            || self.locker.contention.expects_other_writers(guard, operations)
         {
-            self.structure.locks.cache_lock(&state, Duration::ZERO);
-            guard.announce_caching();
+            let state = guard.get_state();
+            self.structure.locks.cache_lock(state, Duration::ZERO);
             state.hot_range.borrow_mut().get_or_insert_with(|| HotRange::new(state.pointer));
+            guard.announce_caching();
         }
-        match self.committer.post_batch(guard, operations, now).await {
-            Ok(batch) => return (Some(batch), is_complete),
+    }
+
+    /// Ends the turn of a commit that has had a task, and answers its operations.
+    async fn finish_commit(
+        &self,
+        mut guard: Guard,
+        posted: Result<(Batch, PostedCommit), BatchError>,
+        turn: Turn,
+    ) {
+        let state = guard.get_state().clone();
+        match posted {
+            Ok(posted) => {
+                drop(guard);
+                self.end_turn(state, Some(turn));
+                return self.committer.finish_batch(posted).await;
+            }
             Err(BatchError::Cancelled(operations)) => {
                 self.queues.requeue_operations(&state, operations)
             }
             Err(BatchError::NoWritableNode(operations)) => {
-                Box::pin(self.commit_singly(guard, operations)).await
+                Box::pin(self.commit_singly(&mut guard, operations)).await
             }
         }
-        (None, false)
+        drop(guard);
+        self.end_turn(state, None);
+    }
+
+    /// Schedules the next commit of a leaf, if it has operations. They wait for the next cycle only if `turn`
+    /// has taken the whole queue in this one.
+    #[inline]
+    fn end_turn(&self, state: Rc<NodeLockState>, turn: Option<Turn>) {
+        if !self.queues.remove_if_empty(&state) {
+            self.schedule_commit(
+                state,
+                turn.and_then(|it| it.cycle) != Some(self.cycle_count.get()),
+            );
+        }
     }
 }

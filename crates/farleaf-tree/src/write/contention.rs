@@ -48,8 +48,13 @@ impl ContentionPredictor {
 
     /// Returns whether the leaf of a single write is probably one that many workers need: a tail, or a leaf
     /// that a backlog has reached. It would otherwise pass from one such write to the next, and decline all others.
-    pub(super) fn expects_other_writers(&self, guard: &Guard, operations: &[Operation]) -> bool {
+    pub(super) fn expects_other_writers(
+        &self,
+        guard: &mut Guard,
+        operations: &[Operation],
+    ) -> bool {
         let is_late = || self.expects_busy_lock() && operations.iter().any(|it| it.retry_count > 0);
+        guard.decode_entries();
         self.has_many_workers() && (guard.node.is_run_end() || is_late())
     }
 

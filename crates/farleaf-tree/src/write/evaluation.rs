@@ -1,113 +1,174 @@
-//! The evaluation of a batch: which of its operations may be applied now, and with which results.
+//! The evaluation of a batch: which of its operations may be applied now, with which results, and the
+//! edits of the leaf that follow. The leaf itself does not change.
 
 use farleaf_fabric::SeededBug;
 use farleaf_pool::NoWritableNode;
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::batch::BatchCommitter;
 use super::large_values::{LargeValues, Reference};
-use super::mutation::{Effect, LeafChanges, apply_mutation, needs_value};
+use super::mutation::{Effect, apply_mutation, needs_value};
 use crate::delegation::is_overwrite;
-use crate::entries::StoredValue;
+use crate::entries::{Edit, StoredValue};
 use crate::format::block::encode_excerpt;
-use crate::format::node::Node;
-use crate::key::{copy_bytes, count_common_bytes, get_coordinate};
+use crate::format::cursor::BlockCursor;
+use crate::key::{compare_keys, copy_bytes, count_common_bytes, get_coordinate};
 use crate::locks::Guard;
 use crate::operation::{Action, Operation, OperationResult, Redirect, Sender};
 use crate::request::Write;
+use crate::structure::OverflowChanges;
 use crate::write_order::get_bucket;
 
-/// What became of one operation of a batch.
-enum Outcome {
-    Result(OperationResult),
-    /// It waits among the writes of this bucket, and perhaps for one that supersedes it.
-    Parked(usize, bool),
+/// A batch of up to this many operations is evaluated without an allocation for its order and its edits.
+const INLINE_COUNT: usize = 16;
+
+/// What the applied writes of a batch do to its leaf.
+#[derive(Default)]
+pub(super) struct LeafChanges {
+    pub(super) insert_count: usize,
+    pub(super) has_grown: bool,
+    pub(super) has_overwrite: bool,
+    pub(super) has_shrunk: bool,
+    pub(super) overflow: OverflowChanges,
+}
+
+/// The operations that leave a batch, and those that join it.
+#[derive(Default)]
+pub(super) struct Regrouping {
+    /// The index of each write that must wait, its bucket, and whether another may supersede it.
+    parked: Vec<(usize, usize, bool)>,
+    /// The puts that join the commit without an edit of their own, with their results.
+    superseded: Vec<(Operation, OperationResult)>,
+    /// The stamp of the write order before the evaluation.
+    stamp: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Evaluation<'a> {
+    /// One per key, in ascending order.
+    pub(super) edits: SmallVec<[Edit<'a>; INLINE_COUNT]>,
+    pub(super) changes: LeafChanges,
+    pub(super) regrouping: Regrouping,
+    /// By the slot of a sender, the length of the previous values in its answers.
+    answer_lengths: FxHashMap<u32, usize>,
+}
+
+/// A write, and the values that it depends on.
+struct Candidate<'a, 'b> {
+    index: usize,
+    operation: &'a Operation,
+    write: &'a Write,
+    stored: Option<StoredValue<'b>>,
+    /// The bytes of `stored`, which are its large value if the write needs that.
+    current: Option<&'b [u8]>,
+    reference: &'a Reference,
+}
+
+impl<'a> Evaluation<'a> {
+    /// Records that `key`, which no earlier edit exceeds, gets `value` in place of `stored`.
+    #[inline]
+    fn add_edit(
+        &mut self,
+        key: &'a [u8],
+        stored: Option<StoredValue<'_>>,
+        value: Option<StoredValue<'a>>,
+    ) {
+        let changes = &mut self.changes;
+        changes.overflow.unlink_value(stored);
+        if let Some(value) = value.filter(|value| value.is_reference) {
+            changes.overflow.link_value(value.bytes);
+        }
+        let [old_length, length] = [stored, value].map(|it| Some(it?.bytes.len()));
+        changes.insert_count += usize::from(stored.is_none() && value.is_some());
+        changes.has_grown |= length > old_length;
+        changes.has_overwrite |= stored.is_some() && value.is_some();
+        changes.has_shrunk |= stored.is_some() && value.is_none();
+        self.edits.push(Edit { key, value });
+    }
 }
 
 impl BatchCommitter {
-    /// Applies `operations` to the local copy and returns their results. It parks those that must wait.
-    pub(super) async fn apply_operations(
+    /// Returns the result of each of `operations`, and what they change. `references` and `large_values` are
+    /// those of [`BatchCommitter::transfer_large_values`]. [`BatchCommitter::regroup_batch`] must follow.
+    #[inline]
+    pub(super) fn evaluate_batch<'a>(
         &self,
         guard: &mut Guard,
-        operations: &mut Vec<Operation>,
-        changes: &mut LeafChanges,
+        operations: &'a [Operation],
+        (references, large_values): (&'a [Reference], &LargeValues),
+        evaluation: &mut Evaluation<'a>,
     ) -> Vec<OperationResult> {
-        let (mut references, large_values) =
-            self.transfer_large_values(&guard.node, operations).await;
-        let (stamp, mut parked) = (self.structure.locks.order.get_stamp(), Vec::new());
-        // The loop replaces each of these results.
-        let mut results = vec![OperationResult::NoWritableNode; operations.len()];
-        let get_prefetched_bucket = |operation: &Operation| {
-            let bucket = get_bucket(operation.action.get_probe().key);
-            self.structure.locks.order.prefetch_stamp(bucket);
-            bucket
-        };
-        let buckets: SmallVec<[_; 32]> = operations.iter().map(get_prefetched_bucket).collect();
-        for (_, index) in order_by_key(operations) {
-            let operation = &operations[index];
-            let Action::Write(write) = &operation.action else {
-                if let Action::ReadValue(key) = &operation.action {
-                    results[index] =
-                        self.read_value(&guard.node, (operation, key), &large_values, changes);
-                    continue;
-                }
-                if matches!(operation.action, Action::Read { is_barrier: true, .. }) {
-                    guard.get_state().history.set(self.structure.locks.order.start_history());
-                }
-                // The leaf covers the probe before its commit. A split may move it out of the next
-                // image, and a reader that followed it there could be moved on for ever.
-                results[index] = OperationResult::Block(encode_excerpt(
-                    self.session.get_checksum_key(),
-                    &guard.node,
-                    operation.action.get_probe(),
-                ));
+        evaluation.regrouping.stamp = self.structure.locks.order.get_stamp();
+        // Each of these results is replaced.
+        let mut results =
+            Vec::from_iter(operations.iter().map(|_| OperationResult::NoWritableNode));
+        if operations.iter().any(|it| matches!(it.action, Action::Read { .. })) {
+            self.read_blocks(guard, operations, &mut results);
+        }
+        let (guard, mut cursor) = (&*guard, BlockCursor::new(guard.get_image()));
+        for &(_, index) in &order_by_key(operations) {
+            let (operation, edits) = (&operations[index], &mut evaluation.edits);
+            let (key, write) = match &operation.action {
+                Action::Write(write) => (&write.key[..], Some(write)),
+                Action::ReadValue(key) => (&key[..], None),
+                Action::Read { .. } => continue,
+            };
+            let previous = edits.last().filter(|edit| compare_keys(edit.key, key).is_eq()).copied();
+            let stored = previous.map_or_else(|| cursor.find_value(key), |edit| edit.value);
+            let current = stored.map(|it| match it.is_reference && write.is_none_or(needs_value) {
+                true => &large_values[it.bytes][..],
+                false => it.bytes,
+            });
+            let Some(write) = write else {
+                results[index] = self.read_value(operation, current, evaluation);
                 continue;
             };
-            let position = guard.node.entries.search_key(&write.key);
-            let stored = position.ok().map(|found| guard.node.entries.get_stored(found));
-            let large_value = stored
-                .filter(|stored| stored.is_reference && needs_value(write))
-                .map(|stored| &large_values[stored.bytes][..]);
-            let reference = references.get_mut(index).and_then(Option::take);
-            let values = (large_value, reference);
-            match self.apply_write(
-                guard,
-                (operation, write, buckets[index]),
-                position,
-                values,
-                changes,
-            ) {
-                Outcome::Result(result) => results[index] = result,
-                Outcome::Parked(bucket, may_be_superseded) => {
-                    parked.push((index, bucket, may_be_superseded))
-                }
+            let (edit_count, reference) = (edits.len(), references.get(index).unwrap_or(&None));
+            let candidate = Candidate { index, operation, write, stored, current, reference };
+            results[index] = self.evaluate_write(guard, candidate, evaluation);
+            if previous.is_some() && evaluation.edits.len() > edit_count {
+                evaluation.edits.swap_remove(edit_count - 1);
             }
-        }
-        drop(large_values);
-        for (put, result) in std::mem::take(&mut changes.superseded) {
-            operations.push(put);
-            results.push(result);
-        }
-        if !parked.is_empty() {
-            self.park_operations(operations, &mut results, parked, stamp);
         }
         results
     }
 
-    /// Returns the result of an [`Action::ReadValue`].
+    /// Answers the reads of blocks among `operations`. They take effect before all writes of the batch.
+    #[cold]
+    fn read_blocks(
+        &self,
+        guard: &mut Guard,
+        operations: &[Operation],
+        results: &mut [OperationResult],
+    ) {
+        guard.decode_entries();
+        for (Operation { action, .. }, result) in operations.iter().zip(results) {
+            let &Action::Read { is_barrier, .. } = action else { continue };
+            if is_barrier {
+                guard.get_state().history.set(self.structure.locks.order.start_history());
+            }
+            // The leaf covers the probe before its commit. A split may move it out of the next
+            // image, and a reader that followed it there could be moved on for ever.
+            let checksum_key = self.session.get_checksum_key();
+            *result = OperationResult::Block(encode_excerpt(
+                checksum_key,
+                &guard.node,
+                action.get_probe(),
+            ));
+        }
+    }
+
+    /// Returns the result of an [`Action::ReadValue`] whose key has `value`.
     #[cold]
     fn read_value(
         &self,
-        node: &Node,
-        (operation, key): (&Operation, &[u8]),
-        large_values: &LargeValues<'_>,
-        changes: &mut LeafChanges,
+        operation: &Operation,
+        value: Option<&[u8]>,
+        evaluation: &mut Evaluation<'_>,
     ) -> OperationResult {
-        let stored = node.entries.search_key(key).ok().map(|index| node.entries.get_stored(index));
-        let value =
-            stored.map(|it| if it.is_reference { &large_values[it.bytes][..] } else { it.bytes });
         match operation.get_remote().zip(value) {
-            Some((remote, value)) if !self.admit_answer(&remote.sender, value, changes) => {
+            Some((remote, value)) if !self.admit_answer(&remote.sender, value, evaluation) => {
                 OperationResult::Declined(Redirect::Retry)
             }
             _ => OperationResult::Written {
@@ -118,72 +179,74 @@ impl BatchCommitter {
         }
     }
 
-    /// `values` has the current value if it is large and needed, and the reference to a large new one.
+    /// Adds the edit of a write to `evaluation`, or parks it. Returns its result, which is void in that case.
     #[inline]
-    fn apply_write(
+    fn evaluate_write<'a>(
         &self,
-        guard: &mut Guard,
-        (operation, write, bucket): (&Operation, &Write, usize),
-        position: Result<usize, usize>,
-        (large_value, reference): (Option<&[u8]>, Reference),
-        changes: &mut LeafChanges,
-    ) -> Outcome {
-        let order = &self.structure.locks.order;
-        let history = &guard.get_state().history;
-        let is_current = operation.get_remote().is_none_or(|remote| {
-            order.is_current(history.get(), bucket, position.is_ok(), remote.sender.echo.get())
+        guard: &Guard,
+        candidate: Candidate<'a, '_>,
+        evaluation: &mut Evaluation<'a>,
+    ) -> OperationResult {
+        let Candidate { operation, write, stored, current, reference, .. } = candidate;
+        let (order, history) = (&self.structure.locks.order, &guard.get_state().history);
+        let (bucket, remote) = (get_bucket(&write.key), operation.get_remote());
+        let is_current = remote.is_none_or(|remote| {
+            order.is_current(history.get(), bucket, stored.is_some(), remote.sender.echo.get())
                 || self.fabric.has_bug(SeededBug("apply-without-echo"))
         });
-        let current =
-            large_value.or(position.ok().map(|index| guard.node.entries.get_value(index)));
+        let (mut effect, mut result) = apply_mutation(write, current);
         // A write whose condition fails is a read. The echo of a slow sender may never be current.
-        let must_wait = (!is_current || (!operation.was_parked && self.parked.is_blocked(bucket)))
-            && (operation.get_slow_delay().is_none()
-                || apply_mutation(write, current).0.is_applied());
-        let (effect, result) = match operation.get_remote().zip(current) {
-            Some((remote, value))
-                if write.return_previous
-                    && !must_wait
-                    && !self.admit_answer(&remote.sender, value, changes) =>
-            {
-                (Effect::None, OperationResult::Declined(Redirect::Retry))
-            }
-            _ => apply_mutation(write, current),
-        };
-        if must_wait || !effect.is_applied() {
-            if let Some(delay) = operation.get_slow_delay().filter(|_| must_wait) {
-                self.structure.locks.cache_lock_for_retry(guard.get_state(), delay);
-            }
-            reference
-                .into_iter()
-                .flatten()
-                .for_each(|it| self.structure.overflow.discard_value(&it));
-            if !must_wait {
-                return Outcome::Result(result);
-            }
-            // Otherwise the next echo may well be current.
-            let is_contended = operation
-                .get_remote()
-                .is_some_and(|it| history.get().precedes_echo(it.sender.echo.get()));
-            return Outcome::Parked(
-                bucket,
-                is_contended && current.is_some() && is_overwrite(operation),
-            );
+        if (!is_current || (!operation.was_parked && self.parked.is_blocked(bucket)))
+            && (effect.is_applied() || operation.get_slow_delay().is_none())
+        {
+            effect = Effect::None;
+            self.defer_write(guard, &candidate, bucket, &mut evaluation.regrouping);
+        } else if let Some((remote, value)) = remote.zip(current)
+            && write.return_previous
+            && !self.admit_answer(&remote.sender, value, evaluation)
+        {
+            (effect, result) = (Effect::None, OperationResult::Declined(Redirect::Retry));
         }
-        let value = match &reference {
+        if !effect.is_applied() {
+            reference.iter().flatten().for_each(|it| self.structure.overflow.discard_value(it));
+            return result;
+        }
+        let value = match reference {
             None => effect.get_value().map(StoredValue::from_inline),
             Some(Ok(bytes)) => Some(StoredValue { bytes, is_reference: true }),
-            Some(Err(NoWritableNode)) => return Outcome::Result(self.structure.create_refusal()),
+            Some(Err(NoWritableNode)) => return self.structure.create_refusal(),
         };
-        if !self.parked.slow_puts.is_empty()
-            && let Ok(index) = position
+        if let Some(stored) = stored
+            && !self.parked.slow_puts.is_empty()
             && !needs_value(write)
         {
-            self.supersede_puts((operation, bucket), guard.node.entries.get_stored(index), changes);
+            self.supersede_puts((operation, bucket), stored, &mut evaluation.regrouping);
         }
         order.record_write(history, bucket, value.is_none(), operation.stamp);
-        changes.store_value(&mut guard.node, position, &write.key, value);
-        Outcome::Result(result)
+        evaluation.add_edit(&write.key, stored, value);
+        result
+    }
+
+    /// Records that a write must wait for an echo, or behind the other writes of `bucket`.
+    #[cold]
+    fn defer_write(
+        &self,
+        guard: &Guard,
+        candidate: &Candidate<'_, '_>,
+        bucket: usize,
+        regrouping: &mut Regrouping,
+    ) {
+        let (state, operation) = (guard.get_state(), candidate.operation);
+        if let Some(delay) = operation.get_slow_delay() {
+            self.structure.locks.cache_lock_for_retry(state, delay);
+        }
+        // Otherwise the next echo may well be current.
+        let is_contended = operation
+            .get_remote()
+            .is_some_and(|it| state.history.get().precedes_echo(it.sender.echo.get()));
+        let may_be_superseded =
+            is_contended && candidate.stored.is_some() && is_overwrite(operation);
+        regrouping.parked.push((candidate.index, bucket, may_be_superseded));
     }
 
     /// Orders the waiting puts of slow senders just before `successor`, which replaces the value `stored`
@@ -193,7 +256,7 @@ impl BatchCommitter {
         &self,
         (successor, bucket): (&Operation, usize),
         stored: StoredValue<'_>,
-        changes: &mut LeafChanges,
+        regrouping: &mut Regrouping,
     ) {
         // Only the first put follows `stored`, and a large value has not been read.
         let mut previous = Some(stored.bytes).filter(|_| !stored.is_reference);
@@ -204,13 +267,13 @@ impl BatchCommitter {
             self.fabric.count_event("slow_write_superseded");
             let write = put.get_write().expect("a put is a write");
             let (_, result) = apply_mutation(write, Some(previous.take().unwrap_or_default()));
-            changes.superseded.push((put, result));
+            regrouping.superseded.push((put, result));
         }
     }
 
     /// Returns whether the answers for `sender` have room for `value`, and adds it to those of this batch if so.
-    fn admit_answer(&self, sender: &Sender, value: &[u8], changes: &mut LeafChanges) -> bool {
-        let length = changes.answer_lengths.entry(sender.slot).or_default();
+    fn admit_answer(&self, sender: &Sender, value: &[u8], evaluation: &mut Evaluation<'_>) -> bool {
+        let length = evaluation.answer_lengths.entry(sender.slot).or_default();
         let has_room = self.responder.has_answer_room(sender, *length);
         match has_room {
             true => *length += value.len(),
@@ -219,15 +282,21 @@ impl BatchCommitter {
         has_room
     }
 
-    /// Moves the operations at the indexes in `parked` out of the batch, each to its bucket.
-    #[cold]
-    fn park_operations(
+    /// Adds the superseded puts to an evaluated batch, and moves its parked writes to their buckets.
+    #[inline]
+    pub(super) fn regroup_batch(
         &self,
         operations: &mut Vec<Operation>,
         results: &mut Vec<OperationResult>,
-        mut parked: Vec<(usize, usize, bool)>,
-        stamp: u64,
+        Regrouping { mut parked, superseded, stamp }: Regrouping,
     ) {
+        for (put, result) in superseded {
+            operations.push(put);
+            results.push(result);
+        }
+        if parked.is_empty() {
+            return;
+        }
         parked.sort_unstable();
         let mut parked = parked.into_iter().peekable();
         let batch = std::mem::take(operations).into_iter().zip(std::mem::take(results));
@@ -246,17 +315,20 @@ impl BatchCommitter {
     }
 }
 
-/// Returns the indexes of `operations` in about the order of their keys, each after its sort key. The
-/// keys of different senders interleave, and in order of arrival each insert would shift those after it.
+/// Returns the indexes of `operations` in the order of their keys, each after the leading part of its key.
 /// The writes to one key keep their order, except that those that were parked come first.
-fn order_by_key(operations: &[Operation]) -> SmallVec<[(u64, usize); 32]> {
-    let keys = || operations.iter().map(|operation| operation.action.get_probe().key);
-    let first_key = keys().next().unwrap_or_default();
-    let skip_count = keys().map(|key| count_common_bytes(first_key, key)).min().unwrap_or(0);
-    let get_sort_key = |(key, operation): (&[u8], &Operation)| {
-        get_coordinate(key, skip_count) & !1 | u64::from(!operation.was_parked)
-    };
-    let mut order: SmallVec<_> = keys().zip(operations).map(get_sort_key).zip(0..).collect();
-    order.sort_unstable();
+#[inline]
+fn order_by_key(operations: &[Operation]) -> SmallVec<[(u64, usize); INLINE_COUNT]> {
+    let get_key = |index: usize| operations[index].action.get_probe().key;
+    let keys = || (0..operations.len()).map(get_key);
+    let skip_count = keys().map(|key| count_common_bytes(get_key(0), key)).min().unwrap_or(0);
+    let mut order: SmallVec<[_; INLINE_COUNT]> =
+        keys().map(|key| get_coordinate(key, skip_count)).zip(0..).collect();
+    order.sort_unstable_by_key(|it| it.0);
+    for ties in order.chunk_by_mut(|left, right| left.0 == right.0).filter(|it| it.len() > 1) {
+        ties.sort_unstable_by_key(|&(_, index)| {
+            (get_key(index), !operations[index].was_parked, index)
+        });
+    }
     order
 }

@@ -1,6 +1,5 @@
 //! The transfers of large values that precede the evaluation of a batch.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use farleaf_pool::{NoWritableNode, Priority};
@@ -8,33 +7,44 @@ use futures::future::join_all;
 
 use super::batch::BatchCommitter;
 use super::mutation::needs_value;
+use crate::format::cursor::BlockCursor;
 use crate::format::node::Node;
 use crate::format::overflow::MAX_INLINE_BYTES;
+use crate::locks::Guard;
 use crate::operation::{Action, Operation};
 
 /// The reference to the new value of a write, if that is large.
 pub(super) type Reference = Option<Result<Vec<u8>, NoWritableNode>>;
 
 /// Large values by their references.
-pub(super) type LargeValues<'a> = BTreeMap<Vec<u8>, Cow<'a, [u8]>>;
+pub(super) type LargeValues = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Returns whether one of `operations` writes a large value, or needs one of the leaf of `guard`.
+#[inline]
+pub(super) fn needs_transfer(guard: &Guard, operations: &[Operation]) -> bool {
+    let is_reference =
+        |key| BlockCursor::new(guard.get_image()).find_value(key).is_some_and(|it| it.is_reference);
+    operations.iter().any(|it| {
+        get_large_value(it).is_some()
+            || (reads_value(it) && is_reference(it.action.get_probe().key))
+    })
+}
 
 impl BatchCommitter {
-    /// Writes the large values of `operations`, and reads those of `leaf` that they need.
-    pub(super) async fn transfer_large_values<'a>(
+    /// Writes the large values of `operations`, and reads those that they need. Returns `None` if there are none.
+    pub(super) async fn transfer_large_values(
         &self,
-        leaf: &Node,
-        operations: &'a [Operation],
-    ) -> (Vec<Reference>, LargeValues<'a>) {
-        let (mut references, mut large_values) = (Vec::new(), LargeValues::new());
-        if operations.iter().any(|operation| get_large_value(operation).is_some()) {
-            let writes = self.write_large_values(operations);
-            references = Box::pin(self.run_transfer(operations, writes)).await;
-        }
-        if operations.iter().any(reads_value) {
-            let reads = self.read_large_values(leaf, operations, &references);
-            large_values = Box::pin(self.run_transfer(operations, reads)).await;
-        }
-        (references, large_values)
+        guard: &mut Guard,
+        operations: &[Operation],
+    ) -> Option<(Vec<Reference>, LargeValues)> {
+        needs_transfer(guard, operations).then_some(())?;
+        guard.decode_entries();
+        let transfer = async {
+            let references = self.write_large_values(operations).await;
+            let large_values = self.read_large_values(&guard.node, operations, &references).await;
+            (references, large_values)
+        };
+        Some(Box::pin(self.run_transfer(operations, transfer)).await)
     }
 
     /// Runs a `transfer` of large values that precedes the commit of `operations`. On a slow link, that is when
@@ -61,12 +71,15 @@ impl BatchCommitter {
 
     /// Returns every large value that one of `operations` may need: those of `node`, which are each
     /// read once and all at once, and the new ones of `references`.
-    async fn read_large_values<'a>(
+    async fn read_large_values(
         &self,
         node: &Node,
-        operations: &'a [Operation],
+        operations: &[Operation],
         references: &[Reference],
-    ) -> LargeValues<'a> {
+    ) -> LargeValues {
+        if !operations.iter().any(reads_value) {
+            return LargeValues::new();
+        }
         let keys =
             operations.iter().filter(|it| reads_value(it)).map(|it| it.action.get_probe().key);
         let positions = keys.filter_map(|key| node.entries.search_key(key).ok());
@@ -75,11 +88,11 @@ impl BatchCommitter {
         let read_value = async |position| {
             let (key, reference) =
                 (node.entries.get_key(position), node.entries.get_value(position));
-            (reference.to_vec(), Cow::Owned(self.read_large_value(key, reference).await))
+            (reference.to_vec(), self.read_large_value(key, reference).await)
         };
         let old_values = join_all(positions.into_iter().map(read_value)).await;
         let new_values = operations.iter().zip(references).filter_map(|(operation, reference)| {
-            Some((reference.clone()?.ok()?, Cow::Borrowed(get_large_value(operation)?.1)))
+            Some((reference.clone()?.ok()?, get_large_value(operation)?.1.to_vec()))
         });
         new_values.chain(old_values).collect()
     }

@@ -34,6 +34,16 @@ pub(super) struct LeafLocker {
 deref_to_context!(LeafLocker);
 
 impl LeafLocker {
+    /// Returns the guard that [`LeafLocker::lock_leaf`] would return, if neither that nor its commit would wait.
+    #[inline]
+    pub(super) fn try_take_leaf(&self, state: &Rc<NodeLockState>) -> Option<Guard> {
+        let is_ready = self.may_hold_leaves()
+            && state.get_successor().is_none()
+            && self.session.is_fully_writable()
+            && self.session.can_commit(state.pointer.node);
+        is_ready.then(|| self.structure.locks.try_take_leaf(state))?
+    }
+
     /// Returns the guard of the leaf, unless its queue has been emptied in another way.
     pub(super) async fn lock_leaf(&self, state: &Rc<NodeLockState>) -> Option<Guard> {
         let (structure, node) = (&self.structure, state.pointer.node);

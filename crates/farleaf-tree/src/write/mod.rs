@@ -15,7 +15,7 @@
 //! | `queues`, `combiner` | The operations that wait for each leaf, and the start of their commits |
 //! | `locking`, `contention` | Locking a leaf or finding its holder, and predicting which it will be |
 //! | `large_values`, `evaluation`, `mutation` | The results and the changes of a batch |
-//! | `batch`, `refusals` | Its commit and its answers, and its operations in a full pool |
+//! | `batch`, `pipeline`, `refusals` | Its commit and its answers, their waits for replies, and its operations in a full pool |
 //! | `block` | Single writes to leaves that nobody holds |
 
 mod batch;
@@ -27,6 +27,7 @@ mod holder_reads;
 mod large_values;
 mod locking;
 mod mutation;
+mod pipeline;
 mod queues;
 mod refusals;
 mod rerouting;

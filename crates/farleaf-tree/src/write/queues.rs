@@ -10,8 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::context::{Context, deref_to_context};
 use crate::delegation::Responder;
-use crate::format::node::Node;
-use crate::locks::{LockTable, NodeLockState};
+use crate::locks::{Guard, LockTable, NodeLockState};
 use crate::operation::{Operation, Origin, Redirect};
 use crate::routes::LeftLink;
 
@@ -115,15 +114,17 @@ impl LeafQueues {
         }
     }
 
-    /// Removes the `operations` that are stale or outside the range of `leaf`.
+    /// Removes the `operations` that are stale or outside the leaf of `guard`. The others may now take effect.
     #[inline]
-    pub(super) fn retain_applicable(&self, leaf: &Node, operations: &mut Vec<Operation>) {
+    pub(super) fn retain_applicable(&self, guard: &Guard, operations: &mut Vec<Operation>) {
+        let leaf = guard.get_outline();
         self.decline_stale_operations(operations);
         let misrouted: Vec<_> =
             operations.extract_if(.., |it| !leaf.covers(it.action.get_probe())).collect();
         if !misrouted.is_empty() {
             self.add_misrouted(misrouted, leaf.left.map(|left| (leaf.low.clone(), left)));
         }
+        operations.retain(|operation| operation.set_may_apply(self, operation.is_write()));
     }
 
     pub(super) fn reroute_earlier_keys(&self, LeafQueue { operations, link, .. }: &mut LeafQueue) {

@@ -46,8 +46,8 @@ impl Combiner {
     /// Commits `operation` by itself, and returns whether it was refused for lack of a node.
     async fn commit_operation(&self, guard: &mut Guard, operation: Operation) -> bool {
         let mut single = vec![operation];
-        self.queues.retain_applicable(&guard.node, &mut single);
-        match self.committer.post_batch(guard, single, self.fabric.get_time()).await {
+        self.queues.retain_applicable(guard, &mut single);
+        match self.committer.post_operations(guard, single, self.fabric.get_time()).await {
             Ok(batch) => self.committer.finish_batch(batch).await,
             Err(BatchError::Cancelled(single)) => {
                 self.queues.requeue_operations(guard.get_state(), single)

@@ -56,7 +56,7 @@ impl Writer {
             responder: responder.clone(),
             parked: ParkedWrites::new(responder.clone(), structure.locks.order.clone()),
         };
-        let combiner = Combiner::new(committer, delegator.clone());
+        let combiner = Combiner::start(committer, delegator.clone());
         let writer = Rc::new(Self {
             block_writer: BlockWriter::new(context.clone(), structure.clone(), combiner.clone()),
             combiner,
@@ -201,7 +201,7 @@ impl Writer {
     }
 
     #[inline]
-    fn route_to_leaf(self: &Rc<Self>, state: &Rc<NodeLockState>, operation: Operation) {
+    pub(super) fn route_to_leaf(self: &Rc<Self>, state: &Rc<NodeLockState>, operation: Operation) {
         // The sender of a write waits for an unwritable shard itself, and so knows the outcome.
         if operation.is_remote()
             && (!self.may_hold_leaves()

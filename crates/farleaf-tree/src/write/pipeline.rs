@@ -1,0 +1,103 @@
+//! The commits of edited leaves that wait for replies. They need no task.
+//!
+//! A commit waits in the queue of its backup and then in that of its primary, in the order of their frames.
+//! So a memory server that stalls delays only the commits that need it.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::task::Context;
+
+use farleaf_fabric::Ticket;
+use farleaf_pool::PendingCommit;
+
+use super::batch::{Batch, BatchCommitter};
+use super::combiner::Turn;
+use crate::format::image::Difference;
+use crate::locks::{Guard, NodeLockState};
+
+const PREFETCH_DISTANCE: usize = 4;
+/// A commit takes one frame to its backup and one to its primary.
+const FRAME_COUNT: u32 = 2;
+
+struct Replicating {
+    guard: Guard,
+    difference: Difference,
+    commit: PendingCommit,
+    batch: Batch,
+    turn: Turn,
+}
+
+#[derive(Default)]
+struct MemberQueues {
+    replicating: RefCell<VecDeque<Replicating>>,
+    /// Each has the write that publishes it.
+    publishing: RefCell<VecDeque<(Ticket, Batch)>>,
+}
+
+pub(super) struct CommitPipeline(Vec<MemberQueues>);
+
+impl CommitPipeline {
+    pub(super) fn new(member_count: usize) -> Self {
+        Self((0..member_count).map(|_| MemberQueues::default()).collect())
+    }
+
+    /// Starts the commit of `batch`, which has changed the image of `guard` by `difference`.
+    #[inline]
+    pub(super) fn start_commit(
+        &self,
+        committer: &BatchCommitter,
+        guard: Guard,
+        mut difference: Difference,
+        batch: Batch,
+        turn: Turn,
+    ) {
+        let prerequisite = committer.get_prerequisite(&guard, &batch, true);
+        let commit =
+            committer.structure.replicate_difference(&guard, &mut difference, prerequisite);
+        let backup = committer.session.get_backup_index(guard.get_state().pointer.node);
+        let replicating = Replicating { guard, difference, commit, batch, turn };
+        self.0[backup].replicating.borrow_mut().push_back(replicating);
+    }
+
+    /// Publishes the commits that have been replicated, and passes each of their leaves to `end_turn`. The waker
+    /// of `context` is woken when there are more.
+    pub(super) fn publish_commits(
+        &self,
+        committer: &BatchCommitter,
+        context: &mut Context<'_>,
+        end_turn: impl Fn(Rc<NodeLockState>, Turn),
+    ) {
+        for MemberQueues { replicating, .. } in &self.0 {
+            let mut queue = replicating.borrow_mut();
+            while let Some(next) = queue.pop_front_if(|it| it.commit.poll_replication(context)) {
+                if let Some(later) = queue.get(PREFETCH_DISTANCE) {
+                    later.guard.prefetch_node();
+                }
+                let Replicating { mut guard, difference, commit, mut batch, turn } = next;
+                let publication =
+                    committer.structure.publish_difference(&guard, &difference, commit);
+                committer.record_publication(&mut guard, &mut batch, true, FRAME_COUNT);
+                let state = guard.get_state().clone();
+                drop(guard);
+                if !batch.is_answered() {
+                    let primary = committer.session.get_primary_index(state.pointer.node);
+                    self.0[primary].publishing.borrow_mut().push_back((publication, batch));
+                }
+                end_turn(state, turn);
+            }
+        }
+    }
+
+    /// Answers the commits that have been published. The waker of `context` is woken when there are more.
+    pub(super) fn answer_commits(&self, committer: &BatchCommitter, context: &mut Context<'_>) {
+        for MemberQueues { publishing, .. } in &self.0 {
+            let mut queue = publishing.borrow_mut();
+            while let Some((_, batch)) = queue.pop_front_if(|(write, _)| {
+                write.poll_completion(context) && write.get_data().is_some()
+            }) {
+                committer.deliver_results(batch);
+            }
+        }
+    }
+}
