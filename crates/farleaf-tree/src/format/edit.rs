@@ -33,7 +33,7 @@ pub(crate) struct LeafEditor<'a> {
     pub(crate) buffer: &'a mut Vec<u8>,
 }
 
-/// The entries of a tail from the block at `index` on, and their new blocks.
+/// The new blocks of a tail from `index` on. The indexes of `boundaries` are those of the entries of `part`.
 struct RepackedSuffix {
     index: usize,
     part: Node,
@@ -53,17 +53,26 @@ impl LeafEditor<'_> {
         ((1..=MAX_EDIT_COUNT).contains(&edits.len()) && !image.has_retired_block).then_some(())?;
         let (mut cursor, mut entry_count) = (BlockCursor::new(image), image.get_entry_count());
         let (mut blocks, mut suffix) = (SmallVec::<[(usize, Range<usize>); 8]>::new(), None);
+        let mut previous = None;
         self.buffer.clear();
         while let [first, later @ ..] = edits {
             let (index, start) = (cursor.seek_block(first.key), self.buffer.len());
             let [_, high] = image.layout.get_fences(index);
             let count = 1 + later.iter().take_while(|it| !Probe::at(it.key).is_after(high)).count();
             let Some(growth) = self.encode_edited_block(image, index, &edits[..count]) else {
+                // The last block has long keys, so it can have overflowed before the one below it was full.
+                let index = index.min(image.layout.get_block_count().saturating_sub(2));
+                if let Some((_, earlier_edits, earlier_count)) =
+                    previous.filter(|it: &(_, _, _)| it.0 == index)
+                {
+                    (edits, entry_count, _) = (earlier_edits, earlier_count, blocks.pop());
+                }
                 let (repacked, growth) = repack_suffix(image, index, edits)?;
                 (suffix, entry_count) = (Some(repacked), entry_count.strict_add_signed(growth));
                 break;
             };
             blocks.push((image.layout.get_slot(index), start..self.buffer.len()));
+            previous = Some((index, edits, entry_count));
             (edits, entry_count) = (&edits[count..], entry_count.strict_add_signed(growth));
         }
         self.max_entries.is_none_or(|max| entry_count <= max).then_some(())?;
@@ -181,8 +190,16 @@ fn repack_suffix(
     let growth = entries.len() as isize - initial_count as isize;
     let [low, high] = [&layout.boundaries[index].fence, high].map(|fence| copy_bytes(fence));
     let part = Node { low, high, entries, ..Node::default() };
-    let boundaries = Packer::new(&part, layout.geometry).list_dense_boundaries(slot_count).ok()?;
-    Some((RepackedSuffix { index, part, boundaries }, growth))
+    let mut boundaries =
+        Packer::new(&part, layout.geometry).list_dense_boundaries(slot_count).ok()?;
+    let [_, first_high] = layout.get_fences(index);
+    let is_first_unchanged =
+        *first_high == *boundaries[1].fence && Probe::at(edits[0].key).is_after(first_high);
+    boundaries.drain(..usize::from(is_first_unchanged));
+    Some((
+        RepackedSuffix { index: index + usize::from(is_first_unchanged), part, boundaries },
+        growth,
+    ))
 }
 
 impl Image {
