@@ -42,6 +42,9 @@ struct LinkRecord {
     /// Sums over the frames.
     round_trip_us: u64,
     send_wait_us: u64,
+    /// The sum over the generators, at the end of the second.
+    #[serde(default)]
+    window_bytes: u64,
 }
 
 impl LinkRecord {
@@ -51,6 +54,7 @@ impl LinkRecord {
             byte_count: end.byte_count - start.byte_count,
             round_trip_us: (end.round_trip_sum - start.round_trip_sum).as_micros() as u64,
             send_wait_us: (end.send_wait_sum - start.send_wait_sum).as_micros() as u64,
+            window_bytes: end.window_bytes,
         }
     }
 
@@ -59,6 +63,7 @@ impl LinkRecord {
         self.byte_count += other.byte_count;
         self.round_trip_us += other.round_trip_us;
         self.send_wait_us += other.send_wait_us;
+        self.window_bytes += other.window_bytes;
     }
 }
 
@@ -142,6 +147,7 @@ struct LinkReport {
     bytes: u64,
     round_trip_ms: f64,
     send_wait_ms: f64,
+    window_bytes: u64,
 }
 
 impl LinkReport {
@@ -152,14 +158,20 @@ impl LinkReport {
             bytes: record.byte_count,
             round_trip_ms: get_mean_ms(record.round_trip_us),
             send_wait_ms: get_mean_ms(record.send_wait_us),
+            window_bytes: record.window_bytes,
         }
     }
 }
 
 impl fmt::Display for LinkReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [frames, bytes] = [self.frames, self.bytes].map(|count| format_count(count as f64));
-        write!(output, "{:>7.1}{:>7.1}{frames:>8}{bytes:>8}", self.round_trip_ms, self.send_wait_ms)
+        let [frames, bytes, window] =
+            [self.frames, self.bytes, self.window_bytes].map(|count| format_count(count as f64));
+        write!(
+            output,
+            "{:>7.1}{:>7.1}{frames:>8}{bytes:>8}{window:>8}",
+            self.round_trip_ms, self.send_wait_ms
+        )
     }
 }
 
@@ -193,7 +205,7 @@ impl TraceTables<'_> {
     }
 
     fn write_links(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let columns = "  RT ms wait ms frames   bytes";
+        let columns = "  RT ms wait ms frames   bytes  window";
         writeln!(output, "\nLinks, by round trip: the median, and the slowest")?;
         writeln!(output, "second{columns} |{columns}  address")?;
         for (second, trace) in &self.0 {

@@ -4,16 +4,18 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
+use std::task::Context;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 
+use crate::estimator::{LinkEstimator, LinkStatistics};
 use crate::level::FormatLevel;
 use crate::link::{Link, LinkShared};
 use crate::pace::PaceSuspension;
 use crate::purpose::{Purpose, PurposeTraffic};
-use crate::queueing::{LinkStatistics, PathDelay};
 use crate::time::{Clock, Sleep, Timestamp};
 use crate::time_slice::TimeSlice;
 
@@ -47,7 +49,7 @@ pub struct Fabric {
     max_level: Cell<FormatLevel>,
     new_links: RefCell<Vec<Rc<Link>>>,
     /// By address.
-    paths: RefCell<BTreeMap<String, Rc<PathDelay>>>,
+    estimators: RefCell<BTreeMap<String, Rc<LinkEstimator>>>,
     /// By address: until when a connection waited for the first DNS lookup of its name.
     first_lookup_ends: RefCell<BTreeMap<String, Timestamp>>,
     events: RefCell<BTreeMap<&'static str, u64>>,
@@ -64,7 +66,7 @@ impl Fabric {
             process_id: Cell::new(None),
             max_level: Cell::new(FormatLevel::LATEST),
             new_links: RefCell::default(),
-            paths: RefCell::default(),
+            estimators: RefCell::default(),
             first_lookup_ends: RefCell::default(),
             events: RefCell::default(),
             task_interruption_permille: Cell::new(0),
@@ -127,8 +129,8 @@ impl Fabric {
 
     /// Starts a connection to a memory server. Verbs and calls can be posted at once.
     pub fn connect(&self, address: &str) -> Rc<Link> {
-        let path = self.paths.borrow_mut().entry(address.to_owned()).or_default().clone();
-        let link = Rc::new(Link::new(address, self.shared.clone(), path));
+        let estimator = self.estimators.borrow_mut().entry(address.to_owned()).or_default().clone();
+        let link = Rc::new(Link::new(address, self.shared.clone(), estimator));
         self.new_links.borrow_mut().push(link.clone());
         link
     }
@@ -190,6 +192,17 @@ impl Fabric {
         self.shared.peak_round_trip.get_value(self.get_time())
     }
 
+    /// Returns the number of the last frame that has left on any link. The frames count from 1.
+    #[inline]
+    pub fn get_last_frame_number(&self) -> u64 {
+        self.shared.last_frame_number.get()
+    }
+
+    /// Has the waker of `context` woken when any link gets a reply to a frame of verbs.
+    pub fn wake_at_next_reply(&self, context: &mut Context<'_>) {
+        _ = self.shared.replied.wait().poll_unpin(context);
+    }
+
     /// Returns the traffic totals.
     pub fn get_traffic(&self) -> Traffic {
         *self.shared.traffic.borrow()
@@ -197,8 +210,11 @@ impl Fabric {
 
     /// Returns the statistics of each address that this fabric has connected to.
     pub fn list_link_statistics(&self) -> BTreeMap<String, LinkStatistics> {
-        let paths = self.paths.borrow();
-        paths.iter().map(|(address, path)| (address.clone(), path.get_statistics())).collect()
+        let estimators = self.estimators.borrow();
+        estimators
+            .iter()
+            .map(|(address, estimator)| (address.clone(), estimator.get_statistics()))
+            .collect()
     }
 
     /// Returns the traffic of every purpose. Once each frame has its reply, the sums equal

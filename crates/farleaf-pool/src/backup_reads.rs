@@ -90,7 +90,7 @@ impl Session {
         self.lease.configuration.geometry.locate_clean_word(extent, node)
     }
 
-    /// Posts a read of the backup of `node`, if that and a witness are not avoided.
+    /// Posts a read of the backup of `node`, unless that is avoided too.
     pub(crate) fn read_from_backup(
         &self,
         node: NodeId,
@@ -98,9 +98,9 @@ impl Session {
         length: usize,
     ) -> Option<PendingRead> {
         let backup = self.has_node(node).then(|| self.get_shard(node).backup)?;
-        let witness = self.avoidance.get_witness(backup.member);
-        let witness =
-            witness.filter(|_| !self.avoidance.is_member_avoided(backup.member.into()))?;
+        if self.avoidance.is_member_avoided(backup.member.into()) {
+            return None;
+        }
         let (session, link) = (self.own_reference.upgrade()?, self.get_link(backup));
         let read_word = || link.read(self.locate_clean_word(node), WORD_BYTES);
         let before = read_word();
@@ -112,7 +112,7 @@ impl Session {
         self.spawner.spawn(poll_fn(move |context| {
             read.poll_fallback(context).map_or(Poll::Pending, |_| Poll::Ready(()))
         }));
-        let confirmation = self.get_member_link(witness.into()).ping();
+        let confirmation = self.witnesses[usize::from(backup.member)].request_confirmation();
         Some(PendingRead { data, confirmation, backup_read, mark_check: None })
     }
 

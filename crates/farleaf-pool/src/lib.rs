@@ -23,6 +23,7 @@ mod session;
 mod shared_reads;
 pub mod table;
 mod table_update;
+mod witnesses;
 
 pub use allocator::{Allocator, NoWritableNode, Priority, SpareNode};
 pub use board::Board;

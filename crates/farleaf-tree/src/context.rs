@@ -10,6 +10,7 @@ use farleaf_pool::layout::Pointer;
 
 use crate::cache::Cache;
 use crate::delegation::PeakDelay;
+use crate::link_queues::LinkQueues;
 use crate::lost_ranges::RecordCache;
 use crate::options::EngineOptions;
 use crate::pending::{PendingTable, RequestId};
@@ -39,6 +40,7 @@ pub(crate) struct Context {
     pub(crate) fabric: Rc<Fabric>,
     pub(crate) spawner: Spawner,
     pub(crate) session: Rc<Session>,
+    pub(crate) link_queues: LinkQueues,
     /// The session is ending gracefully, so it starts no optional work and keeps no lock.
     pub(crate) is_closing: Cell<bool>,
     /// This worker is much slower than the others, so it should not make them wait.
@@ -57,6 +59,7 @@ impl Context {
         let (fabric, spawner) = (session.fabric.clone(), session.spawner.clone());
         Rc::new(Self {
             is_slow: worker.peak_delay.is_late().into(),
+            link_queues: LinkQueues::new(session.get_member_count()),
             worker,
             fabric,
             spawner,

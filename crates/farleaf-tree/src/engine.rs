@@ -25,6 +25,7 @@ use crate::maintenance::{reclaim_tails, sample_tails, wait_for_rejoins};
 use crate::options::EngineOptions;
 use crate::pending::{Lane, PendingTable};
 use crate::queues::RequestQueues;
+use crate::range_map::PREFETCH_GROUP;
 use crate::request::{Bytes, Cause, Completion, Error, KeyRange, Request};
 use crate::routes::fences::send_fences;
 use crate::statistics::Statistics;
@@ -78,7 +79,8 @@ impl RunningSession {
         let can_start = |lane| {
             (lane == Lane::Read || accepts_writes) && self.layers.admission.admits_request(lane)
         };
-        while let Some(group) = waiting.pop_group(can_start) {
+        self.layers.start_deferred_requests(can_start, |group| self.layers.start_requests(group));
+        while let Some((_, group)) = waiting.pop_group(PREFETCH_GROUP, can_start) {
             self.layers.start_requests(&group);
         }
     }
@@ -267,16 +269,19 @@ impl Engine {
 
     /// Returns the lengths that `add_queue_times` integrates, in its order.
     fn get_queue_lengths(&self) -> [usize; 5] {
-        let pending = &self.worker.pending;
+        let layers = match &self.phase {
+            Phase::Running(session) => Some(&session.layers),
+            _ => None,
+        };
+        let count_waiting = |lane| {
+            self.waiting.get_length(lane) + layers.map_or(0, |it| it.link_queues.get_length(lane))
+        };
         [
-            self.waiting.get_length(Lane::Read),
-            self.waiting.get_length(Lane::Write),
-            pending.get_running_weight(Lane::Read),
-            pending.get_running_weight(Lane::Write),
-            match &self.phase {
-                Phase::Running(session) => session.layers.get_unanswered_count(),
-                _ => 0,
-            },
+            count_waiting(Lane::Read),
+            count_waiting(Lane::Write),
+            self.worker.pending.get_running_weight(Lane::Read),
+            self.worker.pending.get_running_weight(Lane::Write),
+            layers.map_or(0, |layers| layers.get_unanswered_count()),
         ]
     }
 
@@ -306,7 +311,7 @@ impl Engine {
             Phase::Joining(join) => {
                 let lease = join.poll_unpin(context);
                 if self.joiner.get_last_error() == Some(JoinError::PoolLost) {
-                    while let Some(group) = self.waiting.pop_group(|_| true) {
+                    while let Some((_, group)) = self.waiting.pop_group(usize::MAX, |_| true) {
                         group.iter().for_each(|&id| self.worker.pending.fail(id, Cause::PoolLost));
                     }
                 }

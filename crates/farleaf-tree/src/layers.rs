@@ -160,7 +160,7 @@ impl Layers {
         self.responder.get_unanswered_count()
     }
 
-    /// Starts a group of requests, whose cache misses overlap.
+    /// Starts a group of at most `PREFETCH_GROUP` requests, whose cache misses overlap.
     pub(crate) fn start_requests(&self, ids: &[RequestId]) {
         let pending = &self.worker.pending;
         pending.prefetch_requests(ids);
@@ -202,6 +202,7 @@ impl Layers {
 
     /// Forgets the requests that have timed out.
     pub(crate) fn drop_timed_out_requests(&self) {
+        self.link_queues.retain_requests(|id| self.worker.pending.is_pending(id));
         self.writer.drop_timed_out_writes();
         self.range_deleter.drop_timed_out_range_deletes();
     }

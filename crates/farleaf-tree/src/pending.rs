@@ -228,6 +228,14 @@ impl PendingTable {
         true
     }
 
+    /// Reverses [`PendingTable::mark_running`], and returns the lane of the request if it is pending.
+    pub(crate) fn mark_waiting(&self, id: RequestId) -> Option<Lane> {
+        let state = &mut *self.state.borrow_mut();
+        let (lane, weight) = state.find_mut(id)?.running.take()?;
+        state.running_weights[lane as usize] -= usize::from(weight);
+        Some(lane)
+    }
+
     /// Returns the request, unless it has timed out.
     #[inline]
     pub(crate) fn get_request(&self, id: RequestId) -> Option<Ref<'_, Request>> {

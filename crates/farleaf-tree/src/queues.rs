@@ -31,12 +31,13 @@ impl RequestQueues {
         self.urgent_deletes.push_back(id);
     }
 
-    /// Removes the oldest requests of a lane for which `can_start` holds. The lanes alternate.
+    /// Removes up to `max_count` of the oldest requests of a lane for which `can_start` holds. The lanes alternate.
     #[inline]
     pub(crate) fn pop_group(
         &mut self,
+        max_count: usize,
         can_start: impl Fn(Lane) -> bool,
-    ) -> Option<SmallVec<[RequestId; PREFETCH_GROUP]>> {
+    ) -> Option<(Lane, SmallVec<[RequestId; PREFETCH_GROUP]>)> {
         let has_urgent_delete = |lane| lane == Lane::Write && !self.urgent_deletes.is_empty();
         let is_ready = |&lane: &Lane| {
             (!self.queues[lane as usize].is_empty() || has_urgent_delete(lane)) && can_start(lane)
@@ -51,7 +52,7 @@ impl RequestQueues {
                 queue = &mut self.urgent_deletes;
             }
         }
-        Some(queue.drain(..queue.len().min(PREFETCH_GROUP)).collect())
+        Some((lane, queue.drain(..queue.len().min(max_count)).collect()))
     }
 
     #[inline]

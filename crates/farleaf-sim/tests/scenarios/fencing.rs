@@ -193,14 +193,14 @@ fn a_deposed_primary_never_answers_a_stale_worker() {
 }
 
 #[test]
-fn a_read_that_the_backup_does_not_confirm_is_caught() {
-    assert!(read_from_deposed_primaries(true, Some(SeededBug("read-without-backup"))) > 0);
+fn a_read_that_no_witness_confirms_is_caught() {
+    assert!(read_from_deposed_primaries(true, Some(SeededBug("witness-is-source"))) > 0);
 }
 
 /// A single write locks its leaf on the deposed primary, and finds the old value there.
 #[test]
 fn a_condition_never_fails_on_a_deposed_primary() {
-    for seeded_bug in [None, Some(SeededBug("read-without-backup"))] {
+    for seeded_bug in [None, Some(SeededBug("witness-is-source"))] {
         let mut options = create_options(None, 8);
         options.network.seeded_bug = seeded_bug;
         let mut cluster = Cluster::new(1, options);

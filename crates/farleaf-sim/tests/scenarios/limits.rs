@@ -58,21 +58,37 @@ fn measure_peak(mut cluster: Cluster, get_counter: impl Fn(&Cluster) -> u64) -> 
     samples.windows(10).map(|it| it[9] - it[0]).max().unwrap()
 }
 
-/// Submits `create_request` of 10,000 indexes at once, and returns the most that have run together.
+/// Submits `create_request` of 40,000 indexes at once, and returns the most that have run together.
 fn count_running_requests(create_request: fn(u64) -> Request) -> u64 {
     let mut options = create_options(None, 16);
     options.network.memory.scratch_slot_bytes = 2 << 20;
     let mut cluster = Cluster::new(1, options);
     let worker = cluster.connect_worker();
-    (0..10_000).for_each(|index| _ = cluster.submit(worker, create_request(index)));
-    measure_peak(cluster, |it| it.get_counts().acknowledged)
+    (0..40_000).for_each(|index| _ = cluster.submit(worker, create_request(index)));
+    let get_times = |cluster: &Cluster| {
+        let statistics = cluster.get_statistics(worker);
+        (
+            cluster.network.get_time().0 / 1000,
+            statistics.running_read_us + statistics.running_write_us,
+        )
+    };
+    let (mut max_count, mut earlier) = (0, get_times(&cluster));
+    while cluster.get_pending_count(None) > 0 {
+        cluster.wait_until(|it| it.get_pending_count(None) == 0 || get_times(it).1 > earlier.1);
+        let (time_us, running_us) = get_times(&cluster);
+        max_count = max_count.max((running_us - earlier.1) / (time_us - earlier.0).max(1));
+        earlier = (time_us, running_us);
+    }
+    assert_eq!(cluster.take_completions().find_map(|it| it.result.err()), None);
+    cluster.finish();
+    max_count
 }
 
 #[test]
-fn at_most_4096_reads_and_3072_writes_run_at_a_time() {
+fn at_most_16384_reads_and_as_many_writes_run_at_a_time() {
     let read_count = count_running_requests(|index| create_get(&create_key(index)));
     let write_count = count_running_requests(|index| create_put(&create_key(index), b""));
-    assert_eq!((read_count, write_count), (4096, 3072));
+    assert_eq!((read_count, write_count), (16_384, 16_384));
 }
 
 /// Reads 32 MiB of large values at once, each with `create_read` of its index. Returns the most bytes that the

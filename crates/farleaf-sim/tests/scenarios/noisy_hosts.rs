@@ -11,7 +11,6 @@ const RATE: f64 = WORKER_COUNT as f64 * 75_000.0;
 const MAX_P99: Duration = Duration::from_millis(500);
 
 #[test]
-#[should_panic(expected = "known issue: stalls of some memory servers throttle every link")]
 fn stalls_of_a_third_of_the_servers_cost_no_throughput() {
     let mut options = BenchmarkOptions::new("parcel-mix", NetworkProfile::Noisy);
     options.fleet.overrides = vec!["depot_count = 12".to_owned(), "event_rate = 180000".to_owned()];
@@ -23,8 +22,5 @@ fn stalls_of_a_third_of_the_servers_cost_no_throughput() {
 
     let p99 = step.summary.operations.values().map(|it| it.latencies[1]).max().unwrap();
     assert_eq!(step.summary.failed_count, 0, "{step}");
-    assert!(
-        step.get_throughput() >= 0.95 * RATE && p99 <= MAX_P99,
-        "known issue: stalls of some memory servers throttle every link: {step}"
-    );
+    assert!(step.get_throughput() >= 0.95 * RATE && p99 <= MAX_P99, "{step}");
 }

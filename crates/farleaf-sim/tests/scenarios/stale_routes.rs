@@ -8,12 +8,18 @@ use farleaf_tree::{Request, Response};
 
 use crate::support::{create_key, create_options, create_range, get_value, load_entries};
 
+/// The seed decides whether a hot leaf reuses a cached node.
 #[test]
 fn a_write_reads_the_parent_if_its_cached_node_has_become_a_hot_leaf() {
+    assert!((1..=4).map(count_writes_to_reused_nodes).sum::<u64>() > 0);
+}
+
+/// Returns how many writes have found their cached node locked and reused.
+fn count_writes_to_reused_nodes(seed: u64) -> u64 {
     const OLD_KEY_COUNT: u64 = 1600;
     const MAX_DELEGATED_COUNT: u64 = 2;
     let hot_indexes = 10_000..10_400;
-    let mut cluster = Cluster::new(1, create_options(Some(4), 4));
+    let mut cluster = Cluster::new(seed, create_options(Some(4), 4));
     let (writers, stale_workers) = (cluster.connect_workers(2), cluster.connect_workers(24));
     let old_keys: Vec<_> = (1..=24).map(|number| create_key(number * 60)).collect();
     load_entries(&mut cluster, writers[0], 0..OLD_KEY_COUNT);
@@ -48,6 +54,7 @@ fn a_write_reads_the_parent_if_its_cached_node_has_become_a_hot_leaf() {
         );
     }
 
-    assert!(cluster.network.get_event_count("busy_node_unrecognized") > 0);
+    let write_count = cluster.network.get_event_count("busy_node_unrecognized");
     cluster.finish();
+    write_count
 }

@@ -51,15 +51,11 @@ impl BlockLookups {
         self.queues.iter().for_each(|queue| self.poll_queue(&mut queue.borrow_mut(), context));
     }
 
-    /// Starts a lookup. The caller follows it with [`BlockLookups::route_lookups`].
+    /// Starts a lookup. The caller follows at most [`PREFETCH_GROUP`] of them with
+    /// [`BlockLookups::route_lookups`].
     #[inline]
     pub(super) fn start_lookup(&self, id: RequestId, key: &[u8]) {
-        let mut staged = self.staged.borrow_mut();
-        staged.push((id, copy_bytes(key)));
-        if staged.len() == PREFETCH_GROUP {
-            drop(staged);
-            self.route_lookups();
-        }
+        self.staged.borrow_mut().push((id, copy_bytes(key)));
     }
 
     pub(super) fn route_lookups(&self) {
@@ -83,11 +79,15 @@ impl BlockLookups {
         for ((id, key), cell) in staged.drain(..).zip(cells) {
             match cell {
                 Some((child @ Child { geometry: Some(geometry), .. }, position)) => {
+                    let member = self.locator.session.get_read_member(child.pointer.node);
+                    if !self.locator.admit_to_link(id, member) {
+                        continue;
+                    }
                     let position = position * geometry.get_slot_count() as f32;
                     let slots = self.locator.lookup_margins.choose_slots(geometry, position);
                     self.post_block_lookup(id, key, child, slots, geometry.clamp_slot(position));
                 }
-                _ => self.scheduler.start_operation(Job::Lookup(Lookup::for_request(key, id))),
+                _ => self.scheduler.start_request(Job::Lookup(Lookup::for_request(key, id))),
             }
         }
     }

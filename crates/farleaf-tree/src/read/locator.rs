@@ -32,6 +32,24 @@ pub(super) enum Location {
     Forecast { tail: Pointer, estimate: TailEstimate },
     /// In a leaf that was split off before the forecast of its tail begins.
     Unknown,
+    /// Anywhere in this leaf.
+    Whole(Child),
+}
+
+impl Location {
+    /// Returns the leaf that most bytes of the first reads are from.
+    #[inline]
+    pub(super) fn get_leaf(&self) -> Option<Pointer> {
+        match self {
+            Self::Grid { route, .. } | Self::Tail { route, .. } => Some(route.child.pointer),
+            Self::Forecast { tail, estimate } => {
+                let leaf = estimate.leaf.as_ref().filter(|_| estimate.is_likely_linked);
+                Some(leaf.map_or(*tail, |(route, _)| route.child.pointer))
+            }
+            Self::Whole(child) => Some(child.pointer),
+            Self::Unknown => None,
+        }
+    }
 }
 
 /// What the reads of one session have learned about the leaves.

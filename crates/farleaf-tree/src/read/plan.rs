@@ -282,6 +282,10 @@ impl<'a> ReadPlan<'a> {
                 self.post_open_tail(&route, (probe, height), is_fresh)
             }
             Location::Forecast { tail, estimate } => self.post_forecast(tail, estimate),
+            Location::Whole(child) => {
+                self.post_window(Window::for_node(child), Role::Routed, 0);
+                None
+            }
             Location::Unknown => None,
         }
     }
@@ -331,22 +335,28 @@ pub(super) fn post_by_cache(locator: &Locator, operation: &mut ReadOperation) ->
 }
 
 #[inline]
-pub(super) fn post_by_route(
+fn post_by_route(locator: &Locator, operation: &mut ReadOperation, cached: CachedRoute) -> Step {
+    let (probe, is_fresh) = (operation.job.get_probe(), operation.fresh_route.is_some());
+    // The parent has passed over a marked child, whose keys this leaf takes.
+    let is_left_of_leaf = is_fresh && probe.is_before(&cached.route.low);
+    let location = match is_left_of_leaf {
+        true => Location::Whole(cached.route.child),
+        false => locator.locate_probe(cached, probe, is_fresh),
+    };
+    post_by_location(locator, operation, location)
+}
+
+#[inline]
+pub(super) fn post_by_location(
     locator: &Locator,
     operation: &mut ReadOperation,
-    cached: CachedRoute,
+    location: Location,
 ) -> Step {
     let (probe, is_fresh) = (operation.job.get_probe(), operation.fresh_route.is_some());
     let mut plan =
         ReadPlan::new(locator, operation.job.get_demand(), operation.progress.miss_count);
-    if is_fresh && probe.is_before(&cached.route.low) {
-        // The parent has passed over a marked child, whose keys this leaf takes.
-        plan.post_window(Window::for_node(cached.route.child), Role::Routed, 0);
-    } else {
-        let fence =
-            plan.post_location(locator.locate_probe(cached, probe, is_fresh), probe, is_fresh);
-        plan.post_following_leaves(fence);
-    }
+    let fence = plan.post_location(location, probe, is_fresh);
+    plan.post_following_leaves(fence);
     let (reads, step) = plan.finish();
     operation.reads = reads;
     step

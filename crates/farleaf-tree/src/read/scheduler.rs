@@ -14,11 +14,13 @@ use smallvec::SmallVec;
 use super::advance::advance_operation;
 use super::correction::step_left;
 use super::holder::HolderReader;
-use super::locator::Locator;
+use super::locator::{Location, Locator};
 use super::operation::{Job, LeafRead, ReadOperation, Role, Step};
 use super::overflow::OverflowReader;
-use super::plan::{post_by_cache, post_by_route, restart_operation};
+use super::plan::{post_by_cache, post_by_location, restart_operation};
 use super::scan::LONG_PAGE_ENTRIES;
+use crate::cache::CachedRoute;
+use crate::pending::RequestId;
 use crate::range_map::PREFETCH_GROUP;
 use crate::routes::{LeftLink, Routes};
 use crate::write::Writer;
@@ -103,15 +105,11 @@ impl Scheduler {
         {}
     }
 
-    /// Adds an operation to the group that [`Scheduler::route_operations`] starts.
+    /// Adds an operation to the group that [`Scheduler::route_operations`] starts. A group has at most
+    /// [`PREFETCH_GROUP`] operations.
     #[inline]
     pub(super) fn stage_operation(self: &Rc<Self>, job: Job) {
-        let mut staged = self.staged_operations.borrow_mut();
-        staged.push(ReadOperation::new(job));
-        if staged.len() == PREFETCH_GROUP {
-            drop(staged);
-            self.route_operations();
-        }
+        self.staged_operations.borrow_mut().push(ReadOperation::new(job));
     }
 
     pub(super) fn route_operations(self: &Rc<Self>) {
@@ -127,12 +125,48 @@ impl Scheduler {
         cache.visit_leaves(&probes, |index, leaf| routes[index] = Some(leaf.to_cached_route()));
         drop((cache, probes));
         self.locator.record_cache_hits(routes.iter().flatten().count(), staged.len());
-        for (mut operation, route) in staged.drain(..).zip(routes) {
+        for (operation, route) in staged.drain(..).zip(routes) {
+            self.admit_operation(operation, route);
+        }
+    }
+
+    /// Starts the job of a request by itself, if the link of its first read has room.
+    pub(super) fn start_request(self: &Rc<Self>, job: Job) {
+        let route = self.locator.find_cached_route(job.get_probe());
+        self.admit_operation(ReadOperation::new(job), route);
+    }
+
+    #[inline]
+    fn admit_operation(
+        self: &Rc<Self>,
+        mut operation: Box<ReadOperation>,
+        route: Option<CachedRoute>,
+    ) {
+        let (locator, probe) = (&self.locator, operation.job.get_probe());
+        let id = operation.job.get_request_id().expect("only requests are admitted");
+        let location = route.map_or(Location::Unknown, |it| locator.locate_probe(it, probe, false));
+        let Some(leaf) = location.get_leaf() else { return self.admit_descent(operation, id) };
+        if locator.admit_to_link(id, locator.session.get_read_member(leaf.node)) {
             let _purpose = operation.job.get_purpose().enter();
-            let step = route.map_or(Step::ReadParent, |route| {
-                post_by_route(&self.locator, &mut operation, route)
-            });
+            let step = post_by_location(locator, &mut operation, location);
             self.take_step(operation, step);
+        }
+    }
+
+    /// Starts a request whose leaf is not cached. Descents share their reads and post them in a task, so
+    /// each reserves the bytes of its first read instead.
+    fn admit_descent(self: &Rc<Self>, mut operation: Box<ReadOperation>, id: RequestId) {
+        let (session, scheduler) = (&self.locator.session, self.clone());
+        let window = self.routes.guess_first_window(operation.job.get_probe());
+        let member = session.get_read_member(window.child.pointer.node);
+        if self.locator.admit_to_link(id, member) {
+            let reservation =
+                session.get_member_link(member).reserve_read_bytes(window.get_bytes().1);
+            self.locator.spawner.spawn(Purpose::Misdirected.instrument(async move {
+                let step = scheduler.route_by_parent(&mut operation).await;
+                drop(reservation);
+                scheduler.take_step(operation, step);
+            }));
         }
     }
 

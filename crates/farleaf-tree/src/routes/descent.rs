@@ -114,6 +114,15 @@ impl Routes {
         is_plausible.then(|| Window::for_slots(child, slots))
     }
 
+    /// Returns what [`Routes::refresh_route`] probably reads first.
+    pub(crate) fn guess_first_window(&self, probe: Probe<'_>) -> Window {
+        self.guess_parent_window(probe).unwrap_or_else(|| {
+            let cache = self.worker.cache.borrow();
+            let route = (1..cache.get_top_level()).find_map(|level| cache.find_route(level, probe));
+            Window::for_node(route.map_or(Child::new(ROOT, None), |route| route.child))
+        })
+    }
+
     /// Reads the parent of the leaf at `probe` again, starting with the blocks that probably name it.
     /// The route passes over marked children.
     pub(crate) async fn refresh_route(

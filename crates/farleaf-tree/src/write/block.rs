@@ -3,7 +3,7 @@
 //! They wait in one queue per memory server, in the order of their frames, and need no task. A write
 //! that needs more goes to the [`Combiner`], with its lock if it has one (journal/cold-writes.md).
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::task;
@@ -77,8 +77,6 @@ pub(super) struct BlockWriter {
     waiting_ids: RefCell<VecDeque<RequestId>>,
     /// By member.
     queues: Vec<RefCell<VecDeque<BlockWrite>>>,
-    /// The size of the reads in flight.
-    read_bytes: Cell<usize>,
 }
 
 deref_to_context!(BlockWriter);
@@ -90,8 +88,7 @@ impl BlockWriter {
         combiner: Rc<Combiner>,
     ) -> Self {
         let queues = (0..context.session.get_member_count()).map(|_| RefCell::default()).collect();
-        let (waiting_ids, read_bytes) = Default::default();
-        Self { context, structure, combiner, waiting_ids, queues, read_bytes }
+        Self { context, structure, combiner, waiting_ids: RefCell::default(), queues }
     }
 
     #[inline]
@@ -105,18 +102,21 @@ impl BlockWriter {
         self.waiting_ids.borrow_mut().push_back(id);
     }
 
-    /// Starts the queued writes for which there is room, and passes those that need another route to
+    /// Starts the queued writes whose links have room, and passes those that need another route to
     /// `route_request`.
     #[inline]
     pub(super) fn start_writes(&self, route_request: impl Fn(RequestId)) {
         let mut waiting_ids = self.waiting_ids.borrow_mut();
-        while !waiting_ids.is_empty() && self.has_room() {
+        while !waiting_ids.is_empty() {
             let count = waiting_ids.len().min(PREFETCH_GROUP);
             let ids = waiting_ids.drain(..count).filter(|&id| self.worker.pending.is_pending(id));
             let ids: SmallVec<[_; PREFETCH_GROUP]> = ids.collect();
             for (&id, window) in ids.iter().zip(self.find_windows(&ids)) {
                 let request = RoutedRequest { id, retry_count: 0, busy_count: 0 };
-                if !window.is_some_and(|window| self.start_write(request, window)) {
+                let member = window.map(|it| self.session.get_primary_index(it.child.pointer.node));
+                if member.is_none_or(|member| self.admit_to_link(id, member))
+                    && !window.is_some_and(|window| self.start_write(request, window))
+                {
                     route_request(id);
                 }
             }
@@ -133,16 +133,13 @@ impl BlockWriter {
         request.retry_count == 1
             && !operation.is_suspect
             && self.accepts_write(write)
-            && self.has_room()
             && self.worker.pending.is_pending(request.id)
             && self.find_windows(&[request.id])[0].is_some_and(|window| {
-                window.child.pointer == pointer && self.start_write(request, window)
+                let link = self.session.get_replica_links(pointer.node)[1];
+                window.child.pointer == pointer
+                    && link.get_free_read_bytes() > 0
+                    && self.start_write(request, window)
             })
-    }
-
-    #[inline]
-    fn has_room(&self) -> bool {
-        self.structure.admission.admits_block_write(self.read_bytes.get())
     }
 
     /// Returns `false` if this worker already uses the leaf, or its commit would have to wait.
@@ -202,7 +199,6 @@ impl BlockWriter {
     #[inline]
     fn post_read(&self, window: Window) -> Ticket {
         let (offset, length) = window.get_bytes();
-        self.read_bytes.update(|byte_count| byte_count + length);
         self.session.read_primary(window.child.pointer.node, offset, length)
     }
 
@@ -248,7 +244,6 @@ impl BlockWriter {
     #[inline]
     fn advance_write(&self, BlockWrite { request, ticket, step }: BlockWrite) {
         let bytes = ticket.get_data().expect("the reply has arrived");
-        self.read_bytes.update(|byte_count| byte_count - bytes.len());
         match step {
             Step::Lock { latch, lock, window, header } => {
                 let outcome = lock.finish_attempt();

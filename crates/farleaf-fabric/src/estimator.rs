@@ -1,10 +1,12 @@
-//! The queueing delay on the path to one server: its round trip beyond the shortest one.
+//! What a worker knows about the path to one server. The *queueing delay* of a frame is its round trip
+//! beyond the shortest one.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::read_window::ReadWindow;
 use crate::time::Timestamp;
 
 /// The shortest round trip is that of one to two such periods, so it follows a changed route.
@@ -24,32 +26,37 @@ pub struct LinkStatistics {
     pub send_wait_sum: Duration,
     /// The moving average of the round trip beyond the shortest recent one.
     pub queueing_delay: Duration,
+    /// The bytes of node reads that may be outstanding.
+    pub window_bytes: u64,
 }
 
 /// The delay of the path to one server. It outlasts a connection, since the next one may be opened
 /// while the path is congested, and would take that delay for the distance.
-pub(crate) struct PathDelay {
+pub(crate) struct LinkEstimator {
     period_start: Cell<Timestamp>,
     /// The shortest round trips of the previous and of the current period.
     shortest_ns: Cell<[u64; 2]>,
     /// The moving average of the time beyond those.
     queueing_ns: Cell<u64>,
+    window: Cell<ReadWindow>,
     totals: Cell<LinkStatistics>,
 }
 
-impl Default for PathDelay {
+impl Default for LinkEstimator {
     fn default() -> Self {
         Self {
             period_start: Cell::default(),
             shortest_ns: Cell::new([u64::MAX; 2]),
             queueing_ns: Cell::new(0),
+            window: Cell::default(),
             totals: Cell::default(),
         }
     }
 }
 
-impl PathDelay {
-    pub(crate) fn add_sample(&self, round_trip_ns: u64, now: Timestamp) {
+impl LinkEstimator {
+    /// Records a reply, at whose arrival `read_bytes` of the window were in use.
+    pub(crate) fn add_sample(&self, round_trip_ns: u64, read_bytes: usize, now: Timestamp) {
         let [mut previous, mut current] = self.shortest_ns.get();
         if now - self.period_start.get() > BASE_PERIOD {
             self.period_start.set(now);
@@ -59,6 +66,14 @@ impl PathDelay {
         self.shortest_ns.set([previous, current]);
         let sample_ns = round_trip_ns - current.min(previous);
         self.queueing_ns.update(|average_ns| (average_ns * 3 + sample_ns) / 4);
+        let mut window = self.window.get();
+        window.add_sample(read_bytes, Duration::from_nanos(sample_ns), now);
+        self.window.set(window);
+    }
+
+    #[inline]
+    pub(crate) fn get_window(&self) -> ReadWindow {
+        self.window.get()
     }
 
     /// Adds an answered frame to the totals.
@@ -72,7 +87,12 @@ impl PathDelay {
     }
 
     pub(crate) fn get_statistics(&self) -> LinkStatistics {
-        LinkStatistics { queueing_delay: self.get_queueing_delay(), ..self.totals.get() }
+        let window_bytes = self.get_window().get_limit_bytes() as u64;
+        LinkStatistics {
+            queueing_delay: self.get_queueing_delay(),
+            window_bytes,
+            ..self.totals.get()
+        }
     }
 
     /// Returns the shortest round trip. There must have been a sample.
@@ -93,11 +113,11 @@ mod tests {
 
     #[test]
     fn the_delay_follows_queueing_and_not_distance() {
-        let (path, mut now) = (PathDelay::default(), Timestamp(0));
+        let (path, mut now) = (LinkEstimator::default(), Timestamp(0));
         let mut run_for = |duration: Duration, round_trip_ms: u64| {
             for _ in 0..duration.as_millis() as u64 / round_trip_ms {
                 now = now + Duration::from_millis(round_trip_ms);
-                path.add_sample(round_trip_ms * 1_000_000, now);
+                path.add_sample(round_trip_ms * 1_000_000, 0, now);
             }
             path.get_queueing_delay().as_millis()
         };

@@ -1,0 +1,133 @@
+//! The bytes of node reads that one link may have outstanding (journal/flow-control.md).
+//!
+//! A queue at the server delays every frame, and a stall of the server only some. So the window shrinks
+//! only while *every* frame is late, and any prompt frame lets a used window grow.
+
+use std::time::Duration;
+
+use crate::time::Timestamp;
+
+/// A frame is late if it queues for this long. A commit takes several frames in turn.
+const TARGET_DELAY: Duration = Duration::from_millis(60);
+/// The window shrinks once for each such period without a prompt frame.
+const LATE_PERIOD: Duration = Duration::from_millis(200);
+/// An unused window returns to this size. The bursts of 200 workers then take 100 ms at 1 Gbit/s.
+const INITIAL_BYTES: f32 = (64 << 10) as f32;
+/// A prompt frame adds this to a full window, which evens out the windows of the workers.
+const INCREASE_BYTES: f32 = 1024.0;
+const MIN_BYTES: f32 = 4096.0;
+const MAX_BYTES: f32 = (4 << 20) as f32;
+
+#[derive(Clone, Copy)]
+pub(crate) struct ReadWindow {
+    limit_bytes: f32,
+    /// The part of the queueing delay that the smallest window has not removed.
+    base_delay: Duration,
+    /// Since when every frame has been late, and the least of their delays.
+    late_period: Option<(Timestamp, Duration)>,
+}
+
+impl Default for ReadWindow {
+    fn default() -> Self {
+        Self { limit_bytes: INITIAL_BYTES, base_delay: Duration::ZERO, late_period: None }
+    }
+}
+
+impl ReadWindow {
+    #[inline]
+    pub(crate) fn get_limit_bytes(&self) -> usize {
+        self.limit_bytes as usize
+    }
+
+    /// Returns whether the latest frame was late.
+    pub(crate) fn is_congested(&self) -> bool {
+        self.late_period.is_some()
+    }
+
+    /// Records a reply that had a queueing `delay`, while `used_bytes` of the window were in use.
+    pub(crate) fn add_sample(&mut self, used_bytes: usize, delay: Duration, now: Timestamp) {
+        self.base_delay = self.base_delay.min(delay);
+        let delay = delay - self.base_delay;
+        if delay < TARGET_DELAY {
+            self.late_period = None;
+            return self.follow_demand(used_bytes as f32, delay);
+        }
+        let (start, least_delay) = self.late_period.get_or_insert((now, delay));
+        *least_delay = delay.min(*least_delay);
+        if now - *start >= LATE_PERIOD {
+            let least_delay = *least_delay;
+            self.shrink_limit(least_delay);
+            self.late_period = Some((now, Duration::MAX));
+        }
+    }
+
+    fn follow_demand(&mut self, used_bytes: f32, delay: Duration) {
+        let factor = TARGET_DELAY.div_duration_f32(delay).min(2.0);
+        let needed_bytes = used_bytes.min(self.limit_bytes) * factor + INCREASE_BYTES;
+        let unused_bytes = (self.limit_bytes - INITIAL_BYTES).max(0.0);
+        self.limit_bytes = needed_bytes.clamp(self.limit_bytes - unused_bytes / 16.0, MAX_BYTES);
+    }
+
+    fn shrink_limit(&mut self, delay: Duration) {
+        if self.limit_bytes == MIN_BYTES {
+            self.base_delay += delay;
+        }
+        let factor = TARGET_DELAY.div_duration_f32(delay).clamp(0.25, 0.75);
+        self.limit_bytes = MIN_BYTES.max(self.limit_bytes * factor);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// Sends frames that fill the window for 20 s. `get_delay` takes the bytes and the send time of one.
+    /// Returns the bytes and the delay of each frame of the last 10 s.
+    fn run_frames(get_delay: impl Fn(usize, Timestamp) -> Duration) -> Vec<(usize, Duration)> {
+        let (mut window, mut now, mut frames) = (ReadWindow::default(), Timestamp(0), Vec::new());
+        while now.0 < 20_000_000_000 {
+            let byte_count = window.get_limit_bytes();
+            let delay = get_delay(byte_count, now);
+            now = now + 3 * MILLISECOND + delay;
+            window.add_sample(byte_count, delay, now);
+            frames.extend((now.0 > 10_000_000_000).then_some((byte_count, delay)));
+        }
+        frames
+    }
+
+    #[test]
+    fn the_delay_stays_near_its_target_whatever_a_byte_costs() {
+        for byte_time_ns in [100, 1000, 8000] {
+            for (_, delay) in
+                run_frames(|bytes, _| Duration::from_nanos(byte_time_ns * bytes as u64))
+            {
+                assert!((TARGET_DELAY / 2..TARGET_DELAY * 3 / 2).contains(&delay), "{delay:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_constant_delay_does_not_keep_the_window_small() {
+        for delay in [40, 61, 100, 600].map(Duration::from_millis) {
+            assert_eq!(run_frames(|_, _| delay).pop(), Some((MAX_BYTES as usize, delay)));
+        }
+    }
+
+    #[test]
+    fn stalls_do_not_shrink_the_window() {
+        // The server runs for 10 of every 160 ms.
+        let get_stall = |_, now: Timestamp| {
+            Duration::from_nanos(150_000_000_u64.saturating_sub(now.0 % 160_000_000))
+        };
+        assert!(run_frames(get_stall).iter().all(|frame| frame.0 == MAX_BYTES as usize));
+    }
+
+    #[test]
+    fn an_unused_window_returns_to_its_initial_size() {
+        let mut window = ReadWindow { limit_bytes: MAX_BYTES, ..ReadWindow::default() };
+        (0..300).for_each(|_| window.add_sample(0, Duration::ZERO, Timestamp(0)));
+        assert_eq!(window.get_limit_bytes() >> 10, 64);
+    }
+}

@@ -1,0 +1,103 @@
+//! The requests that wait for room in the read window of their link. They have posted nothing, and are routed
+//! again when they start, so one that expires here has cost a search of the cache.
+
+use std::cell::{Cell, RefCell};
+
+use smallvec::SmallVec;
+
+use crate::context::Context;
+use crate::pending::{Lane, RequestId};
+use crate::queues::RequestQueues;
+use crate::range_map::PREFETCH_GROUP;
+
+/// A group of requests has one for each this many free bytes of the window. It starts as a whole.
+const BYTES_PER_REQUEST: usize = 1024;
+
+pub(crate) struct LinkQueues {
+    /// By member.
+    queues: Vec<RefCell<RequestQueues>>,
+    /// The requests in all queues, indexed by [`Lane`].
+    lengths: [Cell<usize>; 2],
+    /// The member whose group is starting. Its requests do not return to the end of its queue.
+    starting_member: Cell<Option<usize>>,
+}
+
+impl LinkQueues {
+    pub(crate) fn new(member_count: usize) -> Self {
+        let queues = (0..member_count).map(|_| RefCell::default()).collect();
+        Self { queues, lengths: Default::default(), starting_member: Cell::new(None) }
+    }
+
+    #[inline]
+    pub(crate) fn get_length(&self, lane: Lane) -> usize {
+        self.lengths[lane as usize].get()
+    }
+
+    pub(crate) fn retain_requests(&self, is_kept: impl Fn(RequestId) -> bool) {
+        self.queues.iter().for_each(|queue| queue.borrow_mut().retain_requests(&is_kept));
+        for lane in [Lane::Read, Lane::Write] {
+            let lengths = self.queues.iter().map(|queue| queue.borrow().get_length(lane));
+            self.lengths[lane as usize].set(lengths.sum());
+        }
+    }
+
+    fn pop_group(
+        &self,
+        member: usize,
+        free_bytes: usize,
+        can_start: impl Fn(Lane) -> bool,
+    ) -> Option<SmallVec<[RequestId; PREFETCH_GROUP]>> {
+        let max_count = free_bytes.div_ceil(BYTES_PER_REQUEST).min(PREFETCH_GROUP);
+        let can_start = |lane| max_count > 0 && can_start(lane);
+        let (lane, group) = self.queues[member].borrow_mut().pop_group(max_count, can_start)?;
+        self.lengths[lane as usize].update(|length| length - group.len());
+        Some(group)
+    }
+}
+
+impl Context {
+    /// Returns whether the request `id`, which has posted nothing, may read from `member` now. Otherwise the
+    /// caller must forget the request, which [`Context::start_deferred_requests`] starts again.
+    #[inline]
+    #[must_use]
+    pub(crate) fn admit_to_link(&self, id: RequestId, member: usize) -> bool {
+        self.session.get_member_link(member).get_free_read_bytes() > 0
+            || !self.defer_request(id, member)
+    }
+
+    #[cold]
+    fn defer_request(&self, id: RequestId, member: usize) -> bool {
+        let LinkQueues { queues, lengths, starting_member } = &self.link_queues;
+        if starting_member.get() == Some(member) {
+            return false;
+        }
+        if let Some(lane) = self.worker.pending.mark_waiting(id) {
+            self.fabric.count_event("request_awaits_link");
+            queues[member].borrow_mut().push_request(lane, id);
+            lengths[lane as usize].update(|length| length + 1);
+        }
+        true
+    }
+
+    /// Passes groups of the deferred requests whose links have room to `start_requests`, oldest first.
+    #[inline]
+    pub(crate) fn start_deferred_requests(
+        &self,
+        can_start: impl Fn(Lane) -> bool,
+        start_requests: impl Fn(&[RequestId]),
+    ) {
+        let queues = &self.link_queues;
+        if queues.get_length(Lane::Read) + queues.get_length(Lane::Write) == 0 {
+            return;
+        }
+        for member in 0..queues.queues.len() {
+            let link = self.session.get_member_link(member);
+            queues.starting_member.set(Some(member));
+            while let Some(group) = queues.pop_group(member, link.get_free_read_bytes(), &can_start)
+            {
+                start_requests(&group);
+            }
+        }
+        queues.starting_member.set(None);
+    }
+}
