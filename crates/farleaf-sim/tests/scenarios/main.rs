@@ -43,6 +43,7 @@ mod rare_branches;
 mod raw_peer;
 mod regressions;
 mod repairs;
+mod restores;
 mod resumption;
 mod retention;
 mod salvage;
