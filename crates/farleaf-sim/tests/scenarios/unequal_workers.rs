@@ -50,11 +50,12 @@ fn run_overload(
     costs
 }
 
-/// Requires that the overload completes 90% of the peak, at no more than 1.15 times its bytes.
+/// Requires that the overload completes 90% of the peak, at no more than 1.15 times its bytes and with
+/// no failure.
 fn check_overload([peak, overload]: &[StepCost; 2], peak_rate: f64) {
-    assert_eq!(overload.summary.failed_count, 0);
     assert!(
-        overload.get_throughput() >= 0.9 * peak_rate
+        overload.summary.failed_count == 0
+            && overload.get_throughput() >= 0.9 * peak_rate
             && overload.get_wire_bytes(&Purpose::ALL) <= 1.15 * peak.get_wire_bytes(&Purpose::ALL),
         "known issue: late inserts cost more in an overload: {peak}\n{overload}"
     );
