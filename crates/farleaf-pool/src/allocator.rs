@@ -18,7 +18,7 @@ use futures::future::join_all;
 use self::open_shards::OpenShards;
 use self::scarcity::Scarcity;
 use crate::layout::{GROUP_NODES, NodeId, Pointer};
-use crate::lock::Lock;
+use crate::lock::{Lock, PostedLock};
 use crate::lock_list::TableIntent;
 use crate::session::Session;
 use crate::table::{ENTRY_BYTES, GROUP_CAPACITY, NodeState, Table, TableEntry, get_entry_offset};
@@ -71,6 +71,13 @@ pub struct SpareNode {
     pub pointer: Pointer,
     /// Its lock.
     pub lock: Lock,
+}
+
+/// A claimed node whose lock has been requested. [`Allocator::finish_locks`] must follow.
+#[must_use]
+pub struct PendingNode {
+    pointer: Pointer,
+    attempt: Option<PostedLock>,
 }
 
 /// This lease's claims in one table.
@@ -324,13 +331,35 @@ impl Allocator {
         };
         let pointers = self.session.update_table(table_node, claim).await;
         self.close_claims(table_node, count - pointers.len());
-        let locks = join_all(pointers.into_iter().map(|pointer| self.lock_claimed(pointer))).await;
-        Some(locks.into_iter().flatten().collect())
+        let nodes = pointers.into_iter().map(|pointer| self.start_lock(pointer)).collect();
+        Some(self.finish_locks(nodes).await.into_iter().flatten().collect())
+    }
+
+    /// Posts the lock of a claimed node, if the lock list has room to spare.
+    pub fn start_lock(&self, pointer: Pointer) -> PendingNode {
+        PendingNode { pointer, attempt: self.session.post_lock(pointer.node) }
+    }
+
+    /// Waits for the locks of `nodes`. A node is `None` if it is busy, and is then freed.
+    pub async fn finish_locks(self: &Rc<Self>, nodes: Vec<PendingNode>) -> Vec<Option<SpareNode>> {
+        let (mut spares, mut retries) = (Vec::with_capacity(nodes.len()), Vec::new());
+        for (index, PendingNode { pointer, attempt }) in nodes.into_iter().enumerate() {
+            let lock = match attempt {
+                Some(attempt) => attempt.wait_for_outcome().await.ok(),
+                None => None,
+            };
+            if lock.is_none() {
+                retries.push(async move { (index, self.lock_claimed(pointer).await) });
+            }
+            spares.push(lock.map(|lock| SpareNode { pointer, lock }));
+        }
+        join_all(retries).await.into_iter().for_each(|(index, spare)| spares[index] = spare);
+        spares
     }
 
     /// Locks a claimed node, or else frees it again once its lock is free. The caller must not wait
     /// for that: the last user of the node can still hold it, and wait for a lock of the caller.
-    pub async fn lock_claimed(self: &Rc<Self>, pointer: Pointer) -> Option<SpareNode> {
+    async fn lock_claimed(self: &Rc<Self>, pointer: Pointer) -> Option<SpareNode> {
         if let Ok(lock) = self.session.try_lock(pointer.node, 0).await.lock {
             return Some(SpareNode { pointer, lock });
         }

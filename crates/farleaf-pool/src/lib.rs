@@ -24,7 +24,7 @@ pub mod table;
 mod table_update;
 mod witnesses;
 
-pub use allocator::{Allocator, NoWritableNode, Priority, SpareNode};
+pub use allocator::{Allocator, NoWritableNode, PendingNode, Priority, SpareNode};
 pub use checksum_key::ChecksumKey;
 pub use commit::PendingCommit;
 pub use commit_marks::{DataNodeFilter, is_commit_mark};

@@ -84,6 +84,12 @@ pub struct PostedLock {
 }
 
 impl PostedLock {
+    /// Waits for the reply, and then is as [`PostedLock::finish_attempt`].
+    pub(crate) async fn wait_for_outcome(self) -> Result<Lock, u64> {
+        wait_for_reply(self.swap.clone()).await;
+        self.finish_attempt()
+    }
+
     /// Returns the lock, or else the lock word, whose lease may have ended. A later verb on the primary
     /// must have succeeded.
     #[inline]

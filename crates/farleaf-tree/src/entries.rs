@@ -227,17 +227,18 @@ impl Entries {
         }));
     }
 
-    /// Appends the entry at `index` to `target`, without the first `prefix_length` bytes of its key.
-    #[inline]
-    pub(crate) fn copy_suffix_and_value(
+    /// Appends the entries at `indexes` to `target`, without the first `prefix_length` bytes of their keys.
+    #[inline(always)]
+    pub(crate) fn copy_suffixes_and_values(
         &self,
-        index: usize,
+        indexes: Range<usize>,
         prefix_length: usize,
         target: &mut Vec<u8>,
     ) {
-        let slot = self.slots[index];
-        let length = (slot.key_length + slot.value_length) as usize - prefix_length;
-        append_leading(target, &self.bytes[slot.offset as usize + prefix_length..], length);
+        for slot in &self.slots[indexes] {
+            let length = (slot.key_length + slot.value_length) as usize - prefix_length;
+            append_leading(target, &self.bytes[slot.offset as usize + prefix_length..], length);
+        }
     }
 
     /// Returns the key at `index`, followed by its value.
@@ -325,7 +326,7 @@ impl Entries {
         self.slots.reserve(indexes.len());
         for index in indexes {
             self.slots.push(Slot { offset: self.bytes.len() as u32, ..other.slots[index] });
-            other.copy_suffix_and_value(index, 0, &mut self.bytes);
+            other.copy_suffixes_and_values(index..index + 1, 0, &mut self.bytes);
         }
     }
 

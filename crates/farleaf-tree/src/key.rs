@@ -111,37 +111,34 @@ pub(crate) fn count_common_bytes(left: &[u8], right: &[u8]) -> usize {
     {
         return difference.trailing_zeros() as usize / 8;
     }
-    count_common_bytes_by_words(left, right)
+    let (offset, left_word, right_word) = find_different_words(left, right);
+    let count = offset + (left_word ^ right_word).leading_zeros() as usize / 8;
+    count.min(left.len()).min(right.len())
 }
 
-/// As [`count_common_bytes`], for keys of any length.
-#[inline]
-fn count_common_bytes_by_words(left: &[u8], right: &[u8]) -> usize {
-    let limit = left.len().min(right.len());
+/// Returns the offset of the first words in which two keys differ, and those words. If one key starts with the
+/// other, they are the last words of the shorter one.
+#[inline(always)]
+fn find_different_words(left: &[u8], right: &[u8]) -> (usize, u64, u64) {
+    let Some(last_offset) = left.len().min(right.len()).checked_sub(8) else {
+        return (0, load_word(left), load_word(right));
+    };
+    // The last words overlap the previous ones, so no load takes a branch on the length.
     let mut offset = 0;
-    while offset < limit {
-        let difference = load_word(&left[offset..]) ^ load_word(&right[offset..]);
-        if difference != 0 {
-            return limit.min(offset + difference.leading_zeros() as usize / 8);
+    loop {
+        let [left_word, right_word] = [left, right].map(|key| load_word(&key[offset..offset + 8]));
+        if left_word != right_word || offset == last_offset {
+            return (offset, left_word, right_word);
         }
-        offset += 8;
+        offset = last_offset.min(offset + 8);
     }
-    limit
 }
 
 /// Compares by unsigned bytes. For short keys this is faster than a call of `memcmp`.
 #[inline]
 pub(crate) fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
-    let limit = left.len().min(right.len());
-    let mut offset = 0;
-    while offset < limit {
-        let (left_word, right_word) = (load_word(&left[offset..]), load_word(&right[offset..]));
-        if left_word != right_word {
-            return left_word.cmp(&right_word);
-        }
-        offset += 8;
-    }
-    left.len().cmp(&right.len())
+    let (_, left_word, right_word) = find_different_words(left, right);
+    left_word.cmp(&right_word).then(left.len().cmp(&right.len()))
 }
 
 /// Returns the eight bytes after the first `skip_count` as a number.

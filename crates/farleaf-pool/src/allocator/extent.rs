@@ -40,7 +40,7 @@ fn claim_range(
 impl Allocator {
     /// Claims up to `count` consecutive nodes, if possible on the replicas of `neighbor`. Returns the
     /// first and their number. The caller ends each claim, and locks a node with
-    /// [`Allocator::lock_claimed`] before it uses it.
+    /// [`Allocator::start_lock`] before it uses it.
     pub async fn claim_extent(
         self: &Rc<Self>,
         count: usize,

@@ -41,12 +41,17 @@ fn create_stalled_commit(seed: u64) -> (Cluster, HostId, Vec<HostId>) {
     senders.retain(|&worker| worker != holder);
     let bystander = cluster.connect_worker();
     cluster.wait_until(|cluster| lock_tables(cluster, bystander));
+    let count_served = |cluster: &Cluster, worker| cluster.get_statistics(worker).delegated_served;
+    let mut served_counts =
+        senders.iter().map(|&it| count_served(&cluster, it)).collect::<Vec<_>>().into_iter();
     for index in 0..500_u64 {
         let key = [[0xff; 8], index.to_be_bytes()].concat();
         cluster.submit(senders[index as usize % senders.len()], create_put(&key, b""));
     }
     cluster.run_for(Duration::from_millis(100));
     assert!(cluster.get_pending_count(None) > 0, "the stock of spare nodes was sufficient");
+    // The tail may have been handed off to a sender.
+    senders.retain(|&worker| Some(count_served(&cluster, worker)) == served_counts.next());
     (cluster, holder, senders)
 }
 

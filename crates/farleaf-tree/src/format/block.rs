@@ -23,7 +23,9 @@ use super::header::LOW_BYTES;
 use super::node::Node;
 use super::varint::{get_varint_length, push_varint, take_varint};
 use crate::entries::{StoredValue, append_leading};
-use crate::key::{KeyBuffer, Probe, compare_keys, count_common_bytes, interpolate, join_key};
+use crate::key::{
+    KeyBuffer, Probe, compare_keys, count_common_bytes, get_coordinate, interpolate, join_key,
+};
 use crate::request::Bytes;
 
 /// The offset of the level in an explicit block.
@@ -361,21 +363,56 @@ impl<'a> BlockPlan<'a> {
         offset: usize,
         target: &mut Vec<u8>,
     ) {
-        let Self { node, form, descriptor, .. } = *self;
+        let start = target.len();
+        self.append_unsealed(target);
+        self.form.seal(self.descriptor, (checksum_key, pointer, offset), &mut target[start..]);
+    }
+
+    /// As [`BlockPlan::encode`], without the checksum.
+    #[inline(always)]
+    pub(super) fn append_unsealed(&self, target: &mut Vec<u8>) {
+        let Self { node: Node { entries, .. }, form, descriptor, .. } = *self;
         let prefix_length = usize::from(descriptor.prefix_length);
-        form.encode(descriptor, (checksum_key, pointer, offset), target, |target| {
+        form.append_unsealed(descriptor, target, |target| {
+            if descriptor.suffix_code != 0 && descriptor.tag_code != 0 {
+                return entries.copy_suffixes_and_values(
+                    self.indexes.clone(),
+                    prefix_length,
+                    target,
+                );
+            }
             for index in self.indexes.clone() {
-                let get_lengths = || {
-                    (
-                        node.entries.get_key(index).len() - prefix_length,
-                        node.entries.get_stored(index),
-                    )
-                };
+                let get_lengths =
+                    || (entries.get_key(index).len() - prefix_length, entries.get_stored(index));
                 append_lengths(descriptor, get_lengths, target);
-                node.entries.copy_suffix_and_value(index, prefix_length, target);
+                entries.copy_suffixes_and_values(index..index + 1, prefix_length, target);
             }
         });
     }
+}
+
+/// Appends `fence` without its first `prefix_length` bytes.
+#[inline(always)]
+fn append_suffix(target: &mut Vec<u8>, fence: &[u8], prefix_length: usize) {
+    let end = target.len() + fence.len() - prefix_length;
+    match fence.len() - prefix_length {
+        ..=8 => target.extend_from_slice(&get_coordinate(fence, prefix_length).to_be_bytes()),
+        _ => target.extend_from_slice(&fence[prefix_length..]),
+    }
+    target.truncate(end);
+}
+
+/// Stores the checksum of the block of `length` bytes at the start of `bytes`.
+#[inline(always)]
+pub(super) fn seal_block(
+    (checksum_key, pointer, offset): (&ChecksumKey, Pointer, usize),
+    prefix_hash: u64,
+    bytes: &mut [u8],
+    length: usize,
+) {
+    let (checksum, body) = bytes[..length].split_at_mut(CHECKSUM_BYTES);
+    let word = compute_checksum(checksum_key, pointer, offset, body) ^ prefix_hash;
+    checksum.copy_from_slice(&word.to_le_bytes());
 }
 
 /// Appends the suffix length and the value tag of an entry, unless `descriptor` has them.
@@ -471,28 +508,45 @@ impl BlockForm<'_> {
     pub(super) fn encode(
         &self,
         descriptor: Descriptor,
-        (checksum_key, pointer, offset): (&ChecksumKey, Pointer, usize),
+        location: (&ChecksumKey, Pointer, usize),
+        target: &mut Vec<u8>,
+        append_entries: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let start = target.len();
+        self.append_unsealed(descriptor, target, append_entries);
+        self.seal(descriptor, location, &mut target[start..]);
+    }
+
+    #[inline(always)]
+    fn seal(
+        &self,
+        descriptor: Descriptor,
+        location: (&ChecksumKey, Pointer, usize),
+        bytes: &mut [u8],
+    ) {
+        let prefix = &self.fences[0][..descriptor.prefix_length.into()];
+        seal_block(location, location.0.hash_prefix(prefix), bytes, descriptor.length.into());
+    }
+
+    #[inline(always)]
+    fn append_unsealed(
+        &self,
+        descriptor: Descriptor,
         target: &mut Vec<u8>,
         append_entries: impl FnOnce(&mut Vec<u8>),
     ) {
         let (start, prefix_length) = (target.len(), usize::from(descriptor.prefix_length));
-        let prefix = &self.fences[0][..prefix_length];
         target.extend_from_slice(&(u128::from(descriptor.encode()) << 64).to_le_bytes());
         target.truncate(start + CHECKSUM_BYTES + descriptor.get_byte_count());
         if descriptor.has_flag(EXPLICIT) {
             target.push(self.level);
-            target.extend_from_slice(prefix);
+            target.extend_from_slice(&self.fences[0][..prefix_length]);
         }
-        for suffix in self.fences.map(|fence| &fence[prefix_length..]) {
-            append_leading(target, suffix, suffix.len());
-        }
+        append_suffix(target, self.fences[0], prefix_length);
+        append_suffix(target, self.fences[1], prefix_length);
         append_entries(target);
         let length = usize::from(descriptor.length);
         assert_eq!(target.len() - start, length, "a block has the length of its plan");
-        let (checksum, body) = target[start..].split_at_mut(CHECKSUM_BYTES);
-        let word = compute_checksum(checksum_key, pointer, offset, body)
-            ^ checksum_key.hash_prefix(prefix);
-        checksum.copy_from_slice(&word.to_le_bytes());
         append_leading(target, &[0; 64], length.next_multiple_of(8) - length);
     }
 }

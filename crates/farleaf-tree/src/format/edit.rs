@@ -1,8 +1,8 @@
 //! Editing the image of a locked leaf, without decoding or encoding the blocks that do not change.
 //!
 //! A block with room keeps its range, so one write publishes its edits. A dense tail passes the excess of
-//! a full block on to the later ones, which are retired and written as one packet. Any other overflow needs
-//! a new [`Layout`](super::layout::Layout).
+//! a full block on to the later ones, which are retired and written as one packet. A leaf on a grid
+//! [shifts](super::shift) entries to either side. Any other overflow needs a new [`Layout`](super::layout::Layout).
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -53,13 +53,16 @@ impl LeafEditor<'_> {
         ((1..=MAX_EDIT_COUNT).contains(&edits.len()) && !image.has_retired_block).then_some(())?;
         let (mut cursor, mut entry_count) = (BlockCursor::new(image), image.get_entry_count());
         let (mut blocks, mut suffix) = (SmallVec::<[(usize, Range<usize>); 8]>::new(), None);
-        let mut previous = None;
+        let (all_edits, mut previous) = (edits, None);
         self.buffer.clear();
         while let [first, later @ ..] = edits {
             let (index, start) = (cursor.seek_block(first.key), self.buffer.len());
             let [_, high] = image.layout.get_fences(index);
             let count = 1 + later.iter().take_while(|it| !Probe::at(it.key).is_after(high)).count();
             let Some(growth) = self.encode_edited_block(image, index, &edits[..count]) else {
+                if !is_near_low(image, all_edits.last()?.key) {
+                    return self.shift_entries(image, all_edits);
+                }
                 // The last block has long keys, so it can have overflowed before the one below it was full.
                 let index = index.min(image.layout.get_block_count().saturating_sub(2));
                 if let Some((_, earlier_edits, earlier_count)) =
@@ -169,6 +172,12 @@ impl LeafEditor<'_> {
     }
 }
 
+/// Returns whether a leaf that ends with `key` is the last of an ascending run.
+fn is_near_low(Image { layout, .. }: &Image, key: &[u8]) -> bool {
+    let [low, high] = [0, layout.get_block_count()].map(|index| &layout.boundaries[index].fence);
+    interpolate(key, low, high) < OPEN_RANGE_POSITION
+}
+
 /// Packs the entries of a dense tail from the block at `index` on, with `edits`. Also returns how many entries
 /// it gains. Returns `None` if the leaf is no such tail, or is full.
 fn repack_suffix(
@@ -177,18 +186,16 @@ fn repack_suffix(
     edits: &[Edit<'_>],
 ) -> Option<(RepackedSuffix, isize)> {
     let (layout, block_count) = (&image.layout, image.layout.get_block_count());
-    let [low, high] = [0, block_count].map(|index| &layout.boundaries[index].fence);
-    let is_near_low = |key: &[u8]| interpolate(key, low, high) < OPEN_RANGE_POSITION;
-    (!layout.is_reversed && !layout.is_irregular && is_near_low(edits.last()?.key)).then_some(())?;
+    (!layout.is_reversed && !layout.is_irregular).then_some(())?;
     let slot_count = layout.geometry.count_tail_slots().checked_sub(index).filter(|&it| it > 0)?;
     let capacity = 8 * (block_count - index) + edits.len();
     let mut entries = Entries::with_capacity(capacity, capacity * 40);
-    (index..block_count).for_each(|index| image.copy_block_entries(index, &mut entries));
+    image.copy_block_entries(index..block_count, &mut entries);
     let initial_count = entries.len();
     entries.apply_edits(edits);
-    is_near_low(entries.get_last_key()?).then_some(())?;
+    is_near_low(image, entries.get_last_key()?).then_some(())?;
     let growth = entries.len() as isize - initial_count as isize;
-    let [low, high] = [&layout.boundaries[index].fence, high].map(|fence| copy_bytes(fence));
+    let [low, high] = [index, block_count].map(|it| copy_bytes(&layout.boundaries[it].fence));
     let part = Node { low, high, entries, ..Node::default() };
     let mut boundaries =
         Packer::new(&part, layout.geometry).list_dense_boundaries(slot_count).ok()?;
@@ -203,19 +210,25 @@ fn repack_suffix(
 }
 
 impl Image {
+    /// Appends the entries of the blocks at `indexes` to `entries`.
     #[inline]
-    fn copy_block_entries(&self, index: usize, entries: &mut Entries) {
-        let block = self.get_block(self.layout.get_slot(index));
-        let fence = KeyBuffer::new(&self.layout.boundaries[index].fence);
-        block.copy_entries(fence.get_padded(), 0..block.get_entry_count(), false, entries);
+    pub(super) fn copy_block_entries(&self, indexes: Range<usize>, entries: &mut Entries) {
+        let mut fence = KeyBuffer::new(&self.layout.boundaries[indexes.start].fence);
+        for index in indexes {
+            let block = self.get_block(self.layout.get_slot(index));
+            block.copy_entries(fence.get_padded(), 0..block.get_entry_count(), false, entries);
+            block.load_fence(true, &mut fence);
+        }
     }
 
     /// Returns the entries of this image, which may have been edited, and counts those of each block again.
     pub(crate) fn decode_entries(&mut self) -> Entries {
         let mut entries = Entries::with_capacity(2 * self.get_entry_count(), 2 * self.bytes.len());
-        for index in 0..self.layout.get_block_count() {
-            self.layout.boundaries[index].index = entries.len();
-            self.copy_block_entries(index, &mut entries);
+        let (block_count, mut entry_count) = (self.layout.get_block_count(), 0);
+        self.copy_block_entries(0..block_count, &mut entries);
+        for index in 0..block_count {
+            self.layout.boundaries[index].index = entry_count;
+            entry_count += self.get_block(self.layout.get_slot(index)).get_entry_count();
         }
         assert_eq!(entries.len(), self.get_entry_count(), "edits keep the entry count");
         entries

@@ -4,9 +4,10 @@
 use smallvec::SmallVec;
 
 use super::geometry::MAX_SLOT_COUNT;
+use super::layout::Boundary;
 use crate::entries::Entries;
-use crate::key::{count_common_bytes, create_fence, get_coordinate};
-use crate::request::{Bytes, MAX_KEY_BYTES};
+use crate::key::{copy_bytes, count_common_bytes, create_fence, get_coordinate};
+use crate::request::MAX_KEY_BYTES;
 
 /// A fence keeps the bytes that resolve this fraction of a cell.
 const FENCE_RESOLUTION: u64 = 8;
@@ -15,10 +16,8 @@ const FENCE_RESOLUTION: u64 = 8;
 pub(super) type Indexes = SmallVec<[usize; MAX_SLOT_COUNT + 2]>;
 
 pub(super) struct Grid {
-    /// The fences between the cells.
-    pub(super) fences: Vec<Bytes>,
-    /// The number of entries below each boundary.
-    pub(super) indexes: Indexes,
+    /// The boundaries of the cells, the outer two included.
+    pub(super) boundaries: Vec<Boundary>,
 }
 
 impl Grid {
@@ -36,20 +35,19 @@ impl Grid {
         let dropped_bytes = ((width / FENCE_RESOLUTION).checked_ilog2()? as usize / 8)
             .max((skip_count + 8).saturating_sub(MAX_KEY_BYTES));
         let unit = 1_u64.checked_shl(8 * dropped_bytes as u32).filter(|&unit| unit <= width)?;
-        let mut grid = Self { fences: Vec::with_capacity(cell_count), indexes: Indexes::new() };
+        let mut boundaries = Vec::with_capacity(cell_count + 1);
         let mut coordinates = entries.iter().map(|(key, _)| get_coordinate(key, skip_count));
         let (mut index, mut next) = (0, coordinates.next());
-        grid.indexes.push(0);
+        boundaries.push(Boundary { fence: copy_bytes(low), index });
         for cell in 1..cell_count as u64 {
             let boundary = (origin + width * cell + unit / 2) & !(unit - 1);
             while next.is_some_and(|coordinate| coordinate < boundary) {
                 (index, next) = (index + 1, coordinates.next());
             }
-            grid.fences.push(create_fence(&low[..skip_count], boundary));
-            grid.indexes.push(index);
+            boundaries.push(Boundary { fence: create_fence(&low[..skip_count], boundary), index });
         }
-        grid.indexes.push(entries.len());
-        Some(grid)
+        boundaries.push(Boundary { fence: copy_bytes(high), index: entries.len() });
+        Some(Self { boundaries })
     }
 
     /// Returns the boundaries that are nearest to those of the cells, with at most the entries of
@@ -61,12 +59,12 @@ impl Grid {
     pub(super) fn balance_indexes(&self, capacities: impl Iterator<Item = f32>) -> Indexes {
         let mut totals = SmallVec::<[f32; MAX_SLOT_COUNT + 2]>::from_slice(&[0.0]);
         capacities.for_each(|capacity| totals.push(totals[totals.len() - 1] + capacity));
-        let (cell_count, entry_count) = (totals.len() - 1, self.indexes[totals.len() - 1]);
+        let (cell_count, entry_count) = (totals.len() - 1, self.boundaries[totals.len() - 1].index);
         // The capacities are estimates.
         let scale = (entry_count as f32 / totals[cell_count]).max(1.0);
         totals.iter_mut().for_each(|total| *total *= scale);
         let mut pools = SmallVec::<[(f32, usize); MAX_SLOT_COUNT + 2]>::new();
-        for (&index, total) in self.indexes.iter().zip(&totals) {
+        for (&Boundary { index, .. }, total) in self.boundaries.iter().zip(&totals) {
             let (mut sum, mut count) = (index as f32 - total, 1);
             while let Some(&(left_sum, left_count)) = pools.last()
                 && left_sum * (count as f32) < sum * left_count as f32

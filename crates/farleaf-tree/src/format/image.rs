@@ -3,7 +3,7 @@
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 
-use super::block::{Block, Validity};
+use super::block::{Block, Validity, seal_block};
 pub(crate) use super::difference::Difference;
 use super::forecast::Forecast;
 use super::geometry::FORECAST_OFFSET;
@@ -11,7 +11,7 @@ use super::header::Header;
 use super::layout::Boundary;
 pub(crate) use super::layout::Layout;
 use super::node::{Child, Node};
-use crate::entries::{Entries, SHORT_BYTES};
+use crate::entries::{Entries, SHORT_BYTES, append_leading};
 use crate::key::{KeyBuffer, Probe, copy_bytes, join_key};
 use crate::request::Bytes;
 
@@ -25,6 +25,45 @@ pub(crate) struct Image {
     pub(crate) forecast: Option<Box<Forecast>>,
 }
 
+/// An image without its header and its checksums, which depend on the pointer and the link of its node.
+pub(crate) struct UnsealedImage(Image);
+
+impl UnsealedImage {
+    pub(crate) fn encode(node: &Node, layout: Layout) -> Self {
+        let (block_count, geometry) = (layout.get_block_count(), layout.geometry);
+        assert_eq!(layout.boundaries[block_count].index, node.entries.len(), "layout is of node");
+        let mut bytes = Vec::with_capacity(NODE_BYTES + 2 * SHORT_BYTES);
+        for slot in 0..block_count {
+            let index = layout.get_slot(slot);
+            let indexes = [index, index + 1].map(|index| layout.boundaries[index].index);
+            let plan = layout.plan_block(node, index, indexes).expect("the block fits its slot");
+            let gap_length = geometry.get_offset(slot) - bytes.len();
+            append_leading(&mut bytes, &[0; NODE_BYTES], gap_length);
+            plan.append_unsealed(&mut bytes);
+        }
+        Self(Image { bytes, has_retired_block: false, layout, forecast: None })
+    }
+
+    /// Completes the image for the node `pointer`. It does not use the entries of `node`.
+    pub(crate) fn seal(self, checksum_key: &ChecksumKey, pointer: Pointer, node: &Node) -> Image {
+        let Self(mut image) = self;
+        let header = Header::encode(checksum_key, pointer, node, &image.layout);
+        image.bytes[..header.len()].copy_from_slice(&header);
+        let (mut prefix_length, mut prefix_hash) = (usize::MAX, 0);
+        for slot in 0..image.layout.get_block_count() {
+            let (block, offset) = (image.get_block(slot), image.layout.geometry.get_offset(slot));
+            // Adjacent blocks share a fence, so their prefixes are equal if their lengths are.
+            if std::mem::replace(&mut prefix_length, block.get_prefix_length()) != prefix_length {
+                let [low, _] = image.layout.get_fences(image.layout.get_slot(slot));
+                prefix_hash = checksum_key.hash_prefix(&low[..prefix_length]);
+            }
+            let (location, length) = ((checksum_key, pointer, offset), block.len());
+            seal_block(location, prefix_hash, &mut image.bytes[offset..], length);
+        }
+        image
+    }
+}
+
 impl Image {
     pub(crate) fn encode(
         checksum_key: &ChecksumKey,
@@ -32,18 +71,7 @@ impl Image {
         node: &Node,
         layout: Layout,
     ) -> Self {
-        let (block_count, geometry) = (layout.get_block_count(), layout.geometry);
-        assert_eq!(layout.boundaries[block_count].index, node.entries.len(), "layout is of node");
-        let mut bytes = Vec::with_capacity(NODE_BYTES + 2 * SHORT_BYTES);
-        bytes.extend_from_slice(&Header::encode(checksum_key, pointer, node, &layout));
-        for slot in 0..block_count {
-            let (index, offset) = (layout.get_slot(slot), geometry.get_offset(slot));
-            let indexes = [index, index + 1].map(|index| layout.boundaries[index].index);
-            let plan = layout.plan_block(node, index, indexes).expect("the block fits its slot");
-            bytes.resize(offset, 0);
-            plan.encode(checksum_key, pointer, offset, &mut bytes);
-        }
-        Self { bytes, has_retired_block: false, layout, forecast: None }
+        UnsealedImage::encode(node, layout).seal(checksum_key, pointer, node)
     }
 
     /// Decodes a whole node that was read under its lock. Returns `None` if the node is not a tree
@@ -123,7 +151,7 @@ impl Image {
         u64::from_le_bytes(self.bytes[self.layout.geometry.get_offset(slot)..].as_chunks().0[0])
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn get_block(&self, slot: usize) -> Block<'_> {
         let bytes = &self.bytes[self.layout.geometry.get_offset(slot)..];
         Block::parse(bytes).expect("each used slot of an image holds a block")

@@ -32,6 +32,7 @@ pub(crate) mod overflow;
 mod packing;
 pub(crate) mod run_meter;
 mod search;
+mod shift;
 mod sizing;
 pub(crate) mod spacing;
 pub(crate) mod split;

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use super::block::{BlockPlan, BlockPosition};
-use super::geometry::SlotGeometry;
+use super::geometry::{MAX_SLOT_COUNT, SlotGeometry};
 use super::grid::{Grid, Indexes};
 use super::layout::{Boundary, Layout};
 use super::node::Node;
@@ -78,7 +80,7 @@ impl<'a> Packer<'a> {
     }
 
     #[inline(always)]
-    fn can_hold(&self, indexes: Range<usize>, fences: [&'a [u8]; 2], is_first: bool) -> bool {
+    fn can_hold(&self, indexes: Range<usize>, fences: [&[u8]; 2], is_first: bool) -> bool {
         #[cfg(test)]
         tests::EXAMINED_COUNT.set(tests::EXAMINED_COUNT.get() + indexes.len());
         let position = BlockPosition { is_first, ..BlockPosition::default() };
@@ -125,73 +127,99 @@ impl<'a> Packer<'a> {
 
     /// Puts each entry into the slot of its cell, or as near to it as the other entries allow.
     fn pack_on_grid(&self) -> Option<Layout> {
-        let Node { entries, low, high, level, .. } = self.node;
+        let Node { entries, low, high, .. } = self.node;
         let (count, slot_count) = (entries.len(), self.geometry.get_slot_count());
-        // A child must be in one block, so an inner block is never empty and starts at a child.
-        let min_length = usize::from(*level > 0);
-        let is_plausible = count >= min_length * slot_count && count <= 128 * slot_count;
-        let grid = is_plausible.then(|| Grid::new(low, high, entries, slot_count))??;
-        let get_fence = |boundary: usize, index: usize| match boundary {
-            0 => Some(&low[..]),
-            _ if boundary == slot_count => Some(&high[..]),
-            _ if *level == 0 && index == grid.indexes[boundary] => {
-                Some(&grid.fences[boundary - 1][..])
-            }
-            _ => (0 < index && index < count).then(|| self.node.get_separator(index)),
-        };
-        let fits = |slot: usize, start: usize, end: usize| {
-            let (Some(low), Some(high)) = (get_fence(slot, start), get_fence(slot + 1, end)) else {
-                return false;
-            };
-            // An entry separates two fences. Without one, only those of the grid are known to ascend.
-            let is_empty_cell = *level == 0 && grid.indexes[slot..=slot + 1] == [start, end];
-            (start < end || is_empty_cell) && self.can_hold(start..end, [low, high], slot == 0)
-        };
-        let mut indexes = grid.indexes.clone();
-        if !(0..slot_count).all(|slot| fits(slot, indexes[slot], indexes[slot + 1])) {
-            let sizes = EntrySizes::measure(self.node, 0..count);
-            let get_capacity = |slot: usize| {
-                let [low, high] = [slot, slot + 1].map(|boundary| match boundary {
-                    0 => low,
-                    _ => grid.fences.get(boundary - 1).unwrap_or(high),
-                });
-                let block = sizes.estimate_block(count_common_bytes(low, high), 0);
-                sizes.get_capacity(block, self.geometry)
-            };
-            indexes = grid.balance_indexes((0..slot_count).map(get_capacity));
-            // An entry takes at least a byte. If one cell has all entries, each slot would otherwise try them all.
-            let max_length = self.geometry.get_stride();
-            for slot in 0..slot_count - 1 {
-                let (start, max_end) =
-                    (indexes[slot], count - min_length * (slot_count - 1 - slot));
-                let end = indexes[slot + 1].max(start + min_length).min(max_end);
-                let mut ends = (start..=end.min(start + max_length))
-                    .rev()
-                    .chain((end < max_end).then_some(end + 1));
-                indexes[slot + 1] = ends.find(|&end| fits(slot, start, end))?;
-            }
-            for slot in (0..slot_count).rev() {
-                let (start, end) = (indexes[slot], indexes[slot + 1]);
-                let max_start = if slot == 0 { 0 } else { end };
-                indexes[slot] = (start.max(end.saturating_sub(max_length))..=max_start)
-                    .find(|&start| fits(slot, start, end))?;
-                if indexes[slot] == start {
-                    break;
-                }
-            }
-        }
-        let displacement: usize =
-            indexes.iter().zip(&grid.indexes).map(|(&index, &ideal)| index.abs_diff(ideal)).sum();
-        let create_boundary = |(boundary, &index)| {
-            let fence = get_fence(boundary, index).expect("each block that fits has its fences");
-            Boundary { fence: copy_bytes(fence), index }
-        };
+        let is_plausible = count >= self.get_min_length() * slot_count && count <= 128 * slot_count;
+        let mut grid = is_plausible.then(|| Grid::new(low, high, entries, slot_count))??;
+        let displacement = self.move_boundaries(&mut grid)?;
         Some(Layout {
             geometry: self.geometry,
             is_reversed: false,
             is_irregular: displacement as f32 > MAX_MEAN_DISPLACEMENT * count as f32,
-            boundaries: indexes.iter().enumerate().map(create_boundary).collect(),
+            boundaries: grid.boundaries,
         })
+    }
+
+    /// Moves the inner boundaries of `grid` as little as it takes for every block to fit its slot. Returns by how
+    /// many entries they have moved in total.
+    pub(super) fn move_boundaries(&self, grid: &mut Grid) -> Option<usize> {
+        let (indexes, mut displacement) = (self.fit_indexes(grid)?, 0);
+        for (boundary, &index) in grid.boundaries.iter_mut().zip(&indexes).skip(1).rev().skip(1) {
+            if self.node.level > 0 || index != boundary.index {
+                displacement += index.abs_diff(boundary.index);
+                *boundary = Boundary { fence: copy_bytes(self.node.get_separator(index)), index };
+            }
+        }
+        Some(displacement)
+    }
+
+    /// Returns the fewest entries of a block. A child must be in one block, so an inner block is never empty
+    /// and starts at a child.
+    fn get_min_length(&self) -> usize {
+        usize::from(self.node.level > 0)
+    }
+
+    /// Returns whether the block in `slot` holds the entries `start..end`. A boundary that has left its index in
+    /// `grid` is a separator.
+    #[inline(always)]
+    fn can_hold_near_cell(&self, grid: &Grid, slot: usize, start: usize, end: usize) -> bool {
+        let (cells, is_leaf) = (&grid.boundaries, self.node.level == 0);
+        let get_fence = |number: usize, index: usize| {
+            let is_outer = number == 0 || number + 1 == cells.len();
+            match is_outer || (is_leaf && index == cells[number].index) {
+                true => Some(&cells[number].fence[..]),
+                false => (0 < index && index < self.node.entries.len())
+                    .then(|| self.node.get_separator(index)),
+            }
+        };
+        let (Some(low), Some(high)) = (get_fence(slot, start), get_fence(slot + 1, end)) else {
+            return false;
+        };
+        // An entry separates two fences. Without one, only those of the grid are known to ascend.
+        let is_empty_cell = is_leaf && [cells[slot].index, cells[slot + 1].index] == [start, end];
+        (start < end || is_empty_cell) && self.can_hold(start..end, [low, high], slot == 0)
+    }
+
+    /// Returns indexes near those of `grid` with which every block fits its slot.
+    fn fit_indexes(&self, grid: &Grid) -> Option<Indexes> {
+        let (count, slot_count) = (self.node.entries.len(), grid.boundaries.len() - 1);
+        let cell_indexes: Indexes = grid.boundaries.iter().map(|it| it.index).collect();
+        let cell_fits: SmallVec<[bool; MAX_SLOT_COUNT + 2]> = (0..slot_count)
+            .map(|it| self.can_hold_near_cell(grid, it, cell_indexes[it], cell_indexes[it + 1]))
+            .collect();
+        if !cell_fits.contains(&false) {
+            return Some(cell_indexes);
+        }
+        let fits = |slot: usize, start, end| match cell_indexes[slot..=slot + 1] == [start, end] {
+            true => cell_fits[slot],
+            false => self.can_hold_near_cell(grid, slot, start, end),
+        };
+        let sizes = EntrySizes::measure(self.node, 0..count);
+        let get_capacity = |[low, high]: &[Boundary; 2]| {
+            let block = sizes.estimate_block(count_common_bytes(&low.fence, &high.fence), 0);
+            sizes.get_capacity(block, self.geometry)
+        };
+        let mut indexes = grid.balance_indexes(grid.boundaries.array_windows().map(get_capacity));
+        // An entry takes at least a byte. If one cell has all entries, each slot would otherwise try them all.
+        let (min_length, max_length) = (self.get_min_length(), self.geometry.get_stride());
+        for slot in 0..slot_count - 1 {
+            let (start, max_end) = (indexes[slot], count - min_length * (slot_count - 1 - slot));
+            let end = indexes[slot + 1].max(start + min_length).min(max_end);
+            let mut ends = (start..end.min(start + max_length) + 1).rev();
+            let longer_end =
+                || Some(end + 1).filter(|&end| end <= max_end && fits(slot, start, end));
+            indexes[slot + 1] = ends.find(|&end| fits(slot, start, end)).or_else(longer_end)?;
+        }
+        for slot in (0..slot_count).rev() {
+            let (start, end) = (indexes[slot], indexes[slot + 1]);
+            let max_start = if slot == 0 { 0 } else { end };
+            indexes[slot] = (start.max(end.saturating_sub(max_length))..=max_start)
+                .find(|&start| fits(slot, start, end))?;
+            if indexes[slot] == start {
+                break;
+            }
+        }
+        Some(indexes)
     }
 }
 

@@ -8,11 +8,12 @@ use std::ops::{Range, RangeInclusive};
 
 use super::dense_split::split_densely;
 use super::geometry::SlotGeometry;
-use super::image::Layout;
+use super::image::{Layout, UnsealedImage};
 use super::node::Node;
 use super::packing::Packer;
 use super::sizing::{choose_geometry, estimate_capacity, revise_geometry};
 use super::spacing::Spacing;
+use crate::entries::Entries;
 use crate::key::{count_common_bytes, interpolate};
 use crate::request::Bytes;
 
@@ -70,6 +71,37 @@ impl SplitHint {
     }
 }
 
+/// A node that is split off another. A leaf has dropped its entries, so the next part reuses their memory while
+/// that is cached.
+pub(crate) struct LowerPart {
+    pub(crate) node: Node,
+    pub(crate) image: UnsealedImage,
+}
+
+impl LowerPart {
+    pub(crate) fn encode((mut node, layout): (Node, Layout)) -> Self {
+        let image = UnsealedImage::encode(&node, layout);
+        if node.level == 0 {
+            node.entries = Entries::default();
+        }
+        Self { node, image }
+    }
+}
+
+/// The parts of a node in key order, without links.
+pub(crate) struct Parts {
+    pub(crate) lower: Vec<LowerPart>,
+    /// The part that keeps the address of the node.
+    pub(crate) upper: (Node, Layout),
+}
+
+impl Parts {
+    pub(crate) fn encode(mut parts: Vec<(Node, Layout)>) -> Self {
+        let upper = parts.pop().expect("a split has a part");
+        Self { lower: parts.into_iter().map(LowerPart::encode).collect(), upper }
+    }
+}
+
 /// The index of the first entry of the upper part, and the fence between the parts.
 type Cut = (usize, Bytes);
 
@@ -95,19 +127,22 @@ pub(crate) fn split_at_fences(
     fences: &[Bytes],
     geometry: SlotGeometry,
     max_entries: Option<usize>,
-) -> Vec<(Node, Layout)> {
-    let (mut parts, mut start, mut low) = (Vec::with_capacity(fences.len() + 1), 0, &leaf.low);
-    for high in fences.iter().chain([&leaf.high]) {
-        let end = leaf.entries.count_below_fence(high);
+) -> Parts {
+    let (mut lower, mut start, mut low) = (Vec::with_capacity(fences.len()), 0, &leaf.low);
+    let mut plan_part = |high| {
+        let end = leaf.entries.count_below_fence(Bytes::as_slice(high));
         let mut part = leaf.copy_part(start..end, low, high);
         (part.geometry, part.prefers_reversed) =
             (Some(geometry), leaf.prefers_reversed && *high == leaf.high);
-        match Layout::plan(&part, max_entries) {
-            Some(layout) => parts.push((part, layout)),
-            None => append_parts(&part, &SplitHint::default(), max_entries, &mut parts),
-        }
         (start, low) = (end, high);
-    }
+        match Layout::plan(&part, max_entries) {
+            Some(layout) => vec![(part, layout)],
+            None => split_node(&part, &SplitHint::default(), max_entries),
+        }
+    };
+    fences.iter().for_each(|high| lower.extend(plan_part(high).into_iter().map(LowerPart::encode)));
+    let mut parts = Parts::encode(plan_part(&leaf.high));
+    parts.lower.splice(..0, lower);
     parts
 }
 

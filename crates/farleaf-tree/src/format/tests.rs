@@ -495,6 +495,42 @@ fn edits_of_a_growing_run_keep_the_image_whole() {
 }
 
 #[test]
+fn late_inserts_shift_entries_to_neighbor_blocks() {
+    let (mut shift_count, mut layout_count) = (0, 0);
+    for seed in 0..100 {
+        let mut random = Rng::with_seed(seed);
+        let create_key = |number: u32| [&[1; 9][..], &number.to_be_bytes(), &[7; 4]].concat();
+        let (low, high) = (create_key(0).into(), create_key(1 << 20).into());
+        let mut leaf = Node { low, high, geometry: SlotGeometry::new(24), ..Node::default() };
+        let mut image = encode_image(&leaf);
+        let mut memory = store_image(&image);
+        while leaf.entries.len() < 90 {
+            let old = leaf.clone();
+            let keys: std::collections::BTreeSet<_> = (0..random.usize(1..=1 + seed as usize % 8))
+                .map(|_| create_key(random.u32(4096..1 << 20)))
+                .collect();
+            let value = Some(StoredValue::from_inline(&[9; 16]));
+            let edits: Vec<_> = keys.iter().map(|key| Edit { key, value }).collect();
+            leaf.entries.apply_edits(&edits);
+            let buffer = &mut Vec::new();
+            let mut editor =
+                LeafEditor { checksum_key: &KEY, pointer: POINTER, max_entries: None, buffer };
+            let Some(difference) = editor.apply_edits(&mut image, &edits) else {
+                assert_eq!(image.decode_entries(), old.entries);
+                (image, layout_count) = (encode_image(&leaf), layout_count + 1);
+                memory = store_image(&image);
+                continue;
+            };
+            assert_eq!(image.decode_entries(), leaf.entries);
+            let patches = || difference.list_patches(&image);
+            shift_count += usize::from(patches().any(|patch| patch.is_primary_only));
+            apply_patches(&mut memory, patches(), [&old, &leaf], &mut random);
+        }
+    }
+    assert!(shift_count > 100 + 10 * layout_count, "{shift_count} shifts, {layout_count} layouts");
+}
+
+#[test]
 fn parsers_survive_damaged_bytes_with_a_valid_checksum() {
     let mut decoded_count = 0;
     for seed in 0..4000 {

@@ -163,8 +163,9 @@ impl Guard {
 
     /// Makes operations find the node under its current range, or no longer if it is frozen.
     pub(crate) fn update_index(&self) {
-        self.0.state.is_frozen.set(self.node.is_frozen);
-        self.0.table.index_leaf(&self.0.state, &self.node);
+        let node = &self.get_locked().node;
+        self.0.state.is_frozen.set(node.is_frozen);
+        self.0.table.index_leaf(&self.0.state, node);
     }
 
     /// Marks the lock word if the leaf stays locked, without a wait for the end of the commit.

@@ -211,7 +211,7 @@ impl Structure {
             (commit.is_root, commit.frame_count) = (pointer == ROOT, 1);
             commit.new_nodes = self.write_new_nodes(guard, new_nodes).await;
         }
-        for (new, _) in commit.new_nodes.iter().filter(|(new, _)| new.node.level > 0) {
+        for (new, _) in commit.new_nodes.iter().filter(|(new, _)| new.get_outline().level > 0) {
             commit.adoptions.extend(self.adopt_merges(new).await);
         }
         let image = Image::encode(self.session.get_checksum_key(), pointer, &guard.node, layout);
@@ -276,13 +276,13 @@ impl Structure {
         self.update_statistics(|statistics| statistics.splits += new_nodes.len() as u64);
         let mut guards = Vec::with_capacity(new_nodes.len());
         for NewNode { spare, node, image, permit } in new_nodes {
-            let locked = LockedNode::new(spare.lock, node, image);
+            let locked = LockedNode::from_split(spare.lock, node, image);
             let guard = self.locks.add_new_node(spare.pointer, locked).await;
             guard.get_state().inherit_state(source.get_state(), self.fabric.get_time());
             guards.push((guard, permit));
         }
         let images: Vec<_> =
-            guards.iter().map(|(new, _)| (&new.lock, &new.image.bytes[..])).collect();
+            guards.iter().map(|(new, _)| (new.get_lock(), &new.get_image().bytes[..])).collect();
         self.session.write_unreachable(&images).await;
         guards
     }

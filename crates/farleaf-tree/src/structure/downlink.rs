@@ -21,7 +21,7 @@ use super::Structure;
 use crate::entries::StoredValue;
 use crate::format::node::{Child, Node};
 use crate::format::split::SplitHint;
-use crate::key::Probe;
+use crate::key::{Probe, copy_bytes};
 use crate::locks::{Guard, Pin};
 use crate::range_map::RangeMap;
 use crate::request::Bytes;
@@ -42,6 +42,8 @@ struct Downlink {
     child: Child,
     level: u8,
     high: Bytes,
+    /// The task that inserts it, unless another one does with its own.
+    task_id: u64,
     /// The node is a claim of this lease, which the downlink ends.
     is_claimed: bool,
     _permit: Option<Permit>,
@@ -50,6 +52,7 @@ struct Downlink {
 #[derive(Default)]
 pub(super) struct DownlinkQueue {
     queued: RefCell<Vec<Downlink>>,
+    task_count: Cell<u64>,
     finished: Notify,
     abandoned_count: Cell<u64>,
     /// By level, the low fences of the parents that take no further child in this session: their shard
@@ -58,6 +61,11 @@ pub(super) struct DownlinkQueue {
 }
 
 impl DownlinkQueue {
+    /// Returns the high fence of the first queued downlink of the task with `task_id`.
+    fn find_queued_fence(&self, task_id: u64) -> Option<Bytes> {
+        Some(copy_bytes(&self.queued.borrow().iter().find(|it| it.task_id == task_id)?.high))
+    }
+
     /// Returns whether the nodes that are split off `node` would get no downlink in this session. It must then
     /// not grow, since each split would lengthen the chain of left links that readers follow.
     pub(super) fn is_blocked(&self, node: &Node) -> bool {
@@ -76,22 +84,20 @@ impl Structure {
         is_claimed: bool,
         is_forecast: bool,
     ) {
-        let Some(level) = nodes.first().map(|(guard, _)| guard.node.level) else { return };
-        let highs = nodes.iter().map(|(guard, _)| guard.node.high.clone()).collect();
+        let Some(level) = nodes.first().map(|(guard, _)| guard.get_outline().level) else { return };
+        let task_id = self.downlinks.task_count.replace(self.downlinks.task_count.get() + 1);
         let create_downlink = |(guard, _permit): (Guard, _)| Downlink {
             pin: guard.pin_node(),
-            child: guard.image.create_child(guard.get_state().pointer),
+            child: guard.get_image().create_child(guard.get_state().pointer),
             level,
-            high: guard.node.high.clone(),
+            high: copy_bytes(guard.get_outline().high),
+            task_id,
             is_claimed,
             _permit,
         };
         self.downlinks.queued.borrow_mut().extend(nodes.into_iter().map(create_downlink));
-        self.spawner.spawn(Purpose::Downlink.instrument(self.clone().insert_downlinks(
-            level,
-            highs,
-            is_forecast,
-        )));
+        let task = self.clone().insert_downlinks(task_id, level, is_forecast);
+        self.spawner.spawn(Purpose::Downlink.instrument(task));
     }
 
     /// Returns the parent of the leaf at `probe`, if it is being copied and `operation_count` operations
@@ -112,7 +118,7 @@ impl Structure {
         .then_some(node)
     }
 
-    async fn insert_downlinks(self: Rc<Self>, level: u8, highs: Vec<Bytes>, is_forecast: bool) {
+    async fn insert_downlinks(self: Rc<Self>, task_id: u64, level: u8, is_forecast: bool) {
         // Each queued leaf has a permit, which a split may be about to need.
         if is_forecast
             && self.downlinks.queued.borrow().len() < self.admission.tuning.new_node_count / 2
@@ -121,28 +127,20 @@ impl Structure {
         }
         // An inner node is locked until then, so the downlinks of other workers wait for it.
         let _suspension = (level > 0).then(|| self.fabric.suspend_pace());
-        for high in &highs {
-            while self
-                .downlinks
-                .queued
-                .borrow()
-                .iter()
-                .any(|downlink| downlink.level == level && downlink.high == *high)
-            {
-                let Ok(mut parent) = self.lock_covering_node(level + 1, Probe::below(high)).await
-                else {
-                    unreachable!("only a leaf can be unresolved")
-                };
-                if !parent.node.is_frozen {
-                    self.insert_covered_downlinks(&mut parent).await;
-                    continue;
-                }
-                let frozen = parent.node.clone();
-                if self.help_merge(parent).await.is_err() {
-                    let downlinks = self.take_covered_downlinks(&frozen);
-                    self.abandon_downlinks(&downlinks, &frozen, !self.session.has_all_backups());
-                    self.finish_downlinks(downlinks);
-                }
+        while let Some(high) = self.downlinks.find_queued_fence(task_id) {
+            let Ok(mut parent) = self.lock_covering_node(level + 1, Probe::below(&high)).await
+            else {
+                unreachable!("only a leaf can be unresolved")
+            };
+            if !parent.node.is_frozen {
+                self.insert_covered_downlinks(&mut parent).await;
+                continue;
+            }
+            let frozen = parent.node.clone();
+            if self.help_merge(parent).await.is_err() {
+                let downlinks = self.take_covered_downlinks(&frozen);
+                self.abandon_downlinks(&downlinks, &frozen, !self.session.has_all_backups());
+                self.finish_downlinks(downlinks);
             }
         }
     }

@@ -12,17 +12,15 @@ use std::time::Duration;
 use farleaf_fabric::Purpose;
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::table::NodeState;
-use farleaf_pool::{Allocator, SpareNode};
-use futures::channel::oneshot;
-use futures::future::join_all;
+use farleaf_pool::{Allocator, PendingNode, SpareNode};
 
 use super::tail_plan::TailPlan;
 use crate::context::{Context, deref_to_context};
 use crate::format::forecast::Forecast;
-use crate::format::image::Layout;
 use crate::format::node::Node;
-use crate::format::split::split_at_fences;
+use crate::format::split::{Parts, split_at_fences};
 use crate::locks::HotRange;
+use crate::request::Bytes;
 
 /// A slower run gets no extents. Its tail stays in the caches of readers for long enough.
 const MIN_LEAVES_PER_SECOND: f64 = 2.0;
@@ -40,12 +38,19 @@ const IDLE_ROUND_TRIPS: u32 = 32;
 const MAX_BACKOFF_SHIFT: u32 = 8;
 
 /// A split that follows a plan.
-pub(super) struct PlannedSplit {
-    /// The leaves in key order, and then the tail.
-    pub(super) parts: Vec<(Node, Layout)>,
-    /// For each of the leaves, its node unless any will do.
-    pub(super) nodes: Vec<Option<SpareNode>>,
+pub(super) struct PlannedSplit<N = SpareNode> {
+    pub(super) parts: Parts,
+    /// The nodes of the plan, one for each of its fences.
+    pub(super) nodes: Vec<N>,
+    /// The fences, if the plan has nodes for them.
+    pub(super) fences: Vec<Bytes>,
     pub(super) forecast: Option<Forecast>,
+}
+
+impl<N> PlannedSplit<N> {
+    pub(super) fn without_nodes(parts: Parts) -> Self {
+        Self { parts, nodes: Vec::new(), fences: Vec::new(), forecast: None }
+    }
 }
 
 /// The state of one tail.
@@ -54,7 +59,7 @@ struct Run {
     range: Weak<HotRange>,
     plan: Option<TailPlan>,
     /// The next nodes of the plan, whose locks have been requested.
-    locks: VecDeque<oneshot::Receiver<Option<SpareNode>>>,
+    locks: VecDeque<PendingNode>,
     claim_count: usize,
     /// The splits since the last failure, and the recent failures.
     split_count: u32,
@@ -95,39 +100,23 @@ impl Forecaster {
         range: &Rc<HotRange>,
         tail: &Node,
     ) -> Option<PlannedSplit> {
-        let (parts, locks, forecast) = self.advance_plan(range, tail)?;
-        let locked: Vec<_> =
-            join_all(locks.into_iter().map(|lock| async { lock?.await.ok() })).await;
+        let PlannedSplit { parts, nodes, fences, forecast } = self.advance_plan(range, tail)?;
+        let nodes = Purpose::Allocation.instrument(self.allocator.finish_locks(nodes)).await;
+        let nodes: Vec<_> = nodes.into_iter().flatten().collect();
         // A node that a stale writer has locked is left out. No later one may be used then.
-        if locked.iter().any(|result| matches!(result, Some(None))) {
-            self.allocator.return_unused(locked.into_iter().flatten().flatten());
-            self.runs
-                .borrow_mut()
-                .get_mut(&range.tail)
-                .into_iter()
-                .for_each(|run| self.end_plan(run));
+        if nodes.len() < fences.len() {
+            self.allocator.return_unused(nodes);
+            self.end_plan(self.runs.borrow_mut().get_mut(&range.tail)?);
             return None;
         }
-        Some(PlannedSplit {
-            parts,
-            nodes: locked.into_iter().map(Option::flatten).collect(),
-            forecast,
-        })
+        Some(PlannedSplit { parts, nodes, fences, forecast })
     }
 
-    #[expect(
-        clippy::type_complexity,
-        reason = "the fields of a PlannedSplit before its locks arrive"
-    )]
     fn advance_plan(
         self: &Rc<Self>,
         range: &Rc<HotRange>,
         tail: &Node,
-    ) -> Option<(
-        Vec<(Node, Layout)>,
-        Vec<Option<oneshot::Receiver<Option<SpareNode>>>>,
-        Option<Forecast>,
-    )> {
+    ) -> Option<PlannedSplit<PendingNode>> {
         let (mut runs, mut meter) = (self.runs.borrow_mut(), range.meter.borrow_mut());
         let (now, max_entries) = (self.fabric.get_time(), self.worker.options.max_node_entries);
         if !self.is_tidying.replace(true) {
@@ -144,7 +133,7 @@ impl Forecaster {
         if run.plan.is_none() && run.split_count >= 1 << run.failure_count {
             run.plan = TailPlan::new(tail, &mut meter, max_entries, now);
         }
-        let Some(fences) = run.plan.as_ref()?.list_fences(tail) else {
+        let Some(mut fences) = run.plan.as_ref()?.list_fences(tail) else {
             self.fabric.count_event("forecast_failed");
             let is_repeated = run.split_count < 2 << MAX_BACKOFF_SHIFT;
             run.failure_count =
@@ -157,30 +146,26 @@ impl Forecaster {
         let plan = run.plan.as_ref()?;
         let parts = split_at_fences(tail, &fences, plan.get_capacity().geometry, max_entries);
         meter.request_sample(plan.get_leaf_entry_count());
-        meter.sample_spacing(&parts[0].0);
+        let first_count = tail.entries.count_below_fence(&fences[0]);
+        if meter.needs_sample(first_count) {
+            meter.sample_spacing(&tail.copy_part(0..first_count, &tail.low, &fences[0]));
+        }
         let has_nodes = plan.get_pointer(fences.len() - 1).is_some();
         if !has_nodes && plan.has_begun() {
             self.end_plan(run);
-            return Some((parts, Vec::new(), None));
+            return Some(PlannedSplit::without_nodes(parts));
         }
-        let mut locks = Vec::new();
-        if has_nodes {
-            self.request_locks(run, fences.len());
-            self.lock_count.update(|count| count - fences.len());
-            // A span that has overflowed has several leaves. The planned node is the highest, which
-            // the tail links.
-            let mut highs = fences.iter().peekable();
-            let take_lock = |(leaf, _): &(Node, _)| {
-                highs.next_if(|&high| *high == leaf.high).and_then(|_| run.locks.pop_front())
-            };
-            locks.extend(parts[..parts.len() - 1].iter().map(take_lock));
-        }
+        let node_count = if has_nodes { fences.len() } else { 0 };
+        self.request_locks(run, node_count);
+        self.lock_count.update(|count| count - node_count);
+        let nodes = run.locks.drain(..node_count).collect();
         let plan = run.plan.as_mut()?;
         plan.advance(tail, &fences, has_nodes, &mut meter.leaves, now);
         let forecast = plan.create_forecast();
         range.forecast_entry_count.set(forecast.as_ref().map(|_| plan.get_leaf_entry_count()));
         self.prepare_nodes(range.tail, run);
-        Some((parts, locks, forecast))
+        fences.truncate(node_count);
+        Some(PlannedSplit { parts, nodes, fences, forecast })
     }
 
     /// Claims and locks the nodes that `run` will need next.
@@ -228,14 +213,12 @@ impl Forecaster {
 
     /// Requests the locks of the next `count` nodes of `run`, as far as it has nodes.
     fn request_locks(&self, run: &mut Run, count: usize) {
+        let _purpose = Purpose::Allocation.enter();
         while run.locks.len() < count
             && let Some(pointer) =
                 run.plan.as_ref().and_then(|plan| plan.get_pointer(run.locks.len()))
         {
-            let ((sender, receiver), allocator) = (oneshot::channel(), self.allocator.clone());
-            let lock = async move { _ = sender.send(allocator.lock_claimed(pointer).await) };
-            self.spawner.spawn(Purpose::Allocation.instrument(lock));
-            run.locks.push_back(receiver);
+            run.locks.push_back(self.allocator.start_lock(pointer));
             self.lock_count.update(|count| count + 1);
         }
     }
@@ -250,7 +233,8 @@ impl Forecaster {
         }
         let allocator = self.allocator.clone();
         self.spawner.spawn(async move {
-            allocator.return_unused(join_all(locks).await.into_iter().flatten().flatten());
+            allocator
+                .return_unused(allocator.finish_locks(locks.into()).await.into_iter().flatten());
         });
     }
 

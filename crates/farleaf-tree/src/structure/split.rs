@@ -13,12 +13,15 @@ use crate::format::forecast::Forecast;
 use crate::format::image::{Image, Layout};
 use crate::format::node::{Child, Node, ROOT};
 use crate::format::spacing::Spacing;
-use crate::format::split::{LeafCapacity, SplitHint, split_at_fences, split_node};
+use crate::format::split::{
+    LeafCapacity, LowerPart, Parts, SplitHint, split_at_fences, split_node,
+};
 use crate::locks::Guard;
 
 /// A node that a commit will link.
 pub(super) struct NewNode {
     pub(super) spare: SpareNode,
+    /// A leaf is without its entries.
     pub(super) node: Node,
     pub(super) image: Image,
     /// The permit of a leaf, which lasts until it has its downlink.
@@ -102,20 +105,24 @@ impl Splitter {
                 });
                 split_at_fences(node, std::slice::from_ref(fence), geometry, max_entries)
             }
-            None => split_node(node, hint, max_entries),
+            None => Parts::encode(split_node(node, hint, max_entries)),
         };
-        PlannedSplit { parts, nodes: Vec::new(), forecast: None }
+        PlannedSplit::without_nodes(parts)
     }
 
     async fn split_off_lower(
         &self,
         left: Option<Child>,
-        PlannedSplit { mut parts, nodes, .. }: PlannedSplit,
+        PlannedSplit { parts, nodes, fences, .. }: PlannedSplit,
         priority: Priority,
         new_nodes: &mut Vec<NewNode>,
     ) -> Result<(Node, Layout), NoWritableNode> {
-        let (mut upper, layout) = parts.pop().expect("a split has a part");
-        upper.left = self.place_parts(parts, nodes, left, priority, new_nodes).await?;
+        let (mut upper, layout) = parts.upper;
+        // A span that has overflowed has several leaves. The planned node is the highest, which the tail links.
+        let mut planned = fences.iter().zip(nodes).peekable();
+        let take_node = |part: &LowerPart| Some(planned.next_if(|it| *it.0 == part.node.high)?.1);
+        let nodes = parts.lower.iter().map(take_node).collect();
+        upper.left = self.place_parts(parts.lower, nodes, left, priority, new_nodes).await?;
         // The link of a node takes the same space whether or not it is set.
         Ok((upper, layout))
     }
@@ -132,6 +139,7 @@ impl Splitter {
         loop {
             self.fabric.count_event("root_grown");
             let (first_index, parts) = (new_nodes.len(), split_node(&root, &hint, max_entries));
+            let parts = parts.into_iter().map(LowerPart::encode).collect();
             self.place_parts(parts, Vec::new(), None, Priority::Structure, new_nodes).await?;
             let mut entries = Entries::default();
             for NewNode { spare, node, image, .. } in &new_nodes[first_index..] {
@@ -148,14 +156,14 @@ impl Splitter {
     /// Allocates a node for each part that has none in `planned`, and links them. Returns the link to the last one.
     async fn place_parts(
         &self,
-        parts: Vec<(Node, Layout)>,
+        parts: Vec<LowerPart>,
         mut planned: Vec<Option<SpareNode>>,
         mut left: Option<Child>,
         priority: Priority,
         new_nodes: &mut Vec<NewNode>,
     ) -> Result<Option<Child>, NoWritableNode> {
         let mut permit = None;
-        if parts.first().is_some_and(|(node, _)| node.level == 0) {
+        if parts.first().is_some_and(|part| part.node.level == 0) {
             permit = Some(self.node_permits.acquire(parts.len()).await);
         }
         planned.resize_with(parts.len(), || None);
@@ -172,10 +180,11 @@ impl Splitter {
             allocated.as_mut_slice().reverse();
         }
         let spares = planned.into_iter().filter_map(|spare| spare.or_else(|| allocated.next()));
-        for ((mut node, layout), spare) in parts.into_iter().zip(spares) {
-            node.left = left.replace(layout.create_child(spare.pointer));
-            let image =
-                Image::encode(self.session.get_checksum_key(), spare.pointer, &node, layout);
+        new_nodes.reserve(parts.len());
+        for (LowerPart { mut node, image }, spare) in parts.into_iter().zip(spares) {
+            node.left = left;
+            let image = image.seal(self.session.get_checksum_key(), spare.pointer, &node);
+            left = Some(image.create_child(spare.pointer));
             let permit = permit.as_mut().map(|permit| permit.split_off(1));
             new_nodes.push(NewNode { spare, node, image, permit });
         }
