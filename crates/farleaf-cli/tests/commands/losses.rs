@@ -38,8 +38,9 @@ fn restart_servers(pool: &mut Pool, indexes: Range<usize>) {
     pool.nodes[indexes].iter_mut().for_each(|node| node.restart().unwrap());
 }
 
+/// The survivor cannot tell this from a forced recovery that has given it up, so it waits for the operator.
 #[test]
-fn two_successive_losses_of_three_servers_need_no_operator() {
+fn two_successive_losses_of_three_servers_lose_nothing_and_need_no_force() {
     let mut pool = start_loaded_pool(3);
     let _servers = pool.start_resp_servers(1);
     kill_servers(&mut pool, 2..3);
@@ -51,6 +52,10 @@ fn two_successive_losses_of_three_servers_need_no_operator() {
     let (code, status) = run_with_json(&pool, &["status"]);
     assert!(code == 1 && status["is_stopped"] == true && status["lost_shards"] == 0, "{status}");
     restart_servers(&mut pool, 1..3);
+    let (code, status) = run_with_json(&pool, &["status"]);
+    assert!(code == 1 && status["is_stopped"] == true && status["lost_shards"] == 0, "{status}");
+    let (code, report) = run_with_json(&pool, &["recover"]);
+    assert!(code == 0 && report["lost_ranges"] == serde_json::json!([]), "{report}");
     pool.wait_for_redundancy();
     assert_eq!(pool.run(&["scan", "--count", "--timeout=2min"]).trim(), KEY_COUNT.to_string());
 }
