@@ -96,8 +96,7 @@ impl Generator {
             Command::Load => self.load_entries().await,
             Command::Run(step) => {
                 let offset = self.plan.get_clock_offset(self.own_writes.share);
-                let wall_start = step.wall_start + offset;
-                let record = step::run_step(self, &Step { wall_start, ..step }).await?;
+                let record = step::run_step(self, &step.fall_behind(offset)).await?;
                 self.finish_step(&step);
                 Ok(record)
             }

@@ -40,6 +40,12 @@ impl Step {
     pub(crate) fn get_length(&self) -> Duration {
         self.warmup + self.duration
     }
+
+    /// Returns the same operations with a longer ramp, in which they gradually fall behind by `delay`.
+    pub(crate) fn fall_behind(self, delay: Duration) -> Self {
+        let delay = delay.min(self.get_length() - self.ramp);
+        Self { ramp: self.ramp + 2 * delay, warmup: self.warmup + delay, ..self }
+    }
 }
 
 /// Converts between event time and the wall-clock seconds since the start of a [`Step`].

@@ -64,7 +64,7 @@ struct BenchmarkArguments {
     /// The time for which a generator collects due operations.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     batch_interval: Option<Duration>,
-    /// Spread the clocks of the generators evenly over this time, which the warm-up should exceed.
+    /// Spread the clocks of the generators evenly over this time, which is half of a suitable warm-up.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     clock_skew: Option<Duration>,
     /// Give the work of each compute server this percentage of its time on a real core [default: no time].

@@ -13,7 +13,7 @@ fn measure_cost(clock_skew: Duration) -> StepCost {
     (options.fleet.worker_count, options.fleet.clock_skew) = (8, clock_skew);
     options.fleet.batch_interval = Duration::from_millis(4);
     (options.server_count, options.rate) = (3, 100_000.0);
-    // The density of the keys is known once the last writer has filled the first leaves.
+    // The last writer falls behind during twice the skew.
     options.warmup = 2 * clock_skew + Duration::from_secs(2);
     options.duration = Duration::from_secs(1);
     run_benchmark(&options).unwrap().step

@@ -7,6 +7,7 @@ use farleaf_fabric::{LeaseId, Timestamp};
 use farleaf_pool::layout::Pointer;
 
 use super::guard::Outline;
+use super::sender_lag::SenderLag;
 use super::{Guard, LockedNode};
 use crate::entries::Edit;
 use crate::format::run_meter::RunMeter;
@@ -24,6 +25,7 @@ pub(crate) struct HotRange {
     /// The worker that the range has been handed off to.
     pub(crate) successor: Cell<Option<LeaseId>>,
     pub(crate) meter: RefCell<RunMeter>,
+    pub(crate) lag: RefCell<SenderLag>,
     /// The entries of a leaf in the forecast of the tail, if that has one.
     pub(crate) forecast_entry_count: Cell<Option<usize>>,
 }
@@ -36,6 +38,7 @@ impl HotRange {
             is_established: Cell::default(),
             successor: Cell::default(),
             meter: RefCell::default(),
+            lag: RefCell::default(),
             forecast_entry_count: Cell::default(),
         })
     }

@@ -9,15 +9,18 @@
 
 mod guard;
 mod hot_range;
+mod retention;
+mod sender_lag;
 mod state;
 mod wait;
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
-use std::time::Duration;
 
-use farleaf_fabric::{LeaseId, Notify, Permit, ReplyData};
+use farleaf_fabric::{LeaseId, Notify, Permit, ReplyData, Timestamp};
 use farleaf_pool::layout::{NODE_BYTES, Pointer};
 use farleaf_pool::{Inbox, LockAttempt, wait_for_reply};
 use rustc_hash::FxHashMap;
@@ -36,11 +39,6 @@ use crate::key::Probe;
 use crate::range_map::{PREFETCH_GROUP, RangeMap};
 use crate::request::{Bytes, Span};
 use crate::write_order::WriteOrder;
-
-/// After giving up a lock on request, a worker leaves it to the others for this long.
-const YIELD_ROUND_TRIPS: u32 = 6;
-/// A sender reads an answer and writes its retry, and each waits for the frame in flight.
-const RETRY_ROUND_TRIPS: u32 = 4;
 
 /// The share of the lock lists that a lock takes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,8 +73,13 @@ pub(crate) struct LockTable {
     /// The locked leaves, by high fence.
     leaves: RefCell<RangeMap<Rc<NodeLockState>>>,
     leaf_count: Cell<usize>,
-    has_cached: Cell<bool>,
-    cached_added: Notify,
+    /// The same by the member of the primary.
+    member_leaf_counts: Vec<Cell<usize>>,
+    /// When to look again at the nodes that are cached or yielded.
+    expiries: RefCell<BinaryHeap<Reverse<(Timestamp, Pointer)>>>,
+    expiry_added: Notify,
+    /// When leaves were last released to make room.
+    evicted_at: Cell<Timestamp>,
     edit_buffer: RefCell<Vec<u8>>,
 }
 
@@ -89,6 +92,7 @@ impl LockTable {
         inbox: Rc<Inbox>,
     ) -> Rc<Self> {
         let table = Rc::new(Self {
+            member_leaf_counts: vec![Cell::new(0); context.session.get_member_count()],
             context,
             admission,
             inbox,
@@ -97,8 +101,9 @@ impl LockTable {
             states: RefCell::default(),
             leaves: RefCell::default(),
             leaf_count: Cell::default(),
-            has_cached: Cell::default(),
-            cached_added: Notify::default(),
+            expiries: RefCell::default(),
+            expiry_added: Notify::default(),
+            evicted_at: Cell::default(),
             edit_buffer: RefCell::default(),
         });
         table.spawner.spawn(table.clone().release_idle_nodes());
@@ -237,19 +242,8 @@ impl LockTable {
         pointer: Pointer,
         locked: LockedNode,
     ) -> Guard {
-        if self.leaf_count.get() == self.admission.tuning.cached_lock_count / 8 * 7 {
-            self.release_oldest_leaves();
-        }
+        self.make_room_for_leaf(pointer);
         self.wait_for_latch(self.get_state(pointer), None).await.attach_lock(locked)
-    }
-
-    /// Makes room for new leaves, which are more likely to get writes.
-    #[cold]
-    fn release_oldest_leaves(&self) {
-        let mut leaves = self.list_held_leaves();
-        leaves.retain(|state| !state.is_tail());
-        leaves.sort_unstable_by_key(|state| (state.cached_until.get(), state.pointer));
-        leaves[..leaves.len() / 4].iter().for_each(|state| self.uncache_lock(state));
     }
 
     async fn wait_for_latch(
@@ -264,6 +258,16 @@ impl LockTable {
         LocalLatch { table: self.clone(), locked, state, permit }
     }
 
+    fn get_member_leaf_count(&self, pointer: Pointer) -> &Cell<usize> {
+        &self.member_leaf_counts[self.session.get_primary_index(pointer.node)]
+    }
+
+    fn count_leaf(&self, pointer: Pointer, change: isize) {
+        for count in [&self.leaf_count, self.get_member_leaf_count(pointer)] {
+            count.update(|count| count.strict_add_signed(change));
+        }
+    }
+
     fn index_leaf(&self, state: &Rc<NodeLockState>, node: &Node) {
         if node.level > 0 || node.is_frozen {
             return self.unindex_leaf(state);
@@ -273,14 +277,14 @@ impl LockTable {
             .replace(Some(Span { low: node.low.clone(), high: node.high.clone() }))
             .is_none()
         {
-            self.leaf_count.update(|count| count + 1);
+            self.count_leaf(state.pointer, 1);
             self.leaves.borrow_mut().insert(&node.high, state.clone());
         }
     }
 
     fn unindex_leaf(&self, state: &Rc<NodeLockState>) {
         let Some(span) = state.span.take() else { return };
-        self.leaf_count.update(|count| count - 1);
+        self.count_leaf(state.pointer, -1);
         let mut leaves = self.leaves.borrow_mut();
         if let Some(cursor) = leaves.seek(Probe::below(&span.high))
             && Rc::ptr_eq(leaves.get(cursor), state)
@@ -297,127 +301,9 @@ impl LockTable {
         }
     }
 
-    /// Keeps a contended leaf locked after its queue has drained, as if it had an operation after `delay`.
-    #[inline]
-    pub(crate) fn cache_lock(&self, state: &NodeLockState, delay: Duration) {
-        let deadline = self.fabric.get_time() + delay + self.admission.get_lock_cache_time();
-        state.cached_until.update(|until| until.max(deadline));
-    }
-
-    /// Keeps a leaf locked until a sender with `delay` has repeated its write. A new lock would need a
-    /// new echo. Half of the cached locks are left to hot leaves.
-    #[cold]
-    pub(crate) fn cache_lock_for_retry(&self, state: &NodeLockState, delay: Duration) {
-        if self.leaf_count.get() < self.admission.tuning.cached_lock_count / 2 {
-            self.cache_lock(state, delay * RETRY_ROUND_TRIPS);
-        }
-    }
-
-    /// Reverses [`LockTable::cache_lock`].
-    pub(crate) fn uncache_lock(&self, state: &Rc<NodeLockState>) {
-        state.cached_until.take();
-        self.release_if_unused(state);
-    }
-
     /// Returns the state of `pointer` if a task uses it without a queue of operations, as a block write does.
     pub(crate) fn find_unqueued_state(&self, pointer: Pointer) -> Option<Rc<NodeLockState>> {
         let state = self.states.borrow().get(&pointer).cloned();
         state.filter(|it| it.next_ticket.get() != it.serving_ticket.get() && !it.is_reserved.get())
-    }
-
-    /// Gives up the lock of `pointer` after the current task.
-    pub(crate) fn request_release(&self, pointer: Pointer) {
-        let state = self.states.borrow().get(&pointer).cloned();
-        if let Some(state) = state {
-            state.is_release_requested.set(true);
-            self.release_if_unused(&state);
-        }
-    }
-
-    /// Returns whether the lock lists have room for the lock of `state` while no task uses it.
-    fn may_cache(&self, state: &NodeLockState) -> bool {
-        // A backlog over many of its leaves must not cost a hot range its tail.
-        let is_splitting = state.is_tail()
-            && state.hot_range.borrow().as_ref().is_some_and(|range| Rc::strong_count(range) > 1);
-        is_splitting || self.leaf_count.get() < self.admission.tuning.cached_lock_count
-    }
-
-    /// Unlocks a node that no task uses, and forgets it if nothing waits for it either.
-    pub(crate) fn release_if_unused(&self, state: &Rc<NodeLockState>) {
-        let now = self.fabric.get_time();
-        let is_in_use = state.next_ticket.get() != state.serving_ticket.get();
-        if state.is_pinned() {
-            return;
-        }
-        if (state.is_release_requested.get() || self.is_slow.get())
-            && (!is_in_use || state.parked.borrow().is_some())
-        {
-            state.is_release_requested.set(false);
-            if self.unlock_parked(state).is_some() {
-                self.fabric.count_event("lock_released_on_request");
-                state.yield_until.set(now + self.fabric.get_round_trip() * YIELD_ROUND_TRIPS);
-            }
-        }
-        if is_in_use {
-            return;
-        }
-        if state.is_reserved.get() {
-            // Without a backup, the commit task may wait for the rest of the session.
-            if !self.session.has_backup(state.pointer.node) || !self.may_cache(state) {
-                self.unlock_parked(state);
-            }
-            return;
-        }
-        // After a pause of this worker, the operations that renew the lock are still in its mailbox.
-        let is_kept = state.is_held_leaf()
-            && state.is_cached(self.inbox.get_drain_time())
-            && self.may_hold_leaves()
-            && state.get_successor().is_none()
-            && self.may_cache(state);
-        if !is_kept
-            && let Some(locked) = self.unlock_parked(state)
-            && state.needs_compaction.take()
-        {
-            self.compactions.add_node(locked.node.level, Bytes::from_slice(&locked.node.high));
-        }
-        if is_kept || (state.is_yielding(now) && !self.is_closing.get()) {
-            if !self.has_cached.replace(true) {
-                self.cached_added.notify_all();
-            }
-            return;
-        }
-        let mut states = self.states.borrow_mut();
-        if states.get(&state.pointer).is_some_and(|current| Rc::ptr_eq(current, state)) {
-            states.remove(&state.pointer);
-        }
-    }
-
-    /// Returns the parked node of `state`, whose drop unlocks it.
-    fn unlock_parked(&self, state: &Rc<NodeLockState>) -> Option<Box<LockedNode>> {
-        let locked = state.parked.take()?;
-        assert!(!state.is_pinned(), "a node stays locked until it has its downlink");
-        self.unindex_leaf(state);
-        Some(locked)
-    }
-
-    /// Unlocks what can be unlocked, and returns whether that was everything.
-    pub(crate) fn release_unused_nodes(&self) -> bool {
-        self.has_cached.set(false);
-        let has_expired = |state: &&Rc<NodeLockState>| {
-            let is_current = state.is_cached(self.fabric.get_time()) && self.may_hold_leaves();
-            self.has_cached.update(|has_cached| has_cached || is_current);
-            !is_current
-        };
-        let states: Vec<_> = self.states.borrow().values().filter(has_expired).cloned().collect();
-        states.iter().for_each(|state| self.release_if_unused(state));
-        self.states.borrow().is_empty()
-    }
-
-    async fn release_idle_nodes(self: Rc<Self>) {
-        loop {
-            self.cached_added.wait_until(|| self.has_cached.get()).await;
-            self.fabric.sleep(self.admission.get_lock_cache_time() / 2).await;
-            self.release_unused_nodes();
-        }
     }
 }

@@ -275,10 +275,12 @@ impl Structure {
     ) -> Vec<(Guard, Option<Permit>)> {
         self.update_statistics(|statistics| statistics.splits += new_nodes.len() as u64);
         let mut guards = Vec::with_capacity(new_nodes.len());
+        // A split can leave a tail empty.
+        let is_run_end = source.node.is_run_end() || source.node.entries.is_empty();
         for NewNode { spare, node, image, permit } in new_nodes {
             let locked = LockedNode::from_split(spare.lock, node, image);
             let guard = self.locks.add_new_node(spare.pointer, locked).await;
-            guard.get_state().inherit_state(source.get_state(), self.fabric.get_time());
+            guard.get_state().inherit_state(source.get_state(), is_run_end, self.fabric.get_time());
             guards.push((guard, permit));
         }
         let images: Vec<_> =

@@ -94,6 +94,13 @@ impl BatchCommitter {
     fn record_senders(&self, guard: &Guard, operations: &[Operation]) -> usize {
         let remote_count = operations.iter().filter(|operation| operation.is_remote()).count();
         if let Some(range) = &*guard.get_state().hot_range.borrow() {
+            let now = self.fabric.get_time();
+            if let Some(position) = guard.get_state().get_position(now) {
+                let mut lag = range.lag.borrow_mut();
+                for write in operations.iter().filter(|it| it.is_write()) {
+                    lag.record_write(write.get_remote().map(|it| it.sender.slot), position, now);
+                }
+            }
             let local_count = operations.len() - remote_count;
             range.operation_counts.update(|[local, remote]| {
                 [local + local_count as u32, remote + remote_count as u32]

@@ -220,6 +220,7 @@ impl Combiner {
         };
         self.queues.with_queue(state, |LeafQueue { operations, failed_attempt, .. }| {
             *failed_attempt = None;
+            state.queue_length.set(operations.len() as u32);
             let count = operations.iter().take_while(fits).count();
             let cycle = (count == operations.len()).then(|| self.cycle_count.get());
             let batch = match cycle {

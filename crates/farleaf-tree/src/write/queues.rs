@@ -50,7 +50,12 @@ impl LeafQueues {
     pub(super) fn add_operation(&self, state: &Rc<NodeLockState>, operation: Operation) -> bool {
         let is_new = !state.is_reserved.get();
         self.locks.set_reserved(state, true);
-        self.queues.borrow_mut().entry(state.pointer).or_default().operations.push(operation);
+        let mut queues = self.queues.borrow_mut();
+        let operations = &mut queues.entry(state.pointer).or_default().operations;
+        if operations.capacity() == 0 {
+            operations.reserve_exact(1 + state.queue_length.get() as usize * 3 / 2);
+        }
+        operations.push(operation);
         is_new
     }
 

@@ -1,0 +1,189 @@
+//! How long a node stays locked while no task uses it.
+//!
+//! A contended leaf is *cached*: it stays locked until it is idle and the last writer of its range has passed it,
+//! or until another worker asks for it. If the lock lists fill up, the oldest leaves go first.
+
+use std::cmp::Reverse;
+use std::rc::Rc;
+use std::time::Duration;
+
+use farleaf_pool::layout::Pointer;
+
+use super::{LockTable, LockedNode, NodeLockState};
+use crate::request::Bytes;
+
+/// After giving up a lock on request, a worker leaves it to the others for this long.
+const YIELD_ROUND_TRIPS: u32 = 6;
+/// A sender reads an answer and writes its retry, and each waits for the frame in flight.
+const RETRY_ROUND_TRIPS: u32 = 4;
+
+impl LockTable {
+    /// Keeps a contended leaf locked after its queue has drained, as if it had an operation after `delay`.
+    #[inline]
+    pub(crate) fn cache_lock(&self, state: &NodeLockState, delay: Duration) {
+        let deadline = self.fabric.get_time() + delay + self.admission.get_lock_cache_time();
+        state.cached_until.update(|until| until.max(deadline));
+    }
+
+    /// Keeps a leaf locked until a sender with `delay` has repeated its write. A new lock would need a
+    /// new echo. Half of the cached locks are left to hot leaves.
+    #[cold]
+    pub(crate) fn cache_lock_for_retry(&self, state: &NodeLockState, delay: Duration) {
+        if self.leaf_count.get() < self.admission.tuning.cached_lock_count / 2 {
+            self.cache_lock(state, delay * RETRY_ROUND_TRIPS);
+        }
+    }
+
+    /// Reverses [`LockTable::cache_lock`].
+    pub(crate) fn uncache_lock(&self, state: &Rc<NodeLockState>) {
+        (_, _) = (state.cached_until.take(), state.split_off_at.take());
+        self.release_if_unused(state);
+    }
+
+    /// Gives up the lock of `pointer` after the current task.
+    pub(crate) fn request_release(&self, pointer: Pointer) {
+        let state = self.states.borrow().get(&pointer).cloned();
+        if let Some(state) = state {
+            state.is_release_requested.set(true);
+            self.release_if_unused(&state);
+        }
+    }
+
+    /// Unlocks a node that no task uses, and forgets it if nothing waits for it either.
+    pub(crate) fn release_if_unused(&self, state: &Rc<NodeLockState>) {
+        let now = self.fabric.get_time();
+        let is_in_use = state.next_ticket.get() != state.serving_ticket.get();
+        if state.is_pinned() {
+            return;
+        }
+        if (state.is_release_requested.get() || self.is_slow.get())
+            && (!is_in_use || state.parked.borrow().is_some())
+        {
+            state.is_release_requested.set(false);
+            if self.unlock_parked(state).is_some() {
+                self.fabric.count_event("lock_released_on_request");
+                state.has_expiry.set(false);
+                state.yield_until.set(now + self.fabric.get_round_trip() * YIELD_ROUND_TRIPS);
+            }
+        }
+        if is_in_use {
+            return;
+        }
+        if state.is_reserved.get() {
+            // Without a backup, the commit task may wait for the rest of the session.
+            if !self.session.has_backup(state.pointer.node) || !self.may_cache(state) {
+                self.unlock_parked(state);
+            }
+            return;
+        }
+        if !state.is_cached(now) {
+            state.retain_for_late_writers(now);
+        }
+        // After a pause of this worker, the operations that renew the lock are still in its mailbox.
+        let is_kept = state.is_held_leaf()
+            && state.is_cached(self.inbox.get_drain_time())
+            && self.may_hold_leaves()
+            && state.get_successor().is_none()
+            && self.may_cache(state);
+        if !is_kept
+            && let Some(locked) = self.unlock_parked(state)
+            && state.needs_compaction.take()
+        {
+            self.compactions.add_node(locked.node.level, Bytes::from_slice(&locked.node.high));
+        }
+        if is_kept || (state.is_yielding(now) && !self.is_closing.get()) {
+            return self.add_expiry(state);
+        }
+        let mut states = self.states.borrow_mut();
+        if states.get(&state.pointer).is_some_and(|current| Rc::ptr_eq(current, state)) {
+            states.remove(&state.pointer);
+        }
+    }
+
+    /// Returns the parked node of `state`, whose drop unlocks it.
+    fn unlock_parked(&self, state: &Rc<NodeLockState>) -> Option<Box<LockedNode>> {
+        let locked = state.parked.take()?;
+        assert!(!state.is_pinned(), "a node stays locked until it has its downlink");
+        self.unindex_leaf(state);
+        Some(locked)
+    }
+
+    /// Returns whether the leaves on the member of `pointer`, and all leaves, take less than `eighths` of their limits.
+    #[inline]
+    fn check_leaf_room(&self, pointer: Pointer, eighths: usize) -> [bool; 2] {
+        let tuning = &self.admission.tuning;
+        [
+            self.get_member_leaf_count(pointer).get() < tuning.cached_lock_count / 8 * eighths,
+            self.leaf_count.get() < tuning.total_cached_lock_count / 8 * eighths,
+        ]
+    }
+
+    /// Returns whether the lock lists have room for the lock of `state` while no task uses it.
+    #[inline]
+    fn may_cache(&self, state: &NodeLockState) -> bool {
+        // A backlog over many of its leaves must not cost a hot range its tail.
+        let is_splitting = || {
+            state.is_tail()
+                && state.hot_range.borrow().as_ref().is_some_and(|it| Rc::strong_count(it) > 1)
+        };
+        self.check_leaf_room(state.pointer, 8) == [true; 2] || is_splitting()
+    }
+
+    /// Releases the oldest leaves if the new leaf `pointer`, which is more likely to get writes, nears a limit.
+    #[inline]
+    pub(super) fn make_room_for_leaf(&self, pointer: Pointer) {
+        let [has_member_room, has_room] = self.check_leaf_room(pointer, 7);
+        let now = self.fabric.get_time();
+        // Leaves that are in use cannot be released, so a full table is searched once per poll at most.
+        if !(has_member_room && has_room) && self.evicted_at.replace(now) != now {
+            let get_member = |pointer: Pointer| self.session.get_primary_index(pointer.node);
+            let mut leaves = self.list_held_leaves();
+            leaves.retain(|it| {
+                !it.is_tail() && (!has_room || get_member(it.pointer) == get_member(pointer))
+            });
+            leaves.sort_by_cached_key(|it| {
+                (it.split_off_at.get(), it.cached_until.get(), it.pointer)
+            });
+            leaves[..leaves.len() / 4].iter().for_each(|state| self.uncache_lock(state));
+        }
+    }
+
+    #[inline]
+    fn add_expiry(&self, state: &NodeLockState) {
+        if !state.has_expiry.replace(true) {
+            // A node that has been yielded is no longer locked, however long it was cached.
+            let deadline = if state.is_held_leaf() {
+                state.cached_until.get()
+            } else {
+                state.yield_until.get()
+            };
+            self.expiries.borrow_mut().push(Reverse((deadline, state.pointer)));
+            self.expiry_added.notify_all();
+        }
+    }
+
+    /// Unlocks what can be unlocked, and returns whether that was everything.
+    pub(crate) fn release_unused_nodes(&self) -> bool {
+        let states: Vec<_> = self.states.borrow().values().cloned().collect();
+        states.iter().for_each(|state| self.release_if_unused(state));
+        self.states.borrow().is_empty()
+    }
+
+    pub(super) async fn release_idle_nodes(self: Rc<Self>) {
+        loop {
+            self.expiry_added.wait_until(|| !self.expiries.borrow().is_empty()).await;
+            self.fabric.sleep(self.admission.get_lock_cache_time() / 2).await;
+            let (now, mut expiries) = (self.fabric.get_time(), self.expiries.borrow_mut());
+            let mut states = Vec::new();
+            while let Some(&Reverse((_, pointer))) = expiries.peek().filter(|it| it.0.0 <= now) {
+                expiries.pop();
+                states.extend(self.states.borrow().get(&pointer).cloned());
+            }
+            drop(expiries);
+            for state in states {
+                state.has_expiry.set(false);
+                self.release_if_unused(&state);
+            }
+        }
+    }
+}
