@@ -21,7 +21,7 @@ fn a_lookup_passes_the_unposted_leaves_of_a_paused_holder_in_two_round_trips_eac
     let inserts = (0..1000_u64).map(|index| create_put(&index.to_be_bytes(), b""));
     inserts.for_each(|request| _ = cluster.submit(holder, request));
     // The first commit links a long chain of leaves, which stay locked until they are posted.
-    cluster.wait_until(|cluster| cluster.get_statistics(holder).commits > 0);
+    cluster.wait_until(|cluster| cluster.get_counts().acknowledged > 0);
     cluster.network.set_host_paused(holder, true);
     let (start, leaf_count) = (cluster.network.get_time(), cluster.get_statistics(holder).splits);
     cluster.execute(reader, create_get(&[0])).unwrap();

@@ -72,7 +72,7 @@ fn a_read_that_has_stopped_waiting_for_its_holder_is_not_retried() {
     let inserts = (0..1000_u64).map(|index| create_put(&index.to_be_bytes(), b""));
     inserts.for_each(|request| _ = cluster.submit(holder, request));
     // The first commit links a long chain of leaves, which stay locked until they are posted.
-    cluster.wait_until(|cluster| cluster.get_statistics(holder).commits > 0);
+    cluster.wait_until(|cluster| cluster.get_counts().acknowledged > 0);
     cluster.network.set_host_paused(holder, true);
     assert!(cluster.execute(reader, create_get(&[0])).is_ok());
     cluster.run_for(Duration::from_secs(2));
