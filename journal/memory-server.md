@@ -94,3 +94,44 @@ A temporary build then switched off each change alone, on a busier host. Lookup 
 
 Beside the busy loops, p99 is still 3 to 4 ms. In the parcel mix on 32 cores, the effect of the longer polls was within the noise.
 An idle server still uses at most 0.3% of a core. The price is a busy core from a few thousand frames per second.
+
+## Threads, and the cost of polling
+
+On virtual machines with 8 cores, the default of 8 polling threads lost up to 3.4 cores to steal time. A pool of 64 compute and 8 memory machines then
+completed 1.5 of 5 million ops/s, and all of them with 2 threads. On one machine, half of a server's CPU time was polling.
+
+| Option for the number of threads | Verdict |
+| --- | --- |
+| A default of 2 | Not built. It caps a large server, and still polls twice on a small one. |
+| Keep 8 threads, of which one at a time may poll | Not built. The other seven would sleep and wake for nearly every frame, which triples its CPU time. |
+| One `epoll` set for all threads | Not built. Every connection would need a lock, and its buffers would change cores. |
+| **Move the connections to as many threads as the load needs** | Chosen. A thread measures the time in which it does not wait, so polling is no load, and steal time is. |
+
+Connection `i` belongs to thread `i` modulo the count. Two busy connections can then share a thread, so the count grows with the highest load of a thread, and
+shrinks only with the sum. This has not been measured on many machines yet.
+
+The poll of 1 ms was meant for sequential requests, but batches started it too. Now only a frame with up to four data verbs does. These are three
+alternating runs of the parcel mix at 400,000 ops/s for 1.5 s, with 2 workers, and 4 servers on 2 cores. Compilers competed for all cores.
+
+| Poll after a batch | CPU time of the servers, s | Insert p50, ms | Insert p99, ms |
+| --- | --- | --- | --- |
+| 1 ms, as before | 3.0, 3.0, 3.0 | 1.4, 1.7, 1.3 | 3.7, 10.9, 6.3 |
+| **100 µs** | 0.8, 1.0, 1.1 | 2.5, 2.4, 1.9 | 11.3, 9.7, 10.5 |
+| 30 µs | 0.9, 1.1, 0.8 | 2.1, 1.8, 2.6 | 7.8, 9.6, 9.3 |
+| None | 0.8, 0.8, 1.3 | 2.5, 2.3, 1.1 | 12.7, 9.9, 6.3 |
+
+So the long poll took two thirds of the CPU time, and saved up to 1 ms of latency on a crowded machine, where a server that sleeps loses its core. We kept 100 µs, which
+[helped on 32 cores](rounds.md#busy-polling). A lookup on an idle pool took 22, 27 and 24 µs, against 27, 24 and 29 before.
+
+A server that always had a due frame never yielded. These runs had `churn` at 100,000 ops/s, and 12 servers on one core beside compilers:
+
+| Yield while busy | Highest p99, ms |
+| --- | --- |
+| Never, as before | 25, 29, 24 |
+| Every 100 µs, suspended after a yield of 1 ms | 29, 29, 26: no gain, since 11 neighbors take that long and suspend it |
+| Every 100 µs, always | 20, 23, 18 |
+| Every 30 µs, always | 19, 17, 15 |
+
+We kept the suspension, with an interval of 50 µs. Beside a thread that never yields, each yield can cost a time slice, and a saturated server would get a few percent of the core.
+
+The connections that wait for the redo log were visited in every turn. They are now visited once per confirmation. That was not timed alone.

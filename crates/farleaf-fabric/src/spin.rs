@@ -42,6 +42,11 @@ impl SpinPolicy {
         !(self.after_timeout.count_wait() | self.after_long_yield.count_wait())
     }
 
+    /// Counts an occasion on which a busy thread could yield its core, and returns whether to do so.
+    pub fn should_yield(&mut self) -> bool {
+        !self.after_long_yield.count_wait()
+    }
+
     /// Records that an event arrived during the poll.
     pub fn record_success(&mut self) {
         self.after_timeout.skip_count /= 2;

@@ -19,11 +19,18 @@ impl Endpoints for MemoryEndpoints {
     async fn encode_metrics(&self) -> String {
         let memory = &self.shared.memory;
         let (info, leases) =
-            (memory.get_info(), memory.get_lease_table(self.shared.read_clock()).leases);
+            (memory.get_info(), memory.get_lease_table(self.shared.clock.read_time()).leases);
         let live_count = leases.iter().filter(|lease| lease.ended_for_ms.is_none()).count();
         let mut registry = Registry::with_prefix("farleaf_memory");
+        let (active_count, total_load) = {
+            let scaler = self.shared.lock_scaler();
+            (scaler.get_active_count(), scaler.get_total_load())
+        };
+        let help = "The threads' worth of time in which the server works instead of waiting";
+        registry.register("busy_threads", help, ConstGauge::new(total_load));
         for (name, help, value) in [
             ("ready", "1 if /ready answers 200", memory.is_ready().into()),
+            ("active_threads", "Threads that serve connections", active_count as u64),
             ("epoch", "The epoch of this server, 0 outside a pool", info.epoch.0),
             ("capacity_bytes", "Size of the data region", info.capacity_bytes),
             ("live_leases", "Leases that have not ended", live_count as u64),

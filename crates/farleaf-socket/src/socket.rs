@@ -76,6 +76,11 @@ impl Socket {
         registry.register(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
     }
 
+    /// Ends the events of the socket, so that another event loop can register it.
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.stream)
+    }
+
     /// Returns the address of the peer.
     pub fn get_peer_address(&self) -> SocketAddr {
         self.peer_address

@@ -75,6 +75,8 @@ pub struct RedoLog {
     durable_position: AtomicU64,
     position_limit: AtomicU64,
     wakers: Aligned<Mutex<Vec<Waker>>>,
+    /// It changes only with the lock of `wakers`.
+    wake_count: AtomicU64,
     stamps: Stamps,
     enabled_bug: OnceLock<SeededBug>,
 }
@@ -98,6 +100,7 @@ impl RedoLog {
             durable_position: position.into(),
             position_limit: u64::MAX.into(),
             wakers: Aligned(Mutex::default()),
+            wake_count: 0.into(),
             stamps: Stamps::new(position),
             enabled_bug: OnceLock::new(),
         }
@@ -152,13 +155,20 @@ impl RedoLog {
             && !self.has_bug(SeededBug("ignore-full-log"))
     }
 
-    /// Wakes `waker` once, after the next confirmation or the next limit. The caller
-    /// checks its condition after this call.
-    pub fn register_waker(&self, waker: &Waker) {
+    /// Wakes `waker` once, after the next confirmation or the next limit. The caller checks its
+    /// condition after this call, and again when [`RedoLog::get_wake_count`] differs from the result.
+    pub fn register_waker(&self, waker: &Waker) -> u64 {
         let mut wakers = self.wakers.0.lock().expect(NO_PANIC);
         if !wakers.iter().any(|it| it.will_wake(waker)) {
             wakers.push(waker.clone());
         }
+        self.get_wake_count()
+    }
+
+    /// Returns the number of confirmations and limits so far.
+    #[inline]
+    pub fn get_wake_count(&self) -> u64 {
+        self.wake_count.load(Acquire)
     }
 
     /// Enables `bug`, in a build for the simulator.
@@ -172,7 +182,11 @@ impl RedoLog {
     }
 
     fn wake_all(&self) {
-        let wakers = std::mem::take(&mut *self.wakers.0.lock().expect(NO_PANIC));
+        let wakers = {
+            let mut wakers = self.wakers.0.lock().expect(NO_PANIC);
+            self.wake_count.fetch_add(1, Release);
+            std::mem::take(&mut *wakers)
+        };
         wakers.into_iter().for_each(Waker::wake);
     }
 

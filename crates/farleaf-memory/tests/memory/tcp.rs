@@ -183,7 +183,7 @@ fn connections_and_handshake_time_are_bounded() {
 
 #[test]
 fn a_thousand_clients_join_at_once_and_shutdown_closes_them() {
-    let server = start_server(|options| options.thread_count = 4);
+    let server = start_server(|options| (options.min_thread_count, options.thread_count) = (4, 4));
     let clients: Vec<_> =
         (0..1000).map(|_| TcpClient::connect_without_handshake(&server)).collect();
     let open_lease =
@@ -192,6 +192,56 @@ fn a_thousand_clients_join_at_once_and_shutdown_closes_them() {
     assert_eq!(clients[0].list_leases().leases.len(), 1000);
     server.shutdown();
     assert!(clients.into_iter().all(|client| client.wait_for_close() == 0));
+}
+
+/// Pipelines frames that increment the word at `offset` until `is_done`, and checks every result.
+fn increment_word(
+    mut client: TcpClient,
+    offset: u64,
+    is_saturating: &AtomicBool,
+    is_done: &AtomicBool,
+) {
+    let increment = Verb::FetchAndAdd { address: locate_data(offset), addend: 1 };
+    let frames = [1, 5000].map(|count| (count, encode_verbs(&vec![increment; count]).repeat(3)));
+    let mut expected = 0;
+    while !is_done.load(Relaxed) {
+        let (verb_count, frames) = &frames[usize::from(is_saturating.load(Relaxed))];
+        client.0.write_all(frames).unwrap();
+        for _ in 0..3 {
+            let results = decode_reply(&client.receive_reply()).unwrap();
+            assert_eq!(results[..8], u64::to_le_bytes(expected));
+            expected += *verb_count as u64;
+        }
+        if *verb_count == 1 {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+#[test]
+fn connections_keep_their_frames_and_leases_while_the_thread_count_follows_the_load() {
+    let server = start_server(|options| options.thread_count = 3);
+    assert_eq!(server.get_active_thread_count(), 1);
+    let (is_saturating, is_done) = (&AtomicBool::new(false), &AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        for id in 1..=6 {
+            let client = TcpClient::connect(&server).with_lease(id);
+            scope.spawn(move || increment_word(client, id * 64, is_saturating, is_done));
+        }
+        let controller = scope.spawn(|| {
+            for _ in 0..2 {
+                is_saturating.store(true, Relaxed);
+                wait_until(|| server.get_active_thread_count() > 1);
+                std::thread::sleep(Duration::from_millis(200));
+                is_saturating.store(false, Relaxed);
+                wait_until(|| server.get_active_thread_count() == 1);
+                std::thread::sleep(Duration::from_millis(200));
+            }
+        });
+        let result = controller.join();
+        is_done.store(true, Relaxed);
+        result.unwrap();
+    });
 }
 
 #[test]
