@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::units::format_count;
 
+/// The last second of a step can be empty.
+const MIN_SECONDS: f64 = 1e-3;
+
 /// The totals of one generator at one moment.
 pub(crate) struct Sample {
     /// In seconds of the step.
@@ -80,7 +83,7 @@ impl TraceRecord {
     /// Returns the record of `generator` from `start` to `end`.
     pub(crate) fn new(generator: u64, start: &Sample, end: &Sample) -> Self {
         let (before, after) = (&start.metrics.statistics, &end.metrics.statistics);
-        let seconds = (end.time - start.time).max(f64::MIN_POSITIVE);
+        let seconds = (end.time - start.time).max(MIN_SECONDS);
         let get_mean = |end_us: u64, start_us: u64| (end_us - start_us) as f64 / 1e6 / seconds;
         let figures = [
             (Figure::CpuPercent, (end.cpu_seconds - start.cpu_seconds) / seconds * 100.0),

@@ -150,7 +150,7 @@ fn a_link_is_paced_only_for_a_busy_worker_or_a_shared_queue() {
     assert_eq!(measure_wait(300, 1, 5000), None);
     assert_eq!(measure_wait(300, 200, 50), Some(Duration::from_micros(700)));
     assert_eq!(measure_wait(9000, 200, 50), Some(Duration::from_micros(2450)));
-    assert_eq!(measure_wait(300, 200, 5000), Some(Duration::from_micros(3300)));
+    assert_eq!(measure_wait(300, 200, 5000), Some(Duration::from_micros(11_600)));
 }
 
 #[test]
@@ -170,6 +170,41 @@ fn a_paced_frame_leaves_when_it_is_due_expedited_or_large() {
         assert!(link.is_frame_due());
         assert_eq!(fabric.get_next_deadline(), None);
     }
+}
+
+/// Returns how many frames the driver takes now.
+fn send_due_frames(fabric: &Fabric, link: &Link) -> usize {
+    fabric.start_turn();
+    std::iter::from_fn(|| link.is_frame_due().then(|| link.take_request()).flatten()).count()
+}
+
+#[test]
+fn up_to_four_expedited_frames_overlap_a_few_milliseconds_apart() {
+    let fabric = Fabric::new(1);
+    let link = fabric.connect("server");
+    let frame_counts = [0, 1, 2, 3, 3, 3].map(|wait_ms| {
+        fabric.advance_time(fabric.get_time() + Duration::from_millis(wait_ms));
+        link.ping();
+        link.expedite();
+        send_due_frames(&fabric, &link)
+    });
+    assert_eq!(frame_counts, [1, 0, 1, 1, 1, 0]);
+}
+
+#[test]
+fn a_large_commit_on_a_distant_link_is_in_flight_at_once() {
+    let fabric = Fabric::new(1);
+    let link = fabric.connect("server");
+    for _ in 0..200 {
+        link.ping();
+        link.take_request();
+        fabric.advance_time(fabric.get_time() + Duration::from_millis(30));
+        link.deliver_reply(encode_reply(&[], false));
+    }
+    (0..512).for_each(|_| _ = link.write(ADDRESS, &[0; 4096]));
+    assert_eq!(send_due_frames(&fabric, &link), 1);
+    link.expedite();
+    assert_eq!(send_due_frames(&fabric, &link), 6);
 }
 
 #[test]

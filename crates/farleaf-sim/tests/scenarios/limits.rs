@@ -85,10 +85,10 @@ fn count_running_requests(create_request: fn(u64) -> Request) -> u64 {
 }
 
 #[test]
-fn at_most_16384_reads_and_as_many_writes_run_at_a_time() {
+fn at_most_16384_reads_and_6144_writes_run_at_a_time() {
     let read_count = count_running_requests(|index| create_get(&create_key(index)));
     let write_count = count_running_requests(|index| create_put(&create_key(index), b""));
-    assert_eq!((read_count, write_count), (16_384, 16_384));
+    assert_eq!((read_count, write_count), (16_384, 6144));
 }
 
 /// Reads 32 MiB of large values at once, each with `create_read` of its index. Returns the most bytes that the
