@@ -34,9 +34,15 @@ that it wrote since its last tick. During a re-replication, the reads of a shard
 
 - A claim in a table without a backup had never reached the table, because the old rule kept all unlinked claims. Without that rule its settlement waited for the whole session, ahead of the merges of
   that lease. The settlement now skips such claims.
-- The first random test ran each seed with two last victims. It needed 672 seeds to catch a missing export, since an entry must vanish in both runs. With all victims it needed 126.
+- The first random test ran each seed with two last victims. It needed 672 seeds to catch a missing export, since an entry must vanish in both runs. With all victims it needed 126,
+  and still missed the use of an unresolved leaf in 300, since few seeds let two evictions finish. It now stops at a random commit, and a third of its seeds wait for each eviction. Both bugs show within 23 runs.
+- The first export omitted the replica on an evicted server whose successor was lost too. Such a group is now restored with every node unproven. Its nodes then jump to a distant generation, since
+  the lost replicas may have used the next ones.
 
 ## Tests
+
+On real processes, the history that lost keys in 3 of 26 attempts lost none in 30, and none in 28 more that also deleted the data directory of the crashed server. In 11 attempts release 0.5.0 ran
+the stops, and this one the recovery. Ten of those exported entries, and all had every key right after a restore of the export.
 
 `salvage/double_losses.rs` stops or crashes members at random moments of splits, merges and range deletes, interrupts the recovery, and compares every key. Its oracle for "had a copy" needs no knowledge of
 the format: the same history runs with each last victim, and an entry may vanish in at most one of those runs. `former_members/unresolved_leaves.rs` covers the unavailable state, and

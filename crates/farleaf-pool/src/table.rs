@@ -57,6 +57,11 @@ impl TableEntry {
         self.generation % Pointer::MAX_GENERATION + 1
     }
 
+    /// Returns a generation far from this one and the next ones, which pointers into a lost replica can have.
+    pub fn get_distant_generation(&self) -> u32 {
+        (self.generation + Pointer::MAX_GENERATION / 3) % Pointer::MAX_GENERATION + 1
+    }
+
     /// Returns whether the node is allocated under the generation of `pointer`.
     pub fn is_allocated_as(&self, pointer: Pointer) -> bool {
         self.generation == pointer.generation && self.state != NodeState::Free

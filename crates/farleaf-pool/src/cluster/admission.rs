@@ -146,8 +146,8 @@ async fn find_needed_member<'a>(
     Ok(is_needed.then_some(former))
 }
 
-/// Makes `former`, which runs at `contact`, no witness for the other former members: it has missed records
-/// about them, which the next lease copies. Returns whether each of its replicas of a shard without a backup is complete.
+/// Makes `former`, which runs at `contact`, no witness for the other former members: it has missed starts
+/// of theirs, whose records the next lease copies. Returns whether each of its replicas of a shard without a backup is complete.
 async fn prepare_needed_member(
     lease: &Lease,
     contact: &Contact,

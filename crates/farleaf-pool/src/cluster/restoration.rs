@@ -3,6 +3,9 @@
 //! A group takes no write until it is on the new backup. So a group that the new backup lacks is as the
 //! former member has it, apart from the commits that were in flight when that member was removed. Nothing has
 //! [depended](crate::commit_marks) on their outcome, so either version of such a node is current.
+//!
+//! If the new backup is lost too, nobody knows which groups have taken writes. Such an *outdated* group is still
+//! restored, with all nodes [unproven](NodeState::UNPROVEN), so that its entries can be exported.
 
 mod preview;
 
@@ -24,8 +27,8 @@ use super::joiner::Joiner;
 use super::joiner::search::{Replies, try_probe_addresses};
 use super::lease::{Lease, OpenLink, PartialLease};
 use super::metadata::{read_word, wait_for_verb};
-use crate::layout::{Geometry, NODE_BYTES, NodeId};
-use crate::table::{NodeState, Table, TableEntry};
+use crate::layout::{NODE_BYTES, NodeId};
+use crate::table::{NodeState, Table};
 
 /// The number of groups, of 1 MiB each, that are copied at a time.
 const GROUP_CONCURRENCY: usize = 8;
@@ -58,7 +61,7 @@ impl FormerCopies {
             shards: lost_shards.clone(),
             ..Self::default()
         };
-        // The shards for which an earlier former member can still be of use.
+        // The shards for which an earlier former member can still have a current group.
         let mut open_shards = lost_shards.clone();
         for (index, former) in former_members.iter().enumerate().rev() {
             let FormerMember { member, is_abandoned, replicas, .. } = former;
@@ -67,8 +70,9 @@ impl FormerCopies {
                 continue;
             }
             let is_needed = |it: &FormerReplica| open_shards.contains(&it.shard);
+            copies.contacts[index] =
+                contacts.get(&member.incarnation).filter(|_| !is_abandoned).cloned();
             if !is_abandoned && replicas.iter().any(is_needed) {
-                copies.contacts[index] = contacts.get(&member.incarnation).cloned();
                 let absence = replies.describe_absence(
                     &lease.configuration,
                     member.incarnation,
@@ -81,7 +85,7 @@ impl FormerCopies {
                 }
             }
             for replica in replicas {
-                // As in `find_source`.
+                // As in `list_sources` and `find_source`.
                 let is_usable = copies.contacts[index].is_some();
                 if is_usable == replica.transfer_epoch.is_none() {
                     open_shards.remove(&replica.shard);
@@ -98,7 +102,7 @@ impl FormerCopies {
         (0..index).find(|&it| get_incarnation(it) == get_incarnation(index)).unwrap_or(index)
     }
 
-    /// Completes each group of a [`Purpose::Reset`] transfer that has a current copy. Only the owner of
+    /// Completes each group of a [`Purpose::Reset`] transfer that has a copy. Only the owner of
     /// a recovery may call this, so it takes no copy lock.
     pub(super) async fn restore_groups(&self, lease: &Lease) -> Result<(), JoinError> {
         if self.contacts.iter().all(Option::is_none) {
@@ -187,6 +191,8 @@ struct Source<'a> {
     replica: FormerReplica,
     /// It is `None` if the replica is unusable.
     link: Option<&'a Rc<Link>>,
+    /// Whether a later replica that is unusable may have taken writes.
+    is_outdated: bool,
 }
 
 /// By shard: its former replicas, from the latest.
@@ -200,8 +206,11 @@ fn list_sources<'a>(
     let mut by_shard = Sources::new();
     for (index, former) in former_members.iter().enumerate().rev() {
         for &replica in former.replicas.iter().filter(|_| !unused_members.contains(&index)) {
-            let source = Source { replica, link: get_link(index) };
-            by_shard.entry(replica.shard).or_default().push(source);
+            let later = by_shard.entry(replica.shard).or_default();
+            // Only the target of a transfer knows which groups have taken writes.
+            let is_outdated =
+                later.iter().any(|it| it.link.is_none() && it.replica.transfer_epoch.is_some());
+            later.push(Source { replica, link: get_link(index), is_outdated });
         }
     }
     by_shard
@@ -224,18 +233,16 @@ async fn restore_shards(lease: &Lease, sources: &Sources<'_>) -> Result<(), Join
 }
 
 /// Returns the first of `candidates`, which are ordered from the latest, that has the group of `table`.
-/// Only the target of a transfer knows whether the group has taken writes, so an unusable one ends the search.
 async fn find_source<'a>(
     lease: &PartialLease,
     candidates: &[Source<'a>],
     table: NodeId,
 ) -> Result<Option<Source<'a>>, JoinError> {
-    for &source @ Source { replica, link } in candidates {
+    for &source @ Source { replica, link, .. } in candidates {
         let (link, epoch) = match (link, replica.transfer_epoch) {
             (Some(link), Some(epoch)) => (link, epoch),
             (Some(_), None) => return Ok(Some(source)),
-            (None, Some(_)) => break,
-            (None, None) => continue,
+            (None, _) => continue,
         };
         let geometry = lease.configuration.geometry;
         let (copy_word, saved_word) = futures::try_join!(
@@ -253,13 +260,15 @@ async fn find_source<'a>(
 }
 
 impl Source<'_> {
-    /// Returns the table of a group, and its free nodes with a lock word, whose images are erased. If the replica has
-    /// diverged, the other nodes with a lock word are unproven.
+    /// Returns the table of a group, and the free nodes whose images must be erased. A node that may differ from
+    /// its last version is unproven.
     async fn read_table(
         self,
-        geometry: Geometry,
+        lease: &PartialLease,
         table: NodeId,
     ) -> Result<(Table, Vec<NodeId>), JoinError> {
+        let PartialLease { configuration, fabric, .. } = lease;
+        let geometry = configuration.geometry;
         let (extent, link) = (self.replica.extent, self.link.expect("the source is usable"));
         let read = |address, length| wait_for_verb(link, link.read(address, length));
         // Either version of a locked table is true, since it records only steps that have happened.
@@ -267,14 +276,21 @@ impl Source<'_> {
             Table::decode(&read(geometry.locate_image(extent, table), NODE_BYTES).await?);
         let mut free_nodes = Vec::new();
         let locks = read(geometry.locate_lock(extent, table), LOCK_WORDS_BYTES).await?;
-        let is_locked = |node: &NodeId| locks.get_word((node.0 - table.0) as usize) != 0;
-        for node in list_used_nodes(table, &entries).into_iter().filter(is_locked) {
-            let entry = entries.get_entry(node);
+        let may_differ =
+            |node: &NodeId| self.is_outdated || locks.get_word((node.0 - table.0) as usize) != 0;
+        for node in Table::list_nodes(table).filter(may_differ) {
+            let mut entry = entries.get_entry(node);
             if entry.state == NodeState::Free {
                 free_nodes.push(node);
-            } else if self.replica.has_diverged() {
-                entries.set_entry(node, TableEntry { state: NodeState::UNPROVEN, ..entry });
+                if self.is_outdated {
+                    entry.generation = entry.get_distant_generation();
+                }
+            } else if (self.is_outdated || self.replica.has_diverged())
+                && !fabric.has_bug(SeededBug("trust-outdated-replica"))
+            {
+                entry.state = NodeState::UNPROVEN;
             }
+            entries.set_entry(node, entry);
         }
         Ok((entries, free_nodes))
     }
@@ -288,7 +304,7 @@ async fn restore_group(
     table: NodeId,
 ) -> Result<(), JoinError> {
     let (geometry, extent) = (lease.configuration.geometry, transfer.target.extent);
-    let (entries, free_nodes) = source.read_table(geometry, table).await?;
+    let (entries, free_nodes) = source.read_table(&lease.to_partial(), table).await?;
     let source_link = source.link.expect("the source is usable");
     let read = |address, length| wait_for_verb(source_link, source_link.read(address, length));
     let link = &lease.links[transfer.target.get_member_index()];

@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::rebuild::read_leaf;
+use super::selection::Leaf;
 use crate::entries::Entries;
 use crate::format::overflow;
 use crate::lost_ranges::LostRanges;
@@ -17,6 +18,23 @@ use crate::request::Bytes;
 
 /// The number of leaves that are read at a time.
 const LEAF_CONCURRENCY: usize = 16;
+
+/// The nodes whose entries are in memory at a time, which is 64 MiB.
+const BATCH_NODE_COUNT: usize = 16_384;
+
+/// Cuts `leaves` into batches of about [`BATCH_NODE_COUNT`] nodes, with those of their large values.
+pub(super) fn split_batches<'a>(leaves: impl Iterator<Item = &'a Leaf>) -> Vec<Vec<Pointer>> {
+    let (mut batches, mut node_count) = (vec![Vec::new()], 0);
+    for leaf in leaves {
+        if node_count >= BATCH_NODE_COUNT {
+            batches.push(Vec::new());
+            node_count = 0;
+        }
+        node_count += 1 + leaf.references.iter().map(|(_, nodes)| nodes.len()).sum::<usize>();
+        batches.last_mut().expect("batches is not empty").push(leaf.child.pointer);
+    }
+    batches
+}
 
 /// The distinct values of each key.
 #[derive(Default)]

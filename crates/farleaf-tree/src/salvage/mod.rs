@@ -85,7 +85,7 @@ pub struct RecoveryReport {
 /// of its members and shards is not changed. Repeating an interrupted call resumes it.
 ///
 /// Before it frees any node, it passes its configuration and the entries that it can neither keep nor prove obsolete
-/// to `export`, which must store them durably. Each list is in key order, and a key with several values is in several.
+/// to `export`, in one or more calls. That must store them durably. Each list is in key order, and a key with several values is in several.
 pub async fn recover_pool(
     fabric: &Rc<Fabric>,
     addresses: &[String],
@@ -248,13 +248,16 @@ async fn export_entries(
     Survey { exported, gaps, .. }: &Survey,
     export: impl Fn(&[Entries]) -> Result<(), RecoveryError>,
 ) -> Result<(), RecoveryError> {
-    if exported.is_empty() || fabric.has_bug(SeededBug("salvage-without-export")) {
-        return export(&[]);
+    for leaves in exported {
+        if leaves.is_empty() || fabric.has_bug(SeededBug("salvage-without-export")) {
+            return export(&[]);
+        }
+        let read_values = async |it: &Survivors| ExportedValues::read(it, leaves, gaps).await;
+        let values = run_step(fabric, recovery, read_values).await?;
+        fabric.count_event("salvage_exported");
+        export(&values.split_layers())?;
     }
-    let read_values = async |it: &Survivors| ExportedValues::read(it, exported, gaps).await;
-    let values = run_step(fabric, recovery, read_values).await?;
-    fabric.count_event("salvage_exported");
-    export(&values.split_layers())
+    Ok(())
 }
 
 /// Lets sessions start again. With `accepts_loss` it frees `record`, whose nodes are at `record_pointers`.

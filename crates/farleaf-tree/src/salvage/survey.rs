@@ -10,6 +10,7 @@ use farleaf_pool::table::{NodeState, Table};
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::export::split_batches;
 use super::read_loss_record;
 use super::selection::{Leaf, Selection, find_gap, select_leaves, sort_leaves};
 use super::tables::Tables;
@@ -58,8 +59,8 @@ pub(super) struct Survey {
     pub(super) uncontested: Vec<Pointer>,
     /// The ranges between `leaves`.
     pub(super) gaps: LostRanges,
-    /// The discarded leaves that may have entries in `gaps`.
-    pub(super) exported: Vec<Pointer>,
+    /// The discarded leaves that may have entries in `gaps`, in batches.
+    pub(super) exported: Vec<Vec<Pointer>>,
     /// The allocated nodes that do not stay.
     pub(super) unlinked: Vec<Pointer>,
     pub(super) old_record: Vec<Pointer>,
@@ -210,7 +211,7 @@ impl PoolContents {
             tables,
             leaves,
             uncontested: uncontested_pointers,
-            exported: exported.map(|leaf| leaf.child.pointer).collect(),
+            exported: split_batches(exported),
             gaps,
             unlinked,
             old_record,

@@ -107,7 +107,14 @@ impl Tables {
     ) -> Result<(), RecoveryError> {
         for batch in pointers.chunks(CONCURRENCY) {
             try_join_all(batch.iter().map(|it| survivors.write_node(it.node, &[]))).await?;
-            batch.iter().for_each(|&pointer| self.set_state(pointer, NodeState::Free));
+            for &pointer in batch {
+                // An unproven node may be from an outdated replica, and have had later generations.
+                let entry = self.tables[&pointer.node.get_table()].get_entry(pointer.node);
+                let is_unproven = entry.state == NodeState::UNPROVEN;
+                let generation =
+                    if is_unproven { entry.get_distant_generation() } else { pointer.generation };
+                self.set_state(Pointer { generation, ..pointer }, NodeState::Free);
+            }
         }
         self.write_changes(survivors).await
     }

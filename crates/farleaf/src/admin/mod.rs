@@ -269,8 +269,9 @@ pub fn recover_pool_with_directory(
     export_directory: &Path,
 ) -> Result<RecoveryReport, AdminError> {
     let export_files = Cell::default();
-    let export = |configuration: &_, layers: &[_]| {
-        let result = export::write_layers(export_directory, configuration, layers);
+    let export = |configuration: &cluster::Configuration, layers: &[_]| {
+        let (pool_id, loss_epoch) = (configuration.pool_id, configuration.salvage_epoch.0);
+        let result = export::write_layers(export_directory, pool_id, loss_epoch, layers);
         result.map(|paths| export_files.set(paths)).map_err(|error| error.to_string())
     };
     run_on_fabric(options, async |fabric, addresses| {

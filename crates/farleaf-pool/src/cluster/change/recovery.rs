@@ -96,8 +96,10 @@ impl Configuration {
             let member = extents.find_emptiest(members).ok_or(ChangeError::NoRoomForLostShards)?;
             let primary = self.add_transfer(&mut extents, shard, Purpose::Reset, member);
             // A restoration from a former member may be interrupted, and its nodes must then be erased.
+            let mut formers = self.former_members.iter().filter(|former| !former.is_abandoned);
             self.transfers.last_mut().expect("a reset has a transfer").is_dirty |=
-                !self.shards[shard].has_backup();
+                !self.shards[shard].has_backup()
+                    || formers.any(|former| former.replicas.iter().any(|it| it.shard == shard));
             self.shards[shard] = Shard { primary, backup: primary };
         }
         for member in (0..member_count).rev().filter(|&member| is_missing(member)) {

@@ -69,7 +69,7 @@ impl FormerCopies {
             };
             let (link, extent) =
                 (source.link.expect("the source is usable").clone(), source.replica.extent);
-            let (entries, _) = source.read_table(*geometry, table).await?;
+            let (entries, _) = source.read_table(lease, table).await?;
             Ok::<_, JoinError>(Some((table, GroupSource { link, extent, table: Some(entries) })))
         };
         let nodes = geometry.get_first_node(shard).0..geometry.get_first_node(shard + 1).0;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
-use std::panic::catch_unwind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
@@ -22,6 +22,18 @@ const BLOCK_COUNT: u64 = 24;
 /// The keys of one block are written together.
 const BLOCK_KEYS: u64 = 40;
 const LARGE_VALUE_BYTES: usize = 5000;
+/// Writes to a shard without a backup never reach the awaited commit or rollback.
+const MAX_STEP_TIME: Duration = Duration::from_millis(20);
+
+/// The time from one loss to the next.
+#[derive(Clone, Copy, PartialEq)]
+enum Interval {
+    /// No eviction can finish.
+    None,
+    Random,
+    /// Each eviction finishes, and the last ones leave shards without a backup.
+    Long,
+}
 
 struct Run {
     cluster: Cluster,
@@ -80,26 +92,29 @@ impl Run {
         }
     }
 
-    /// Runs new writes until a random moment, and may replace a worker then.
+    /// Runs new writes until a random one of their commits. It may kill that worker, and go on to the first rollback.
     fn run_writes(&mut self) {
         self.submit_writes();
-        self.run_briefly();
+        let index = self.random.usize(..self.workers.len());
+        let worker = self.workers[index];
+        let commit_count = self.cluster.get_statistics(worker).commits + self.random.u64(..40);
+        _ = self
+            .cluster
+            .run_until(MAX_STEP_TIME, |it| it.get_statistics(worker).commits > commit_count);
         if self.random.bool() {
-            let victim = self.workers.swap_remove(self.random.usize(..self.workers.len()));
-            self.cluster.kill_host(victim, Crash::Immediate);
+            self.cluster.kill_host(self.workers.swap_remove(index), Crash::Immediate);
             // These take the locks of the victim over.
             self.submit_writes();
             self.workers.push(self.cluster.start_worker());
-            self.run_briefly();
+            let count_rollbacks = |it: &Cluster| it.network.get_event_count("lock_rolled_back");
+            let initial_count = count_rollbacks(&self.cluster);
+            _ = self.cluster.run_until(MAX_STEP_TIME, |it| count_rollbacks(it) > initial_count);
         }
+        self.cluster.run_for(Duration::from_micros(self.random.u64(..1000) >> self.random.u8(..8)));
     }
 
-    fn run_briefly(&mut self) {
-        self.cluster.run_for(Duration::from_micros(self.random.u64(..4000) >> self.random.u8(..4)));
-    }
-
-    /// Stops `server` under writes, and runs until a random moment before, during or after its replacement.
-    fn stop_member(&mut self, server: ServerId) -> Option<Image> {
+    /// Stops `server` under writes, and runs further writes during `interval`.
+    fn stop_member(&mut self, server: ServerId, interval: Interval) -> Option<Image> {
         self.run_writes();
         let direction = self.random.choice([Direction::Requests, Direction::Replies]);
         let cut = Cut { host: None, server: Some(server), direction };
@@ -107,9 +122,9 @@ impl Run {
         self.cluster.run_for(Duration::from_micros(self.random.u64(..300)));
         let image = self.cluster.network.stop_server(server);
         self.cluster.network.heal_cut(cut);
-        for _ in 0..self.random.u8(..4).saturating_sub(1) {
-            let duration = Duration::from_millis(self.random.u64(..3000) >> self.random.u8(..10));
-            self.cluster.run_for(duration);
+        for _ in 0..if interval == Interval::None { 0 } else { self.random.u8(1..3) } {
+            let shift = if interval == Interval::Long { 0 } else { self.random.u8(..10) };
+            self.cluster.run_for(Duration::from_millis(self.random.u64(1500..3000) >> shift));
             self.run_writes();
         }
         image
@@ -145,16 +160,23 @@ fn list_vanished_keys(
     seed: u64,
     victim_index: usize,
     seeded_bug: Option<SeededBug>,
-    event: &mut impl FnMut(&Cluster),
+    observe: &mut impl FnMut(&Cluster),
 ) -> Option<BTreeSet<Bytes>> {
     let is_double_loss = seed.is_multiple_of(2);
+    let interval = [Interval::None, Interval::Random, Interval::Long][seed as usize % 3];
     (is_double_loss || victim_index == 0).then_some(())?;
     let mut run = Run::start(seed, seeded_bug);
     let mut servers = run.cluster.get_servers();
     run.random.shuffle(&mut servers);
-    let (stopped, others) = servers.split_at(run.random.usize(..servers.len() - 1).max(1));
+    let stop_count = match interval {
+        Interval::None => 1,
+        Interval::Random => run.random.usize(1..servers.len() - 1),
+        Interval::Long => run.random.usize(2..servers.len() - 1),
+    };
+    let (stopped, others) = servers.split_at(stop_count);
     let victim = *others.get(victim_index)?;
-    let mut images: Vec<_> = stopped.iter().map(|&server| run.stop_member(server)).collect();
+    let mut images: Vec<_> =
+        stopped.iter().map(|&server| run.stop_member(server, interval)).collect();
     if is_double_loss {
         images[run.random.usize(..stopped.len())] = None;
     }
@@ -199,13 +221,14 @@ fn list_vanished_keys(
     }
     let report = cluster.check_pool();
     assert!(report.ok, "{report:?}");
-    event(&cluster);
+    observe(&cluster);
     Some(vanished_keys)
 }
 
-fn check_seed(seed: u64, seeded_bug: Option<SeededBug>, mut event: impl FnMut(&Cluster)) {
+fn check_seed(seed: u64, seeded_bug: Option<SeededBug>, mut observe: impl FnMut(&Cluster)) {
     let mut all_keys = BTreeSet::new();
-    for key in (0..).map_while(|it| list_vanished_keys(seed, it, seeded_bug, &mut event)).flatten()
+    for key in
+        (0..).map_while(|it| list_vanished_keys(seed, it, seeded_bug, &mut observe)).flatten()
     {
         assert!(all_keys.insert(key.clone()), "{key:?} has vanished although it had a copy");
     }
@@ -216,11 +239,10 @@ fn check_seed(seed: u64, seeded_bug: Option<SeededBug>, mut event: impl FnMut(&C
 fn random_double_losses_change_no_other_key_and_drop_no_entry_with_a_copy() {
     let seeds = std::env::var("FARLEAF_LOSS_SEEDS").unwrap_or("0..60".into());
     let (first, end) = seeds.split_once("..").expect("FARLEAF_LOSS_SEEDS is FIRST..END");
-    let mut events = [RequiredEvent::new("lock_replaced_by_mark")];
+    let mut event = RequiredEvent::new("lock_replaced_by_mark");
     let has_failed = |&seed: &u64| {
-        let observe =
-            |it: &Cluster| events.iter_mut().for_each(|event| event.observe_network(&it.network));
-        catch_unwind(std::panic::AssertUnwindSafe(|| check_seed(seed, None, observe))).is_err()
+        let observe = |it: &Cluster| event.observe_network(&it.network);
+        catch_unwind(AssertUnwindSafe(|| check_seed(seed, None, observe))).is_err()
     };
     let failed_seeds =
         Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter(has_failed));
@@ -229,7 +251,11 @@ fn random_double_losses_change_no_other_key_and_drop_no_entry_with_a_copy() {
 
 #[test]
 fn random_double_losses_catch_each_seeded_bug() {
-    let bug = SeededBug("salvage-without-export");
-    let is_caught = |seed| catch_unwind(|| check_seed(seed, Some(bug), |_| ())).is_err();
-    assert!((0..1000).step_by(2).any(is_caught), "no seed catches {bug:?}");
+    // These remainders select two crashes at once, and long intervals with one crash.
+    for (bug, remainder) in
+        [(SeededBug("salvage-without-export"), 0), (SeededBug("use-unresolved-node"), 5)]
+    {
+        let is_caught = |seed| catch_unwind(|| check_seed(seed, Some(bug), |_| ())).is_err();
+        assert!((remainder..3000).step_by(6).any(is_caught), "no seed catches {bug:?}");
+    }
 }

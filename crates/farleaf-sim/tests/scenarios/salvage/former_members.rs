@@ -3,6 +3,7 @@
 mod commit_marks;
 mod large_values;
 mod locked_leaves;
+mod outdated_replicas;
 mod previews;
 mod random_commits;
 mod repeated_stops;
