@@ -77,6 +77,7 @@ fn a_rolling_upgrade_under_load_waits_for_every_member_and_lease() {
         assert!(cluster.wait_for_recovery().can_upgrade);
         assert_eq!(run_upgrade(&mut cluster, &mut load), Ok(NEW_LEVEL));
         load.run_requests(&mut cluster, 500);
+        RequiredEvent::new("upgrade_chosen").observe_network(&cluster.network);
 
         let status = cluster.wait_for_recovery();
         assert_eq!((status.format_level, status.can_upgrade), (NEW_LEVEL.0, false));
