@@ -67,5 +67,6 @@ that says which replica is newer, and a short log loses the lock word that would
   within the logged bytes. Seeds with a disk now use the production size. With that, and with disks that stall before they lose power, seed 150 caught it.
 - **A checkpoint that ignored the log passed 1,500 seeds.** Probably the extra bytes are nearly always a whole commit under a durable lock, which recovery accepts. The rule
   belongs to the driver of the log, so the simulator has no seeded bug for it.
-- **A server with a log tears no packet of a `WRITE`** in the simulator. One record holds the packet, and a checkpoint between two torn steps would have kept half of it.
-  Torn reads still produce every mix of words, and the seeds without a disk tear writes.
+- **At first a server with a log tore no packet of a `WRITE`,** because a checkpoint between two torn steps would have kept half of it. With durability as the default,
+  `chaos` and the audit then tore no write at all, and torn reads cannot show a new word to one read and an old one to the next. A torn packet is now logged whole before its first
+  word is stored, and a checkpoint logs the rest of each torn packet again after its position.

@@ -9,7 +9,7 @@ use farleaf_fabric::wire::{
 use farleaf_fabric::{Address, Timestamp};
 use fastrand::Rng;
 
-use crate::connection::{Connection, Request, execute_verbs};
+use crate::connection::{Connection, Request};
 use crate::memory::Memory;
 
 /// The result of [`Execution::step`].
@@ -65,8 +65,7 @@ impl Execution {
     /// Executes one verb, one packet of a `WRITE`, or a control call.
     ///
     /// With `tearing`, a step of a `READ` or `WRITE` copies a random, non-empty subset of the
-    /// remaining words. Without it, the step copies all of them. A server with a log tears no packet
-    /// of a `WRITE`, because one record holds the packet.
+    /// remaining words. Without it, the step copies all of them.
     pub fn step(
         &mut self,
         connection: &mut Connection,
@@ -92,13 +91,21 @@ impl Execution {
                 let packet_end = data.len().min(self.packet_start + PACKET_BYTES);
                 let address = address.add_offset(self.packet_start as u64);
                 let packet = &data[self.packet_start..packet_end];
-                let tearing = tearing.filter(|_| memory.get_log().is_none());
-                if tearing.is_none() && access.unstored_words.is_empty() {
+                let unstored_words = &mut access.unstored_words;
+                if unstored_words.is_empty() && (tearing.is_none() || packet.len() <= WORD_BYTES) {
                     let verb = Verb::Write { address, data: packet };
-                    execute_verbs(memory, dependencies, [verb], &mut self.reply);
-                } else if !tear_packet(memory, address, packet, &mut access.unstored_words, tearing)
-                {
-                    return Step::Torn;
+                    memory.execute_verbs(dependencies, [verb], &mut self.reply);
+                } else {
+                    if unstored_words.is_empty() {
+                        let words = packet.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+                        unstored_words.extend(iterate_addresses(address).zip(words));
+                        memory.log_unstored_words(unstored_words);
+                    }
+                    memory
+                        .store_scattered_words(dependencies, take_subset(unstored_words, tearing));
+                    if !unstored_words.is_empty() {
+                        return Step::Torn;
+                    }
                 }
                 self.packet_start = if packet_end < data.len() { packet_end } else { 0 };
                 if self.packet_start > 0 {
@@ -130,7 +137,7 @@ impl Execution {
                     );
                 }
             }
-            verb => execute_verbs(memory, dependencies, [verb], &mut self.reply),
+            verb => memory.execute_verbs(dependencies, [verb], &mut self.reply),
         }
         self.verb_start = self.frame.len() - rest.len();
         if !rest.is_empty() {
@@ -139,22 +146,6 @@ impl Execution {
         connection.finish_reply(&mut self.reply, 0, false);
         Step::Finished(std::mem::take(&mut self.reply))
     }
-}
-
-/// Starts or continues a torn packet, and returns whether it is complete.
-fn tear_packet(
-    memory: &Memory,
-    address: Address,
-    data: &[u8],
-    unstored_words: &mut Vec<(Address, u64)>,
-    tearing: Option<&mut Rng>,
-) -> bool {
-    if unstored_words.is_empty() {
-        let words = data.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-        unstored_words.extend(iterate_addresses(address).zip(words));
-    }
-    memory.store_scattered_words(take_subset(unstored_words, tearing));
-    unstored_words.is_empty()
 }
 
 fn iterate_addresses(first: Address) -> impl Iterator<Item = Address> {

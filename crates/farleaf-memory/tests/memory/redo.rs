@@ -10,7 +10,8 @@ use farleaf_fabric::control::{Answer, Call, Refusal};
 use farleaf_fabric::wire::{LogTrailer, ReplyHeader, SAVED_SCRATCH_BYTES, Verb, encode_notice};
 use farleaf_fabric::{Address, Epoch, Incarnation, LeaseId, Region, Timestamp};
 use farleaf_memory::{
-    Connection, Memory, MemoryOptions, PAGE_BYTES, RedoLog, Replay, Server, ServerOptions,
+    Connection, Execution, Memory, MemoryOptions, PAGE_BYTES, RedoLog, Replay, Server,
+    ServerOptions, Step,
 };
 use fastrand::Rng;
 
@@ -223,6 +224,51 @@ fn fuzzy_checkpoints_and_their_logs_rebuild_the_server_over_several_starts() {
             }
             memory = next;
         }
+    }
+}
+
+/// Executes the first step of a torn write of a page of ones at `address`.
+fn start_torn_write(memory: &Memory, writer: &mut Connection, address: Address) {
+    let frame = encode_verbs(&[Verb::Write { address, data: &[1; PAGE_BYTES] }]);
+    let mut execution = Execution::new(memory, frame).unwrap();
+    assert_eq!(execution.step(writer, Timestamp(0), Some(&mut Rng::with_seed(1))), Step::Torn);
+    assert!((1..PAGE_BYTES / 8).contains(&count_nonzero_words(memory, address)));
+}
+
+fn count_nonzero_words(memory: &Memory, page: Address) -> usize {
+    memory.get_words(page, PAGE_BYTES).unwrap().iter().filter(|it| it.load(Relaxed) != 0).count()
+}
+
+#[test]
+fn a_replay_completes_a_torn_packet_that_began_before_or_after_its_checkpoint() {
+    let memory = create_logged_memory();
+    let [mut first, mut second] = [1, 2].map(|id| open_connection(&memory, id));
+    let pages = [0, PAGE_BYTES as u64].map(locate_data);
+    start_torn_write(&memory, &mut first, pages[0]);
+    let (checkpoint, mut copy) = (memory.begin_checkpoint(), Vec::new());
+    start_torn_write(&memory, &mut second, pages[1]);
+    memory.copy_data(0, 2 * PAGE_BYTES, &mut copy);
+    let (position, block) = sync_log(memory.get_log().unwrap());
+
+    let next = Memory::new(OPTIONS, Incarnation(2)).unwrap();
+    next.restore_data(0, &copy).unwrap();
+    let mut replay = Replay::new(&next, checkpoint.position, &checkpoint.state).unwrap();
+    replay.apply_block(position, &block).unwrap();
+    assert_eq!(pages.map(|page| count_nonzero_words(&next, page)), [PAGE_BYTES / 8; 2]);
+}
+
+#[test]
+fn the_words_that_the_end_of_a_lease_stores_depend_on_the_log() {
+    for address in [locate_data(0), MAILBOX] {
+        let memory = create_logged_memory();
+        let [mut writer, mut reader] = [1, 2].map(|id| open_connection(&memory, id));
+        writer.run_call(Call::Retain);
+        run_logged(&mut writer, &[create_write(locate_data(2 * PAGE_BYTES as u64))]);
+        start_torn_write(&memory, &mut writer, address);
+        writer.close(Timestamp(0));
+        let reads: Vec<_> = (0..8).map(|it| create_read(address.add_offset(it * 512))).collect();
+        let (_, unsynced_ranges) = run_logged(&mut reader, &reads);
+        assert_eq!(unsynced_ranges.into_iter().flatten().count(), 8 * 16, "{address:?}");
     }
 }
 
