@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farleaf_fabric::SeededBug;
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, DiskOptions, KeyOrder, Load, ServerId};
+use farleaf_sim::{Cluster, Crash, DiskOptions, KeyOrder, Load, ServerId};
 use farleaf_tree::{Condition, Request, Response, Write};
 use fastrand::Rng;
 
@@ -129,6 +129,39 @@ fn all_servers_may_lose_power_repeatedly_while_they_copy_the_shards_of_a_lost_on
         cluster.wait_for_recovery();
         cluster.finish();
     }
+}
+
+/// Everything loses power `delay` after an acknowledged put, and one disk returns without that put.
+/// Returns for how many choices of that disk a new worker reads the old value.
+fn count_stale_reads_after_short_log(delay: Duration) -> usize {
+    let is_stale = |short_index: &usize| {
+        let mut cluster = create_cluster(1, SLOW_DISK, None);
+        let (writer, servers) = (cluster.connect_worker(), cluster.get_servers());
+        cluster.execute(writer, create_put(b"key", b"old")).unwrap();
+        cluster.run_for(Duration::from_secs(1));
+        let short_image = cluster.network.copy_disk(servers[*short_index]);
+        cluster.execute(writer, create_put(b"key", b"new")).unwrap();
+        cluster.run_for(delay);
+        cluster.kill_host(writer, Crash::Machine);
+        servers.iter().for_each(|&server| cycle_power(&mut cluster, server));
+        cluster.network.resume_server(servers[*short_index], short_image.as_ref());
+        let reader = cluster.connect_worker();
+        get_value(&mut cluster, reader, b"key").unwrap()[..] == b"old"[..]
+    };
+    (0..4).filter(is_stale).count()
+}
+
+#[test]
+fn a_log_that_lacks_a_write_from_300_ms_before_a_power_loss_of_everything_is_detected() {
+    assert_eq!(count_stale_reads_after_short_log(Duration::from_millis(300)), 0);
+}
+
+/// The writer dies before it records the position of the log on the other members.
+#[test]
+#[should_panic(expected = "known issue: the loss of the last blocks of a log is undetected")]
+fn a_log_that_lacks_the_last_write_before_a_power_loss_of_everything_is_detected() {
+    let stale_count = count_stale_reads_after_short_log(Duration::ZERO);
+    assert_eq!(stale_count, 0, "known issue: the loss of the last blocks of a log is undetected");
 }
 
 #[test]
