@@ -56,5 +56,52 @@ member that shares a shard with the primary can [confirm the read](slow-servers.
 
 ## What this deletes
 
-The read window, the scaling of lock attempts and block writes by it, and the separate byte window of the bulk commands. Avoidance and reads of the backup stay
-only if they win an ablation.
+The global read window, and the separate limit on the bytes of block writes.
+
+## Results
+
+All figures are from one seed or run unless a row has several.
+
+| Change | Scenario and measure | Before | After |
+| --- | --- | --- | --- |
+| Windows per link and any witness, without lockstep | 8 simulated workers on the noisy network: completed, and p99 | 77%, 1.2 s | 100%, 283 ms |
+| The same | 200 + 24 virtual machines, 10M offered | 2.4M | 9.4M to 10.1M for 12 s, until the busiest holder fell behind |
+| The bound on the pace counts four workers per outstanding operation instead of one, and its gain is 16 to 32 | 200 lightly loaded simulated workers on 3 servers: frames/s, and insert p50 | 51,000, 93 ms | 36,000, 44 ms |
+| 4 MiB in flight on an expedited link | One tail, 400,000 inserts/s offered, two of 12 links 50 ms late | 188,000/s, with timeouts | 326,000/s |
+| Up to four expedited frames overlap | The same: insert p50. On the noisy network without those delays: p99. | 2.0 s; 729 ms | 1.2 s; 186 ms |
+
+The windows and the witnesses were not measured apart.
+
+## Deleting lockstep was wrong
+
+With cheaper late inserts, lockstep was deleted. An overload of the processors then cost far more than the simulator had suggested. 26 workers on
+32 cores were offered 14M operations per second:
+
+| Variant | Completed, M/s | Bytes per operation |
+| --- | --- | --- |
+| 0.5.0 | 7.5, 7.8, 8.1 | 415 to 432 |
+| No lockstep, 16,384 reads and 16,384 writes (another host) | 2.8, 3.4, 3.0, with failures | 920 |
+| No lockstep, 16,384 and 6,144 | 5.9 | 512 |
+| No lockstep, 4,096 and 3,072 | 4.9, 5.3 | 764 to 794 |
+| Lockstep for every backlog | 7.3, 8.2 | 418 to 434 |
+| **Lockstep only among workers that are never idle** | 7.6, 8.0, 7.7 | 415 to 446 |
+
+So the skew between the workers costs more than the limits do. Lockstep is back, and a worker takes part only while its own processor is the limit. On the
+cluster the median worker was half idle. That lockstep stays off there follows from this, and was not measured.
+
+## What else failed
+
+- **Lockstep as a share of the larger limits** was worse than none: 0.8M against 1.0M to 1.1M operations per second in the simulator.
+- **Admitting a read of a backup by the backup's window alone.** Reads of hot groups were repeated on the avoided primary, outside its window. The delay then stayed
+  at the smallest window, was taken for distance, and rose to 550 ms. Such a read now needs room on both links. Other traffic that never waits can still
+  raise the tolerated delay in this way.
+- **A budget of requests per turn** shortened the turns of an overloaded worker, and gained nothing once the writes were limited.
+- **A write limit that follows the peak round trip** feeds itself in an overload, since longer turns lengthen that round trip. It follows the pace instead.
+- **A shorter commit cycle** than the pace saved 4 of 44 ms, and cost 6% more frames.
+
+## Not done
+
+- **Avoidance stays.** Under stalls it gains little: p99 311 against 332 ms, for 471 against 438 bytes. On the cluster more reads of a backup were repeated than
+  served. It is still the only relief from a server that is late all the time.
+- The bulk commands keep their own window, which also bounds writes and cuts frames. Backlog reports and the windows of the client's batches remain.
+- A worker with few operations on an idle pool still sends two or three frames for each.

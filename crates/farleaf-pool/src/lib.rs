@@ -5,6 +5,7 @@
 
 mod allocator;
 mod backup_reads;
+mod board;
 mod checksum_key;
 pub mod cluster;
 mod commit;
@@ -25,6 +26,7 @@ mod table_update;
 mod witnesses;
 
 pub use allocator::{Allocator, NoWritableNode, PendingNode, Priority, SpareNode};
+pub use board::Board;
 pub use checksum_key::ChecksumKey;
 pub use commit::PendingCommit;
 pub use commit_marks::{DataNodeFilter, is_commit_mark};

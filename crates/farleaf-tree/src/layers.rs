@@ -82,7 +82,12 @@ impl Layers {
             waiter,
             allocator.clone(),
         );
-        let delegator = Delegator::new(context.clone(), outbox.clone(), locks.order.clone());
+        let delegator = Delegator::new(
+            context.clone(),
+            outbox.clone(),
+            locks.order.clone(),
+            admission.lockstep.clone(),
+        );
         let responder = Responder::start(context.clone(), inbox.clone(), locks.order.clone());
         let balancer = Balancer {
             context: context.clone(),

@@ -17,6 +17,8 @@ use crate::request::{Condition, MAX_KEY_BYTES, MAX_VALUE_BYTES, Span, Write};
 pub(crate) const MAX_MESSAGE_BYTES: usize = 2 * MAX_VALUE_BYTES + MAX_KEY_BYTES + 64;
 /// A fence can be one byte longer than a key.
 const MAX_FENCE_BYTES: usize = MAX_KEY_BYTES + 1;
+/// The lateness of one tick is a sum over the writes that one sender has pending.
+const MAX_LATENESS_MS: u64 = u32::MAX as u64;
 
 const KIND_MASK: u8 = 7;
 const WRITE: u8 = 0;
@@ -75,6 +77,8 @@ pub(crate) enum AnswerMessage {
     Tick {
         step: u64,
         needs_echo: bool,
+        /// The total lateness of the writes that were applied since the previous tick.
+        lateness_ms: u64,
     },
     /// The peak delay of the holder, in answer to the status of a sender that may be late.
     PeakDelay(Duration),
@@ -221,6 +225,7 @@ impl AnswerMessage {
     #[inline]
     pub(crate) fn is_valid(&self) -> bool {
         match self {
+            Self::Tick { lateness_ms, .. } => *lateness_ms <= MAX_LATENESS_MS,
             Self::Result { result: OperationResult::Declined(redirect), .. } => match redirect {
                 Redirect::Successor(successor) => {
                     successor.1.low.len().max(successor.1.high.len()) <= MAX_FENCE_BYTES
@@ -228,7 +233,7 @@ impl AnswerMessage {
                 Redirect::LockBelow(key) => key.len() <= MAX_FENCE_BYTES,
                 Redirect::Lock | Redirect::Retry => true,
             },
-            Self::Result { .. } | Self::Tick { .. } | Self::PeakDelay(_) => true,
+            Self::Result { .. } | Self::PeakDelay(_) => true,
         }
     }
 
@@ -239,8 +244,13 @@ impl AnswerMessage {
             Self::PeakDelay(delay) => {
                 return push_numbers(stream, PEAK_DELAY, &[delay.as_micros() as u64]);
             }
-            Self::Tick { step, needs_echo } => {
-                return push_numbers(stream, TICK | u8::from(needs_echo) << 3, &[step]);
+            Self::Tick { step, needs_echo, lateness_ms } => {
+                let tag = TICK | u8::from(needs_echo) << 3 | u8::from(lateness_ms > 0) << 4;
+                return push_numbers(
+                    stream,
+                    tag,
+                    &[step, lateness_ms][..1 + usize::from(lateness_ms > 0)],
+                );
             }
         };
         let mut successor_bytes = Vec::new();
@@ -281,7 +291,8 @@ impl AnswerMessage {
                 return Some(Self::PeakDelay(Duration::from_micros(take_number(stream)?)));
             }
             let step = take_number(stream)?;
-            return Some(Self::Tick { step, needs_echo: has_bit(3) });
+            let lateness_ms = if has_bit(4) { take_number(stream)? } else { 0 };
+            return Some(Self::Tick { step, needs_echo: has_bit(3), lateness_ms });
         }
         let sequence_step = match tag >> 5 {
             LONG_STEP => take_number(stream).map(|it| (it >> 1) as i64 ^ -((it & 1) as i64))?,

@@ -49,6 +49,8 @@ pub(crate) struct Sender {
     pub(crate) last_tick: Cell<u64>,
     /// The tick whose echo was last requested.
     pub(crate) requested_tick: Cell<u64>,
+    /// The total lateness of its writes since the last tick.
+    pub(crate) lateness_ms: Cell<u64>,
 }
 
 /// The request of another worker.

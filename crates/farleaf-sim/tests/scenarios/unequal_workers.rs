@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use farleaf_fabric::Purpose;
-use farleaf_sim::{BenchmarkOptions, Cluster, NetworkProfile, StepCost, WorkloadRunner};
+use farleaf_sim::{
+    BenchmarkOptions, Cluster, NetworkProfile, RequiredEvent, StepCost, WorkloadRunner,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -46,6 +48,7 @@ fn run_overload(
     run_step(peak_rate / 2.0, [Duration::ZERO, SECOND]);
     let costs =
         [run_step(peak_rate, [SECOND / 2, SECOND]), run_step(2.0 * peak_rate, [warmup, SECOND])];
+    RequiredEvent::new("worker_held_back").observe_network(&cluster.network);
     runner.verify_and_close(&mut cluster).unwrap();
     costs
 }
@@ -57,25 +60,22 @@ fn check_overload([peak, overload]: &[StepCost; 2], peak_rate: f64) {
         overload.summary.failed_count == 0
             && overload.get_throughput() >= 0.9 * peak_rate
             && overload.get_wire_bytes(&Purpose::ALL) <= 1.15 * peak.get_wire_bytes(&Purpose::ALL),
-        "known issue: late inserts cost more in an overload: {peak}\n{overload}"
+        "{peak}\n{overload}"
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: late inserts cost more in an overload")]
 fn unequal_workers_complete_90_percent_of_the_peak_in_an_overload() {
     let costs = run_overload(FEW_DEPOTS, [300, 18], 4 * SECOND);
     check_overload(&costs, FEW_DEPOTS.peak_rate);
 }
 
 #[test]
-#[should_panic(expected = "known issue: late inserts cost more in an overload")]
 fn unequal_workers_meet_those_limits_with_many_depots() {
     check_overload(&run_overload(MANY_DEPOTS, [300, 18], 4 * SECOND), MANY_DEPOTS.peak_rate);
 }
 
 #[test]
-#[should_panic(expected = "known issue: late inserts cost more in an overload")]
 fn slower_and_less_unequal_workers_meet_those_limits_a_second_earlier() {
     let costs = run_overload(FEW_DEPOTS, [360, 12], 3 * SECOND);
     check_overload(&costs, FEW_DEPOTS.peak_rate);

@@ -14,6 +14,7 @@ use super::peer::{Peer, Sent};
 use super::slowness::PeakDelay;
 use crate::context::{Context, deref_to_context};
 use crate::key::Probe;
+use crate::lockstep::Lockstep;
 use crate::message::{
     AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus, encode_action, encode_write,
 };
@@ -35,6 +36,7 @@ pub(crate) struct Delegator {
     context: Rc<Context>,
     outbox: Rc<Outbox>,
     order: Rc<WriteOrder>,
+    lockstep: Rc<Lockstep>,
     pub(super) hints: RefCell<Hints>,
     peers: RefCell<FxHashMap<LeaseId, Peer>>,
     pub(super) status: Cell<WorkerStatus>,
@@ -43,9 +45,14 @@ pub(crate) struct Delegator {
 deref_to_context!(Delegator);
 
 impl Delegator {
-    pub(crate) fn new(context: Rc<Context>, outbox: Rc<Outbox>, order: Rc<WriteOrder>) -> Rc<Self> {
+    pub(crate) fn new(
+        context: Rc<Context>,
+        outbox: Rc<Outbox>,
+        order: Rc<WriteOrder>,
+        lockstep: Rc<Lockstep>,
+    ) -> Rc<Self> {
         let (hints, peers, status) = Default::default();
-        Rc::new(Self { context, outbox, order, hints, peers, status })
+        Rc::new(Self { context, outbox, order, lockstep, hints, peers, status })
     }
 
     pub(crate) fn can_delegate_to(&self, holder: LeaseId) -> bool {
@@ -223,7 +230,8 @@ impl Delegator {
         let (mut rest, mut consumed_count, mut is_echo_requested) = (bytes, 0, false);
         while let Some(message) = AnswerMessage::decode(&mut rest) {
             match Some(message).filter(AnswerMessage::is_valid) {
-                Some(AnswerMessage::Tick { step, needs_echo }) => {
+                Some(AnswerMessage::Tick { step, needs_echo, lateness_ms }) => {
+                    self.lockstep.record_lateness(lateness_ms);
                     peer.unechoed_count = peer.unechoed_count.saturating_add(step);
                     is_echo_requested |= needs_echo;
                 }
@@ -257,6 +265,9 @@ impl Delegator {
         sent: Sent,
         result: OperationResult,
     ) -> Option<Operation> {
+        if let OperationResult::Written { .. } = result {
+            self.lockstep.record_answer();
+        }
         match (sent, result) {
             (sent, OperationResult::Declined(redirect)) => {
                 return self.handle_decline(holder, sent, redirect);

@@ -135,6 +135,7 @@ impl Responder {
             received_at: Cell::default(),
             slow_delay: Cell::default(),
             is_outlier: Cell::default(),
+            lateness_ms: Cell::default(),
             echo,
             first_sequence,
             last_answered,
@@ -221,8 +222,12 @@ impl Responder {
 
     fn encode_tick(&self, sender: &Sender, stream: &mut Vec<u8>, needs_echo: bool) {
         let tick = self.order.advance_tick();
-        AnswerMessage::Tick { step: tick - sender.last_tick.replace(tick), needs_echo }
-            .encode(stream);
+        AnswerMessage::Tick {
+            step: tick - sender.last_tick.replace(tick),
+            needs_echo,
+            lateness_ms: sender.lateness_ms.take(),
+        }
+        .encode(stream);
     }
 
     /// Returns whether `operation` is remote and must no longer be applied: its sender has ended or

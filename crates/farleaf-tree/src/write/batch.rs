@@ -1,6 +1,7 @@
 //! One batch of operations on a locked leaf: it is evaluated, committed and answered together.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use farleaf_fabric::{SeededBug, Ticket, Timestamp};
 use farleaf_pool::{Inbox, NoWritableNode, Priority};
@@ -92,7 +93,11 @@ impl BatchCommitter {
     /// or declined does not count, or a handoff would lead to the next one.
     #[inline]
     fn record_senders(&self, guard: &Guard, operations: &[Operation]) -> usize {
+        let now = self.fabric.get_time();
         let remote_count = operations.iter().filter(|operation| operation.is_remote()).count();
+        if guard.get_state().is_cached(now) {
+            self.record_lateness(operations, guard.get_state().get_lateness(now));
+        }
         if let Some(range) = &*guard.get_state().hot_range.borrow() {
             let now = self.fabric.get_time();
             if let Some(position) = guard.get_state().get_position(now) {
@@ -237,6 +242,21 @@ impl BatchCommitter {
     pub(super) fn deliver_results(&self, Batch { operations, results, .. }: Batch) {
         for (operation, result) in operations.into_iter().zip(results) {
             self.responder.deliver_result(operation.origin, result);
+        }
+    }
+
+    /// Tells the [`Lockstep`](crate::lockstep::Lockstep) of the worker of each operation about `lateness`.
+    fn record_lateness(&self, operations: &[Operation], lateness: Duration) {
+        let (lockstep, lateness_ms) =
+            (&self.structure.admission.lockstep, lateness.as_millis() as u64);
+        for operation in operations {
+            match operation.get_remote() {
+                Some(remote) => remote.sender.lateness_ms.update(|sum| sum + lateness_ms),
+                None => {
+                    lockstep.record_answer();
+                    lockstep.record_lateness(lateness_ms);
+                }
+            }
         }
     }
 
