@@ -45,6 +45,21 @@ fn verbs_share_a_frame_and_each_ticket_gets_its_own_bytes() {
 }
 
 #[test]
+fn a_read_extends_only_the_last_result_of_an_unsent_frame() {
+    let link = create_link();
+    let (mut first, mut second) = (link.read(ADDRESS, 8), link.read(ADDRESS, 8));
+    assert_eq!(link.extend_read(&mut first, ADDRESS, 8), None);
+    assert_eq!(link.extend_read(&mut second, ADDRESS, 8), Some(8));
+    link.take_request().unwrap();
+    // The next frame ends where `second` does.
+    link.read(ADDRESS, 24);
+    assert_eq!(link.extend_read(&mut second, ADDRESS, 8), None);
+    link.deliver_reply(encode_reply(b"first...second..third...", false));
+    assert_eq!(first.get_data(), Some(&b"first..."[..]));
+    assert_eq!(second.get_data(), Some(&b"second..third..."[..]));
+}
+
+#[test]
 fn a_control_call_has_its_own_frame_in_order() {
     let link = create_link();
     let (_before, answer, _after) = (link.ping(), link.call(&Call::ListLeases), link.ping());

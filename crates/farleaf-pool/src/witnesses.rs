@@ -81,6 +81,13 @@ impl Witnesses {
 }
 
 impl Confirmation {
+    /// Returns whether no frame has left since its creation, so that it also confirms a read that is posted now.
+    #[inline(always)]
+    pub(crate) fn is_current(&self, fabric: &Fabric) -> bool {
+        self.frame_number == fabric.get_last_frame_number()
+            || fabric.has_bug(SeededBug("reuse-earlier-confirmation"))
+    }
+
     /// Returns whether it is complete. Otherwise the waker of `context` is woken when that may have changed.
     #[inline]
     pub(crate) fn poll_completion(&self, context: &mut Context<'_>) -> bool {

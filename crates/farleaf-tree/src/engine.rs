@@ -4,6 +4,7 @@
 //! lease is recovered like that of a crashed worker.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
@@ -23,8 +24,8 @@ use crate::format::header::is_leaf;
 use crate::layers::Layers;
 use crate::maintenance::{reclaim_tails, sample_tails, wait_for_rejoins};
 use crate::options::EngineOptions;
-use crate::pending::{Lane, PendingTable};
-use crate::queues::RequestQueues;
+use crate::pending::{DetachedLookup, Lane, PendingTable};
+use crate::queues::{RequestQueues, rotate_items};
 use crate::range_map::PREFETCH_GROUP;
 use crate::request::{Bytes, Cause, Completion, Error, KeyRange, Request};
 use crate::routes::fences::send_fences;
@@ -73,14 +74,25 @@ struct SessionControl {
 }
 
 impl RunningSession {
-    /// Starts the requests of `waiting` for which there is room.
-    fn admit_requests(&self, waiting: &mut RequestQueues) {
+    /// Starts the requests of `waiting` and `lookups` for which there is room, the oldest reads first.
+    fn admit_requests(&self, waiting: &mut RequestQueues, lookups: &mut VecDeque<DetachedLookup>) {
+        let pending = &self.layers.worker.pending;
+        if pending.has_refusals() {
+            let ids = lookups.drain(..).map(|lookup| pending.attach_lookup(lookup));
+            ids.for_each(|id| waiting.push_request(Lane::Read, id));
+        }
         let accepts_writes = self.supervisor.accepts_writes() && !self.control.awaits_rejoins.get();
         let can_start = |lane| {
             (lane == Lane::Read || accepts_writes) && self.layers.admission.admits_request(lane)
         };
         self.layers.start_deferred_requests(can_start, |group| self.layers.start_requests(group));
-        while let Some((_, group)) = waiting.pop_group(PREFETCH_GROUP, can_start) {
+        loop {
+            let oldest_start = waiting.get_oldest_read().and_then(|id| pending.get_start_time(id));
+            let is_next = |it: &DetachedLookup| oldest_start.is_none_or(|at| it.started_at <= at);
+            while lookups.front().is_some_and(is_next) && can_start(Lane::Read) {
+                self.layers.reader.start_lookups(lookups);
+            }
+            let Some((_, group)) = waiting.pop_group(PREFETCH_GROUP, can_start) else { break };
             self.layers.start_requests(&group);
         }
     }
@@ -107,8 +119,7 @@ pub struct Engine {
     worker: Rc<WorkerState>,
     phase: Phase,
     waiting: RequestQueues,
-    /// When a full pool has last refused a request.
-    refused_at: Option<Timestamp>,
+    waiting_lookups: VecDeque<DetachedLookup>,
     timeout_check: Option<Sleep>,
     /// The time of the last poll in microseconds, and the result of `get_queue_lengths` after it.
     queue_sample: (u64, [usize; 5]),
@@ -148,7 +159,7 @@ impl Engine {
             worker,
             phase,
             waiting: RequestQueues::default(),
-            refused_at: None,
+            waiting_lookups: VecDeque::new(),
             timeout_check: None,
             queue_sample: Default::default(),
             cancellation_source: None,
@@ -178,8 +189,10 @@ impl Engine {
             pending.refuse(tag, Error::NotApplied(Cause::Timeout));
         } else if self.is_full() {
             pending.refuse(tag, Error::NotApplied(Cause::Overloaded));
-        } else if self
-            .refused_at
+        } else if let Request::Get(key) = request {
+            self.waiting_lookups.push_back(pending.add_lookup(tag, key, started_at));
+        } else if pending
+            .get_refusal_time()
             .is_some_and(|time| started_at < time + self.worker.options.timeout)
             && request.is_delete()
         {
@@ -195,6 +208,7 @@ impl Engine {
     /// write among them never takes effect after a write to its key that begins later. The call
     /// takes time for every pending request.
     pub fn cancel_requests(&mut self, is_cancelled: impl Fn(u64) -> bool) {
+        self.attach_lookups(|lookup| is_cancelled(lookup.tag));
         if self.worker.pending.fail_cancelled(is_cancelled) {
             self.drop_failed_requests();
         }
@@ -206,6 +220,22 @@ impl Engine {
     /// cancellation only by a later reply, so the cancellation is in effect as soon as `source` has it.
     pub fn set_cancellation_source(&mut self, source: impl FnMut() -> Vec<u64> + 'static) {
         self.cancellation_source = Some(Box::new(source));
+    }
+
+    /// Moves the detached lookups that `is_selected` selects into the table, as waiting requests.
+    fn attach_lookups(&mut self, is_selected: impl Fn(&DetachedLookup) -> bool) {
+        let mut filter = |lookup| {
+            if !is_selected(&lookup) {
+                return Some(lookup);
+            }
+            self.waiting.push_request(Lane::Read, self.worker.pending.attach_lookup(lookup));
+            None
+        };
+        if let Phase::Running(session) = &self.phase {
+            session.layers.reader.filter_lookups(&mut filter);
+        }
+        let waiting_count = self.waiting_lookups.len();
+        rotate_items(&mut self.waiting_lookups, waiting_count, filter);
     }
 
     fn drop_failed_requests(&mut self) {
@@ -247,11 +277,12 @@ impl Engine {
     /// Returns the next finished request.
     #[inline]
     pub fn pop_completion(&mut self) -> Option<Completion> {
-        let completion = self.worker.pending.pop_completion()?;
-        if matches!(completion.result, Err(Error::PoolFull)) {
-            self.refused_at = Some(self.fabric.get_time());
-        }
-        Some(completion)
+        self.worker.pending.pop_completion()
+    }
+
+    /// Returns whether [`Engine::pop_completion`] has a result.
+    pub fn has_completion(&self) -> bool {
+        self.worker.pending.has_completion()
     }
 
     /// Runs everything that is ready. Call it after [`Engine::submit`], after the driver has moved
@@ -277,7 +308,7 @@ impl Engine {
             self.waiting.get_length(lane) + layers.map_or(0, |it| it.link_queues.get_length(lane))
         };
         [
-            count_waiting(Lane::Read),
+            count_waiting(Lane::Read) + self.waiting_lookups.len(),
             count_waiting(Lane::Write),
             self.worker.pending.get_running_weight(Lane::Read),
             self.worker.pending.get_running_weight(Lane::Write),
@@ -311,6 +342,7 @@ impl Engine {
             Phase::Joining(join) => {
                 let lease = join.poll_unpin(context);
                 if self.joiner.get_last_error() == Some(JoinError::PoolLost) {
+                    self.attach_lookups(|_| true);
                     while let Some((_, group)) = self.waiting.pop_group(usize::MAX, |_| true) {
                         group.iter().for_each(|&id| self.worker.pending.fail(id, Cause::PoolLost));
                     }
@@ -324,7 +356,7 @@ impl Engine {
                 // Replies are handled before new requests, which then see the freshest state.
                 session.tasks.poll_tasks(context);
                 pending.flush_results();
-                session.admit_requests(&mut self.waiting);
+                session.admit_requests(&mut self.waiting, &mut self.waiting_lookups);
                 if self.is_closing
                     && pending.get_request_count() == 0
                     && !session.control.is_finished.replace(true)
@@ -340,6 +372,7 @@ impl Engine {
                     session.lease.links.iter().for_each(|link| _ = link.ping());
                 }
                 ready!(end);
+                self.attach_lookups(|_| true);
                 self.phase = start_joining(&self.joiner, &self.worker);
                 self.waiting.replace_requests(self.worker.pending.reset_running());
                 self.worker.statistics.borrow_mut().sessions_lost += u64::from(!self.is_closing);
@@ -407,11 +440,14 @@ impl Engine {
         {
             return;
         }
-        if self.timeout_check.take().is_some() && self.worker.pending.fail_timed_out() {
-            self.drop_failed_requests();
+        let timeout = self.worker.options.timeout;
+        if self.timeout_check.take().is_some() {
+            self.attach_lookups(|lookup| now >= lookup.started_at + timeout);
+            if self.worker.pending.fail_timed_out() {
+                self.drop_failed_requests();
+            }
         }
         if self.get_pending_count() > 0 {
-            let timeout = self.worker.options.timeout;
             let interval = (timeout / TIMEOUT_CHECKS_PER_TIMEOUT).max(Duration::from_micros(100));
             let deadline = self.worker.pending.get_write_deadline();
             let interval = deadline.map_or(interval, |deadline| interval.min(deadline - now));
@@ -437,6 +473,7 @@ impl Engine {
     }
 
     /// Returns the number of requests without a result.
+    #[inline]
     pub fn get_pending_count(&self) -> usize {
         self.worker.pending.get_request_count()
     }

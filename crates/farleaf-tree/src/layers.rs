@@ -47,7 +47,7 @@ pub(crate) struct Layers {
     pub(crate) admission: Rc<Admission>,
     pub(crate) locks: Rc<LockTable>,
     pub(crate) routes: Rc<Routes>,
-    reader: Rc<Reader>,
+    pub(crate) reader: Rc<Reader>,
     balancer: Balancer,
     allocator: Rc<Allocator>,
     inbox: Rc<Inbox>,
@@ -173,7 +173,10 @@ impl Layers {
     fn start_request(&self, id: RequestId) {
         let Some(request) = self.worker.pending.get_request(id) else { return };
         match &*request {
-            Request::Get(key) => self.reader.start_lookup(id, key),
+            Request::Get(_) => {
+                drop(request);
+                self.reader.restart_lookup(id);
+            }
             Request::Write(_) => {
                 drop(request);
                 self.writer.start_write(id);

@@ -61,22 +61,29 @@ impl Context {
     #[inline]
     #[must_use]
     pub(crate) fn admit_to_link(&self, id: RequestId, member: usize) -> bool {
-        self.session.get_member_link(member).get_free_read_bytes() > 0
-            || !self.defer_request(id, member)
+        let has_room = self.has_link_room(member);
+        if !has_room {
+            self.defer_request(id, member);
+        }
+        has_room
     }
 
+    /// Returns whether [`Context::admit_to_link`] would admit a request.
+    #[inline]
+    pub(crate) fn has_link_room(&self, member: usize) -> bool {
+        self.session.get_member_link(member).get_free_read_bytes() > 0
+            || self.link_queues.starting_member.get() == Some(member)
+    }
+
+    /// Has the running request `id`, which has posted nothing, wait for room on the link to `member`.
     #[cold]
-    fn defer_request(&self, id: RequestId, member: usize) -> bool {
-        let LinkQueues { queues, lengths, starting_member } = &self.link_queues;
-        if starting_member.get() == Some(member) {
-            return false;
-        }
+    pub(crate) fn defer_request(&self, id: RequestId, member: usize) {
+        let LinkQueues { queues, lengths, .. } = &self.link_queues;
         if let Some(lane) = self.worker.pending.mark_waiting(id) {
             self.fabric.count_event("request_awaits_link");
             queues[member].borrow_mut().push_request(lane, id);
             lengths[lane as usize].update(|length| length + 1);
         }
-        true
     }
 
     /// Passes groups of the deferred requests whose links have room to `start_requests`, oldest first.

@@ -1,4 +1,8 @@
 //! The requests that have no result yet. They outlive sessions, so that they can run again.
+//!
+//! Most lookups never enter the table. They are *detached*: each moves by value from the queue of the engine
+//! to that of its memory server, and is only counted here. One that needs anything else, such as another
+//! read, a timeout or a new session, is *attached* to the table first, and is then a request like any other.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::VecDeque;
@@ -8,7 +12,7 @@ use std::time::Duration;
 use farleaf_fabric::{Fabric, SeededBug, Timestamp};
 
 use crate::lost_ranges::LostRanges;
-use crate::request::{Cause, Completion, Error, Request, Response, Write};
+use crate::request::{Bytes, Cause, Completion, Error, Request, Response, Write};
 use crate::slot_table::SlotTable;
 
 const PREFETCH_DISTANCE: usize = 8;
@@ -44,6 +48,16 @@ impl Lane {
     pub(crate) fn get_other(self) -> Self {
         if self == Self::Read { Self::Write } else { Self::Read }
     }
+}
+
+/// A pending lookup outside the table. Its owner must complete it or attach it.
+#[derive(Default)]
+#[must_use]
+pub(crate) struct DetachedLookup {
+    pub(crate) key: Bytes,
+    pub(crate) tag: u64,
+    /// When its timeout began.
+    pub(crate) started_at: Timestamp,
 }
 
 struct PendingRequest {
@@ -90,7 +104,10 @@ struct State {
     results: Vec<(RequestId, Result<Response, Error>, Option<u32>)>,
     completions: VecDeque<Completion>,
     next_serial: u32,
-
+    arrival_count: u32,
+    detached_count: usize,
+    /// When a full pool has last refused a request.
+    refused_at: Option<Timestamp>,
     /// Indexed by [`Lane`].
     running_weights: [usize; 2],
     /// Those of the current session.
@@ -100,6 +117,39 @@ struct State {
 }
 
 impl State {
+    #[inline]
+    fn insert(&mut self, tag: u64, request: Request, times: [Timestamp; 2]) -> RequestId {
+        self.next_serial = self.next_serial.wrapping_add(1);
+        let (serial, [submitted_at, started_at]) = (self.next_serial, times);
+        let index = self.requests.insert(PendingRequest {
+            tag,
+            request,
+            serial,
+            submitted_at,
+            started_at,
+            running: None,
+            may_have_applied: false,
+            is_transferring: false,
+            was_transfer_interrupted: false,
+            refusal_count: 0,
+        });
+        if let Some(&later) = self.requests.iterate_free_indexes().nth(PREFETCH_DISTANCE) {
+            self.requests.prefetch_slot(later);
+        }
+        RequestId { index, serial }
+    }
+
+    /// Removes a request, and returns its tag and the time of its submission.
+    #[inline]
+    fn remove(&mut self, id: RequestId) -> Option<(u64, Timestamp)> {
+        let PendingRequest { tag, submitted_at, running, .. } = *self.find(id)?;
+        *self.requests.free_slot(id.index) = None;
+        if let Some((lane, weight)) = running {
+            self.running_weights[lane as usize] -= usize::from(weight);
+        }
+        Some((tag, submitted_at))
+    }
+
     #[inline]
     fn find(&self, id: RequestId) -> Option<&PendingRequest> {
         self.requests.get(id.index).filter(|pending| pending.serial == id.serial)
@@ -143,8 +193,27 @@ impl PendingTable {
         (state.lost_ranges, state.awaits_restore) = (lost_ranges, awaits_restore);
     }
 
+    /// Returns whether [`PendingTable::mark_running`] may refuse requests. Every lookup must then pass it.
+    pub(crate) fn has_refusals(&self) -> bool {
+        let state = self.state.borrow();
+        state.awaits_restore || state.lost_ranges.is_some()
+    }
+
+    /// Returns when a request has last failed with [`Error::PoolFull`].
+    #[inline]
+    pub(crate) fn get_refusal_time(&self) -> Option<Timestamp> {
+        self.state.borrow().refused_at
+    }
+
+    #[inline]
     pub(crate) fn get_request_count(&self) -> usize {
-        self.state.borrow().requests.len()
+        let state = self.state.borrow();
+        state.requests.len() + state.detached_count
+    }
+
+    /// Returns when the timeout of a pending request began.
+    pub(crate) fn get_start_time(&self, id: RequestId) -> Option<Timestamp> {
+        Some(self.state.borrow().find(id)?.started_at)
     }
 
     /// Returns when a pending request was submitted.
@@ -154,7 +223,7 @@ impl PendingTable {
 
     /// Returns the number of requests that were ever added. It wraps around.
     pub(crate) fn get_arrival_count(&self) -> u32 {
-        self.state.borrow().next_serial
+        self.state.borrow().arrival_count
     }
 
     /// Returns the cost of the running requests of `lane`, in single-key operations.
@@ -171,26 +240,51 @@ impl PendingTable {
         request: Request,
         started_at: Timestamp,
     ) -> RequestId {
+        let (mut state, now) = (self.state.borrow_mut(), self.fabric.get_time());
+        state.arrival_count = state.arrival_count.wrapping_add(1);
+        state.insert(tag, request, [now, started_at.min(now)])
+    }
+
+    /// As [`PendingTable::add_request`], for a lookup that stays outside the table.
+    #[inline(always)]
+    pub(crate) fn add_lookup(&self, tag: u64, key: Bytes, started_at: Timestamp) -> DetachedLookup {
         let mut state = self.state.borrow_mut();
-        state.next_serial = state.next_serial.wrapping_add(1);
-        let (serial, submitted_at) = (state.next_serial, self.fabric.get_time());
-        let pending = PendingRequest {
-            tag,
-            request,
-            serial,
-            submitted_at,
-            started_at: started_at.min(submitted_at),
-            running: None,
-            may_have_applied: false,
-            is_transferring: false,
-            was_transfer_interrupted: false,
-            refusal_count: 0,
-        };
-        let index = state.requests.insert(pending);
-        if let Some(&later) = state.requests.iterate_free_indexes().nth(PREFETCH_DISTANCE) {
-            state.requests.prefetch_slot(later);
-        }
-        RequestId { index, serial }
+        state.arrival_count = state.arrival_count.wrapping_add(1);
+        state.detached_count += 1;
+        DetachedLookup { key, tag, started_at: started_at.min(self.fabric.get_time()) }
+    }
+
+    /// Moves a lookup into the table, as a request that is not running.
+    pub(crate) fn attach_lookup(&self, lookup: DetachedLookup) -> RequestId {
+        let mut state = self.state.borrow_mut();
+        state.detached_count -= 1;
+        state.insert(lookup.tag, Request::Get(lookup.key), [lookup.started_at; 2])
+    }
+
+    /// Reverses [`PendingTable::attach_lookup`], if the request is a pending lookup.
+    pub(crate) fn detach_lookup(&self, id: RequestId) -> Option<DetachedLookup> {
+        let mut state = self.state.borrow_mut();
+        let pending = state.find_mut(id)?;
+        let Request::Get(key) = &mut pending.request else { return None };
+        let (key, started_at) = (std::mem::take(key), pending.started_at);
+        state.detached_count += 1;
+        Some(DetachedLookup { key, tag: state.remove(id)?.0, started_at })
+    }
+
+    /// Adds `change` to the number of detached lookups that are running.
+    #[inline]
+    pub(crate) fn count_running_lookups(&self, change: isize) {
+        let weight = &mut self.state.borrow_mut().running_weights[Lane::Read as usize];
+        *weight = weight.strict_add_signed(change);
+    }
+
+    /// Completes a lookup that has taken one round trip. The caller then drops it.
+    #[inline(always)]
+    pub(crate) fn complete_lookup(&self, lookup: &DetachedLookup, value: Option<Bytes>) {
+        let mut state = self.state.borrow_mut();
+        state.detached_count -= 1;
+        let result = Ok(Response::Value(value));
+        state.completions.push_back(Completion { tag: lookup.tag, result, round_trips: 1 });
     }
 
     #[inline]
@@ -344,14 +438,9 @@ impl PendingTable {
             {
                 lost_ranges.limit_page(&pending.request, &mut result);
             }
-
-            let Some(&mut PendingRequest { tag, submitted_at, running, .. }) = state.find_mut(id)
-            else {
-                continue;
-            };
-            *state.requests.free_slot(id.index) = None;
-            if let Some((lane, weight)) = running {
-                state.running_weights[lane as usize] -= usize::from(weight);
+            let Some((tag, submitted_at)) = state.remove(id) else { continue };
+            if matches!(result, Err(Error::PoolFull)) {
+                state.refused_at = Some(now);
             }
             let round_trips = round_trips
                 .unwrap_or(((now.0 - submitted_at.0) as f32 / round_trip_ns + 0.5) as u32);
@@ -374,7 +463,11 @@ impl PendingTable {
         self.flush_results();
     }
 
-    #[inline]
+    pub(crate) fn has_completion(&self) -> bool {
+        !self.state.borrow().completions.is_empty()
+    }
+
+    #[inline(always)]
     pub(crate) fn pop_completion(&self) -> Option<Completion> {
         self.state.borrow_mut().completions.pop_front()
     }

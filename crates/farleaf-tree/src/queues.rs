@@ -7,6 +7,21 @@ use smallvec::SmallVec;
 use crate::pending::{Lane, RequestId};
 use crate::range_map::PREFETCH_GROUP;
 
+/// Moves the first `count` items of `queue` to its end, except that `filter` may take any. Returns how many
+/// it has given back.
+pub(crate) fn rotate_items<T>(
+    queue: &mut VecDeque<T>,
+    count: usize,
+    mut filter: impl FnMut(T) -> Option<T>,
+) -> usize {
+    let other_count = queue.len() - count;
+    for _ in 0..count {
+        let kept = queue.pop_front().and_then(&mut filter);
+        queue.extend(kept);
+    }
+    queue.len() - other_count
+}
+
 #[derive(Default)]
 pub(crate) struct RequestQueues {
     /// Indexed by [`Lane`].
@@ -59,6 +74,10 @@ impl RequestQueues {
     pub(crate) fn get_length(&self, lane: Lane) -> usize {
         let urgent_count = if lane == Lane::Write { self.urgent_deletes.len() } else { 0 };
         self.queues[lane as usize].len() + urgent_count
+    }
+
+    pub(crate) fn get_oldest_read(&self) -> Option<RequestId> {
+        self.queues[Lane::Read as usize].front().copied()
     }
 
     /// Replaces the queues with `ids`, which is indexed by [`Lane`].

@@ -104,8 +104,6 @@ impl Metrics {
 pub struct Worker {
     engine: Engine,
     driver: Driver,
-    /// Taken from the engine in advance, to know whether a poll may wait.
-    next_completion: Option<Completion>,
     /// Whether a request has read the clock since the last poll.
     is_time_current: bool,
 }
@@ -128,7 +126,7 @@ impl Worker {
             fabric.enable_flow_control();
         }
         let engine = Engine::new(fabric.clone(), engine_options);
-        let mut worker = Self { engine, driver, next_completion: None, is_time_current: false };
+        let mut worker = Self { engine, driver, is_time_current: false };
         let timeout = options.get_connect_timeout();
         let is_permanent = |error: &JoinError| match error {
             // If any server has answered, the pool may be about to evict the unreachable one.
@@ -202,17 +200,14 @@ impl Worker {
         self.driver.is_latency_sensitive = self.engine.get_pending_count() > 0;
         self.driver.run_turn(timeout, |context| {
             self.engine.poll(context);
-            if self.next_completion.is_none() {
-                self.next_completion = self.engine.pop_completion();
-            }
-            self.next_completion.is_some()
+            self.engine.has_completion()
         })
     }
 
     /// Returns a finished request.
     #[inline]
     pub fn pop_completion(&mut self) -> Option<Completion> {
-        self.next_completion.take().or_else(|| self.engine.pop_completion())
+        self.engine.pop_completion()
     }
 
     /// See [`Engine::request_fences`].
@@ -271,7 +266,6 @@ impl Worker {
             self.engine.cancel_requests(|_| true);
             iter::from_fn(|| self.engine.pop_completion()).for_each(&mut handle_completion);
         }
-        self.next_completion.into_iter().for_each(handle_completion);
     }
 
     /// Runs the engine until `is_done` holds or `timeout` has passed.

@@ -197,6 +197,45 @@ fn a_read_that_no_witness_confirms_is_caught() {
     assert!(read_from_deposed_primaries(true, Some(SeededBug("witness-is-source"))) > 0);
 }
 
+/// Returns whether a stale worker answers a lookup from the deposed server at `server_index`, while the frame
+/// of an earlier lookup has waited for much longer than the frame of its witness.
+fn read_behind_confirmed_lookups(server_index: usize, seeded_bug: Option<SeededBug>) -> bool {
+    let mut options = create_options(None, 8);
+    options.network.batches_frames = true;
+    options.network.seeded_bug = seeded_bug;
+    let mut cluster = Cluster::new(1, options);
+    let (workers, servers) = (cluster.connect_workers(3), cluster.get_servers());
+    let (stale, writer, deposed) = (workers[0], workers[1], servers[server_index]);
+    load_entries(&mut cluster, writer, 0..2000);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.scan_all(stale);
+    let key = create_key(1000);
+    let cut = Cut { host: Some(stale), server: Some(deposed), direction: Some(Direction::Replies) };
+    cluster.network.add_cut(cut);
+    // The second frame for `deposed` waits behind the first.
+    for _ in 0..2 {
+        cluster.submit(stale, create_get(&key));
+        cluster.run_for(Duration::from_millis(1));
+    }
+
+    let partition = Partition::depose_server(&mut cluster, stale, deposed, true);
+    execute_all(&mut cluster, writer, [create_put(&key, b"new")]);
+    let tag = cluster.submit(stale, create_get(&key));
+    cluster.run_for(Duration::from_millis(1));
+    cluster.network.heal_cut(cut);
+    cluster.run_for(Duration::from_secs(1));
+    partition.heal_cuts(&mut cluster);
+    cluster.wait_for_completion(tag).result != Ok(Response::Value(Some(b"new"[..].into())))
+}
+
+#[test]
+fn a_lookup_does_not_share_a_confirmation_that_was_sent_before_it_began() {
+    for seeded_bug in [None, Some(SeededBug("reuse-earlier-confirmation"))] {
+        let has_stale_answer = (0..3).any(|index| read_behind_confirmed_lookups(index, seeded_bug));
+        assert_eq!(has_stale_answer, seeded_bug.is_some());
+    }
+}
+
 /// A single write locks its leaf on the deposed primary, and finds the old value there.
 #[test]
 fn a_condition_never_fails_on_a_deposed_primary() {

@@ -29,6 +29,7 @@ mod link_queues;
 mod link_stalls;
 mod loads;
 mod lock_lists;
+mod lookup_batches;
 mod lookup_starvation;
 mod mailbox_rings;
 mod mailbox_streams;

@@ -62,10 +62,10 @@ impl Cache {
     /// Calls `visit` with the index and the leaf of each of up to [`PREFETCH_GROUP`] probes that
     /// has a cached one. The cache misses of the searches overlap.
     #[inline]
-    pub(crate) fn visit_leaves(
-        &self,
+    pub(crate) fn visit_leaves<'a>(
+        &'a self,
         probes: &[Probe<'_>],
-        mut visit: impl FnMut(usize, CachedChild<'_>),
+        mut visit: impl FnMut(usize, CachedChild<'a>),
     ) {
         let Some(segments) = self.levels.first() else { return };
         let (cursors, mut searches) = (segments.seek_group(probes), [None; PREFETCH_GROUP]);

@@ -83,6 +83,27 @@ impl<'a> View<'a> {
         self.list_slots().find_map(|slot| Some((slot, self.get_covering_block(slot, probe)?)))
     }
 
+    /// As [`View::find_block`]. It starts at `slot`, and follows the fences of the blocks toward `probe`. They
+    /// are hints until a block is validated, so every slot is searched if they lead nowhere.
+    #[inline(always)]
+    pub(crate) fn find_block_from(
+        &self,
+        mut slot: usize,
+        probe: Probe<'_>,
+    ) -> Option<(usize, Block<'a>)> {
+        let mut direction = None;
+        while let Some((offset, block)) = self.parse_block(slot) {
+            let step = block.locate_probe(probe) as isize * block.get_slot_step();
+            if step == 0 && block.is_valid(self.checksum_key, self.pointer, offset, probe.key) {
+                return Some((slot, block));
+            } else if step == 0 || *direction.get_or_insert(step) != step {
+                break;
+            }
+            slot = slot.wrapping_add_signed(step);
+        }
+        self.find_block(probe)
+    }
+
     /// Returns the block with the highest keys and its slot, if it is valid for `key`.
     pub(crate) fn find_last_block(&self, key: &[u8]) -> Option<(usize, Block<'a>)> {
         let is_last =

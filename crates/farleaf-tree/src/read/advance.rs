@@ -75,9 +75,8 @@ fn use_view(
     {
         return Outcome::Missed(Miss::Unlocated);
     }
-    let (probe, slot) = (job.get_probe(), read.slot.into());
-    let expected = view.get_covering_block(slot, probe).map(|block| (slot, block));
-    let Some((slot, block)) = expected.or_else(|| view.find_block(probe)) else {
+    let probe = job.get_probe();
+    let Some((slot, block)) = view.find_block_from(read.slot.into(), probe) else {
         return match (Miss::diagnose(read, view, probe), job) {
             (Miss::Left { .. }, Job::Lookup(lookup))
                 if locator.fabric.has_bug(SeededBug("mismatch-means-absent")) =>

@@ -1,141 +1,206 @@
-//! The lookups that one block of a cached leaf answers, which are most. They pass through two arrays, and
-//! need no allocation.
+//! The lookups that one block of a cached leaf answers, which are most. They stay detached from the table of
+//! pending requests and need no allocation, and consecutive ones for one member share one `PendingRead`.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::mem::take;
 use std::rc::Rc;
 use std::task;
 
-use farleaf_fabric::{Purpose, SeededBug};
+use farleaf_fabric::{Purpose, SeededBug, prefetch};
+use farleaf_pool::PendingRead;
 
 use super::locator::Locator;
-use super::lookup::{Lookup, complete_lookup};
+use super::lookup::Lookup;
 use super::operation::{Job, LeafRead, ReadOperation, Step, is_current};
 use super::scheduler::Scheduler;
+use crate::cache::CachedChild;
 use crate::format::block::Block;
 use crate::format::node::Child;
 use crate::key::{OPEN_RANGE_POSITION, Probe, copy_bytes};
-use crate::pending::RequestId;
+use crate::pending::{DetachedLookup, RequestId};
+use crate::queues::rotate_items;
 use crate::range_map::PREFETCH_GROUP;
 use crate::request::Bytes;
 use crate::routes::window::{Window, WindowRead};
 
-const PREFETCH_DISTANCE: usize = 4;
+/// The blocks that start this many bytes later in the reply are prefetched.
+const PREFETCH_DISTANCE_BYTES: usize = 512;
+/// A read of a large block is a batch by itself, and is prefetched this many batches ahead.
+const PREFETCH_DISTANCE_BATCHES: usize = 2;
 
 /// A lookup that waits for the block of its cell.
-struct BlockLookup {
-    id: RequestId,
-    key: Bytes,
+struct PostedLookup {
+    lookup: DetachedLookup,
+    window: Window,
+    /// Where the bytes of `window` start in the result of its batch.
+    result_offset: u32,
     slot: u8,
-    read: WindowRead,
+}
+
+impl PostedLookup {
+    /// Returns its own part of `read`, which is that of its batch.
+    fn slice_read(&self, read: &PendingRead) -> PendingRead {
+        read.slice_result(self.result_offset as usize, self.window.get_bytes().1)
+    }
+}
+
+/// Consecutive lookups whose verbs are adjacent in one frame.
+struct Batch {
+    read: PendingRead,
+    lookup_count: usize,
+}
+
+/// The lookups of one member, in the order of its frames.
+#[derive(Default)]
+struct MemberQueue {
+    batches: VecDeque<Batch>,
+    lookups: VecDeque<PostedLookup>,
+}
+
+impl MemberQueue {
+    /// Gives the first lookup a batch of its own.
+    fn split_first_batch(&mut self) {
+        let (batch, first) = (&mut self.batches[0], &mut self.lookups[0]);
+        let read = first.slice_read(&batch.read);
+        (batch.lookup_count, first.result_offset) = (batch.lookup_count - 1, 0);
+        self.batches.push_front(Batch { read, lookup_count: 1 });
+    }
+
+    /// Returns a read of `window` that an earlier lookup has posted.
+    #[cold]
+    fn find_read(&self, window: Window) -> Option<PendingRead> {
+        let reads =
+            self.batches.iter().flat_map(|it| std::iter::repeat_n(&it.read, it.lookup_count));
+        let (earlier, read) = self.lookups.iter().zip(reads).find(|it| it.0.window == window)?;
+        Some(earlier.slice_read(read))
+    }
 }
 
 pub(super) struct BlockLookups {
     locator: Rc<Locator>,
     /// Takes the lookups that need more.
     scheduler: Rc<Scheduler>,
-    staged: RefCell<Vec<(RequestId, Bytes)>>,
-    /// For each member, in the order of its frames.
-    queues: Vec<RefCell<VecDeque<BlockLookup>>>,
+    /// By member.
+    queues: RefCell<Vec<MemberQueue>>,
 }
 
 impl BlockLookups {
     pub(super) fn new(locator: Rc<Locator>, scheduler: Rc<Scheduler>) -> Self {
-        let queues = (0..locator.session.get_member_count()).map(|_| RefCell::default()).collect();
-        Self { locator, scheduler, staged: RefCell::default(), queues }
+        let queues = (0..locator.session.get_member_count()).map(|_| MemberQueue::default());
+        Self { queues: RefCell::new(queues.collect()), locator, scheduler }
+    }
+
+    /// Starts up to [`PREFETCH_GROUP`] lookups from the front of `lookups`, and at least one if there is any.
+    pub(super) fn start_lookups(&self, lookups: &mut VecDeque<DetachedLookup>) {
+        let (locator, cache) = (&*self.locator, self.locator.worker.cache.borrow());
+        let (mut probes, mut leaves) = ([Probe::at(&[]); PREFETCH_GROUP], [None; PREFETCH_GROUP]);
+        let count = lookups.len().min(PREFETCH_GROUP);
+        probes.iter_mut().zip(&*lookups).for_each(|(probe, it)| *probe = Probe::at(&it.key));
+        cache.visit_leaves(&probes[..count], |index, leaf| leaves[index] = Some(leaf));
+        locator.record_cache_hits(leaves.iter().flatten().count(), count);
+        let (_purpose, mut queues) = (Purpose::Lookup.enter(), self.queues.borrow_mut());
+        let mut posted_count = 0;
+        // Each lookup moves once, here and in `poll_lookups`. A move through an `Option` stalls on store forwarding.
+        for (lookup, &leaf) in lookups.iter_mut().zip(&leaves[..count]) {
+            let cell = leaf.and_then(|leaf| match leaf.get_position() {
+                Some(position @ OPEN_RANGE_POSITION..) => Some((leaf.get_child(), position)),
+                _ => locator.find_linked_leaf(leaf.get_child().pointer, &lookup.key),
+            });
+            let Some((child @ Child { geometry: Some(geometry), .. }, position)) = cell else {
+                self.start_operation(take(lookup), leaf);
+                continue;
+            };
+            let member = locator.session.get_read_member(child.pointer.node);
+            if !locator.has_link_room(member) {
+                locator.defer_request(self.attach_running(take(lookup)), member);
+                continue;
+            }
+            let position = position * geometry.get_slot_count() as f32;
+            let slots = locator.lookup_margins.choose_slots(geometry, position);
+            let (window, slot) = (Window::for_slots(child, slots), geometry.clamp_slot(position));
+            let (member, offset) = self.post_read(&mut queues, member, window);
+            let (lookup, result_offset, slot) = (take(lookup), offset as u32, slot as u8);
+            queues[member].lookups.push_back(PostedLookup { lookup, window, result_offset, slot });
+            posted_count += 1;
+        }
+        lookups.drain(..count);
+        locator.worker.pending.count_running_lookups(posted_count);
+    }
+
+    /// Posts the read of one more lookup, probably to `member`. Returns the member whose last batch has it,
+    /// and its offset in the result of that batch.
+    #[inline(always)]
+    fn post_read(
+        &self,
+        queues: &mut [MemberQueue],
+        member: usize,
+        window: Window,
+    ) -> (usize, usize) {
+        let (session, (start, length)) = (&self.locator.session, window.get_bytes());
+        if let Some(batch) = queues[member].batches.back_mut()
+            && let Some(offset) =
+                session.extend_read(&mut batch.read, window.child.pointer.node, start, length)
+        {
+            batch.lookup_count += 1;
+            return (member, offset);
+        }
+        (self.post_batch(queues, window), 0)
+    }
+
+    /// Starts a batch with a read of `window`, and returns its member.
+    #[inline(never)]
+    fn post_batch(&self, queues: &mut [MemberQueue], window: Window) -> usize {
+        let read = window.post_read(&self.locator.session);
+        let member = read.get_member(&self.locator.session);
+        let is_shared = self.locator.fabric.has_bug(SeededBug("share-earlier-read"));
+        let read =
+            is_shared.then(|| queues[member].find_read(window)).flatten().unwrap_or(read.read);
+        queues[member].batches.push_back(Batch { read, lookup_count: 1 });
+        member
     }
 
     /// Answers the lookups whose blocks have arrived.
     pub(super) fn poll_lookups(&self, context: &mut task::Context<'_>) {
-        self.queues.iter().for_each(|queue| self.poll_queue(&mut queue.borrow_mut(), context));
-    }
-
-    /// Starts a lookup. The caller follows at most [`PREFETCH_GROUP`] of them with
-    /// [`BlockLookups::route_lookups`].
-    #[inline]
-    pub(super) fn start_lookup(&self, id: RequestId, key: &[u8]) {
-        self.staged.borrow_mut().push((id, copy_bytes(key)));
-    }
-
-    pub(super) fn route_lookups(&self) {
-        let mut staged = self.staged.borrow_mut();
-        if staged.is_empty() {
-            return;
-        }
-        let (mut probes, mut cells) = ([Probe::at(&[]); PREFETCH_GROUP], [None; PREFETCH_GROUP]);
-        let probes = &mut probes[..staged.len()];
-        probes.iter_mut().zip(&*staged).for_each(|(probe, (_, key))| *probe = Probe::at(key));
-        let mut hit_count = 0;
-        self.locator.worker.cache.borrow().visit_leaves(probes, |index, leaf| {
-            hit_count += 1;
-            cells[index] = match leaf.get_position() {
-                Some(position @ OPEN_RANGE_POSITION..) => Some((leaf.get_child(), position)),
-                _ => self.locator.find_linked_leaf(leaf.get_child().pointer, probes[index].key),
-            };
-        });
-        self.locator.record_cache_hits(hit_count, staged.len());
-        let _purpose = Purpose::Lookup.enter();
-        for ((id, key), cell) in staged.drain(..).zip(cells) {
-            match cell {
-                Some((child @ Child { geometry: Some(geometry), .. }, position)) => {
-                    let member = self.locator.session.get_read_member(child.pointer.node);
-                    if !self.locator.admit_to_link(id, member) {
+        for queue in self.queues.borrow_mut().iter_mut() {
+            while let Some(Batch { read, lookup_count }) = queue.batches.front() {
+                let bytes = match read.poll_data(context) {
+                    Some(bytes) => bytes,
+                    // A read that now waits for a slow primary must not block those behind it.
+                    None if read.is_repeated() => &[],
+                    // The bytes of the first lookup may be durable before those of the others.
+                    None if *lookup_count > 1 => {
+                        queue.split_first_batch();
                         continue;
                     }
-                    let position = position * geometry.get_slot_count() as f32;
-                    let slots = self.locator.lookup_margins.choose_slots(geometry, position);
-                    self.post_block_lookup(id, key, child, slots, geometry.clamp_slot(position));
+                    None => break,
+                };
+                self.locator.worker.pending.count_running_lookups(-(*lookup_count as isize));
+                prefetch(&bytes[..bytes.len().min(PREFETCH_DISTANCE_BYTES)]);
+                let later = queue.batches.get(PREFETCH_DISTANCE_BATCHES);
+                later.filter(|it| it.lookup_count == 1).inspect(|it| it.read.prefetch_data());
+                for posted in queue.lookups.range_mut(..*lookup_count) {
+                    self.answer_lookup(posted, read, bytes);
                 }
-                _ => self.scheduler.start_request(Job::Lookup(Lookup::for_request(key, id))),
+                queue.lookups.drain(..*lookup_count);
+                queue.batches.pop_front();
             }
         }
     }
 
+    /// Answers a lookup from `bytes`, which are the result of `read` or empty, or else continues it.
     #[inline(always)]
-    fn post_block_lookup(
-        &self,
-        id: RequestId,
-        key: Bytes,
-        child: Child,
-        slots: Range<usize>,
-        slot: usize,
-    ) {
-        let mut read = Window::for_slots(child, slots).post_read(&self.locator.session);
-        let member = read.get_member(&self.locator.session);
-        let mut lookups = self.queues[member].borrow_mut();
-        if self.locator.fabric.has_bug(SeededBug("share-earlier-read"))
-            && let Some(earlier) = lookups.iter().find(|other| other.read.window == read.window)
-        {
-            read = earlier.read.clone();
-        }
-        lookups.push_back(BlockLookup { id, key, slot: slot as u8, read });
-    }
-
-    /// Answers the first of `lookups` whose blocks have arrived.
-    #[inline]
-    fn poll_queue(&self, lookups: &mut VecDeque<BlockLookup>, context: &mut task::Context<'_>) {
-        let checksum_key = self.locator.session.get_checksum_key();
-        while let Some(lookup) = lookups.front() {
-            let Some(view) = lookup.read.poll_view(checksum_key, context) else {
-                // A read that now waits for a slow primary must not block those behind it.
-                match lookups.pop_front_if(|lookup| lookup.read.read.is_repeated()) {
-                    Some(lookup) => self.continue_lookup(lookup),
-                    None => return,
-                }
-                continue;
-            };
-            lookups.get(PREFETCH_DISTANCE).inspect(|later| later.read.read.prefetch_data());
-            let (slot, key) = (usize::from(lookup.slot), &lookup.key[..]);
-            let value = view.get_block(slot, key).and_then(|block| self.find_inline(&block, key));
-            let value =
-                value.or_else(|| self.find_inline(&view.find_block(Probe::at(key))?.1, key));
-            if let Some(value) = value {
-                complete_lookup(&self.locator, lookup.id, value, 1);
-                lookups.pop_front();
-            } else if let Some(lookup) = lookups.pop_front() {
-                self.continue_lookup(lookup);
-            }
+    fn answer_lookup(&self, posted: &mut PostedLookup, read: &PendingRead, bytes: &[u8]) {
+        let (start, length) = (posted.result_offset as usize, posted.window.get_bytes().1);
+        let get_bytes = |start: usize| bytes.get(start..start + length).unwrap_or_default();
+        prefetch(get_bytes(start + PREFETCH_DISTANCE_BYTES));
+        let view =
+            posted.window.create_view(self.locator.session.get_checksum_key(), get_bytes(start));
+        let (slot, key) = (usize::from(posted.slot), &posted.lookup.key[..]);
+        let value = view.get_block(slot, key).and_then(|block| self.find_inline(&block, key));
+        match value.or_else(|| self.find_inline(&view.find_block(Probe::at(key))?.1, key)) {
+            Some(value) => self.locator.worker.pending.complete_lookup(&posted.lookup, value),
+            None => self.continue_lookup(posted, read),
         }
     }
 
@@ -150,10 +215,50 @@ impl BlockLookups {
         }
     }
 
-    #[cold]
-    fn continue_lookup(&self, BlockLookup { id, key, slot, read }: BlockLookup) {
-        let mut operation = ReadOperation::new(Job::Lookup(Lookup::for_request(key, id)));
-        operation.reads.push(LeafRead { slot, ..LeafRead::new(read) });
+    /// Passes each lookup to `filter`, which gives it back or takes it over.
+    pub(super) fn filter_lookups(
+        &self,
+        mut filter: impl FnMut(DetachedLookup) -> Option<DetachedLookup>,
+    ) {
+        let mut taken_count = 0;
+        for MemberQueue { batches, lookups } in self.queues.borrow_mut().iter_mut() {
+            batches.retain_mut(|batch| {
+                let kept_count = rotate_items(lookups, batch.lookup_count, |posted| {
+                    Some(PostedLookup { lookup: filter(posted.lookup)?, ..posted })
+                });
+                taken_count += std::mem::replace(&mut batch.lookup_count, kept_count) - kept_count;
+                kept_count > 0
+            });
+        }
+        self.locator.worker.pending.count_running_lookups(-(taken_count as isize));
+    }
+
+    /// Makes `lookup` a running request of the table.
+    fn attach_running(&self, lookup: DetachedLookup) -> RequestId {
+        let id = self.locator.worker.pending.attach_lookup(lookup);
+        self.locator.worker.pending.mark_running(id);
+        id
+    }
+
+    fn create_operation(&self, lookup: DetachedLookup) -> Box<ReadOperation> {
+        let key = copy_bytes(&lookup.key);
+        ReadOperation::new(Job::Lookup(Lookup::for_request(key, self.attach_running(lookup))))
+    }
+
+    /// Hands a lookup whose block is not known to the scheduler.
+    #[inline(never)]
+    fn start_operation(&self, lookup: DetachedLookup, leaf: Option<CachedChild<'_>>) {
+        let route = leaf.map(CachedChild::to_cached_route);
+        self.scheduler.admit_operation(self.create_operation(lookup), route);
+    }
+
+    /// Hands a lookup to the scheduler, with its part of `read`.
+    #[inline(never)]
+    fn continue_lookup(&self, posted: &mut PostedLookup, read: &PendingRead) {
+        let read =
+            LeafRead::new(WindowRead { window: posted.window, read: posted.slice_read(read) });
+        let mut operation = self.create_operation(take(&mut posted.lookup));
+        operation.reads.push(LeafRead { slot: posted.slot, ..read });
         self.scheduler.take_step(operation, Step::Wait);
     }
 }

@@ -35,6 +35,8 @@ mod scheduler;
 mod tail_clock;
 mod tails;
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::task;
 
@@ -50,7 +52,7 @@ use self::scheduler::Scheduler;
 use crate::context::Context;
 use crate::entries::Entries;
 use crate::key::copy_bytes;
-use crate::pending::RequestId;
+use crate::pending::{DetachedLookup, RequestId};
 use crate::request::Span;
 use crate::routes::Routes;
 use crate::write::Writer;
@@ -59,6 +61,7 @@ use crate::write::Writer;
 pub(crate) struct Reader {
     context: Rc<Context>,
     block_lookups: BlockLookups,
+    restarted_lookups: RefCell<VecDeque<DetachedLookup>>,
     scheduler: Rc<Scheduler>,
 }
 
@@ -70,14 +73,28 @@ impl Reader {
         Rc::new(Self {
             context,
             block_lookups: BlockLookups::new(locator, scheduler.clone()),
+            restarted_lookups: RefCell::default(),
             scheduler,
         })
     }
 
-    /// Starts a lookup. The caller follows it with [`Reader::route_reads`].
+    /// Starts a group of lookups from the front of `lookups`, whose cache misses overlap.
     #[inline]
-    pub(crate) fn start_lookup(&self, id: RequestId, key: &[u8]) {
-        self.block_lookups.start_lookup(id, key);
+    pub(crate) fn start_lookups(&self, lookups: &mut VecDeque<DetachedLookup>) {
+        self.block_lookups.start_lookups(lookups);
+    }
+
+    /// Starts a lookup that has waited in the table. The caller follows it with [`Reader::route_reads`].
+    pub(crate) fn restart_lookup(&self, id: RequestId) {
+        self.restarted_lookups.borrow_mut().extend(self.context.worker.pending.detach_lookup(id));
+    }
+
+    /// Passes each running lookup that is detached to `filter`, which gives it back or takes it over.
+    pub(crate) fn filter_lookups(
+        &self,
+        filter: impl FnMut(DetachedLookup) -> Option<DetachedLookup>,
+    ) {
+        self.block_lookups.filter_lookups(filter);
     }
 
     /// Starts to read the first page of `span`, which is `None` for an empty range. The caller
@@ -99,7 +116,10 @@ impl Reader {
 
     /// Posts the first read of the lookups and scans that were started since the last call.
     pub(crate) fn route_reads(&self) {
-        self.block_lookups.route_lookups();
+        let mut lookups = self.restarted_lookups.borrow_mut();
+        while !lookups.is_empty() {
+            self.start_lookups(&mut lookups);
+        }
         self.scheduler.route_operations();
     }
 

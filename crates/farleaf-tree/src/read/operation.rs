@@ -40,7 +40,7 @@ pub(super) enum Role {
 pub(super) struct LeafRead {
     pub(super) main: WindowRead,
     /// A read of the forecast of the same node.
-    pub(super) forecast: Option<PendingRead>,
+    pub(super) forecast: Option<Box<PendingRead>>,
     pub(super) role: Role,
     /// When the read probably left, if it may be of a tail.
     pub(super) sent_at: Timestamp,

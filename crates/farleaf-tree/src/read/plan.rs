@@ -185,7 +185,7 @@ impl<'a> ReadPlan<'a> {
         if needs_forecast && !first.is_whole_node() {
             let read =
                 self.locator.session.read(tail.pointer.node, FORECAST_OFFSET, FORECAST_BYTES);
-            self.reads.last_mut().expect("the header is posted").forecast = Some(read);
+            self.reads.last_mut().expect("the header is posted").forecast = Some(Box::new(read));
         }
         if let Some(window) = window.filter(|window| !window.has_header()) {
             self.add_alternative();

@@ -79,7 +79,9 @@ impl Scan {
         let step = if is_reverse { -block.get_slot_step() } else { block.get_slot_step() };
         let is_at_edge =
             |block: &Block<'_>| if is_reverse { block.is_first() } else { block.is_last() };
-        let mut cursor = KeyBuffer::new(page.get_probe().key);
+        // A buffer that is filled before it is returned would be moved as a whole.
+        let (mut cursor, key) = (KeyBuffer::new(&[]), page.get_probe().key);
+        cursor.replace_suffix(0, key, key.len());
         let (mut entry_count, mut block_count) = (block.get_entry_count(), 1);
         page.emit_block(&block, &mut cursor, false);
         while !page.is_finished() && !is_at_edge(&block) {

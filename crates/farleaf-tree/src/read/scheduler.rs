@@ -130,14 +130,8 @@ impl Scheduler {
         }
     }
 
-    /// Starts the job of a request by itself, if the link of its first read has room.
-    pub(super) fn start_request(self: &Rc<Self>, job: Job) {
-        let route = self.locator.find_cached_route(job.get_probe());
-        self.admit_operation(ReadOperation::new(job), route);
-    }
-
-    #[inline]
-    fn admit_operation(
+    /// Starts the operation of a request, if the link of its first read has room.
+    pub(super) fn admit_operation(
         self: &Rc<Self>,
         mut operation: Box<ReadOperation>,
         route: Option<CachedRoute>,

@@ -1,7 +1,6 @@
 //! A posted read of a part of a node.
 
 use std::ops::Range;
-use std::task::Context;
 
 use farleaf_pool::ChecksumKey;
 use farleaf_pool::layout::NODE_BYTES;
@@ -90,15 +89,5 @@ impl WindowRead {
     pub(crate) fn get_member(&self, session: &Session) -> usize {
         let get_primary = || session.get_primary_index(self.window.child.pointer.node);
         self.read.get_backup_index().unwrap_or_else(get_primary)
-    }
-
-    /// As [`PendingRead::poll_data`].
-    #[inline(always)]
-    pub(crate) fn poll_view<'a>(
-        &'a self,
-        checksum_key: &'a ChecksumKey,
-        context: &mut Context<'_>,
-    ) -> Option<View<'a>> {
-        Some(self.window.create_view(checksum_key, self.read.poll_data(context)?))
     }
 }
