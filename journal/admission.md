@@ -1,5 +1,7 @@
 # One admission control
 
+The limits of this entry no longer follow the slowest link: see [flow control](flow-control.md).
+
 ## Problem
 
 0.4.1 limited its work by slices of 256 reads and 4 to 16 commits, a deferral of reads and one of commits for each

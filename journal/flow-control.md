@@ -72,6 +72,9 @@ All figures are from one seed or run unless a row has several.
 
 The windows and the witnesses were not measured apart.
 
+The target of 60 ms is twice the old one, to stay above the 25 to 40 ms that starved servers showed without load. It was not tuned on a cluster. A link in a
+real overload therefore has a round trip near the 80 ms at which a worker [avoids](slow-servers.md) its server.
+
 ## Deleting lockstep was wrong
 
 With cheaper late inserts, lockstep was deleted. An overload of the processors then cost far more than the simulator had suggested. 26 workers on

@@ -1,5 +1,7 @@
 # Holding the queueing delay in an overload
 
+The read window of this entry has been replaced by [one for each link](flow-control.md).
+
 ## Problem
 
 `congestion::an_overload_of_the_links_levels_off_and_ends_no_session` offers 75,000 operations per second from 24 workers to three
