@@ -55,6 +55,9 @@ struct BenchmarkArguments {
     /// The number of memory servers.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..))]
     memory_servers: Option<u8>,
+    /// The least time from a request to its reply.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    round_trip: Option<Duration>,
     /// The bytes per second of the link of each memory server.
     #[arg(long, value_name = "N", value_parser = parse_count)]
     link_rate: Option<u64>,
@@ -112,6 +115,7 @@ impl BenchmarkArguments {
         link_speed.message_time = self.message_time.unwrap_or(link_speed.message_time);
         fleet.batch_interval = self.batch_interval.unwrap_or(fleet.batch_interval);
         fleet.clock_skew = self.clock_skew.unwrap_or_default();
+        options.round_trip = self.round_trip.unwrap_or(options.round_trip);
         options.rate = self.rate.map_or(options.rate, |rate| rate as f64);
         options.warmup = self.warmup.unwrap_or(options.warmup);
         options.duration = self.duration.unwrap_or(options.duration);

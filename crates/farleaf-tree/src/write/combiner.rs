@@ -181,8 +181,8 @@ impl Combiner {
 
     /// Starts one commit for the queue of `guard`, whose leaf is writable if that has a write.
     fn commit_queue(self: &Rc<Self>, mut guard: Guard) {
-        let (mut operations, turn) = self.take_batch(guard.get_state());
-        self.queues.retain_applicable(&guard, &mut operations);
+        let (mut operations, turn) = self.take_batch(&guard);
+        operations.retain(|operation| operation.set_may_apply(self, operation.is_write()));
         self.cache_if_contended(&mut guard, &operations);
         if needs_transfer(&guard, &operations) {
             let combiner = self.clone();
@@ -209,9 +209,11 @@ impl Combiner {
         }
     }
 
-    /// Removes as many of the queued operations as one commit takes.
+    /// Removes as many of the queued operations as one commit takes. Those that a split has left outside of the
+    /// leaf go first, so that they neither use up the budget nor wait for more commits.
     #[inline]
-    fn take_batch(&self, state: &NodeLockState) -> (Vec<Operation>, Turn) {
+    fn take_batch(&self, guard: &Guard) -> (Vec<Operation>, Turn) {
+        let state = guard.get_state();
         let mut budget = self.structure.admission.get_commit_budget();
         let fits = |operation: &&Operation| {
             operation.get_write().is_none_or(|it| {
@@ -221,6 +223,7 @@ impl Combiner {
         self.queues.with_queue(state, |LeafQueue { operations, failed_attempt, .. }| {
             *failed_attempt = None;
             state.queue_length.set(operations.len() as u32);
+            self.queues.retain_applicable(guard, operations);
             let count = operations.iter().take_while(fits).count();
             let cycle = (count == operations.len()).then(|| self.cycle_count.get());
             let batch = match cycle {

@@ -119,7 +119,7 @@ impl LeafQueues {
         }
     }
 
-    /// Removes the `operations` that are stale or outside the leaf of `guard`. The others may now take effect.
+    /// Removes the `operations` that are stale or outside the leaf of `guard`.
     #[inline]
     pub(super) fn retain_applicable(&self, guard: &Guard, operations: &mut Vec<Operation>) {
         let leaf = guard.get_outline();
@@ -129,7 +129,6 @@ impl LeafQueues {
         if !misrouted.is_empty() {
             self.add_misrouted(misrouted, leaf.left.map(|left| (leaf.low.clone(), left)));
         }
-        operations.retain(|operation| operation.set_may_apply(self, operation.is_write()));
     }
 
     pub(super) fn reroute_earlier_keys(&self, LeafQueue { operations, link, .. }: &mut LeafQueue) {

@@ -47,6 +47,7 @@ impl Combiner {
     async fn commit_operation(&self, guard: &mut Guard, operation: Operation) -> bool {
         let mut single = vec![operation];
         self.queues.retain_applicable(guard, &mut single);
+        single.retain(|operation| operation.set_may_apply(self, operation.is_write()));
         match self.committer.post_operations(guard, single, self.fabric.get_time()).await {
             Ok(batch) => self.committer.finish_batch(batch).await,
             Err(BatchError::Cancelled(single)) => {
