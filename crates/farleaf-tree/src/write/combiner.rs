@@ -209,29 +209,40 @@ impl Combiner {
         }
     }
 
-    /// Removes as many of the queued operations as one commit takes. Those that a split has left outside of the
-    /// leaf go first, so that they neither use up the budget nor wait for more commits.
+    /// Removes as many of the queued operations as one commit takes.
+    ///
+    /// Of a longer queue those are the lowest keys. In order of arrival they would be those of a few senders
+    /// over a long range, whose leaves would be split off nearly empty and then filled by further commits.
     #[inline]
     fn take_batch(&self, guard: &Guard) -> (Vec<Operation>, Turn) {
         let state = guard.get_state();
+        self.queues.with_queue(state, |LeafQueue { operations, failed_attempt, .. }| {
+            *failed_attempt = None;
+            self.queues.retain_applicable(guard, operations);
+            let is_complete = self.count_admitted(operations) == operations.len();
+            let batch = if is_complete {
+                std::mem::take(operations)
+            } else {
+                // The sort is stable, so the writes to one key keep their order.
+                operations.sort_by_cached_key(|it| it.action.get_probe().get_head());
+                operations.drain(..self.count_admitted(operations)).collect()
+            };
+            state.queue_length.set(batch.len() as u32);
+            let cycle = is_complete.then(|| self.cycle_count.get());
+            (batch, Turn { taken_at: self.fabric.get_time(), cycle })
+        })
+    }
+
+    /// Returns how many of the first `operations` fit in the budget of one commit.
+    #[inline]
+    fn count_admitted(&self, operations: &[Operation]) -> usize {
         let mut budget = self.structure.admission.get_commit_budget();
         let fits = |operation: &&Operation| {
             operation.get_write().is_none_or(|it| {
                 budget.admit_entry(&it.key, it.value.as_deref().unwrap_or_default())
             })
         };
-        self.queues.with_queue(state, |LeafQueue { operations, failed_attempt, .. }| {
-            *failed_attempt = None;
-            state.queue_length.set(operations.len() as u32);
-            self.queues.retain_applicable(guard, operations);
-            let count = operations.iter().take_while(fits).count();
-            let cycle = (count == operations.len()).then(|| self.cycle_count.get());
-            let batch = match cycle {
-                Some(_) => std::mem::take(operations),
-                None => operations.drain(..count).collect(),
-            };
-            (batch, Turn { taken_at: self.fabric.get_time(), cycle })
-        })
+        operations.iter().take_while(fits).count()
     }
 
     /// Keeps the leaf locked after the commit of `operations`, if more are likely to follow.
