@@ -5,7 +5,7 @@ use std::time::Duration;
 use farleaf_fabric::control::Call;
 use farleaf_pool::cluster::add_server;
 use farleaf_sim::requests::create_put;
-use farleaf_sim::{Cluster, Cut, Direction, ServerId};
+use farleaf_sim::{Cluster, Cut, Direction, RequiredEvent, ServerId};
 
 use super::super::accept_loss;
 use crate::support::*;
@@ -13,8 +13,8 @@ use crate::support::*;
 const KEY_COUNT: u64 = 400;
 
 /// Returns a pool of two small members and two of `capacities_mib`, which has used its reserve.
-fn create_unequal_pool(capacities_mib: [u64; 2]) -> Cluster {
-    let mut cluster = Cluster::new(1, create_options(Some(4), 6));
+fn create_unequal_pool(seed: u64, capacities_mib: [u64; 2]) -> Cluster {
+    let mut cluster = Cluster::new(seed, create_options(Some(4), 6));
     for capacity_mib in capacities_mib {
         cluster.network.options.memory.capacity_bytes = capacity_mib << 20;
         let (server, addresses) =
@@ -27,13 +27,14 @@ fn create_unequal_pool(capacities_mib: [u64; 2]) -> Cluster {
     cluster
 }
 
-/// Stops a member during overwrites, and crashes another after their settlement. Returns how many keys are
-/// absent after the loss is accepted. If `is_released`, the lease of the overwrites loses its scratch slots first.
+/// Stops a member after `published_count` commits of overwrites, and crashes another after their settlement. Returns how many keys are
+/// absent after the loss is accepted. With `orphan_event`, the lease of the overwrites loses its scratch slots first.
 fn count_absent_keys(
     mut cluster: Cluster,
     stopped: ServerId,
     crashed: ServerId,
-    is_released: bool,
+    published_count: u64,
+    orphan_event: Option<&mut RequiredEvent>,
 ) -> u64 {
     let create_puts =
         |byte| (0..KEY_COUNT).map(move |it| create_put(&create_key(it), &[byte; 2000]));
@@ -43,7 +44,9 @@ fn count_absent_keys(
     let lease = cluster.get_lease(worker).unwrap();
     let commit_count = cluster.get_statistics(worker).commits;
     create_puts(2).for_each(|put| _ = cluster.submit(worker, put));
-    cluster.wait_until(|cluster| cluster.get_statistics(worker).commits > commit_count + 40);
+    cluster.wait_until(|cluster| {
+        cluster.get_statistics(worker).commits > commit_count + published_count
+    });
     let cut = Cut { host: None, server: Some(stopped), direction: Some(Direction::Requests) };
     cluster.network.add_cut(cut);
     cluster.run_for(Duration::from_millis(5));
@@ -51,7 +54,7 @@ fn count_absent_keys(
     cluster.run_for(Duration::from_secs(10));
     cluster.network.heal_cut(cut);
     cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
-    if is_released {
+    if let Some(event) = orphan_event {
         for server in [0, 1, 3, 4].map(ServerId).into_iter().filter(|&it| it != stopped) {
             cluster.run_task(async move |fabric| {
                 let link = fabric.connect(&server.get_address());
@@ -59,7 +62,7 @@ fn count_absent_keys(
             });
         }
         cluster.run_for(Duration::from_secs(60));
-        assert!(cluster.network.get_event_count("orphaned_claims_found") > 0);
+        event.observe_network(&cluster.network);
     }
     [crashed, ServerId(2)].into_iter().for_each(|it| cluster.network.restart_server(it));
     cluster.network.resume_server(stopped, image.as_ref());
@@ -71,10 +74,11 @@ fn count_absent_keys(
 fn an_accepted_loss_keeps_the_large_values_of_a_former_primary() {
     let counts = [([6, 11], 1, 4), ([10, 7], 4, 3)].map(|(capacities_mib, stopped, crashed)| {
         count_absent_keys(
-            create_unequal_pool(capacities_mib),
+            create_unequal_pool(1, capacities_mib),
             ServerId(stopped),
             ServerId(crashed),
-            false,
+            40,
+            None,
         )
     });
     assert_eq!(counts, [0, 0]);
@@ -82,5 +86,10 @@ fn an_accepted_loss_keeps_the_large_values_of_a_former_primary() {
 
 #[test]
 fn the_sweep_keeps_the_large_values_that_a_former_primary_links() {
-    assert_eq!(count_absent_keys(create_unequal_pool([6, 11]), ServerId(1), ServerId(4), true), 0);
+    // Claims are left to the sweep only if the stop interrupts the commit of a leaf that then has no backup.
+    let mut event = RequiredEvent::new("orphaned_claims_found");
+    for (seed, published_count) in (1..).zip([40, 0, 10, 20, 30, 50, 60, 70, 80, 90]) {
+        let (cluster, event) = (create_unequal_pool(seed, [6, 11]), Some(&mut event));
+        assert_eq!(count_absent_keys(cluster, ServerId(1), ServerId(4), published_count, event), 0);
+    }
 }
