@@ -24,6 +24,8 @@ pub struct LinkStatistics {
     pub round_trip_sum: Duration,
     /// The sum of the times from posting the first verb of a frame to sending the frame.
     pub send_wait_sum: Duration,
+    /// The shortest recent round trip, once there was one.
+    pub distance: Option<Duration>,
     /// The moving average of the round trip beyond the shortest recent one.
     pub queueing_delay: Duration,
     /// The bytes of node reads that may be outstanding.
@@ -89,6 +91,7 @@ impl LinkEstimator {
     pub(crate) fn get_statistics(&self) -> LinkStatistics {
         let window_bytes = self.get_window().get_limit_bytes() as u64;
         LinkStatistics {
+            distance: (self.shortest_ns.get() != [u64::MAX; 2]).then(|| self.get_distance()),
             queueing_delay: self.get_queueing_delay(),
             window_bytes,
             ..self.totals.get()

@@ -14,6 +14,7 @@ use slab::Slab;
 use crate::admission::{Admission, LANES, Lane, RunningOperations};
 use crate::connection::{Connection, Progress};
 use crate::deadline::PollHistory;
+use crate::fairness::{Fairness, UnpipelinedCount};
 use crate::large_reads::LargeReadQueue;
 use crate::metrics::{Counters, Snapshot};
 use crate::pipeline::Turn;
@@ -56,6 +57,7 @@ struct Entry {
     exemption_key: Option<Instant>,
     /// The start of the timeout of its command in the queue of large reads.
     large_read_start: Option<Instant>,
+    unpipelined_count: UnpipelinedCount,
 }
 
 pub(crate) struct EventLoop {
@@ -69,6 +71,7 @@ pub(crate) struct EventLoop {
     /// The connections that get a turn after the next poll, which may sleep.
     poll_queue: VecDeque<usize>,
     admission: Admission,
+    fairness: Fairness,
     large_reads: LargeReadQueue,
     range_deadlines: Rc<RangeDeadlines>,
     /// The events of the sockets before this time have been handled.
@@ -138,6 +141,7 @@ impl EventLoop {
         worker.set_cancellation_source(move || source.take_expired_tags());
         let mut event_loop = Self {
             admission: Admission::new(shared.options.max_buffered_bytes_per_thread, Instant::now()),
+            fairness: Fairness::new(Instant::now()),
             shared,
             thread_index,
             worker,
@@ -230,6 +234,7 @@ impl EventLoop {
             waiting_lane: None,
             exemption_key: None,
             large_read_start: None,
+            unpipelined_count: UnpipelinedCount::default(),
         });
         self.counters.accepted_count += 1;
         Ok(())
@@ -372,6 +377,7 @@ impl EventLoop {
             shared: &self.shared,
             observed_at,
             grant,
+            command_limit: self.fairness.get_command_limit(now),
             is_running,
             // The first large read may wait for the exemption.
             can_run_large_read: grant.is_exempt || self.large_reads.can_run(index),
@@ -385,6 +391,10 @@ impl EventLoop {
             ),
             buffer: &mut self.buffer,
         });
+        if connection.pipeline.command_count > 0 {
+            let pending_count = connection.pipeline.get_pending_count();
+            self.fairness.record_turn(&mut entry.unpipelined_count, pending_count, now);
+        }
         self.counters.command_count += std::mem::take(&mut connection.pipeline.command_count);
         self.counters.expired_count += std::mem::take(&mut connection.pipeline.expired_count);
         if self.admission.is_memory_scarce() {
@@ -578,9 +588,12 @@ impl EventLoop {
         }
         self.buffer.clear();
         self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        let worker = self.worker.get_metrics();
+        let distances = worker.links.values().filter_map(|link| link.distance);
+        self.fairness.set_distance(distances.max().unwrap_or_default());
         let snapshot = Snapshot {
             counters: self.counters.clone(),
-            worker: self.worker.get_metrics(),
+            worker,
             is_ready: matches!(self.worker.get_state(), EngineState::Ready { .. }),
             is_pool_lost: matches!(
                 self.worker.get_state(),

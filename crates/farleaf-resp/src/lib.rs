@@ -23,6 +23,7 @@ mod descriptors;
 mod encoder;
 mod event_loop;
 mod exposition;
+mod fairness;
 mod http;
 mod inline;
 mod introspection;

@@ -50,6 +50,8 @@ pub(crate) struct Turn<'a, F: FnMut(Submission, Request)> {
     /// The events before this time have been handled.
     pub(crate) observed_at: Instant,
     pub(crate) grant: Grant,
+    /// No further command starts an operation while this many are pending.
+    pub(crate) command_limit: usize,
     /// Whether an operation of the connection was running when the turn began.
     pub(crate) is_running: bool,
     /// Whether no large read of another connection is ahead in the queue.
@@ -146,6 +148,12 @@ impl Pipeline {
     /// Returns whether every command that has started has its reply encoded.
     pub(crate) fn is_idle(&self) -> bool {
         self.replies.get_reply_count() == 0
+    }
+
+    /// Returns the number of commands that have started and have no encoded reply.
+    #[inline]
+    pub(crate) fn get_pending_count(&self) -> usize {
+        self.replies.get_reply_count()
     }
 
     /// Returns whether a command before the one that starts the next operation has yet to reply.
@@ -406,6 +414,9 @@ impl Pipeline {
                 return Ok(true);
             }
             command if !self.has_window(command, turn.grant, room) => return Ok(false),
+            _ if self.get_pending_count() >= turn.command_limit && !self.has_expired_input() => {
+                return Ok(false);
+            }
             Command::Get => (parse_get(arguments)?, Source::Operation),
             Command::Set => {
                 let write = parse_set(arguments)?;

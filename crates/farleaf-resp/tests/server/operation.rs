@@ -112,3 +112,33 @@ fn a_server_without_its_pool_is_not_ready_and_applies_nothing() {
     client.send("SET k v\r\n".repeat(500));
     assert!((0..500).all(|_| client.receive_reply().starts_with("-TRYAGAIN not applied")));
 }
+
+/// The pending commands of one key are combined into one write, so the number of writes shows how many
+/// commands were pending at a time.
+#[test]
+fn an_unpipelined_client_limits_the_pending_commands_of_a_pipeline() {
+    let fixture = Fixture::start_with(|it| it.metrics_listen = Some("127.0.0.1:0".to_owned()));
+    let (mut writer, mut reader) = (fixture.connect(), fixture.connect());
+    let count_writes = || -> usize {
+        std::thread::sleep(Duration::from_millis(300));
+        let page = fetch_page(&fixture, "/metrics");
+        let name = "farleaf_operation_seconds_count{operation=\"write\"} ";
+        page.lines().find_map(|line| line.strip_prefix(name)).map_or(0, |it| it.parse().unwrap())
+    };
+    // The limit depends on the shortest round trip, which the first attempt may overestimate.
+    wait_until(|| {
+        let earlier_count = count_writes();
+        std::thread::scope(|scope| {
+            let pipeline = scope.spawn(|| {
+                writer.send("SET k v\r\nSET k v\r\nSET k v\r\nPING\r\n".repeat(10_000));
+                for expected in ["+OK", "+OK", "+OK", "+PONG"].repeat(10_000) {
+                    assert_eq!(writer.receive_reply(), expected);
+                }
+            });
+            while !pipeline.is_finished() {
+                assert_eq!(reader.run_command("GET other"), "$-1");
+            }
+        });
+        count_writes() - earlier_count >= 100
+    });
+}
