@@ -1,0 +1,111 @@
+//! The periodic work of a thread: timeouts, stalled clients and metrics.
+
+use std::time::{Duration, Instant};
+
+use farleaf::{EngineState, JoinError};
+
+use super::EventLoop;
+use crate::connection::Connection;
+use crate::metrics::Snapshot;
+
+/// During a shutdown, a client may accept none of its replies for this long.
+const MAX_SHUTDOWN_STALL_DURATION: Duration = Duration::from_secs(5);
+/// While connections wait for memory, a client that holds some may stall for this long.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(2);
+const RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
+impl EventLoop {
+    pub(super) fn run_maintenance(&mut self, now: Instant) {
+        self.next_maintenance_at = now + self.maintenance_interval;
+        (0..self.entries.capacity()).for_each(|index| self.maintain_connection(index, now));
+        self.admission.retain_waiters(|lane, index| {
+            self.entries.get(index).is_some_and(|entry| entry.waiting_lane == Some(lane))
+        });
+        if std::mem::take(&mut self.admission.is_exemption_awaited) || self.admission.has_waiters()
+        {
+            self.evict_stalled_connections(now);
+        }
+        self.buffer.clear();
+        self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        let worker = self.worker.get_metrics();
+        let distances = worker.links.values().filter_map(|link| link.distance);
+        self.fairness.set_distance(distances.max().unwrap_or_default());
+        let snapshot = Snapshot {
+            counters: self.counters.clone(),
+            worker,
+            is_ready: matches!(self.worker.get_state(), EngineState::Ready { .. }),
+            is_pool_lost: matches!(
+                self.worker.get_state(),
+                EngineState::Joining { last_error: Some(JoinError::PoolLost) }
+            ),
+            connection_count: self.entries.len(),
+            buffered_bytes: self.admission.get_used_bytes(),
+        };
+        self.shared.publish_snapshot(self.thread_index, snapshot);
+    }
+
+    /// Checks the timeouts of the connection at `index`.
+    fn maintain_connection(&mut self, index: usize, now: Instant) {
+        let Some(entry) = self.entries.get_mut(index) else { return };
+        let Some(connection) = &mut entry.connection else { return };
+        connection.shrink_buffers();
+        self.admission.update_usage(&mut entry.used_bytes, connection.get_used_bytes());
+        if let Some(reason) = connection.find_timeout(&self.shared, now) {
+            return self.evict_connection(index, reason);
+        }
+        let (timeout, mut stall_timeout) =
+            (self.shared.options.client.get_timeout(), self.shared.options.client_timeout);
+        if self.cancellation_deadline.is_some() {
+            stall_timeout = stall_timeout.min(MAX_SHUTDOWN_STALL_DURATION);
+        }
+        match connection.check_delivery(stall_timeout, now) {
+            Ok(false) => {}
+            Ok(true) => return self.close_connection(index),
+            Err(_) => {
+                return self.evict_connection(index, "the client does not read its last replies");
+            }
+        }
+        let cancelled_length = if self.cancellation_deadline.is_some_and(|it| it <= now) {
+            Some(usize::MAX)
+        } else {
+            // The client may be connected after all, and its later commands then run.
+            (connection.has_abandoned_range_delete(timeout, self.observed_at, now))
+                .then(|| connection.count_input_bytes())
+        };
+        self.range_deadlines.record_proof(index, connection.liveness.get_connected_at());
+        let is_waiting = entry.waiting_lane.is_some()
+            || (connection.is_backlogged() && entry.running.is_empty());
+        // Other connections may have freed the memory that a stalled one lacks.
+        if cancelled_length.is_some()
+            || connection.is_stalled()
+            || (is_waiting && now - connection.get_timeout_start(now) >= timeout)
+        {
+            entry.enqueue(index, &mut self.run_queue);
+        }
+        self.has_cancellation |= cancelled_length.is_some_and(|it| entry.cancel_commands(it));
+    }
+
+    /// Closes stalled connections, largest first, until memory is no longer scarce.
+    fn evict_stalled_connections(&mut self, now: Instant) {
+        let is_stalled =
+            |connection: &Connection| connection.get_stall_duration(now) >= MAX_STALL_DURATION;
+        let mut stalled: Vec<_> = (self.entries.iter())
+            .filter(|(_, entry)| entry.connection.as_ref().is_some_and(is_stalled))
+            .map(|(index, entry)| (entry.used_bytes, index))
+            .collect();
+        stalled.sort_unstable();
+        while self.admission.is_memory_scarce()
+            && let Some((_, index)) = stalled.pop()
+        {
+            self.evict_connection(index, "the client has stalled, and others wait for its memory");
+        }
+    }
+
+    fn evict_connection(&mut self, index: usize, reason: &'static str) {
+        if let Some(connection) = &self.entries[index].connection {
+            tracing::warn!(peer = %connection.socket.get_peer_address(), reason, "closed a connection");
+        }
+        self.counters.eviction_count += 1;
+        self.close_connection(index);
+    }
+}

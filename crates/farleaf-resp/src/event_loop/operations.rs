@@ -1,0 +1,135 @@
+//! The operations of the connections in the worker: their submission and their completion.
+
+use std::iter;
+use std::time::Instant;
+
+use farleaf::{Cause, Completion, Request, Worker};
+
+use super::EventLoop;
+use crate::admission::{LANES, Lane, RunningOperations};
+use crate::range_deadlines::RangeDeadlines;
+use crate::scheduler::{OperationKind, Sequence, Submission, Submitter, is_timeout};
+
+const COMPLETIONS_PER_GROUP: usize = 32;
+
+fn encode_tag(index: usize, lane: Lane, sequence: Sequence) -> u64 {
+    ((index as u64) << 2 | lane as u64) << Sequence::BITS | u64::from(sequence)
+}
+
+pub(super) fn decode_tag(tag: u64) -> (usize, Lane, Sequence) {
+    let lane = LANES[(tag >> Sequence::BITS & 3) as usize];
+    ((tag >> Sequence::BITS >> 2) as usize, lane, tag as Sequence)
+}
+
+/// Returns the submitter for the connection at `index`, whose client was connected at `connected_at`.
+/// It counts each operation in both of `totals`.
+#[inline]
+pub(super) fn create_submitter(
+    worker: &mut Worker,
+    range_deadlines: &RangeDeadlines,
+    mut totals: [&mut RunningOperations; 2],
+    index: usize,
+    connected_at: Instant,
+    now: Instant,
+) -> Submitter<impl FnMut(Submission, Request)> {
+    let submit = move |Submission { sequence, started_at, reserved_bytes }, request| {
+        let is_read = matches!(request, Request::Get(_) | Request::Scan { .. });
+        let lane = match request.is_delete() {
+            true => Lane::Delete,
+            false if is_read => Lane::Read,
+            false => Lane::Write,
+        };
+        totals.iter_mut().for_each(|total| total.add_operation(lane, reserved_bytes));
+        let tag = encode_tag(index, lane, sequence);
+        let started_at = if is_read { started_at } else { started_at.min(connected_at) };
+        if matches!(request, Request::DeleteRange(_)) {
+            range_deadlines.add_request(index, tag, connected_at);
+        }
+        worker.submit_backdated(tag, request, started_at);
+    };
+    Submitter { now, combining_bytes: 0, submit }
+}
+
+impl EventLoop {
+    /// Handles all completions, in groups whose cache misses overlap.
+    pub(super) fn handle_completions(&mut self, now: Instant) {
+        let mut group = std::mem::take(&mut self.completions);
+        loop {
+            group
+                .extend(iter::from_fn(|| self.worker.pop_completion()).take(COMPLETIONS_PER_GROUP));
+            if group.is_empty() {
+                self.completions = group;
+                return;
+            }
+            for (index, _, sequence) in group.iter().map(|completion| decode_tag(completion.tag)) {
+                if let Some(connection) = &self.entries[index].connection {
+                    connection.pipeline.scheduler.prefetch_operation(sequence);
+                }
+            }
+            group.drain(..).for_each(|completion| self.handle_completion(completion, now));
+        }
+    }
+
+    #[inline]
+    fn handle_completion(&mut self, completion: Completion, now: Instant) {
+        let (index, lane, sequence) = decode_tag(completion.tag);
+        let entry = &mut self.entries[index];
+        let reserved_bytes = match &entry.connection {
+            Some(connection) => connection.pipeline.scheduler.get_reservation(sequence),
+            None => {
+                entry.running.reserved_bytes[lane as usize] / entry.running.counts[lane as usize]
+            }
+        };
+        entry.running.remove_operation(lane, reserved_bytes);
+        self.admission.running.remove_operation(lane, reserved_bytes);
+        let Some(connection) = &mut entry.connection else { return self.close_connection(index) };
+        let (kind, received_at, submitted_at) =
+            connection.pipeline.scheduler.describe_operation(sequence);
+        if kind == OperationKind::DeleteRange {
+            self.range_deadlines.remove_request(index, completion.tag);
+        }
+        self.counters.record_completion(kind, &completion, now - received_at);
+        // In overload the wait for a predecessor counts, or replies would come after clients have resent.
+        let is_wait_counted = kind != OperationKind::DeleteRange
+            && (self.admission.has_waiters() || is_timeout(&completion.result));
+        connection.timer.advance_start(if is_wait_counted {
+            submitted_at
+        } else {
+            self.observed_at
+        });
+        if is_timeout(&completion.result) {
+            // The last lookups of an `MGET` get only the rest of its timeout, and show no overload.
+            self.has_timeout[lane as usize] |= !connection.pipeline.is_oldest_multi_key_read()
+                || now - submitted_at >= self.shared.options.client.get_timeout() / 2;
+            if connection.is_backlogged() && !connection.pipeline.has_expired_input() {
+                connection.expire_input(Cause::Timeout);
+            }
+        }
+        // A failure leaves the older proof, and recurs in the turn.
+        _ = connection.liveness.update_proof(&connection.socket, self.observed_at, now);
+        let connected_at = connection.liveness.get_connected_at();
+        let (pipeline, free_bytes) = (&mut connection.pipeline, self.admission.get_shared_bytes());
+        let buffer_bytes = entry.used_bytes - pipeline.scheduler.get_reserved_bytes();
+        let combining_bytes = free_bytes / 2;
+        let totals = [&mut entry.running, &mut self.admission.running];
+        pipeline.finish_operation(
+            sequence,
+            completion.result,
+            free_bytes,
+            &mut Submitter {
+                combining_bytes,
+                ..create_submitter(
+                    &mut self.worker,
+                    &self.range_deadlines,
+                    totals,
+                    index,
+                    connected_at,
+                    now,
+                )
+            },
+        );
+        let used_bytes = buffer_bytes + pipeline.scheduler.get_reserved_bytes();
+        self.admission.update_usage(&mut entry.used_bytes, used_bytes);
+        entry.enqueue(index, &mut self.run_queue);
+    }
+}
