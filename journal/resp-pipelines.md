@@ -162,3 +162,23 @@ In those runs RESP completed 57 to 71% of the library's rate. A reply already co
 - A comparison with Valkey 9.1 on 4,000 random commands showed that it refuses a repeated `IFEQ`, and
   redis-py showed that `AUTH default ...` must succeed on a server without a password.
 - `prometheus-client` 0.26 writes `+Inf` for `f64::INFINITY` only, not for `f64::MAX`.
+
+## Unpipelined clients
+
+With `valkey-benchmark -c 50` and one server thread, `GET` costs 14.5 µs of CPU time against Valkey's 10.3. Both spend about 7.5 µs in the kernel for the client's socket. Farleaf adds 1.5 µs there for about a
+quarter of a frame per command, and 3 µs in user space, mostly in the engine, whose lookups of decimal keys left the short path. One thread can therefore reach
+about 70% of Valkey's rate, and 90% needs cheaper lookups or a second thread. These are three runs each, with four memory servers on one core, on a host with a load average near 70:
+
+| Variant | `GET`s per second, thousands | Verdict |
+| --- | --- | --- |
+| Valkey without a replica | 65, 70, 73 | |
+| Unchanged | 35, 37, 42, and later 45, 46, 47 | |
+| Poll after every 8 connections, so that frames overlap with replies | 24, 30, 33 | Worse, with 3 µs more in the kernel |
+| Serve the connections with new input before those with replies | 46, 46, 46, in the later series | No gain |
+| No pace | 39, 40, 43 | No gain |
+| A pace of 6 µs per operation instead of 2.5 | 44, 48, 49, and later 49, 49, 51 | Not kept: it was not tested on other workloads |
+| A pace of 10 µs | 33, 43, 46, in the later series | No gain |
+
+We had guessed that the requests move in one convoy, and that shorter turns would overlap its stages. Fewer and larger frames helped instead.
+
+In the parcel mix this crate has 18% of a server thread's samples, and its largest function 4%. A yield to a client on the same core every 100 µs could not be told from the noise on that host.
