@@ -25,11 +25,12 @@ use futures::future::select;
 use crate::admission::{Admission, MIN_CONTENDING_WORKERS};
 use crate::context::{Context, WorkerState, deref_to_context};
 use crate::delegation::{Balancer, Delegator, HolderMonitor, PauseReporter, Responder};
+use crate::format::node::ROOT;
 use crate::locks::{LockTable, LockWaiter};
 use crate::maintenance::{Compactor, RangeDeleter, TreeRepairer, load_entries, relocate_leaves};
 use crate::pending::RequestId;
 use crate::read::Reader;
-use crate::request::Request;
+use crate::request::{Error, Request};
 use crate::routes::Routes;
 use crate::routes::preload::preload_cache;
 use crate::structure::Structure;
@@ -164,9 +165,25 @@ impl Layers {
     pub(crate) fn start_requests(&self, ids: &[RequestId]) {
         let pending = &self.worker.pending;
         pending.prefetch_requests(ids);
-        ids.iter().filter(|&&id| pending.mark_running(id)).for_each(|&id| self.start_request(id));
+        for &id in ids.iter().filter(|&&id| pending.mark_running(id)) {
+            match pending.find_refusal(id) {
+                None => self.start_request(id),
+                Some(error) => self.refuse_request(id, error),
+            }
+        }
         self.reader.route_reads();
         self.writer.start_block_writes();
+    }
+
+    /// Fails a request with `error` once an empty read has proved that the epoch is still current. A later
+    /// epoch may have ended the restore or the loss, and the request then runs in the next session.
+    #[cold]
+    fn refuse_request(&self, id: RequestId, error: Error) {
+        let (read, worker) = (self.session.read(ROOT.node, 0, 0), self.worker.clone());
+        self.spawner.spawn(async move {
+            read.wait().await;
+            worker.pending.complete(id, Err(error), Some(1));
+        });
     }
 
     #[inline]

@@ -193,7 +193,7 @@ impl PendingTable {
         (state.lost_ranges, state.awaits_restore) = (lost_ranges, awaits_restore);
     }
 
-    /// Returns whether [`PendingTable::mark_running`] may refuse requests. Every lookup must then pass it.
+    /// Returns whether [`PendingTable::find_refusal`] may refuse requests. Every lookup must then pass it.
     pub(crate) fn has_refusals(&self) -> bool {
         let state = self.state.borrow();
         state.awaits_restore || state.lost_ranges.is_some()
@@ -293,21 +293,21 @@ impl PendingTable {
         ids.iter().for_each(|id| state.requests.prefetch_slot(id.index));
     }
 
-    /// Hands a request to the current session. Returns `false` if it is no longer pending, or its
-    /// keys are lost or await a restore.
+    /// Returns why the current session refuses a pending request: its keys are lost or await a restore.
+    #[inline]
+    pub(crate) fn find_refusal(&self, id: RequestId) -> Option<Error> {
+        let state = self.state.borrow();
+        if state.awaits_restore {
+            return Some(Error::NotApplied(Cause::Restoring));
+        }
+        let is_lost = state.lost_ranges.as_ref()?.refuses_request(&state.find(id)?.request);
+        is_lost.then_some(Error::DataLost)
+    }
+
+    /// Hands a request to the current session. Returns `false` if it is no longer pending.
     #[inline]
     pub(crate) fn mark_running(&self, id: RequestId) -> bool {
-        if self.state.borrow().awaits_restore {
-            self.fail(id, Cause::Restoring);
-            return false;
-        }
         let state = &mut *self.state.borrow_mut();
-        if let Some(lost_ranges) = &state.lost_ranges
-            && state.find(id).is_some_and(|pending| lost_ranges.refuses_request(&pending.request))
-        {
-            state.results.push((id, Err(Error::DataLost), Some(0)));
-            return false;
-        }
         let Some(pending) = state.find_mut(id) else { return false };
         let weight = match pending.request {
             Request::Scan { limit, .. } => {

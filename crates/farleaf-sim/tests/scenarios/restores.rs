@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use farleaf_pool::cluster::{RestorePhase, RestoreState, swap_restore_state};
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, Crash, DiskOptions, HostId, RequiredEvent};
-use farleaf_tree::{Cause, Error, read_pool_history};
+use farleaf_sim::{Cluster, Crash, Cut, Direction, DiskOptions, HostId, RequiredEvent};
+use farleaf_tree::{Cause, Error, Response, read_pool_history};
 
 use crate::support::*;
 
@@ -84,4 +84,31 @@ fn only_the_owner_of_a_restore_uses_the_pool_whichever_step_is_interrupted() {
         event.observe_network(&cluster.network);
         assert_eq!(cluster.finish().entries, ENTRY_COUNT);
     }
+}
+
+#[test]
+fn a_worker_that_has_missed_the_end_of_a_restore_refuses_no_later_request() {
+    let mut cluster = Cluster::new(1, create_options(Some(8), 16));
+    let client = cluster.connect_worker();
+    let swap_state = |cluster: &mut Cluster, expected, new| {
+        let addresses = cluster.engine_options.memory_servers.clone();
+        assert!(cluster.run_task(async move |fabric| {
+            let pool_id = read_pool_history(&fabric, &addresses).await.unwrap().pool_id;
+            swap_restore_state(&fabric, &addresses, pool_id, expected, new).await.unwrap()
+        }));
+    };
+    swap_state(&mut cluster, RestoreState::default(), create_loading_state(1));
+    assert_excluded(&mut cluster, client);
+    // With this clock, the worker does not notice the cut.
+    cluster.network.set_host_clock_speed(client, 1);
+    let cut = Cut { host: Some(client), server: None, direction: Some(Direction::Replies) };
+    cluster.network.add_cut(cut);
+    swap_state(&mut cluster, create_loading_state(1), create_finished_state(1));
+
+    let tag = cluster.submit(client, create_get(&create_key(0)));
+    cluster.run_for(Duration::from_millis(1));
+    cluster.network.heal_cut(cut);
+    cluster.network.set_host_clock_speed(client, 100);
+    assert_eq!(cluster.wait_for_completion(tag).result, Ok(Response::Value(None)));
+    cluster.finish();
 }
