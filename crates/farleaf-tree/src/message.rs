@@ -11,7 +11,7 @@ use farleaf_pool::layout::Pointer;
 use crate::format::varint::{push_string, push_varint, take_string, take_varint};
 use crate::key::copy_bytes;
 use crate::operation::{Action, OperationResult, Redirect};
-use crate::request::{Condition, MAX_KEY_BYTES, MAX_VALUE_BYTES, Span, Write};
+use crate::request::{Bytes, Condition, MAX_KEY_BYTES, MAX_VALUE_BYTES, Span, Write};
 
 /// No message is longer, so more bytes than this that do not decode are invalid.
 pub(crate) const MAX_MESSAGE_BYTES: usize = 2 * MAX_VALUE_BYTES + MAX_KEY_BYTES + 64;
@@ -28,6 +28,7 @@ const ECHO: u8 = 3;
 const WITHDRAWAL: u8 = 4;
 const STATUS: u8 = 5;
 const READ_VALUE: u8 = 6;
+const RANGE_QUERY: u8 = 7;
 
 /// The kinds of an answer. The four before these are the flags of a write.
 const BLOCK: u8 = 4;
@@ -35,6 +36,7 @@ const NO_WRITABLE_NODE: u8 = 5;
 const DECLINED: u8 = 6;
 const TICK: u8 = 7;
 const PEAK_DELAY: u8 = TICK | 1 << 5;
+const RANGE: u8 = TICK | 2 << 5;
 const NAMES_HOLDER: u8 = 8;
 const NODES_CLAIMED: u8 = 8;
 /// The top bits of the tag of an answer hold its step, or this if a varint does.
@@ -66,6 +68,8 @@ pub(crate) enum RequestMessage {
     /// The requests before this sequence number may no longer be pending.
     Withdrawal(u64),
     Status(WorkerStatus),
+    /// Asks for the hot range that contains this key.
+    RangeQuery(Bytes),
 }
 
 /// A message from a holder.
@@ -82,6 +86,8 @@ pub(crate) enum AnswerMessage {
     },
     /// The peak delay of the holder, in answer to the status of a sender that may be late.
     PeakDelay(Duration),
+    /// The holder has the leaves of this span. It answers a [`RequestMessage::RangeQuery`].
+    Range(Box<Span>),
 }
 
 #[inline]
@@ -133,6 +139,18 @@ fn take_word(stream: &mut &[u8]) -> Option<u64> {
     Some(u64::from_le_bytes(*stream.split_off(..8)?.first_chunk()?))
 }
 
+fn push_span(stream: &mut Vec<u8>, Span { low, high }: &Span) {
+    [low, high].into_iter().for_each(|fence| push_string(stream, fence));
+}
+
+fn take_span(stream: &mut &[u8]) -> Option<Span> {
+    Some(Span { low: copy_bytes(take_string(stream)?), high: copy_bytes(take_string(stream)?) })
+}
+
+fn is_valid_span(Span { low, high }: &Span) -> bool {
+    low.len().max(high.len()) <= MAX_FENCE_BYTES
+}
+
 impl RequestMessage {
     /// Returns whether the fields of a decoded message are within their limits.
     #[inline]
@@ -149,7 +167,8 @@ impl RequestMessage {
             }
             Self::Operation {
                 action: Action::Read { key, .. } | Action::ReadValue(key), ..
-            } => key.len() <= MAX_FENCE_BYTES,
+            }
+            | Self::RangeQuery(key) => key.len() <= MAX_FENCE_BYTES,
             Self::Release(_) | Self::Echo(_) | Self::Withdrawal(_) | Self::Status(_) => true,
         }
     }
@@ -162,6 +181,10 @@ impl RequestMessage {
             Self::Release(pointer) => {
                 stream.push(RELEASE);
                 stream.extend(pointer.to_word().to_le_bytes());
+            }
+            Self::RangeQuery(ref key) => {
+                stream.push(RANGE_QUERY);
+                push_string(stream, key);
             }
             Self::Echo(step) => push_numbers(stream, ECHO, &[step]),
             Self::Withdrawal(sequence) => push_numbers(stream, WITHDRAWAL, &[sequence]),
@@ -208,6 +231,7 @@ impl RequestMessage {
                 is_redirected: true,
             },
             RELEASE => Self::Release(Pointer::from_word(take_word(stream)?)),
+            RANGE_QUERY => Self::RangeQuery(copy_bytes(take_string(stream)?)),
             ECHO => Self::Echo(take_number(stream)?),
             WITHDRAWAL => Self::Withdrawal(take_number(stream)?),
             _ => Self::Status(WorkerStatus {
@@ -227,12 +251,11 @@ impl AnswerMessage {
         match self {
             Self::Tick { lateness_ms, .. } => *lateness_ms <= MAX_LATENESS_MS,
             Self::Result { result: OperationResult::Declined(redirect), .. } => match redirect {
-                Redirect::Successor(successor) => {
-                    successor.1.low.len().max(successor.1.high.len()) <= MAX_FENCE_BYTES
-                }
+                Redirect::Successor(successor) => is_valid_span(&successor.1),
                 Redirect::LockBelow(key) => key.len() <= MAX_FENCE_BYTES,
                 Redirect::Lock | Redirect::Retry => true,
             },
+            Self::Range(span) => is_valid_span(span),
             Self::Result { .. } | Self::PeakDelay(_) => true,
         }
     }
@@ -241,6 +264,10 @@ impl AnswerMessage {
     pub(crate) fn encode(&self, stream: &mut Vec<u8>) {
         let (step, result) = match *self {
             Self::Result { sequence_step, ref result } => (sequence_step, result),
+            Self::Range(ref span) => {
+                stream.push(RANGE);
+                return push_span(stream, span);
+            }
             Self::PeakDelay(delay) => {
                 return push_numbers(stream, PEAK_DELAY, &[delay.as_micros() as u64]);
             }
@@ -265,9 +292,9 @@ impl AnswerMessage {
             OperationResult::Declined(Redirect::LockBelow(key)) => (DECLINED, Some(&key[..])),
             OperationResult::Declined(Redirect::Retry) => (DECLINED | NAMES_HOLDER, None),
             OperationResult::Declined(Redirect::Successor(successor)) => {
-                let (lease, Span { low, high }) = &**successor;
+                let (lease, span) = &**successor;
                 successor_bytes.extend(lease.0.to_le_bytes());
-                [low, high].into_iter().for_each(|fence| push_string(&mut successor_bytes, fence));
+                push_span(&mut successor_bytes, span);
                 (DECLINED | NAMES_HOLDER, Some(&successor_bytes[..]))
             }
         };
@@ -287,6 +314,9 @@ impl AnswerMessage {
         let tag = *stream.split_off_first()?;
         let has_bit = |bit: u8| tag >> bit & 1 == 1;
         if tag & KIND_MASK == TICK {
+            if tag == RANGE {
+                return Some(Self::Range(Box::new(take_span(stream)?)));
+            }
             if tag == PEAK_DELAY {
                 return Some(Self::PeakDelay(Duration::from_micros(take_number(stream)?)));
             }
@@ -306,8 +336,7 @@ impl AnswerMessage {
             DECLINED => OperationResult::Declined(match payload {
                 Some(mut bytes) if tag & NAMES_HOLDER != 0 => {
                     let lease = LeaseId(take_word(&mut bytes)?);
-                    let [low, high] = [(); 2].map(|()| take_string(&mut bytes).map(copy_bytes));
-                    Redirect::Successor(Box::new((lease, Span { low: low?, high: high? })))
+                    Redirect::Successor(Box::new((lease, take_span(&mut bytes)?)))
                 }
                 None if tag & NAMES_HOLDER != 0 => Redirect::Retry,
                 Some(key) => Redirect::LockBelow(copy_bytes(key)),

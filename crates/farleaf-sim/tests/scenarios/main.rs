@@ -40,6 +40,7 @@ mod parcel_costs;
 mod polling;
 mod quick_restarts;
 mod range_deletes;
+mod range_hints;
 mod rare_branches;
 mod raw_peer;
 mod regressions;

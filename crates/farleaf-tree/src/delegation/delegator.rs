@@ -118,11 +118,21 @@ impl Delegator {
         self.hints.borrow_mut().is_handed_off(probe, self.fabric.get_time())
     }
 
-    /// Remembers that `holder` has the leaf of `span`, and probably the keys down to `probe`.
+    /// Remembers that `holder` has the leaf of `span`, and probably the keys down to `probe`. Asks it for the rest
+    /// of its hot range, so that a sender that is behind the tail needs no attempt on each leaf. An operation for
+    /// `holder` must follow.
     pub(crate) fn add_hint(&self, holder: LeaseId, span: &Span, probe: Probe<'_>) {
+        let (mut hints, now) = (self.hints.borrow_mut(), self.fabric.get_time());
+        if hints.find_holder(probe, now).is_some_and(|known| known.holder == holder) {
+            return;
+        }
         let low = Bytes::from_slice(if probe.is_before(&span.low) { probe.key } else { &span.low });
         let span = Span { low, high: span.high.clone() };
-        self.hints.borrow_mut().add_hint(&span, holder, self.fabric.get_time(), Timestamp(0));
+        hints.add_hint(&span, holder, now, Timestamp(0));
+        if !self.peers.borrow().get(&holder).is_some_and(|peer| peer.is_stalled(&self.session)) {
+            let query = RequestMessage::RangeQuery(span.low);
+            self.outbox.send_request(holder, 0, |stream| query.encode(stream));
+        }
     }
 
     /// Has the next request to each holder repeat the status, which the holder answers with its peak delay.
@@ -234,6 +244,10 @@ impl Delegator {
                     self.lockstep.record_lateness(lateness_ms);
                     peer.unechoed_count = peer.unechoed_count.saturating_add(step);
                     is_echo_requested |= needs_echo;
+                }
+                Some(AnswerMessage::Range(span)) => {
+                    self.fabric.count_event("range_learned");
+                    self.hints.borrow_mut().add_range(&span, holder, self.fabric.get_time());
                 }
                 Some(AnswerMessage::PeakDelay(delay)) => {
                     peer.peak_delay = (delay, self.fabric.get_time());

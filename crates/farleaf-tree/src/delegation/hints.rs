@@ -45,6 +45,17 @@ impl Hints {
         );
     }
 
+    /// As [`Hints::add_hint`], for a whole hot range. It replaces the hints for its leaves, each of which would
+    /// hide it from the keys left of that leaf.
+    pub(super) fn add_range(&mut self, span: &Span, holder: LeaseId, now: Timestamp) {
+        while let Some(cursor) = self.0.seek(Probe::at(&span.low))
+            && !Probe::below(&self.0.get(cursor).span.high).is_after(&span.high)
+        {
+            self.0.remove(cursor);
+        }
+        self.add_hint(span, holder, now, Timestamp(0));
+    }
+
     /// As [`Hints::add_hint`], for a range that this worker hands off.
     pub(super) fn add_handoff(
         &mut self,

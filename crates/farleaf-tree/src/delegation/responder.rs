@@ -13,12 +13,14 @@ use super::slowness::MIN_SLOW_DELAY;
 use crate::context::{Context, deref_to_context};
 use crate::message::{AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus};
 use crate::operation::{Operation, OperationResult, Origin, Redirect, RemoteOrigin, Sender};
+use crate::request::{Bytes, Span};
 use crate::write_order::WriteOrder;
 
 /// What another worker has asked for.
 pub(crate) enum RemoteRequest {
     Operation(Operation),
     Release(Pointer),
+    RangeQuery(Rc<Sender>, Bytes),
 }
 
 struct Client {
@@ -93,6 +95,9 @@ impl Responder {
                     )));
                 }
                 RequestMessage::Release(pointer) => handle(RemoteRequest::Release(pointer)),
+                RequestMessage::RangeQuery(key) => {
+                    handle(RemoteRequest::RangeQuery(client.sender.clone(), key))
+                }
                 RequestMessage::Echo(step) => {
                     client.sender.echo.update(|echo| echo.saturating_add(step))
                 }
@@ -108,7 +113,8 @@ impl Responder {
                     if status.peak_delay
                         > MIN_SLOW_DELAY.max(2 * self.worker.peak_delay.get_delay())
                     {
-                        self.report_peak_delay(&client.sender);
+                        let delay = self.worker.peak_delay.get_delay();
+                        self.send_notice(&client.sender, AnswerMessage::PeakDelay(delay));
                     }
                 }
             }
@@ -194,15 +200,20 @@ impl Responder {
         self.deliver_result(operation.origin, OperationResult::Declined(redirect));
     }
 
-    /// Lets `sender` find that it is late before it has locked a leaf.
+    /// Sends a `message` that answers no operation.
     #[cold]
-    fn report_peak_delay(&self, sender: &Sender) {
+    fn send_notice(&self, sender: &Sender, message: AnswerMessage) {
         self.send_answer(sender, |stream| {
             if stream.is_empty() {
                 self.encode_tick(sender, stream, false);
             }
-            AnswerMessage::PeakDelay(self.worker.peak_delay.get_delay()).encode(stream);
+            message.encode(stream);
         });
+    }
+
+    /// Tells `sender` that this worker has the leaves of `span`.
+    pub(crate) fn announce_range(&self, sender: &Sender, span: Span) {
+        self.send_notice(sender, AnswerMessage::Range(Box::new(span)));
     }
 
     /// Has `sender` echo a tick that is later than `stamp`, unless it has been asked to.

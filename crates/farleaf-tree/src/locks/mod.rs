@@ -116,6 +116,11 @@ impl LockTable {
         states.entry(pointer).or_insert_with(|| Rc::new(NodeLockState::new(pointer))).clone()
     }
 
+    /// Returns the state of `pointer`, if it is locked, reserved or latched.
+    pub(crate) fn find_state(&self, pointer: Pointer) -> Option<Rc<NodeLockState>> {
+        self.states.borrow().get(&pointer).cloned()
+    }
+
     /// Returns the states of the locked leaves.
     pub(crate) fn list_held_leaves(&self) -> Vec<Rc<NodeLockState>> {
         self.states.borrow().values().filter(|state| state.is_held_leaf()).cloned().collect()

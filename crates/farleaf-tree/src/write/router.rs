@@ -15,7 +15,7 @@ use crate::context::{Context, deref_to_context};
 use crate::delegation::{Delegator, ParkedWrites, Responder};
 use crate::key::Probe;
 use crate::locks::{LockTable, NodeLockState};
-use crate::operation::{Operation, Redirect};
+use crate::operation::{Operation, Redirect, Sender};
 use crate::pending::RequestId;
 use crate::request::Span;
 use crate::structure::Structure;
@@ -183,6 +183,23 @@ impl Writer {
         };
         self.responder.decline_operation(operation, redirect);
         None
+    }
+
+    /// Tells `sender` the span from the leaf of `key` to the tail that it was split off, if this worker has both
+    /// and serves other workers on them.
+    #[cold]
+    pub(super) fn answer_range_query(&self, sender: &Sender, key: &[u8]) {
+        let find_span = || {
+            let leaf = self.locks.find_held_leaf(Probe::at(key)).filter(|it| !it.is_tail())?;
+            let range = leaf.hot_range.borrow().clone()?;
+            let [_, remote_count] = range.operation_counts.get();
+            let tail = self.locks.find_state(range.tail).filter(|_| remote_count > 0)?;
+            let high = tail.get_span().filter(|_| tail.get_successor().is_none())?.high;
+            Some(Span { low: leaf.get_span()?.low, high })
+        };
+        if let Some(span) = find_span().filter(|span| !Probe::at(key).is_after(&span.high)) {
+            self.responder.announce_range(sender, span);
+        }
     }
 
     /// Returns the state and the cached range of the leaf of `probe`, if a block write may be using it.

@@ -51,6 +51,7 @@ impl Writer {
                     self.route_group(&mut arrivals);
                     self.locks.request_release(pointer);
                 }
+                RemoteRequest::RangeQuery(sender, key) => self.answer_range_query(&sender, &key),
             }
         };
         let consume = |slot, lease, bytes: &[u8]| {
