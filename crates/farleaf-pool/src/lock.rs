@@ -214,6 +214,32 @@ impl Session {
         }
     }
 
+    /// Unlocks `node` if the fenced lease `holder` has no unfinished commit to it, and returns whether it is unlocked.
+    ///
+    /// A [mark](crate::commit_marks) precedes each commit on the backup, and stays until the primary has that commit.
+    /// So the replicas of a linked node without one are equal. A lock word never returns to a fenced lease, so the
+    /// swap proves that nobody else has written the node since the read of the mark.
+    pub(crate) async fn free_idle_lock(&self, node: NodeId, holder: LeaseId) -> bool {
+        if !self.has_node(node) || !self.supervisor.is_writable(node) {
+            return false;
+        }
+        let backup = self.get_shard(node).backup;
+        let address = self.lease.configuration.geometry.locate_lock(backup.extent, node);
+        let mark = self.get_link(backup).read(address, 8);
+        let word = wait_for_reply(self.read_lock_word(node)).await.get_word(0);
+        if word & !CACHED_BIT != holder.0 {
+            return word == 0;
+        }
+        let is_idle = wait_for_reply(mark).await.get_word(0) == 0
+            || self.fabric.has_bug(SeededBug("steal-without-rollback"));
+        let is_freed =
+            is_idle && wait_for_reply(self.swap_lock_word(node, word, 0)).await.get_word(0) == word;
+        if is_freed {
+            self.fabric.count_event("lock_rolled_back");
+        }
+        is_freed
+    }
+
     /// Returns whether a recovery would take `node` from a former backup until the copy of its group is complete.
     pub(crate) fn needs_copy_before_rollback(&self, node: NodeId) -> bool {
         let configuration = &self.lease.configuration;

@@ -33,6 +33,8 @@ pub(crate) const RELEASE_DELAY: Duration = Duration::from_secs(3);
 const FIRST_LIST_READ_WORDS: usize = 128;
 /// Large lock lists allow more.
 const MIN_ROLLBACK_CONCURRENCY: usize = 256;
+/// The locks without a commit are freed this many at a time. Each takes about 100 bytes.
+const UNLOCK_CONCURRENCY: usize = 16_384;
 /// Bound on the nodes of one lease that are repaired at a time. Each repair takes locks.
 const REPAIR_CONCURRENCY: usize = 64;
 /// A search of all allocation tables settles the claims of this many at a time.
@@ -193,8 +195,8 @@ impl Session {
         let _suspension = self.fabric.suspend_pace();
         if !self.check_stage(id, RecoveryStage::RolledBack).await {
             let (slots, records) = self.read_lock_lists(id).await;
+            let mut nodes = self.free_idle_locks(list_locked_nodes(&records).collect(), id).await;
             // Nodes that wait for a copy would otherwise use up the concurrency limit.
-            let mut nodes = Vec::from_iter(list_locked_nodes(&records));
             nodes.sort_by_cached_key(|&node| self.needs_copy_before_rollback(node));
             let concurrency = MIN_ROLLBACK_CONCURRENCY.max(self.get_lock_budget() / 4);
             stream::iter(nodes)
@@ -208,6 +210,19 @@ impl Session {
                 "rolled back an ended lease"
             );
         }
+    }
+
+    /// Frees the locks of the fenced lease `id` among `nodes` that need no rollback, and returns the other nodes.
+    async fn free_idle_locks(&self, nodes: Vec<NodeId>, id: LeaseId) -> Vec<NodeId> {
+        // A lease of another worker from an earlier epoch may be one of release 0.5.0, which wrote no marks.
+        if self.directory.get_epoch(id) != Some(self.lease.configuration.epoch)
+            && !self.supervisor.is_previous_lease(id)
+        {
+            return nodes;
+        }
+        let free = async |node| (!self.free_idle_lock(node, id).await).then_some(node);
+        let results = stream::iter(nodes).map(free).buffered(UNLOCK_CONCURRENCY);
+        results.filter_map(std::future::ready).collect().await
     }
 
     /// Rolls back and releases the ended lease `id`, and leaves its claims, splits and merges to the sweep.

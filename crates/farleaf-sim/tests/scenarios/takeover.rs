@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farleaf_sim::requests::{create_get, create_put};
-use farleaf_sim::{Cluster, HostId, RequiredEvent};
+use farleaf_sim::{Cluster, Crash, HostId, RequiredEvent};
 use fastrand::Rng;
 
 use crate::support::{SCATTERED_LEAVES, create_options, create_value};
@@ -81,5 +81,37 @@ fn a_read_that_has_stopped_waiting_for_its_holder_is_not_retried() {
     RequiredEvent::new("abandoned_read_dropped").observe_network(&cluster.network);
     assert_eq!(cluster.network.get_event_count("abandoned_read_dropped"), timeout_count);
     cluster.network.set_host_paused(holder, false);
+    cluster.finish();
+}
+
+#[test]
+fn the_idle_locks_of_a_crashed_holder_are_freed_without_copies_of_their_nodes() {
+    let mut cluster = Cluster::new(1, create_options(Some(4), 32));
+    let workers = cluster.connect_workers(3);
+    for time in 0..400_u64 {
+        for (index, &worker) in (0..).zip(&workers) {
+            let key = [&time.to_be_bytes()[..], &[index]].concat();
+            cluster.submit(worker, create_put(&key, b""));
+        }
+        cluster.run_for(STEP);
+    }
+    cluster.wait_until(|cluster| cluster.get_pending_count(None) == 0);
+    let holder = cluster.find_busiest_holder();
+    let lease = cluster.get_lease(holder).unwrap();
+    let count_locks = |cluster: &Cluster| {
+        cluster.network.list_lock_words().iter().filter(|it| it.holder == lease).count() as u64
+    };
+    let count_bytes = |cluster: &Cluster| -> u64 {
+        let others = workers.iter().filter(|&&worker| worker != holder);
+        others.map(|&it| cluster.network.get_fabric(it).get_traffic().sent_bytes).sum()
+    };
+    let (lock_count, initial_bytes) = (count_locks(&cluster), count_bytes(&cluster));
+    assert!(lock_count > 100, "lock_count is {lock_count}");
+
+    cluster.kill_host(holder, Crash::Immediate);
+    cluster.wait_until(|cluster| count_locks(cluster) == 0);
+
+    let bytes_per_lock = (count_bytes(&cluster) - initial_bytes) / lock_count;
+    assert!(bytes_per_lock < 1024, "bytes_per_lock is {bytes_per_lock}");
     cluster.finish();
 }
