@@ -21,4 +21,4 @@ Without the second part, the holder declined the parked write before its echo co
 and in the first 5 s at 200 ms. That is older than the rule. Four seeds at each of six delays from 50 to 200 ms had 156 timeouts without the rule, and 94 with the rule and the fix.
 A longer wait for the echo of every sender that reports a delay removed only a few of those.
 
-**Tests.** `workers_that_have_detected_their_lag_have_no_timeout_on_a_shared_key` covers the fix. `lagging_workers_delete_a_key_that_a_near_one_writes_20_times_per_second` also counts the first seconds, and remains the expected failure.
+**Tests.** `workers_that_have_detected_their_lag_have_no_timeout_on_a_shared_key` covers the fix. `lagging_workers_delete_a_key_that_a_near_one_writes_20_times_per_second` also counts the first seconds. It passes at 40 and 60 ms for its one seed, and longer delays were not measured [again](slow-holders.md).

@@ -1,4 +1,4 @@
-# Open: a writer with 100 to 150 ms of delay on one link causes timeouts of a near one
+# Bug: a writer with 100 to 150 ms of delay on one link causes timeouts of a near one
 
 **Found by** the model-run test that showed [block writes over a slow link](bug-block-writes-over-slow-link.md), with a longer delay.
 
@@ -12,6 +12,6 @@ Its other writes then take up to 1.3 s.
 
 **Cause.** Not traced. In two such runs the slow worker committed no block write, found that it was slow, and released the lock on request about 40 times. So it still takes the lock itself.
 
-**Fix.** None was tried.
+**Fix.** A slow worker now has its [proxy](slow-holders.md) lock every leaf.
 
-**Test.** `a_writer_with_100_to_150_ms_of_delay_on_one_link_causes_no_timeout_of_a_near_one` is the expected failure.
+**Test.** `a_writer_with_100_to_150_ms_of_delay_on_one_link_causes_no_timeout_of_a_near_one`

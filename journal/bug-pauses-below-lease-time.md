@@ -10,7 +10,7 @@ and during a pause it cannot act.
 After a timer that is 50 ms late, a worker writes a *pause report* to its scratch slot every 20 ms, until it has run for 0.2 s without a pause. The report counts those steps, and has the age of the oldest lock that it should have released.
 A worker that waits for it reads the report every 50 ms, and counts only those of its own steps that were punctual. It revokes the lease if the holder took fewer than 6 steps during 8 of them, and the lock or an unanswered operation is 1.1 s old.
 The age of a write includes its waits for earlier holders, since the threads of a paused process take turns on a leaf.
-A distant waiter needs longer for the takeover, so it allows as little as 0.7 s (`delegation/pauses.rs`).
+A distant waiter needs longer for the takeover, so it allows as little as 0.7 s (`delegation/revocation.rs`).
 
 A pause of the whole machine, of the holder's home or of the waiter stops the waiter's count, and so does an overload. A holder that waits for a shard copy writes no report.
 

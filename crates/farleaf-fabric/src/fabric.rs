@@ -56,6 +56,7 @@ pub struct Fabric {
     idle_time: Cell<Duration>,
     task_interruption_permille: Cell<u32>,
     pub(crate) time_slice: TimeSlice,
+    read_work_time: RefCell<Box<dyn FnMut() -> Duration>>,
 }
 
 impl Fabric {
@@ -73,6 +74,7 @@ impl Fabric {
             idle_time: Cell::default(),
             task_interruption_permille: Cell::new(0),
             time_slice: TimeSlice::default(),
+            read_work_time: RefCell::new(Box::new(Duration::default)),
         })
     }
 
@@ -175,6 +177,17 @@ impl Fabric {
     /// Returns the longest time by which a timer has fired late since the last call.
     pub fn take_longest_lateness(&self) -> Duration {
         self.shared.clock.longest_lateness.take()
+    }
+
+    /// Returns the processor time that the driver and its tasks have used. It tells a busy worker from a paused
+    /// one, and may take a system call.
+    pub fn get_work_time(&self) -> Duration {
+        self.read_work_time.borrow_mut()()
+    }
+
+    /// For the driver: sets the source of [`Fabric::get_work_time`], which is zero without one.
+    pub fn set_work_clock(&self, read_work_time: impl FnMut() -> Duration + 'static) {
+        *self.read_work_time.borrow_mut() = Box::new(read_work_time);
     }
 
     /// Expedites every frame until the result is dropped. It is for a short chain of steps that all

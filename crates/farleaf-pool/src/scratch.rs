@@ -5,11 +5,11 @@
 //! | Flags | recoverers | How far the recovery of this lease has come |
 //! | Unlisted claims | the owner | Its lease id, while it has claims in tables that its lock lists omit |
 //! | Revocation mark | peers | Nonzero before any of them takes a lock from this lease in its epoch |
-//! | Pause report | the owner | Its progress since a pause, on its home |
 //! | Round trip | the owner | On the first member, if it has written a large value |
 //! | Lock list | the owner | The nodes that it may have locked, and its unfinished work |
 //! | Doorbells | peers | One word per channel and slot: how far that peer has written |
 //! | Consumed offsets | the owner | One word per channel and slot: how far it has read from that peer |
+//! | Progress report | the owner | On its home, in place of its own consumed offset: its delays and pauses |
 //! | Board | every lease | In slot 0 of the first member only: a signal and one word per slot, for hints |
 //! | Rings | the owner | Its outgoing messages |
 
@@ -26,7 +26,6 @@ pub(crate) const PAGE_BYTES: u64 = 256;
 pub(crate) const MAX_PAGES: u64 = 1 << 13;
 const UNLISTED_CLAIMS_OFFSET: u64 = 16;
 const REVOCATION_MARK_OFFSET: u64 = 24;
-const PAUSE_REPORT_OFFSET: u64 = 32;
 const ROUND_TRIP_OFFSET: u64 = 40;
 const LOCK_LIST_OFFSET: u64 = 64;
 const MAX_LOCK_LIST_ENTRIES: u64 = 8192;
@@ -88,8 +87,9 @@ impl ScratchLayout {
         self.locate(slot, UNLISTED_CLAIMS_OFFSET)
     }
 
-    pub(crate) fn locate_pause_report(self, slot: u32) -> Address {
-        self.locate(slot, PAUSE_REPORT_OFFSET)
+    /// A lease has no stream to itself, so that word is free. The redo log does not cover it.
+    pub(crate) fn locate_progress_report(self, slot: u32) -> Address {
+        self.locate_consumed_offset(slot, Channel::Answers, slot)
     }
 
     pub(crate) fn locate_round_trip(self, slot: u32) -> Address {

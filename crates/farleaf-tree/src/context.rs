@@ -9,7 +9,7 @@ use farleaf_pool::Session;
 use farleaf_pool::layout::Pointer;
 
 use crate::cache::Cache;
-use crate::delegation::PeakDelay;
+use crate::delay::DelayHistory;
 use crate::link_queues::LinkQueues;
 use crate::lost_ranges::RecordCache;
 use crate::options::EngineOptions;
@@ -30,7 +30,11 @@ pub(crate) struct WorkerState {
     pub(crate) live_count: Cell<usize>,
     /// The linked nodes whose downlinks were abandoned while a shard had no backup.
     pub(crate) deferred_downlinks: RefCell<BTreeSet<Pointer>>,
-    pub(crate) peak_delay: PeakDelay,
+    pub(crate) delays: DelayHistory,
+    /// The much faster worker that locks leaves for this one.
+    pub(crate) proxy: Cell<Option<LeaseId>>,
+    /// The workers among which it has last searched for one.
+    pub(crate) compared_peers: RefCell<Vec<LeaseId>>,
     pub(crate) statistics: RefCell<Statistics>,
 }
 
@@ -43,8 +47,8 @@ pub(crate) struct Context {
     pub(crate) link_queues: LinkQueues,
     /// The session is ending gracefully, so it starts no optional work and keeps no lock.
     pub(crate) is_closing: Cell<bool>,
-    /// This worker is much slower than the others, so it should not make them wait.
-    pub(crate) is_slow: Cell<bool>,
+    /// The first search of this session for a proxy is running, so no write starts.
+    pub(crate) awaits_proxy: Cell<bool>,
     /// Until then, the backlog of many workers from before a new epoch is on its way.
     pub(crate) resuming_until: Cell<Timestamp>,
     /// The writes that the `Writer` retries once claimed nodes have been returned.
@@ -58,13 +62,13 @@ impl Context {
     pub(crate) fn new(worker: Rc<WorkerState>, session: Rc<Session>) -> Rc<Self> {
         let (fabric, spawner) = (session.fabric.clone(), session.spawner.clone());
         Rc::new(Self {
-            is_slow: worker.peak_delay.is_late().into(),
             link_queues: LinkQueues::new(session.get_member_count()),
             worker,
             fabric,
             spawner,
             session,
             is_closing: false.into(),
+            awaits_proxy: false.into(),
             resuming_until: Cell::default(),
             refused_writes: RefCell::default(),
             write_refused: Notify::default(),
@@ -110,7 +114,13 @@ impl Context {
     /// Returns whether this worker may keep contended leaves, and serve the other workers on them.
     #[inline]
     pub(crate) fn may_hold_leaves(&self) -> bool {
-        !self.is_closing.get() && !self.is_slow.get()
+        !self.is_closing.get() && !self.has_proxy()
+    }
+
+    /// Returns whether this worker is much slower than another one, which it should not make wait.
+    #[inline]
+    pub(crate) fn has_proxy(&self) -> bool {
+        self.worker.proxy.get().is_some()
     }
 
     /// Returns why a change has failed with [`farleaf_pool::NoWritableNode`]. The allocator skips the

@@ -81,7 +81,9 @@ impl RunningSession {
             let ids = lookups.drain(..).map(|lookup| pending.attach_lookup(lookup));
             ids.for_each(|id| waiting.push_request(Lane::Read, id));
         }
-        let accepts_writes = self.supervisor.accepts_writes() && !self.control.awaits_rejoins.get();
+        let accepts_writes = self.supervisor.accepts_writes()
+            && !self.control.awaits_rejoins.get()
+            && !self.layers.awaits_proxy.get();
         let can_start = |lane| {
             (lane == Lane::Read || accepts_writes) && self.layers.admission.admits_request(lane)
         };
@@ -148,7 +150,9 @@ impl Engine {
             held_tails: RefCell::default(),
             live_count: Cell::default(),
             deferred_downlinks: RefCell::default(),
-            peak_delay: Default::default(),
+            delays: Default::default(),
+            proxy: Cell::default(),
+            compared_peers: RefCell::default(),
             statistics: RefCell::default(),
             options,
         });
@@ -522,7 +526,7 @@ async fn supervise_session(
         layers.session.wait_for_free_slots().await;
         layers.fabric.run_with_timeout(CLOSE_TIMEOUT, layers.close()).await
     };
-    let (close, abort) = (pin!(close), pin!(layers.wait_for_abort()));
+    let (close, abort) = (pin!(close), pin!(layers.wait_until_aborted()));
     let supervision = pin!(supervisor.run());
     match select(select(close, abort), supervision).await {
         // The first member that revokes the lease rejects further frames. `supervision` would take that

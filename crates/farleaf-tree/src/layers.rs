@@ -13,19 +13,18 @@
 //! | `Reader` | Lookups and scans |
 //! | `maintenance` | Loads, range deletes, compaction and repair |
 
-use std::pin::pin;
 use std::rc::Rc;
 use std::task;
 use std::time::Duration;
 
 use farleaf_fabric::{LeaseId, Purpose};
 use farleaf_pool::{Allocator, Inbox, Outbox, Session};
-use futures::future::select;
 
 use crate::admission::{Admission, MIN_CONTENDING_WORKERS};
 use crate::context::{Context, WorkerState, deref_to_context};
-use crate::delegation::{Balancer, Delegator, HolderMonitor, PauseReporter, Responder};
-use crate::format::node::ROOT;
+use crate::delegation::{
+    Balancer, Delegator, HolderMonitor, ProgressReporter, ProxySelector, Responder,
+};
 use crate::locks::{LockTable, LockWaiter};
 use crate::maintenance::{Compactor, RangeDeleter, TreeRepairer, load_entries, relocate_leaves};
 use crate::pending::RequestId;
@@ -49,7 +48,6 @@ pub(crate) struct Layers {
     pub(crate) locks: Rc<LockTable>,
     pub(crate) routes: Rc<Routes>,
     pub(crate) reader: Rc<Reader>,
-    balancer: Balancer,
     allocator: Rc<Allocator>,
     inbox: Rc<Inbox>,
     outbox: Rc<Outbox>,
@@ -96,9 +94,17 @@ impl Layers {
             locks: locks.clone(),
             delegator: delegator.clone(),
             responder: responder.clone(),
-            pause_reporter: PauseReporter::new(context.clone(), locks.clone()),
             loads: Default::default(),
         };
+        let proxy_selector = ProxySelector {
+            context: context.clone(),
+            locks: locks.clone(),
+            delegator: delegator.clone(),
+            responder: responder.clone(),
+        };
+        ProgressReporter::start(context.clone(), locks.clone());
+        context.spawner.spawn(proxy_selector.select_periodically());
+        context.spawner.spawn(balancer.balance_periodically());
         HolderMonitor::start(context.clone(), delegator.clone());
         let writer = Writer::start(
             context.clone(),
@@ -131,7 +137,6 @@ impl Layers {
             routes,
             locks,
             reader,
-            balancer,
             allocator,
             inbox,
             outbox,
@@ -213,11 +218,6 @@ impl Layers {
                     .spawn(Purpose::Commit.instrument(load_entries(self.structure.clone(), id)));
             }
         }
-    }
-
-    /// Returns when the session must end at once: it delays other workers, or one has sent invalid bytes.
-    pub(crate) async fn wait_for_abort(&self) {
-        select(pin!(self.balancer.balance_periodically()), pin!(self.wait_until_aborted())).await;
     }
 
     /// Forgets the requests that have timed out.

@@ -9,6 +9,7 @@ mod cache;
 mod check;
 mod compaction_queue;
 mod context;
+mod delay;
 mod delegation;
 mod engine;
 mod entries;

@@ -35,8 +35,7 @@ const BLOCK: u8 = 4;
 const NO_WRITABLE_NODE: u8 = 5;
 const DECLINED: u8 = 6;
 const TICK: u8 = 7;
-const PEAK_DELAY: u8 = TICK | 1 << 5;
-const RANGE: u8 = TICK | 2 << 5;
+const RANGE: u8 = TICK | 1 << 5;
 const NAMES_HOLDER: u8 = 8;
 const NODES_CLAIMED: u8 = 8;
 /// The top bits of the tag of an answer hold its step, or this if a varint does.
@@ -47,12 +46,10 @@ const LONG_STEP: u8 = 7;
 pub(crate) struct WorkerStatus {
     /// The delegated operations per second on its hot ranges.
     pub(crate) served_rate: u32,
-    /// The round trip that most of its links have recently reached, or the lateness of its timers.
-    pub(crate) delay: Duration,
-    /// The same for its slowest link. It is zero before the first sample.
+    /// Its longest recent round trip or pause.
     pub(crate) peak_delay: Duration,
     /// It has found a much faster worker, so holders take locks on its behalf.
-    pub(crate) is_lagging: bool,
+    pub(crate) has_proxy: bool,
 }
 
 /// A message to a holder.
@@ -84,8 +81,6 @@ pub(crate) enum AnswerMessage {
         /// The total lateness of the writes that were applied since the previous tick.
         lateness_ms: u64,
     },
-    /// The peak delay of the holder, in answer to the status of a sender that may be late.
-    PeakDelay(Duration),
     /// The holder has the leaves of this span. It answers a [`RequestMessage::RangeQuery`].
     Range(Box<Span>),
 }
@@ -188,13 +183,9 @@ impl RequestMessage {
             }
             Self::Echo(step) => push_numbers(stream, ECHO, &[step]),
             Self::Withdrawal(sequence) => push_numbers(stream, WITHDRAWAL, &[sequence]),
-            Self::Status(WorkerStatus { served_rate, delay, peak_delay, is_lagging }) => {
-                let peak_delay_ms = peak_delay.as_micros().div_ceil(1000) as u64;
-                push_numbers(
-                    stream,
-                    STATUS | u8::from(is_lagging) << 3,
-                    &[served_rate.into(), delay.as_micros() as u64, peak_delay_ms],
-                );
+            Self::Status(WorkerStatus { served_rate, peak_delay, has_proxy }) => {
+                let numbers = [served_rate.into(), peak_delay.as_millis() as u64];
+                push_numbers(stream, STATUS | u8::from(has_proxy) << 3, &numbers);
             }
         }
     }
@@ -236,9 +227,8 @@ impl RequestMessage {
             WITHDRAWAL => Self::Withdrawal(take_number(stream)?),
             _ => Self::Status(WorkerStatus {
                 served_rate: take_number(stream)? as u32,
-                delay: Duration::from_micros(take_number(stream)?),
                 peak_delay: Duration::from_millis(take_number(stream)?),
-                is_lagging: has_bit(3),
+                has_proxy: has_bit(3),
             }),
         })
     }
@@ -256,7 +246,7 @@ impl AnswerMessage {
                 Redirect::Lock | Redirect::Retry => true,
             },
             Self::Range(span) => is_valid_span(span),
-            Self::Result { .. } | Self::PeakDelay(_) => true,
+            Self::Result { .. } => true,
         }
     }
 
@@ -267,9 +257,6 @@ impl AnswerMessage {
             Self::Range(ref span) => {
                 stream.push(RANGE);
                 return push_span(stream, span);
-            }
-            Self::PeakDelay(delay) => {
-                return push_numbers(stream, PEAK_DELAY, &[delay.as_micros() as u64]);
             }
             Self::Tick { step, needs_echo, lateness_ms } => {
                 let tag = TICK | u8::from(needs_echo) << 3 | u8::from(lateness_ms > 0) << 4;
@@ -316,9 +303,6 @@ impl AnswerMessage {
         if tag & KIND_MASK == TICK {
             if tag == RANGE {
                 return Some(Self::Range(Box::new(take_span(stream)?)));
-            }
-            if tag == PEAK_DELAY {
-                return Some(Self::PeakDelay(Duration::from_micros(take_number(stream)?)));
             }
             let step = take_number(stream)?;
             let lateness_ms = if has_bit(4) { take_number(stream)? } else { 0 };

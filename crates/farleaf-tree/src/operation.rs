@@ -36,10 +36,8 @@ pub(crate) struct Sender {
     pub(crate) has_ended: Cell<bool>,
     /// When bytes of its requests last arrived.
     pub(crate) received_at: Cell<Timestamp>,
-    /// Its delay, while that is much longer than that of the other workers.
+    /// Its delay, while that is much longer than that of this worker.
     pub(crate) slow_delay: Cell<Option<Duration>>,
-    /// Its delay is that much longer than the median of the senders, so no write waits for its echo.
-    pub(crate) is_outlier: Cell<bool>,
     /// Its requests were pending after this tick, except for the withdrawn ones.
     pub(crate) echo: Cell<u64>,
     /// It has withdrawn the requests before this sequence number.

@@ -1,5 +1,7 @@
 //! The processor time of a host, estimated from the traffic that it posts.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use farleaf_fabric::{Fabric, Purpose, Timestamp};
@@ -22,12 +24,16 @@ pub(super) struct Processor {
     /// Each cost takes this percentage of its usual time.
     time_percent: u64,
     charged_ns: u64,
+    work_time: Rc<Cell<Duration>>,
     pub(super) busy_until: Timestamp,
 }
 
 impl Processor {
     pub(super) fn new(fabric: &Fabric, time_percent: u64) -> Self {
-        Self { time_percent, charged_ns: sum_costs(fabric), busy_until: Timestamp(0) }
+        let work_time = Rc::new(Cell::new(fabric.get_work_time()));
+        let shared_time = work_time.clone();
+        fabric.set_work_clock(move || shared_time.get());
+        Self { time_percent, charged_ns: sum_costs(fabric), work_time, busy_until: Timestamp(0) }
     }
 
     /// Charges the work since the last call, and returns whether there was any.
@@ -35,6 +41,7 @@ impl Processor {
         let previous_ns = std::mem::replace(&mut self.charged_ns, sum_costs(fabric));
         let cost = Duration::from_nanos((self.charged_ns - previous_ns) * self.time_percent / 100);
         self.busy_until = now + cost;
+        self.work_time.update(|time| time + cost);
         !cost.is_zero()
     }
 }

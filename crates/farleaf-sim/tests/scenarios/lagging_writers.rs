@@ -103,13 +103,8 @@ fn a_sequential_writer_with_one_slow_link_causes_no_timeout_of_a_near_one() {
 
 /// See journal/bug-near-writer-beside-slow-link.md.
 #[test]
-#[should_panic(expected = "known issue: a link with 100 to 150 ms of delay causes timeouts")]
 fn a_writer_with_100_to_150_ms_of_delay_on_one_link_causes_no_timeout_of_a_near_one() {
-    assert_eq!(
-        [100, 150].map(Duration::from_millis).map(count_near_timeouts),
-        [0; 2],
-        "known issue: a link with 100 to 150 ms of delay causes timeouts"
-    );
+    assert_eq!([100, 150].map(Duration::from_millis).map(count_near_timeouts), [0; 2]);
 }
 
 /// Returns the timeouts of four workers with `delay` that put and delete a key, which a near one puts every 50 ms.
@@ -144,14 +139,9 @@ fn count_distant_timeouts(delay: Duration, warmup_time: Duration) -> usize {
 
 /// The distant workers compete for the lock until they detect their lag (journal/bug-lagging-worker-on-shared-key.md).
 #[test]
-#[should_panic(expected = "known issue: the delete of a lagging worker times out")]
 fn lagging_workers_delete_a_key_that_a_near_one_writes_20_times_per_second() {
     assert_eq!(count_distant_timeouts(Duration::from_millis(40), Duration::ZERO), 0);
-    assert_eq!(
-        count_distant_timeouts(Duration::from_millis(60), Duration::ZERO),
-        0,
-        "known issue: the delete of a lagging worker times out"
-    );
+    assert_eq!(count_distant_timeouts(Duration::from_millis(60), Duration::ZERO), 0);
 }
 
 #[test]

@@ -379,7 +379,7 @@ fn run_with_delay(cluster: &mut Cluster, host: HostId, duration: Duration) {
     cluster.network.set_host_delay(host, 600 * MILLISECOND);
     cluster.run_for(duration);
     cluster.network.set_host_delay(host, Duration::ZERO);
-    RequiredEvent::new("slow_holder_ended_session").observe_network(&cluster.network);
+    RequiredEvent::new("holder_revoked").observe_network(&cluster.network);
 }
 
 /// A CPU quota on Linux has a period of 100 ms.

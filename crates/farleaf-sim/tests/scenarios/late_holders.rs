@@ -102,7 +102,7 @@ fn a_slow_worker_that_has_never_held_a_leaf_finds_that_it_is_slow() {
 
 #[test]
 fn a_holder_that_is_paused_again_and_again_frees_its_locks_within_2_s() {
-    let mut event = RequiredEvent::new("paused_holder_revoked");
+    let mut event = RequiredEvent::new("holder_revoked");
     let periods = [400, 650, 800, 850, 900].map(Duration::from_millis);
     // Small nodes make most commits split, which takes several steps.
     for (period, max_entries) in periods.into_iter().flat_map(|it| [(it, None), (it, Some(4))]) {
@@ -128,7 +128,7 @@ fn a_memory_server_that_is_slow_for_all_workers_makes_none_of_them_late() {
         let (mut cluster, workers) = create_holders(2, None);
         cluster.network.set_slowdown(server, Slowdown { delay: DELAY, time_factor: 1 });
         measure_inserts(&mut cluster, &workers, 5 * SECOND, |_, _| {});
-        assert_eq!(cluster.network.get_event_count("slow_holder_ended_session"), 0);
+        assert_eq!(cluster.network.get_event_count("holder_revoked"), 0);
     }
 }
 
@@ -282,6 +282,29 @@ fn count_lost_holder_sessions(pause_ms: u128, run_ms: u128, is_shared: bool) -> 
         }
     });
     workers.iter().map(|&it| cluster.get_statistics(it).sessions_lost).sum()
+}
+
+/// Returns the revocations, proxies and failed sessions while the work of a holder takes 350 times the usual time.
+/// Unless `has_work_clock`, it cannot tell that time from a pause.
+fn count_busy_holder_events(has_work_clock: bool) -> [u64; 3] {
+    let (mut cluster, workers) = create_holders(1, None);
+    let holder = cluster.find_busiest_holder();
+    cluster.network.set_processor_time(holder, Some(35_000));
+    if !has_work_clock {
+        cluster.network.get_fabric(holder).set_work_clock(Duration::default);
+    }
+    measure_inserts(&mut cluster, &workers, 5 * SECOND, |cluster, elapsed| {
+        // One real pause starts a series.
+        cluster.network.set_host_paused(holder, (1000..1400).contains(&elapsed.as_millis()));
+    });
+    ["holder_revoked", "worker_slow", "session_failed"]
+        .map(|it| cluster.network.get_event_count(it))
+}
+
+#[test]
+fn a_busy_holder_keeps_its_lease_and_its_leaves() {
+    assert_ne!(count_busy_holder_events(false), [0; 3]);
+    assert_eq!(count_busy_holder_events(true), [0; 3]);
 }
 
 #[test]

@@ -33,7 +33,9 @@ fn a_sender_that_starts_behind_the_tail_needs_no_lock_attempt_per_leaf() {
         }
     }
     assert!(initial_bytes > 0);
-    assert_eq!(get_lock_bytes(), initial_bytes);
+    // The sender has passed about 100 leaves, and an attempt takes over 200 bytes.
+    let lock_bytes = get_lock_bytes() - initial_bytes;
+    assert!(lock_bytes < 2000, "lock_bytes is {lock_bytes}");
     assert!(cluster.get_statistics(workers[2]).delegated_sent >= 600);
     cluster.finish();
 }

@@ -11,7 +11,6 @@ use rustc_hash::FxHashMap;
 
 use super::hints::{Destination, Hints};
 use super::peer::{Peer, Sent};
-use super::slowness::PeakDelay;
 use crate::context::{Context, deref_to_context};
 use crate::key::Probe;
 use crate::lockstep::Lockstep;
@@ -29,8 +28,6 @@ const MAX_UNANSWERED_BYTES: usize = 2 << 20;
 pub(super) const MAX_BACKLOG_BYTES: usize = 128 << 10;
 /// The same for the answers that those requests probably get, which fills two of the largest rings.
 pub(super) const MAX_EXPECTED_BYTES: usize = 512 << 10;
-/// A proxy that declines an operation after this many retries is closing, or is slow itself.
-const MAX_PROXY_RETRY_COUNT: u8 = 4;
 
 pub(crate) struct Delegator {
     context: Rc<Context>,
@@ -63,18 +60,15 @@ impl Delegator {
     #[inline]
     pub(crate) fn find_holder(&self, probe: Probe<'_>) -> Option<Destination> {
         let now = self.fabric.get_time();
-        self.hints.borrow_mut().find_holder(probe, now).or_else(|| {
-            let PeakDelay { proxy, lag, .. } = &self.worker.peak_delay;
-            let holder = proxy.get().or_else(|| lag.find_proxy(probe, now))?;
-            Some(Destination { holder, is_redirected: true })
-        })
+        self.hints
+            .borrow_mut()
+            .find_holder(probe, now)
+            .or_else(|| Some(Destination { holder: self.worker.proxy.get()?, is_redirected: true }))
     }
 
-    /// Returns the holders that have reported their peak delay within `window`, with it and its time of arrival.
-    pub(super) fn list_peak_delays(&self, window: Duration) -> Vec<(LeaseId, Duration, Timestamp)> {
-        let peers = self.peers.borrow();
-        let reports = peers.iter().map(|(&lease, it)| (lease, it.peak_delay.0, it.peak_delay.1));
-        reports.filter(|it| it.2 + window > self.fabric.get_time()).collect()
+    /// Returns the workers that this one has delegated to.
+    pub(super) fn list_holders(&self) -> Vec<LeaseId> {
+        self.peers.borrow().keys().copied().collect()
     }
 
     /// Returns the age of the oldest operation that `holder` has not answered.
@@ -94,16 +88,6 @@ impl Delegator {
     pub(super) fn list_awaited_holders(&self, min_wait_time: Duration) -> Vec<LeaseId> {
         let is_awaited = |&holder: &LeaseId| self.get_wait_time(holder) > Some(min_wait_time);
         self.peers.borrow().keys().copied().filter(is_awaited).collect()
-    }
-
-    /// Has the proxy lock the leaves of `span` while this worker lags.
-    pub(crate) fn add_contended_range(&self, span: Span) {
-        self.worker.peak_delay.lag.add_contended_ranges(vec![span], self.fabric.get_time());
-    }
-
-    fn remove_proxy(&self, lease: LeaseId) {
-        self.worker.peak_delay.proxy.update(|proxy| proxy.filter(|&proxy| proxy != lease));
-        self.worker.peak_delay.lag.remove_proxy(lease);
     }
 
     /// Returns the redirect for an operation at `probe`, if its range has just been handed off.
@@ -133,11 +117,6 @@ impl Delegator {
             let query = RequestMessage::RangeQuery(span.low);
             self.outbox.send_request(holder, 0, |stream| query.encode(stream));
         }
-    }
-
-    /// Has the next request to each holder repeat the status, which the holder answers with its peak delay.
-    pub(super) fn repeat_status(&self) {
-        self.peers.borrow_mut().values_mut().for_each(|peer| peer.status = None);
     }
 
     /// Returns whether further writes to `holder` must wait here. A request cannot leave its stream when it
@@ -249,9 +228,6 @@ impl Delegator {
                     self.fabric.count_event("range_learned");
                     self.hints.borrow_mut().add_range(&span, holder, self.fabric.get_time());
                 }
-                Some(AnswerMessage::PeakDelay(delay)) => {
-                    peer.peak_delay = (delay, self.fabric.get_time());
-                }
                 Some(AnswerMessage::Result { sequence_step, result })
                     if let Some(sent) =
                         peer.take_answered(sequence_step, &result, &self.session) =>
@@ -297,9 +273,6 @@ impl Delegator {
     fn handle_decline(&self, holder: LeaseId, sent: Sent, redirect: Redirect) -> Option<Operation> {
         let mut operation = self.restore_operation(sent)?;
         let (probe, mut hints) = (operation.action.get_probe(), self.hints.borrow_mut());
-        if redirect == Redirect::Lock && operation.retry_count >= MAX_PROXY_RETRY_COUNT {
-            self.remove_proxy(holder);
-        }
         match redirect {
             Redirect::Retry => {}
             Redirect::Lock => hints.cut_hint(probe, holder, None),
@@ -333,7 +306,7 @@ impl Delegator {
             (self.peers.borrow_mut().remove(&holder).unwrap_or_default(), Vec::new());
         self.handle_answers(holder, &mut peer, &answers, &mut retries);
         self.hints.borrow_mut().remove_holder(holder);
-        self.remove_proxy(holder);
+        self.worker.proxy.update(|proxy| proxy.filter(|&proxy| proxy != holder));
         for (sent, end_offset) in peer.take_unanswered() {
             let Some(mut operation) = self.restore_operation(sent) else { continue };
             match operation.origin {

@@ -116,15 +116,6 @@ impl Hints {
         }
     }
 
-    pub(super) fn list_spans(&mut self) -> Vec<Span> {
-        let mut spans = Vec::new();
-        self.0.retain(|hint| {
-            spans.push(hint.span.clone());
-            true
-        });
-        spans
-    }
-
     pub(super) fn remove_holder(&mut self, holder: LeaseId) {
         self.0.retain(|hint| hint.holder != holder);
     }

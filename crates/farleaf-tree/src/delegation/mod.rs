@@ -7,25 +7,27 @@
 //! | `responder`, `parking` | The operations that it receives, and their wait for an echo |
 //! | `superseding` | The puts of slow senders, whose echoes are too late for a hot key |
 //! | `handoff` | Which worker should hold a hot range |
-//! | `slowness`, `lag` | Whether this worker is too slow to hold any |
-//! | `pauses` | The lease of a holder that is paused repeatedly |
+//! | `progress` | The delays of this worker, which it reports to the others |
+//! | `proxy` | The faster worker that locks leaves for this one |
+//! | `revocation` | The lease of a holder that hardly progresses |
 
 mod delegator;
 mod handoff;
 mod hints;
-mod lag;
 mod parking;
-mod pauses;
 mod peer;
+mod progress;
+mod proxy;
 mod responder;
-mod slowness;
+mod revocation;
 mod superseding;
 
 pub(crate) use self::delegator::Delegator;
 pub(crate) use self::handoff::Balancer;
 pub(crate) use self::hints::Destination;
 pub(crate) use self::parking::ParkedWrites;
-pub(crate) use self::pauses::{HolderMonitor, PauseReporter};
+pub(crate) use self::progress::ProgressReporter;
+pub(crate) use self::proxy::ProxySelector;
 pub(crate) use self::responder::{RemoteRequest, Responder};
-pub(crate) use self::slowness::PeakDelay;
+pub(crate) use self::revocation::HolderMonitor;
 pub(crate) use self::superseding::is_overwrite;

@@ -10,12 +10,12 @@ use farleaf_fabric::Timestamp;
 use rustc_hash::FxHashMap;
 
 use super::Responder;
-use super::slowness::MAX_HOLDER_DELAY;
 use super::superseding::SlowPuts;
+use crate::delay::MAX_HOLDER_DELAY;
 use crate::operation::{Operation, Redirect};
 use crate::write_order::WriteOrder;
 
-/// A lagging sender finishes its current poll, reads the tick with the next one, and writes the echo.
+/// A slow sender finishes its current poll, reads the tick with the next one, and writes the echo.
 const ECHO_ROUND_TRIPS: u32 = 3;
 
 struct ParkedWrite {
@@ -60,8 +60,10 @@ impl ParkedWrites {
         if may_be_superseded && operation.get_slow_delay().is_some() {
             return self.slow_puts.add_put(bucket, operation, stamp);
         }
-        // The other writes to the key must not wait for a sender that is slower than most. Its retry has the echo.
-        if operation.get_remote().is_some_and(|it| it.sender.is_outlier.get()) {
+        // The other writes to the key must not wait for a sender that is very slow, or slower than most. Its retry has the echo.
+        let is_outlier =
+            |delay| delay > MAX_HOLDER_DELAY || !self.responder.has_slow_majority.get();
+        if operation.get_slow_delay().is_some_and(is_outlier) {
             return self.responder.decline_operation(operation, Redirect::Retry);
         }
         let parked = ParkedWrite { operation, stamp, parked_at: self.responder.fabric.get_time() };

@@ -80,8 +80,6 @@ pub(super) struct Peer {
     pub(super) unechoed_count: u64,
     /// The status of this worker that was sent last.
     pub(super) status: Option<WorkerStatus>,
-    /// The latest peak delay that the peer has reported, and the time of its arrival.
-    pub(super) peak_delay: (Duration, Timestamp),
 }
 
 impl Peer {

@@ -9,8 +9,8 @@ use farleaf_pool::Inbox;
 use farleaf_pool::layout::Pointer;
 
 use super::delegator::{MAX_BACKLOG_BYTES, MAX_EXPECTED_BYTES};
-use super::slowness::MIN_SLOW_DELAY;
 use crate::context::{Context, deref_to_context};
+use crate::delay::{MIN_SLOW_DELAY, SLOW_FACTOR, get_longest};
 use crate::message::{AnswerMessage, MAX_MESSAGE_BYTES, RequestMessage, WorkerStatus};
 use crate::operation::{Operation, OperationResult, Origin, Redirect, RemoteOrigin, Sender};
 use crate::request::{Bytes, Span};
@@ -37,18 +37,17 @@ pub(crate) struct Responder {
     /// By slot.
     clients: RefCell<Vec<Option<Client>>>,
     unanswered_count: Cell<usize>,
-    /// A sender with a longer delay is slow.
-    pub(super) max_delay: Cell<Duration>,
+    /// Whether most of the recent senders are slow.
+    pub(super) has_slow_majority: Cell<bool>,
 }
 
 deref_to_context!(Responder);
 
 impl Responder {
     pub(crate) fn start(context: Rc<Context>, inbox: Rc<Inbox>, order: Rc<WriteOrder>) -> Rc<Self> {
-        let (clients, unanswered_count) = Default::default();
-        let max_delay = Cell::new(Duration::MAX);
+        let (clients, unanswered_count, has_slow_majority) = Default::default();
         let responder =
-            Rc::new(Self { context, inbox, order, clients, unanswered_count, max_delay });
+            Rc::new(Self { context, inbox, order, clients, unanswered_count, has_slow_majority });
         responder.spawner.spawn(responder.clone().watch_senders());
         responder
     }
@@ -104,18 +103,10 @@ impl Responder {
                 RequestMessage::Withdrawal(end) => client.sender.first_sequence.set(end),
                 RequestMessage::Status(status) => {
                     client.status = status;
-                    let slow_delay = Some(status.delay).filter(|&it| it > self.max_delay.get());
-                    client.sender.is_outlier.set(slow_delay.is_some());
                     client
                         .sender
                         .slow_delay
-                        .set(status.is_lagging.then_some(status.peak_delay).or(slow_delay));
-                    if status.peak_delay
-                        > MIN_SLOW_DELAY.max(2 * self.worker.peak_delay.get_delay())
-                    {
-                        let delay = self.worker.peak_delay.get_delay();
-                        self.send_notice(&client.sender, AnswerMessage::PeakDelay(delay));
-                    }
+                        .set(self.is_slow(&status).then_some(status.peak_delay));
                 }
             }
         }
@@ -140,7 +131,6 @@ impl Responder {
             has_ended,
             received_at: Cell::default(),
             slow_delay: Cell::default(),
-            is_outlier: Cell::default(),
             lateness_ms: Cell::default(),
             echo,
             first_sequence,
@@ -164,13 +154,24 @@ impl Responder {
         }
     }
 
-    /// Returns the live workers that have delegated an operation within `window`, with the time of the last.
-    pub(super) fn list_senders(&self, window: Duration) -> Vec<(LeaseId, WorkerStatus, Timestamp)> {
+    /// Returns whether a sender with `status` is much slower than this worker, or than another one.
+    pub(super) fn is_slow(&self, status: &WorkerStatus) -> bool {
+        let own_delay = get_longest(self.worker.delays.get_peak());
+        status.has_proxy || status.peak_delay > MIN_SLOW_DELAY.max(own_delay * SLOW_FACTOR)
+    }
+
+    /// Returns the workers that have sent any message.
+    pub(super) fn list_clients(&self) -> Vec<LeaseId> {
+        self.clients.borrow().iter().flatten().map(|client| client.sender.lease).collect()
+    }
+
+    /// Returns the live workers that have delegated an operation within `window`.
+    pub(super) fn list_senders(&self, window: Duration) -> Vec<(LeaseId, WorkerStatus)> {
         let clients = self.clients.borrow();
         let recent = clients.iter().flatten().filter(|it| {
             it.active_at + window > self.fabric.get_time() && !it.sender.has_ended.get()
         });
-        recent.map(|client| (client.sender.lease, client.status, client.active_at)).collect()
+        recent.map(|client| (client.sender.lease, client.status)).collect()
     }
 
     /// Passes `result` to whoever waits for it.
@@ -200,20 +201,14 @@ impl Responder {
         self.deliver_result(operation.origin, OperationResult::Declined(redirect));
     }
 
-    /// Sends a `message` that answers no operation.
-    #[cold]
-    fn send_notice(&self, sender: &Sender, message: AnswerMessage) {
+    /// Tells `sender` that this worker has the leaves of `span`.
+    pub(crate) fn announce_range(&self, sender: &Sender, span: Span) {
         self.send_answer(sender, |stream| {
             if stream.is_empty() {
                 self.encode_tick(sender, stream, false);
             }
-            message.encode(stream);
+            AnswerMessage::Range(Box::new(span)).encode(stream);
         });
-    }
-
-    /// Tells `sender` that this worker has the leaves of `span`.
-    pub(crate) fn announce_range(&self, sender: &Sender, span: Span) {
-        self.send_notice(sender, AnswerMessage::Range(Box::new(span)));
     }
 
     /// Has `sender` echo a tick that is later than `stamp`, unless it has been asked to.

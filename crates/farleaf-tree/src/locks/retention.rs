@@ -56,7 +56,7 @@ impl LockTable {
         if state.is_pinned() {
             return;
         }
-        if (state.is_release_requested.get() || self.is_slow.get())
+        if (state.is_release_requested.get() || self.has_proxy())
             && (!is_in_use || state.parked.borrow().is_some())
         {
             state.is_release_requested.set(false);

@@ -169,10 +169,7 @@ impl Writer {
                 return Some(operation);
             }
             // A declined operation could find the leaf locked by the next block write each time.
-            (Some(_), None) if let Some((state, span)) = self.find_block_write(probe) => {
-                if self.is_slow.get() {
-                    self.delegator.add_contended_range(span);
-                }
+            (Some(_), None) if let Some(state) = self.find_block_write(probe) => {
                 self.route_to_leaf(&state, operation);
                 return None;
             }
@@ -202,13 +199,12 @@ impl Writer {
         }
     }
 
-    /// Returns the state and the cached range of the leaf of `probe`, if a block write may be using it.
+    /// Returns the state of the leaf of `probe`, if a block write may be using it.
     #[cold]
-    fn find_block_write(&self, probe: Probe<'_>) -> Option<(Rc<NodeLockState>, Span)> {
+    fn find_block_write(&self, probe: Probe<'_>) -> Option<Rc<NodeLockState>> {
         let route = self.worker.cache.borrow().find_unmarked_route(0, probe)?;
         let state = self.locks.find_unqueued_state(route.child.pointer)?;
-        (!self.delegator.is_handed_off(probe))
-            .then_some((state, Span { low: route.low, high: route.high }))
+        (!self.delegator.is_handed_off(probe)).then_some(state)
     }
 
     pub(super) fn route_to_pointer(self: &Rc<Self>, pointer: Pointer, operation: Operation) {

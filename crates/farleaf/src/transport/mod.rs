@@ -9,6 +9,7 @@ mod framing;
 mod poller;
 pub(crate) mod resolver;
 mod signal;
+mod work_clock;
 
 use std::io;
 use std::pin::pin;
@@ -28,6 +29,7 @@ use self::connection::Connection;
 use self::poller::Poller;
 use self::resolver::Resolver;
 pub use self::signal::WorkerWaker;
+use self::work_clock::WorkClock;
 
 /// The driver uses this token and all above it.
 pub const FIRST_RESERVED_TOKEN: mio::Token = mio::Token(1 << (usize::BITS - 1));
@@ -55,6 +57,7 @@ pub struct Driver {
     /// Whether a caller waits for the replies in flight. Background traffic is not worth a busy poll.
     pub(crate) is_latency_sensitive: bool,
     received_at: Timestamp,
+    work_clock: Rc<WorkClock>,
 }
 
 impl Driver {
@@ -66,6 +69,9 @@ impl Driver {
         fabric.set_process_id(*PROCESS_ID.get_or_init(|| fabric.generate_random()));
         let origin = Instant::now();
         fabric.enable_time_slices(move || origin.elapsed());
+        let work_clock = Rc::<WorkClock>::default();
+        let shared_clock = work_clock.clone();
+        fabric.set_work_clock(move || shared_clock.read_work_time());
         Ok(Self {
             token: token.and_then(Token::new),
             task_waker: poller.signal.clone().into(),
@@ -76,6 +82,7 @@ impl Driver {
             spin_policy: SpinPolicy::default(),
             is_latency_sensitive: true,
             received_at: Timestamp(0),
+            work_clock,
         })
     }
 
@@ -110,6 +117,7 @@ impl Driver {
         mut poll_tasks: impl FnMut(&mut Context<'_>) -> bool,
     ) -> io::Result<()> {
         let now = self.update_time();
+        self.work_clock.start_turn(now);
         let is_late = now - self.received_at > MAX_TURN_INTERVAL;
         if is_late || self.run_and_send(&mut poll_tasks) {
             self.poller.collect_events()?;
@@ -121,6 +129,7 @@ impl Driver {
         self.poller.signal.end_wait();
         self.receive_replies();
         self.run_and_send(&mut poll_tasks);
+        self.work_clock.end_turn(self.fabric.get_time());
         Ok(())
     }
 

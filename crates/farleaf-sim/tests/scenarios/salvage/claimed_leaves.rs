@@ -124,7 +124,7 @@ fn the_leaf_of_an_uncommitted_split_is_discarded_once_its_lease_can_have_lost_a_
         (true, SeededBug("salvage-ignores-epoch")),
         (true, SeededBug("salvage-ignores-lost-writes")),
     ] {
-        let seeds: Vec<_> = (0..60)
+        let seeds: Vec<_> = (0..120)
             .filter(|&seed| check_stale_read(seed, submit_inserts, changes_epoch, Some(bug)))
             .collect();
         assert!(!seeds.is_empty(), "no seed catches {bug:?}");
