@@ -41,6 +41,8 @@ Change 2 was not measured alone.
 - **The age of a frame in flight as the sample of its link.** A frame that has just left made a slow link look prompt, so its delay never persisted, and an insert took 4.7 s.
 - **Subtracting only the lateness of timers from a round trip.** A holder with turns of 0.3 s still seemed to have a slow link. Its processor time is now subtracted too, but not from
   the peak by which it counts as a proxy.
+- **Following the report of every holder with a link above 50 ms** doubled the reads of waiters while all links were congested. Following only one that was eight times slower than the waiter
+  revoked too late: with 600 ms of delay, the p99 of the fourth second was 942 ms. A waiter now follows a holder whose link is slower than its own.
 - **A report in the first bytes of the slot.** The redo log covers those, and an idle pool on a slow disk wrote its log for ever.
 - **Parking the writes of a majority with 300 ms of delay.** Their backlog blocked the keys of a near worker, whose p90 was 0.9 s.
 
