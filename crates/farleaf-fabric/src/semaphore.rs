@@ -33,10 +33,16 @@ impl Semaphore {
         }
     }
 
+    /// Takes `count` units if that needs no wait.
+    pub fn try_acquire(self: &Rc<Self>, count: usize) -> Option<Permit> {
+        (self.waiters.borrow().is_empty() && self.has_room(count))
+            .then(|| self.create_permit(count))
+    }
+
     /// Waits for `count` units, which it takes all at once.
     pub async fn acquire(self: &Rc<Self>, count: usize) -> Permit {
-        if self.waiters.borrow().is_empty() && self.has_room(count) {
-            return self.create_permit(count);
+        if let Some(permit) = self.try_acquire(count) {
+            return permit;
         }
         let (sender, receiver) = oneshot::channel();
         self.waiters.borrow_mut().push_back((count, sender));

@@ -32,3 +32,23 @@ fn writers_up_to_5_s_apart_move_at_most_1_3_times_the_bytes() {
         costs[1]
     );
 }
+
+#[test]
+fn writers_that_are_2_s_apart_split_no_more_leaves() {
+    let [normal_count, split_count] = [Duration::ZERO, Duration::from_secs(2)]
+        .map(|skew| measure_cost(skew).counters.statistics["splits"]);
+    assert!(split_count * 10 <= normal_count * 11, "{split_count} splits, not {normal_count}");
+}
+
+/// After a stall of the mailbox's server, the first sender to arrive is hundreds of leaves ahead of the others.
+#[test]
+fn a_fast_run_keeps_its_forecast_on_servers_that_stall() {
+    let mut options = BenchmarkOptions::new("single-tail", NetworkProfile::Noisy);
+    options.fleet.overrides = vec!["event_rate = 200_000".to_owned()];
+    (options.fleet.entry_count, options.fleet.worker_count) = (100_000, 32);
+    (options.rate, options.warmup) = (200_000.0, Duration::from_secs(3));
+    options.duration = Duration::from_secs(2);
+    let report = run_benchmark(&options).unwrap();
+    let failure_count = report.step.counters.events.get("forecast_failed").unwrap_or(&0);
+    assert!(*failure_count == 0 && report.pool_bytes_per_entry <= 76.0, "{report}");
+}

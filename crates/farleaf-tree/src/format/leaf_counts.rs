@@ -11,15 +11,15 @@ use farleaf_fabric::Timestamp;
 use crate::key::{Probe, copy_bytes};
 use crate::request::Bytes;
 
-/// A leaf of this age has nearly all of its entries.
+/// A leaf has nearly all its entries at this age, once the last writer has passed it.
 const SETTLING_TIME: Duration = Duration::from_millis(400);
 /// A density is that of about this many leaves.
-const SAMPLE_LEAF_COUNT: usize = 32;
+const SAMPLE_LEAF_COUNT: f64 = 32.0;
 
-struct YoungLeaf {
+/// The leaves of one split.
+struct YoungLeaves {
     low: Bytes,
-    span: u64,
-    entry_count: usize,
+    totals: Totals,
     split_at: Timestamp,
 }
 
@@ -27,21 +27,19 @@ struct YoungLeaf {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Totals {
     pub(crate) entry_count: f64,
-    span: f64,
+    pub(crate) span: f64,
     pub(crate) leaf_count: f64,
 }
 
 impl Totals {
-    fn add_leaf(self, leaf: &YoungLeaf) -> Self {
-        let weight = if self.leaf_count < SAMPLE_LEAF_COUNT as f64 {
-            1.0
-        } else {
-            1.0 - self.leaf_count.recip()
-        };
+    /// Adds `newer` leaves, which displace those beyond [`SAMPLE_LEAF_COUNT`].
+    fn add_leaves(self, newer: Self) -> Self {
+        let weight =
+            ((SAMPLE_LEAF_COUNT - newer.leaf_count) / self.leaf_count.max(1.0)).clamp(0.0, 1.0);
         Self {
-            entry_count: self.entry_count * weight + leaf.entry_count as f64,
-            span: self.span * weight + leaf.span as f64,
-            leaf_count: self.leaf_count * weight + 1.0,
+            entry_count: self.entry_count * weight + newer.entry_count,
+            span: self.span * weight + newer.span,
+            leaf_count: self.leaf_count * weight + newer.leaf_count,
         }
     }
 
@@ -54,25 +52,30 @@ impl Totals {
 #[derive(Default)]
 pub(crate) struct LeafCounts {
     /// In key order.
-    young: VecDeque<YoungLeaf>,
+    young: VecDeque<YoungLeaves>,
     settled: Totals,
 }
 
 impl LeafCounts {
-    /// Adds the leaf from `low` on, whose fences are `span` apart.
-    pub(crate) fn add_leaf(&mut self, low: &[u8], span: u64, entry_count: usize, now: Timestamp) {
-        while let Some(leaf) = self.young.pop_front_if(|leaf| now - leaf.split_at >= SETTLING_TIME)
-        {
-            self.settled = self.settled.add_leaf(&leaf);
-        }
-        self.young.push_back(YoungLeaf { low: copy_bytes(low), span, entry_count, split_at: now });
+    /// Adds the leaves from `low` on that one commit splits off.
+    pub(crate) fn add_leaves(&mut self, low: &[u8], totals: Totals, now: Timestamp) {
+        self.young.push_back(YoungLeaves { low: copy_bytes(low), totals, split_at: now });
     }
 
-    /// Counts late inserts into the leaf from `low` on, which may be a part of one that was added.
+    /// Ends the counts of the leaves that were split off before `horizon`, the position of the last writer.
+    pub(crate) fn settle_leaves(&mut self, horizon: Timestamp, now: Timestamp) {
+        let is_settled =
+            |it: &mut YoungLeaves| it.split_at < horizon && now - it.split_at >= SETTLING_TIME;
+        while let Some(leaves) = self.young.pop_front_if(is_settled) {
+            self.settled = self.settled.add_leaves(leaves.totals);
+        }
+    }
+
+    /// Counts late inserts into the leaf from `low` on.
     pub(crate) fn add_entries(&mut self, low: &[u8], entry_count: usize) {
-        let end = self.young.partition_point(|leaf| !Probe::at(low).is_before(&leaf.low));
-        if let Some(leaf) = self.young.get_mut(end.wrapping_sub(1)) {
-            leaf.entry_count += entry_count;
+        let end = self.young.partition_point(|leaves| !Probe::at(low).is_before(&leaves.low));
+        if let Some(leaves) = self.young.get_mut(end.wrapping_sub(1)) {
+            leaves.totals.entry_count += entry_count as f64;
         }
     }
 
@@ -83,6 +86,13 @@ impl LeafCounts {
 
     /// Returns the totals of the oldest other leaves, which may get more entries.
     pub(crate) fn sum_young(&self) -> Totals {
-        self.young.iter().take(SAMPLE_LEAF_COUNT).fold(Totals::default(), Totals::add_leaf)
+        let mut sum = Totals::default();
+        for leaves in &self.young {
+            sum = sum.add_leaves(leaves.totals);
+            if sum.leaf_count >= SAMPLE_LEAF_COUNT - 0.5 {
+                break;
+            }
+        }
+        sum
     }
 }

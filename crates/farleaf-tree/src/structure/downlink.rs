@@ -147,11 +147,13 @@ impl Structure {
 
     /// Removes as many queued children of `parent` as one commit takes, whichever task queued them.
     fn take_covered_downlinks(&self, parent: &Node) -> Vec<Downlink> {
-        let is_covered = |downlink: &mut Downlink| {
-            downlink.level + 1 == parent.level && parent.covers(Probe::below(&downlink.high))
+        let mut budget = self.admission.get_load_budget();
+        let is_taken = |downlink: &mut Downlink| {
+            downlink.level + 1 == parent.level
+                && parent.covers(Probe::below(&downlink.high))
+                && budget.admit_entry(&downlink.high, &downlink.child.encode())
         };
-        let max_count = self.admission.tuning.commit_downlink_count;
-        self.downlinks.queued.borrow_mut().extract_if(.., is_covered).take(max_count).collect()
+        self.downlinks.queued.borrow_mut().extract_if(.., is_taken).collect()
     }
 
     async fn insert_covered_downlinks(self: &Rc<Self>, parent: &mut Guard) {

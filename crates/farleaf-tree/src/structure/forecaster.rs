@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use farleaf_fabric::Purpose;
+use farleaf_fabric::{Notify, Permit, Purpose, Semaphore};
 use farleaf_pool::layout::Pointer;
 use farleaf_pool::table::NodeState;
 use farleaf_pool::{Allocator, PendingNode, SpareNode};
@@ -27,31 +27,33 @@ const MIN_LEAVES_PER_SECOND: f64 = 2.0;
 /// The leaves of a slower run are put on the replicas of its tail, so that its commits need no further
 /// frames. Those of a faster one would overload these servers.
 const MAX_COLOCATED_LEAVES_PER_SECOND: f64 = 400.0;
-/// Nodes are locked this many round trips before their expected use.
+/// Nodes are locked this many of the longest recent round trips before their expected use.
 const LOCK_AHEAD_ROUND_TRIPS: u32 = 4;
 const MIN_LOCK_AHEAD_TIME: Duration = Duration::from_millis(10);
-/// A plan ends if its run has had no insert for this interval, and for this many round trips.
+/// A plan ends if its run has had no insert for this interval, and for this many of those round trips.
 const TIDY_INTERVAL: Duration = Duration::from_millis(250);
-const IDLE_ROUND_TRIPS: u32 = 32;
+const IDLE_ROUND_TRIPS: u32 = 16;
 /// After its keys have left a plan, a run goes without one for a number of splits that doubles up to
 /// this power of two. A plan that lasts for as many splits resets the number.
 const MAX_BACKOFF_SHIFT: u32 = 8;
 
+/// A node of a plan, for the leaf that ends at `high`.
+pub(super) struct PlannedNode {
+    pub(super) high: Bytes,
+    pub(super) spare: SpareNode,
+    /// It is set if the node was locked ahead.
+    pub(super) permit: Option<Permit>,
+}
+
 /// A split that follows a plan.
-pub(super) struct PlannedSplit<N = SpareNode> {
+pub(super) struct PlannedSplit {
     pub(super) parts: Parts,
-    /// The nodes of the plan, one for each of its fences.
-    pub(super) nodes: Vec<N>,
-    /// The fences, if the plan has nodes for them.
-    pub(super) fences: Vec<Bytes>,
+    /// In key order. Any node will do for the other parts.
+    pub(super) nodes: Vec<PlannedNode>,
     pub(super) forecast: Option<Forecast>,
 }
 
-impl<N> PlannedSplit<N> {
-    pub(super) fn without_nodes(parts: Parts) -> Self {
-        Self { parts, nodes: Vec::new(), fences: Vec::new(), forecast: None }
-    }
-}
+type RequestedLock = (PendingNode, Option<Permit>);
 
 /// The state of one tail.
 #[derive(Default)]
@@ -59,20 +61,26 @@ struct Run {
     range: Weak<HotRange>,
     plan: Option<TailPlan>,
     /// The next nodes of the plan, whose locks have been requested.
-    locks: VecDeque<PendingNode>,
+    locks: VecDeque<RequestedLock>,
     claim_count: usize,
     /// The splits since the last failure, and the recent failures.
     split_count: u32,
     failure_count: u32,
 }
 
+impl Run {
+    fn has_nodes(&self, count: usize) -> bool {
+        self.plan.as_ref().is_some_and(|plan| plan.count_unused_nodes() >= count)
+    }
+}
+
 pub(super) struct Forecaster {
     context: Rc<Context>,
     allocator: Rc<Allocator>,
     runs: RefCell<BTreeMap<Pointer, Run>>,
-    /// The total length of the `locks` of all runs, and its limit.
-    lock_count: Cell<usize>,
-    max_lock_count: usize,
+    /// By the member of its primary: a node takes one from its early lock until it has its downlink.
+    permits: Vec<Rc<Semaphore>>,
+    claim_finished: Notify,
     is_tidying: Cell<bool>,
 }
 
@@ -84,9 +92,12 @@ impl Forecaster {
         allocator: Rc<Allocator>,
         max_lock_count: usize,
     ) -> Rc<Self> {
-        let (runs, lock_count, is_tidying) = Default::default();
+        let permits = (0..context.session.get_member_count())
+            .map(|_| Semaphore::new(max_lock_count))
+            .collect();
+        let (runs, claim_finished, is_tidying) = Default::default();
         let forecaster =
-            Rc::new(Self { context, allocator, runs, lock_count, max_lock_count, is_tidying });
+            Rc::new(Self { context, allocator, runs, permits, claim_finished, is_tidying });
         let reference = Rc::downgrade(&forecaster);
         let end_plans = move || reference.upgrade().iter().for_each(|it| it.end_all_plans());
         forecaster.allocator.set_extent_callback(end_plans);
@@ -100,23 +111,28 @@ impl Forecaster {
         range: &Rc<HotRange>,
         tail: &Node,
     ) -> Option<PlannedSplit> {
-        let PlannedSplit { parts, nodes, fences, forecast } = self.advance_plan(range, tail)?;
-        let nodes = Purpose::Allocation.instrument(self.allocator.finish_locks(nodes)).await;
-        let nodes: Vec<_> = nodes.into_iter().flatten().collect();
+        let fences = self.update_plan(range, tail)?;
+        self.wait_for_extents(range.tail, fences.len()).await;
+        let (mut split, locks) = self.advance_plan(range, tail, &fences)?;
+        let (nodes, permits): (Vec<_>, Vec<_>) = locks.into_iter().unzip();
+        let spares = Purpose::Allocation.instrument(self.allocator.finish_locks(nodes)).await;
         // A node that a stale writer has locked is left out. No later one may be used then.
-        if nodes.len() < fences.len() {
-            self.allocator.return_unused(nodes);
+        if spares.iter().any(Option::is_none) {
+            self.allocator.return_unused(spares.into_iter().flatten());
             self.end_plan(self.runs.borrow_mut().get_mut(&range.tail)?);
             return None;
         }
-        Some(PlannedSplit { parts, nodes, fences, forecast })
+        let nodes = fences.into_iter().zip(spares.into_iter().flatten()).zip(permits);
+        split.nodes.extend(nodes.map(|((high, spare), permit)| PlannedNode {
+            high,
+            spare,
+            permit,
+        }));
+        Some(split)
     }
 
-    fn advance_plan(
-        self: &Rc<Self>,
-        range: &Rc<HotRange>,
-        tail: &Node,
-    ) -> Option<PlannedSplit<PendingNode>> {
+    /// Starts, revises or ends the plan of `tail`, and returns the high fences of the leaves to split off.
+    fn update_plan(self: &Rc<Self>, range: &Rc<HotRange>, tail: &Node) -> Option<Vec<Bytes>> {
         let (mut runs, mut meter) = (self.runs.borrow_mut(), range.meter.borrow_mut());
         let (now, max_entries) = (self.fabric.get_time(), self.worker.options.max_node_entries);
         if !self.is_tidying.replace(true) {
@@ -125,6 +141,8 @@ impl Forecaster {
         let run = runs.entry(range.tail).or_default();
         (run.range, run.split_count) = (Rc::downgrade(range), run.split_count.saturating_add(1));
         range.forecast_entry_count.set(None);
+        let horizon = range.lag.borrow().find_positions(now).map_or(now, |[last, _]| last);
+        meter.leaves.settle_leaves(horizon, now);
         match run.plan.as_mut().map(|plan| plan.follow_run(tail, &meter, now)) {
             Some(None) => self.end_plan(run),
             Some(Some(true)) => self.fabric.count_event("forecast_revised"),
@@ -133,7 +151,8 @@ impl Forecaster {
         if run.plan.is_none() && run.split_count >= 1 << run.failure_count {
             run.plan = TailPlan::new(tail, &mut meter, max_entries, now);
         }
-        let Some(mut fences) = run.plan.as_ref()?.list_fences(tail) else {
+        let fences = run.plan.as_ref()?.list_fences(tail);
+        if fences.is_none() {
             self.fabric.count_event("forecast_failed");
             let is_repeated = run.split_count < 2 << MAX_BACKOFF_SHIFT;
             run.failure_count =
@@ -141,41 +160,70 @@ impl Forecaster {
             run.split_count = 0;
             meter.restart();
             self.end_plan(run);
-            return None;
+        }
+        fences
+    }
+
+    /// Waits until the plan of `tail` has `count` nodes, or until its claims have failed. A few nodes come
+    /// sooner from the stock of the allocator, unless readers already follow the plan.
+    async fn wait_for_extents(self: &Rc<Self>, tail: Pointer, count: usize) {
+        let is_missing = |run: &&mut Run| {
+            !run.has_nodes(count) && run.plan.as_ref().is_some_and(|plan| plan.needs_nodes(count))
         };
-        let plan = run.plan.as_ref()?;
-        let parts = split_at_fences(tail, &fences, plan.get_capacity().geometry, max_entries);
+        match self.runs.borrow_mut().get_mut(&tail).filter(is_missing) {
+            Some(run) => self.claim_extents(tail, run, count),
+            None => return,
+        }
+        let is_finished =
+            |run: &Run| run.claim_count == 0 || run.plan.is_none() || run.has_nodes(count);
+        self.claim_finished
+            .wait_until(|| self.runs.borrow().get(&tail).is_none_or(is_finished))
+            .await;
+    }
+
+    /// Cuts `tail` at `fences`. Also returns the locks of their nodes, if the plan has enough.
+    fn advance_plan(
+        self: &Rc<Self>,
+        range: &HotRange,
+        tail: &Node,
+        fences: &[Bytes],
+    ) -> Option<(PlannedSplit, Vec<RequestedLock>)> {
+        let (mut runs, mut meter) = (self.runs.borrow_mut(), range.meter.borrow_mut());
+        let (run, max_entries) = (runs.get_mut(&range.tail)?, self.worker.options.max_node_entries);
+        let (plan, has_nodes) = (run.plan.as_ref()?, run.has_nodes(fences.len()));
+        let parts = split_at_fences(tail, fences, plan.get_capacity().geometry, max_entries);
+        let mut split = PlannedSplit { parts, nodes: Vec::new(), forecast: None };
         meter.request_sample(plan.get_leaf_entry_count());
         let first_count = tail.entries.count_below_fence(&fences[0]);
         if meter.needs_sample(first_count) {
             meter.sample_spacing(&tail.copy_part(0..first_count, &tail.low, &fences[0]));
         }
-        let has_nodes = plan.get_pointer(fences.len() - 1).is_some();
         if !has_nodes && plan.has_begun() {
             self.end_plan(run);
-            return Some(PlannedSplit::without_nodes(parts));
+            return Some((split, Vec::new()));
         }
         let node_count = if has_nodes { fences.len() } else { 0 };
-        self.request_locks(run, node_count);
-        self.lock_count.update(|count| count - node_count);
-        let nodes = run.locks.drain(..node_count).collect();
+        self.request_locks(run, node_count, true);
+        let locks = run.locks.drain(..node_count).collect();
         let plan = run.plan.as_mut()?;
-        plan.advance(tail, &fences, has_nodes, &mut meter.leaves, now);
-        let forecast = plan.create_forecast();
-        range.forecast_entry_count.set(forecast.as_ref().map(|_| plan.get_leaf_entry_count()));
-        self.prepare_nodes(range.tail, run);
-        fences.truncate(node_count);
-        Some(PlannedSplit { parts, nodes, fences, forecast })
+        plan.advance(tail, fences, has_nodes, &mut meter.leaves, self.fabric.get_time());
+        split.forecast = plan.create_forecast();
+        range
+            .forecast_entry_count
+            .set(split.forecast.as_ref().map(|_| plan.get_leaf_entry_count()));
+        self.claim_extents(range.tail, run, 0);
+        self.lock_ahead(run);
+        Some((split, locks))
     }
 
-    /// Claims and locks the nodes that `run` will need next.
-    fn prepare_nodes(self: &Rc<Self>, tail: Pointer, run: &mut Run) {
+    /// Claims the nodes that `run` will need after its next `count` leaves, and for those.
+    fn claim_extents(self: &Rc<Self>, tail: Pointer, run: &mut Run, count: usize) {
         let is_useful = |plan: &&TailPlan| plan.leaves_per_second >= MIN_LEAVES_PER_SECOND;
         let Some(plan) = run.plan.as_ref().filter(is_useful).filter(|_| !self.is_closing.get())
         else {
             return;
         };
-        let (extent_count, leaf_count) = plan.get_missing_extents();
+        let (extent_count, leaf_count) = plan.get_missing_extents(count);
         let neighbor =
             (plan.leaves_per_second <= MAX_COLOCATED_LEAVES_PER_SECOND).then_some(tail.node);
         for _ in run.claim_count..extent_count {
@@ -187,13 +235,13 @@ impl Forecaster {
             self.spawner.spawn(Purpose::Allocation.instrument(claim));
         }
         run.claim_count = run.claim_count.max(extent_count);
-        self.lock_ahead(run);
     }
 
-    fn add_extent(self: &Rc<Self>, tail: Pointer, extent: Option<(Pointer, usize)>) {
+    fn add_extent(&self, tail: Pointer, extent: Option<(Pointer, usize)>) {
         let mut runs = self.runs.borrow_mut();
         let run = runs.get_mut(&tail).expect("a run stays while it has a claim in flight");
         run.claim_count -= 1;
+        self.claim_finished.notify_all();
         let Some((first, count)) = extent else { return };
         match run.plan.as_mut() {
             Some(plan) => plan.add_extent(first, count),
@@ -202,24 +250,26 @@ impl Forecaster {
         self.lock_ahead(run);
     }
 
-    fn lock_ahead(self: &Rc<Self>, run: &mut Run) {
+    fn lock_ahead(&self, run: &mut Run) {
         let Some(plan) = &run.plan else { return };
         let duration =
-            MIN_LOCK_AHEAD_TIME.max(self.fabric.get_round_trip() * LOCK_AHEAD_ROUND_TRIPS);
-        let count = 2 + (plan.leaves_per_second * duration.as_secs_f64()) as usize;
-        let available_count = self.max_lock_count.saturating_sub(self.lock_count.get());
-        self.request_locks(run, count.min(run.locks.len() + available_count));
+            MIN_LOCK_AHEAD_TIME.max(self.fabric.get_peak_round_trip() * LOCK_AHEAD_ROUND_TRIPS);
+        let count = 2 + plan.count_leaves(duration);
+        self.request_locks(run, count, false);
     }
 
-    /// Requests the locks of the next `count` nodes of `run`, as far as it has nodes.
-    fn request_locks(&self, run: &mut Run, count: usize) {
+    /// Requests the locks of the next `count` nodes of `run`, as far as it has nodes. Unless a split
+    /// `is_waiting` for them, it stops at one without a permit.
+    fn request_locks(&self, run: &mut Run, count: usize, is_waiting: bool) {
         let _purpose = Purpose::Allocation.enter();
         while run.locks.len() < count
             && let Some(pointer) =
                 run.plan.as_ref().and_then(|plan| plan.get_pointer(run.locks.len()))
+            && let permit =
+                self.permits[self.session.get_primary_index(pointer.node)].try_acquire(1)
+            && (permit.is_some() || is_waiting)
         {
-            run.locks.push_back(self.allocator.start_lock(pointer));
-            self.lock_count.update(|count| count + 1);
+            run.locks.push_back((self.allocator.start_lock(pointer), permit));
         }
     }
 
@@ -227,14 +277,13 @@ impl Forecaster {
     fn end_plan(&self, run: &mut Run) {
         let (Some(plan), locks) = (run.plan.take(), std::mem::take(&mut run.locks)) else { return };
         run.range.upgrade().inspect(|range| range.forecast_entry_count.set(None));
-        self.lock_count.update(|count| count - locks.len());
         for pointer in (locks.len()..).map_while(|offset| plan.get_pointer(offset)) {
             self.allocator.finalize_claim(pointer, NodeState::Free);
         }
         let allocator = self.allocator.clone();
         self.spawner.spawn(async move {
-            allocator
-                .return_unused(allocator.finish_locks(locks.into()).await.into_iter().flatten());
+            let (nodes, _permits): (Vec<_>, Vec<_>) = locks.into_iter().unzip();
+            allocator.return_unused(allocator.finish_locks(nodes).await.into_iter().flatten());
         });
     }
 
@@ -258,7 +307,7 @@ impl Forecaster {
         while !self.runs.borrow().is_empty() {
             self.fabric.sleep(TIDY_INTERVAL).await;
             let now = self.fabric.get_time();
-            let idle_time = TIDY_INTERVAL.max(self.fabric.get_round_trip() * IDLE_ROUND_TRIPS);
+            let idle_time = TIDY_INTERVAL.max(self.fabric.get_peak_round_trip() * IDLE_ROUND_TRIPS);
             let is_active = |range: Rc<HotRange>| {
                 range.successor.get().is_none()
                     && now - range.meter.borrow().last_insert_at < idle_time

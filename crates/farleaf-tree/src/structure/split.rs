@@ -5,7 +5,7 @@ use std::rc::Rc;
 use farleaf_fabric::{Permit, SeededBug, Semaphore};
 use farleaf_pool::{Allocator, NoWritableNode, Priority, SpareNode};
 
-use super::forecaster::{Forecaster, PlannedSplit};
+use super::forecaster::{Forecaster, PlannedNode, PlannedSplit};
 use crate::admission::Admission;
 use crate::context::{Context, deref_to_context};
 use crate::entries::{Entries, StoredValue};
@@ -107,21 +107,17 @@ impl Splitter {
             }
             None => Parts::encode(split_node(node, hint, max_entries)),
         };
-        PlannedSplit::without_nodes(parts)
+        PlannedSplit { parts, nodes: Vec::new(), forecast: None }
     }
 
     async fn split_off_lower(
         &self,
         left: Option<Child>,
-        PlannedSplit { parts, nodes, fences, .. }: PlannedSplit,
+        PlannedSplit { parts, nodes, .. }: PlannedSplit,
         priority: Priority,
         new_nodes: &mut Vec<NewNode>,
     ) -> Result<(Node, Layout), NoWritableNode> {
         let (mut upper, layout) = parts.upper;
-        // A span that has overflowed has several leaves. The planned node is the highest, which the tail links.
-        let mut planned = fences.iter().zip(nodes).peekable();
-        let take_node = |part: &LowerPart| Some(planned.next_if(|it| *it.0 == part.node.high)?.1);
-        let nodes = parts.lower.iter().map(take_node).collect();
         upper.left = self.place_parts(parts.lower, nodes, left, priority, new_nodes).await?;
         // The link of a node takes the same space whether or not it is set.
         Ok((upper, layout))
@@ -157,35 +153,40 @@ impl Splitter {
     async fn place_parts(
         &self,
         parts: Vec<LowerPart>,
-        mut planned: Vec<Option<SpareNode>>,
+        planned: Vec<PlannedNode>,
         mut left: Option<Child>,
         priority: Priority,
         new_nodes: &mut Vec<NewNode>,
     ) -> Result<Option<Child>, NoWritableNode> {
-        let mut permit = None;
-        if parts.first().is_some_and(|part| part.node.level == 0) {
-            permit = Some(self.node_permits.acquire(parts.len()).await);
+        let mut permits = None;
+        let permit_count = parts.len() - planned.iter().filter(|it| it.permit.is_some()).count();
+        if permit_count > 0 && parts[0].node.level == 0 {
+            permits = Some(self.node_permits.acquire(permit_count).await);
         }
-        planned.resize_with(parts.len(), || None);
-        let missing_count = planned.iter().filter(|spare| spare.is_none()).count();
+        let missing_count = parts.len() - planned.len();
         let allocated = match missing_count {
             0 => Ok(Vec::new()),
             _ => self.allocator.allocate(missing_count, priority).await,
         };
         let Ok(mut allocated) = allocated.map(Vec::into_iter) else {
-            self.allocator.return_unused(planned.into_iter().flatten());
+            self.allocator.return_unused(planned.into_iter().map(|it| it.spare));
             return Err(NoWritableNode);
         };
         if self.fabric.has_bug(SeededBug("reverse-new-nodes")) {
             allocated.as_mut_slice().reverse();
         }
-        let spares = planned.into_iter().filter_map(|spare| spare.or_else(|| allocated.next()));
+        let mut planned = planned.into_iter().peekable();
         new_nodes.reserve(parts.len());
-        for (LowerPart { mut node, image }, spare) in parts.into_iter().zip(spares) {
+        for LowerPart { mut node, image } in parts {
+            // A span that has overflowed has several leaves. The planned node is the highest, which the tail links.
+            let (spare, permit) = match planned.next_if(|it| it.high == node.high) {
+                Some(PlannedNode { spare, permit, .. }) => (spare, permit),
+                None => (allocated.next().expect("each planned node has a part"), None),
+            };
             node.left = left;
             let image = image.seal(self.session.get_checksum_key(), spare.pointer, &node);
             left = Some(image.create_child(spare.pointer));
-            let permit = permit.as_mut().map(|permit| permit.split_off(1));
+            let permit = permit.or_else(|| Some(permits.as_mut()?.split_off(1)));
             new_nodes.push(NewNode { spare, node, image, permit });
         }
         Ok(left)

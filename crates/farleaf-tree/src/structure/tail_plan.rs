@@ -24,17 +24,20 @@ const MIN_SAMPLE_LEAVES: f64 = 0.75;
 const EXTENT_DURATION: Duration = Duration::from_millis(200);
 /// Each extent costs a claim, and lies in one allocation group.
 const EXTENT_LEAF_COUNTS: [usize; 2] = [8, 224];
+/// A fast run has more extents than its forecast names. They outlast a claim on a stalled server.
+const CLAIM_AHEAD_TIME: Duration = Duration::from_millis(800);
+const MAX_LEAVES_AHEAD: usize = 4096;
 /// The span of planned leaves is revised if it is too long or too short by this share, which
 /// readers pay for.
-const MAX_SPAN_ERROR: f64 = 0.05;
+const MAX_SPAN_ERROR: f64 = 0.025;
 /// The entries of this many leaves replace the density of the first inserts.
 const MIN_COUNTED_LEAVES: f64 = 2.0;
 /// For keys at random distances, the error must also be this many standard deviations of the estimate.
 const MIN_ERROR_DEVIATIONS: f64 = 3.0;
 /// A full tail whose keys reach less than this share of a leaf has outgrown its plan.
 const MIN_TOP_HEIGHT: f64 = 0.6;
-/// Late inserts fill a leaf that is split off. Beyond a few such leaves, the plan is too sparse if
-/// they have less than this share of their entries.
+/// Late inserts fill a leaf that is split off. Beyond a few such leaves, a plan whose density is not
+/// confirmed is too sparse if they have less than this share of their entries.
 const MIN_SPLIT_FILL: f64 = 1.0 / 8.0;
 const MAX_EMPTY_LEAVES: usize = 4;
 
@@ -52,8 +55,12 @@ pub(super) struct TailPlan {
     /// Claimed nodes. The first `used_count` have been split off, and lie in the first two extents.
     extents: VecDeque<LeafExtent>,
     used_count: usize,
+    /// The leaves that this plan has split off.
+    split_leaf_count: usize,
     /// The low fence that the tail has if nothing but this plan has changed it.
     expected_low: Bytes,
+    /// The density is that of leaves that had all their entries.
+    is_confirmed: bool,
 }
 
 impl TailPlan {
@@ -116,7 +123,9 @@ impl TailPlan {
             leaves_per_second: density.entries_per_second / leaf_entry_count as f64,
             extents: VecDeque::new(),
             used_count: 0,
+            split_leaf_count: 0,
             expected_low: copy_bytes(&tail.low),
+            is_confirmed: false,
         })
     }
 
@@ -147,6 +156,7 @@ impl TailPlan {
         let mut max_error = MAX_SPAN_ERROR;
         if settled.leaf_count >= MIN_COUNTED_LEAVES {
             (self.entry_span, max_error) = (settled.get_entry_span(), get_max_error(settled));
+            self.is_confirmed = true;
         }
         // Young leaves can only show that the run has become denser.
         if young.leaf_count >= MIN_COUNTED_LEAVES
@@ -204,13 +214,28 @@ impl TailPlan {
         let (entries, mut low) = (&tail.entries, self.next_low);
         let newest_key = entries.get_last_key().filter(|key| key.starts_with(&self.prefix))?;
         let top = get_coordinate(newest_key, self.prefix.len());
+        // After a stall, the first writer to arrive can be as far ahead of the others as nodes are claimed.
+        let lead_count = if self.is_confirmed { self.count_leaves(CLAIM_AHEAD_TIME) } else { 0 };
         let max_count = MAX_EMPTY_LEAVES
-            + (entries.len() as f64 / self.leaf_entry_count as f64 / MIN_SPLIT_FILL) as usize;
-        let (mut fences, mut remaining_count) = (Vec::new(), entries.len());
+            + lead_count.max(
+                (entries.len() as f64 / self.leaf_entry_count as f64 / MIN_SPLIT_FILL) as usize,
+            );
+        let (mut fences, mut remaining_count, mut is_empty) = (Vec::new(), entries.len(), false);
         loop {
             let span = self.get_span(fences.len());
             let fence = create_fence(&self.prefix, low.checked_add(span)?);
             let next_count = entries.len() - entries.count_below_fence(&fence);
+            // Late inserts fill the highest leaves last, so an empty one below many keys is a gap between clusters.
+            // At a confirmed density the first writer alone can have many, so only those of the next leaf count.
+            let leaf_count = remaining_count - next_count;
+            let (count_above, min_fill) = if self.is_confirmed {
+                (leaf_count, 2.0 * MIN_SPLIT_FILL)
+            } else {
+                (remaining_count, MIN_SPLIT_FILL)
+            };
+            let follows_empty = std::mem::replace(&mut is_empty, leaf_count == 0);
+            (!follows_empty || count_above as f64 <= self.leaf_entry_count as f64 * min_fill)
+                .then_some(())?;
             // The first page of a newest-first scan is cheapest if the tail has its entries.
             if !fences.is_empty()
                 && remaining_count <= self.capacity.get_tail_entry_count()
@@ -219,10 +244,7 @@ impl TailPlan {
                 return Some(fences);
             }
             let has_reached = top.saturating_sub(low) as f64 >= MIN_TOP_HEIGHT * span as f64;
-            // Late inserts fill the highest leaves. An empty one below many keys is a gap between clusters.
-            let is_gap = next_count == remaining_count
-                && next_count as f64 > self.leaf_entry_count as f64 * MIN_SPLIT_FILL;
-            (has_reached && !is_gap && fences.len() < max_count && tail.covers(Probe::at(&fence)))
+            (has_reached && fences.len() < max_count && tail.covers(Probe::at(&fence)))
                 .then_some(())?;
             fences.push(fence);
             (low, remaining_count) = (low + span, next_count);
@@ -240,13 +262,16 @@ impl TailPlan {
         now: Timestamp,
     ) {
         assert!(has_nodes || !self.has_begun(), "a plan that has begun leaves out no leaf");
-        let mut start = 0;
-        for high in fences {
-            let (end, coordinate) =
-                (tail.entries.count_below_fence(high), get_coordinate(high, self.prefix.len()));
-            counts.add_leaf(&self.expected_low, coordinate - self.next_low, end - start, now);
-            (self.expected_low, self.next_low, start) = (copy_bytes(high), coordinate, end);
-        }
+        let high = fences.last().expect("a split has a fence");
+        let coordinate = get_coordinate(high, self.prefix.len());
+        let totals = Totals {
+            entry_count: tail.entries.count_below_fence(high) as f64,
+            span: (coordinate - self.next_low) as f64,
+            leaf_count: fences.len() as f64,
+        };
+        counts.add_leaves(&tail.low, totals, now);
+        (self.expected_low, self.next_low) = (copy_bytes(high), coordinate);
+        self.split_leaf_count += fences.len();
         self.used_count += if has_nodes { fences.len() } else { 0 };
         // Readers need the extent before the current one until its leaves have their downlinks.
         while self.extents.len() > 2
@@ -262,13 +287,33 @@ impl TailPlan {
         self.used_count > 0
     }
 
-    /// Returns the number of extents that a forecast has room for, and the length that each should have.
-    pub(super) fn get_missing_extents(&self) -> (usize, usize) {
-        let leaf_count = (self.leaves_per_second * EXTENT_DURATION.as_secs_f64()) as usize;
-        (
-            (MAX_EXTENT_COUNT - usize::from(!self.has_begun())).saturating_sub(self.extents.len()),
-            leaf_count.clamp(EXTENT_LEAF_COUNTS[0], EXTENT_LEAF_COUNTS[1]),
-        )
+    /// Returns how many leaves the run splits off in `duration`.
+    pub(super) fn count_leaves(&self, duration: Duration) -> usize {
+        MAX_LEAVES_AHEAD.min((self.leaves_per_second * duration.as_secs_f64()) as usize)
+    }
+
+    pub(super) fn count_unused_nodes(&self) -> usize {
+        self.extents.iter().map(|it| usize::from(it.leaf_count)).sum::<usize>() - self.used_count
+    }
+
+    /// Returns whether a split of `count` leaves should wait for nodes of this plan.
+    pub(super) fn needs_nodes(&self, count: usize) -> bool {
+        self.has_begun() || count >= EXTENT_LEAF_COUNTS[0]
+    }
+
+    /// Returns how many extents to claim, and the length that each should have. They fill a forecast, and
+    /// last for [`CLAIM_AHEAD_TIME`] after the next `count` leaves.
+    pub(super) fn get_missing_extents(&self, count: usize) -> (usize, usize) {
+        let length = self
+            .count_leaves(EXTENT_DURATION)
+            .max(count / MAX_EXTENT_COUNT)
+            .clamp(EXTENT_LEAF_COUNTS[0], EXTENT_LEAF_COUNTS[1]);
+        // A short burst must not claim much more than it uses.
+        let ahead_count = self.count_leaves(CLAIM_AHEAD_TIME).min(self.split_leaf_count);
+        let node_count = (count + ahead_count).saturating_sub(self.count_unused_nodes());
+        let free_count =
+            (MAX_EXTENT_COUNT - usize::from(!self.has_begun())).saturating_sub(self.extents.len());
+        (free_count.max(node_count.div_ceil(length)), length)
     }
 
     pub(super) fn add_extent(&mut self, first: Pointer, leaf_count: usize) {
