@@ -19,6 +19,7 @@ older leaves again, with nodes from the allocator, and 36% of the inserts were r
 ## Results
 
 One seed each. The second and third rows had a commit budget of 4,096 nodes, so they do not separate it from the first five changes.
+The budget is now 512 nodes. These runs preceded the last three rows of the table of failures, and the pipelining of frames.
 
 | 600,000 inserts/s, noisy | p50 and p99, ms | Leaves from a forecast | Pool bytes per entry |
 | --- | --- | --- | --- |

@@ -7,7 +7,8 @@ the last cycle are still arriving then, so most leaves get a second commit. That
 spaced, and each overflow cost a task, a decoding, a new layout, an encoding and a comparison of the whole leaf.
 
 The figures are from `perf` on `farleaf-sim --workload single-tail --network slow --rate 400k --set event_rate=400000 --entries 100k`, built without LTO, on a
-machine whose other cores were busy. Both versions ran at the same time.
+machine whose other cores were busy. The totals are from runs at the same time, and the
+parts from separate runs. The same work varied by about 15% between runs, so the gains are approximate.
 
 ## Changes
 

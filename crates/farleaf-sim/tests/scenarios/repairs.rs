@@ -157,7 +157,10 @@ fn start_long_settlement() -> Cluster {
     for index in 100..6000 {
         cluster.submit(victim, create_put(&create_key(index), b""));
     }
-    cluster.wait_until(|cluster| cluster.get_statistics(victim).splits > 200);
+    // The next split starts once the previous one has linked its leaves.
+    cluster.wait_until(|cluster| cluster.get_statistics(victim).splits > 100);
+    let split_count = cluster.get_statistics(victim).splits;
+    cluster.wait_until(|cluster| cluster.get_statistics(victim).splits > split_count + 50);
     cluster.kill_host(victim, Crash::Immediate);
     cluster.run_for(Duration::from_secs(7));
     assert_eq!(cluster.network.get_event_count("lease_settled"), 0);
