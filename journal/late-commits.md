@@ -31,6 +31,9 @@ The bytes cannot stay flat either. A block on two replicas with its mark is at l
 **Wrong guess.** A tail was first repacked from the block that overflowed. That is usually its last, whose keys are long, so the blocks before it stayed half full.
 Lookups in a slow tail then took 1.41 round trips instead of at most 1.25. The repacking now starts one block earlier.
 
+**A second one.** The larger limit on cached leaves, and a more frequent eviction of the oldest, first applied to a sole writer too. Its emptied leaves then stayed locked and unmerged, and a scan overtook rolling deletes
+in 5 of 16 seeds instead of 16. Both now apply only to ranges that other workers write.
+
 ## Why one holder fell behind on a cluster
 
 The first explanation was processor time, because the simulator fell behind at 338,000 inserts per second with processors at half speed, and held 700,000 on its noisy network without processor time.

@@ -247,7 +247,6 @@ impl LockTable {
         pointer: Pointer,
         locked: LockedNode,
     ) -> Guard {
-        self.make_room_for_leaf(pointer);
         self.wait_for_latch(self.get_state(pointer), None).await.attach_lock(locked)
     }
 

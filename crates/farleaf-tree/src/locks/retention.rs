@@ -126,26 +126,42 @@ impl LockTable {
             state.is_tail()
                 && state.hot_range.borrow().as_ref().is_some_and(|it| Rc::strong_count(it) > 1)
         };
-        self.check_leaf_room(state.pointer, 8) == [true; 2] || is_splitting()
+        // Only other workers justify more locks: a cached leaf that deletes have emptied is not merged.
+        self.leaf_count.get() < self.admission.tuning.cached_lock_count
+            || (state.has_senders() && self.check_leaf_room(state.pointer, 8) == [true; 2])
+            || is_splitting()
     }
 
-    /// Releases the oldest leaves if the new leaf `pointer`, which is more likely to get writes, nears a limit.
+    /// Releases the oldest leaves if a limit is near, since a new leaf is more likely to get writes. It will be
+    /// at `pointer`, and is split off `source`.
     #[inline]
-    pub(super) fn make_room_for_leaf(&self, pointer: Pointer) {
-        let [has_member_room, has_room] = self.check_leaf_room(pointer, 7);
+    pub(crate) fn make_room_for_leaf(&self, pointer: Pointer, source: &NodeLockState) {
         let now = self.fabric.get_time();
-        // Leaves that are in use cannot be released, so a full table is searched once per poll at most.
-        if !(has_member_room && has_room) && self.evicted_at.replace(now) != now {
-            let get_member = |pointer: Pointer| self.session.get_primary_index(pointer.node);
-            let mut leaves = self.list_held_leaves();
-            leaves.retain(|it| {
-                !it.is_tail() && (!has_room || get_member(it.pointer) == get_member(pointer))
-            });
-            leaves.sort_by_cached_key(|it| {
-                (it.split_off_at.get(), it.cached_until.get(), it.pointer)
-            });
-            leaves[..leaves.len() / 4].iter().for_each(|state| self.uncache_lock(state));
+        // Leaves that are in use cannot be released, so a table that stays full is not searched for each new leaf.
+        if !source.has_senders() {
+            if self.leaf_count.get() == self.admission.tuning.cached_lock_count / 8 * 7 {
+                self.release_oldest_leaves(None);
+            }
+        } else if let [has_member_room, has_room] = self.check_leaf_room(pointer, 7)
+            && !(has_member_room && has_room)
+            && self.evicted_at.replace(now) != now
+        {
+            self.release_oldest_leaves(
+                has_room.then(|| self.session.get_primary_index(pointer.node)),
+            );
         }
+    }
+
+    /// Releases a quarter of the leaves whose primary is on `member`, or else of all leaves.
+    #[cold]
+    fn release_oldest_leaves(&self, member: Option<usize>) {
+        let mut leaves = self.list_held_leaves();
+        leaves.retain(|leaf| {
+            !leaf.is_tail()
+                && member.is_none_or(|it| it == self.session.get_primary_index(leaf.pointer.node))
+        });
+        leaves.sort_by_cached_key(|leaf| (leaf.cached_until.get(), leaf.pointer));
+        leaves[..leaves.len() / 4].iter().for_each(|leaf| self.uncache_lock(leaf));
     }
 
     #[inline]

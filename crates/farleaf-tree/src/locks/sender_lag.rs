@@ -36,6 +36,10 @@ impl SenderLag {
         self.senders[index] = writer;
     }
 
+    pub(super) fn has_senders(&self) -> bool {
+        !self.senders.is_empty()
+    }
+
     /// Returns the positions of the last and of the first writer, unless no other worker has written recently.
     pub(crate) fn find_positions(&self, now: Timestamp) -> Option<[Timestamp; 2]> {
         let is_recent = |writer: &&Writer| now < writer.written_at + MAX_LAG;

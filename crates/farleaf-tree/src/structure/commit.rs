@@ -279,6 +279,7 @@ impl Structure {
         let is_run_end = source.node.is_run_end() || source.node.entries.is_empty();
         for NewNode { spare, node, image, permit } in new_nodes {
             let locked = LockedNode::from_split(spare.lock, node, image);
+            self.locks.make_room_for_leaf(spare.pointer, source.get_state());
             let guard = self.locks.add_new_node(spare.pointer, locked).await;
             guard.get_state().inherit_state(source.get_state(), is_run_end, self.fabric.get_time());
             guards.push((guard, permit));
