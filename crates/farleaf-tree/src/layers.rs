@@ -25,6 +25,7 @@ use crate::context::{Context, WorkerState, deref_to_context};
 use crate::delegation::{
     Balancer, Delegator, HolderMonitor, ProgressReporter, ProxySelector, Responder,
 };
+use crate::format::node::ROOT;
 use crate::locks::{LockTable, LockWaiter};
 use crate::maintenance::{Compactor, RangeDeleter, TreeRepairer, load_entries, relocate_leaves};
 use crate::pending::RequestId;
