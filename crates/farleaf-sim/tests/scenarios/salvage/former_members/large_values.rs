@@ -88,8 +88,17 @@ fn an_accepted_loss_keeps_the_large_values_of_a_former_primary() {
 fn the_sweep_keeps_the_large_values_that_a_former_primary_links() {
     // Claims are left to the sweep only if the stop interrupts the commit of a leaf that then has no backup.
     let mut event = RequiredEvent::new("orphaned_claims_found");
-    for (seed, published_count) in (1..).zip([40, 0, 10, 20, 30, 50, 60, 70, 80, 90]) {
-        let (cluster, event) = (create_unequal_pool(seed, [6, 11]), Some(&mut event));
-        assert_eq!(count_absent_keys(cluster, ServerId(1), ServerId(4), published_count, event), 0);
+    // That happens in about half of the runs that stop the member at the first commit.
+    for (capacities_mib, stopped, crashed) in [([6, 11], 1, 4), ([10, 7], 4, 3)] {
+        for (seed, published_count) in (1..=8).map(|seed| (seed, 0)).chain([(1, 40)]) {
+            let absent_count = count_absent_keys(
+                create_unequal_pool(seed, capacities_mib),
+                ServerId(stopped),
+                ServerId(crashed),
+                published_count,
+                Some(&mut event),
+            );
+            assert_eq!(absent_count, 0, "seed {seed}, capacities {capacities_mib:?} MiB");
+        }
     }
 }
