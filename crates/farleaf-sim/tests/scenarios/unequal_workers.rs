@@ -98,10 +98,9 @@ fn measure_p99_after_pause(pause_time: Duration) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a paused worker does not catch up")]
 fn a_worker_catches_up_after_a_pause_of_2_s() {
     let normal_p99 = measure_p99_after_pause(Duration::ZERO);
     assert!(normal_p99 < SECOND, "the p99 is {normal_p99:?} without a pause");
     let p99 = measure_p99_after_pause(2 * SECOND);
-    assert!(p99 < SECOND, "known issue: a paused worker does not catch up: the p99 is {p99:?}");
+    assert!(p99 < SECOND, "the p99 is {p99:?} after the pause");
 }
