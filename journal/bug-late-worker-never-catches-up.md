@@ -38,4 +38,9 @@ servers on eight cores of a busy host, with `--fault compute-pause@1s+2s`:
 
 It was not kept. Those runs are few and noisy, and the control lacked a few other commits, but none shows a gain. A review also found that a slow or closing worker counts as not late, and would be chosen for every retry.
 
-**Test.** `a_worker_catches_up_after_a_pause_of_2_s`, which is expected to fail. Its run without a pause must pass.
+## Cheaper late writes
+
+Since holders [keep their leaves for late writers](late-commits.md), the simulated worker catches up within 5 s. That is one seed, no change was measured alone for it, and real processes
+have not been run again, so the issue stays open.
+
+**Test.** `a_worker_catches_up_after_a_pause_of_2_s`.
