@@ -1,4 +1,4 @@
-# Six tests on real time failed intermittently
+# Tests on real time failed intermittently
 
 **Found by** loops of the test programs on a busy host, most of them with pauses of all processes of a test of 20 to 700 ms.
 
@@ -18,3 +18,8 @@ The tests of the full pool, the half-close and the held replies still fail when 
 **Not a bug.** `SIGSTOP` makes a receive with a timeout fail with `EINTR`, which the `redis` crate does not retry. A pause of the host does not.
 
 Failures from the contention among tests have [another fix](bug-test-process-blocks-poll.md#the-other-tests).
+
+## A later one
+
+`a_closing_worker_finishes_a_range_delete_that_takes_longer_than_two_timeouts` failed on a fast host, because its delete of 1,000 entries took 1.995 s and its set-up required 2 s.
+The test now doubles the range until the delete takes that long, and checks every attempt.

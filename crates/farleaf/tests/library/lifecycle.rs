@@ -167,23 +167,33 @@ fn close_returns_although_a_started_scan_is_idle_and_the_rest_of_the_scan_fails(
     assert_eq!(scan.last(), Some(Err(Error::NotApplied(Cause::Closed))));
 }
 
-#[test]
-fn a_closing_worker_finishes_a_range_delete_that_takes_longer_than_two_timeouts() {
-    let cluster = TestCluster::start_with(3, |server| server.latency = Duration::from_millis(10));
+/// Asserts that a closing worker with `timeout` deletes all of `entry_count` entries. Returns how long that took.
+fn delete_range_while_closing(entry_count: u32, timeout: Duration) -> Duration {
+    let cluster = TestCluster::start_with(3, |server| {
+        (server.memory.capacity_bytes, server.latency) = (128 << 20, Duration::from_millis(10));
+    });
     let options = cluster.get_options().with_max_node_entries(4);
     connect_client(&options.clone().with_timeout(Duration::from_secs(60)))
-        .bulk_load(create_entries(1000))
+        .bulk_load(create_entries(entry_count))
         .unwrap();
-    let timeout = Duration::from_secs(1);
     let options = options.with_timeout(timeout).with_connect_timeout(Duration::from_secs(60));
     let mut worker = Worker::connect(&options).unwrap();
     let (mut results, started_at) = (Vec::new(), Instant::now());
     worker.submit(1, Request::DeleteRange(KeyRange { start: Unbounded, end: Unbounded }));
     worker.close_with(|completion| results.push(completion.result));
-    assert_eq!(results, [Ok(Response::Deleted(1000))]);
+    assert_eq!(results, [Ok(Response::Deleted(entry_count.into()))]);
     let duration = started_at.elapsed();
-    assert!(duration > 2 * timeout, "the set-up needs more entries: the delete took {duration:?}");
     assert_pool_is_clean(&cluster, 0);
+    duration
+}
+
+/// The range doubles until its delete is long enough, so the test does not depend on the speed of the host.
+#[test]
+fn a_closing_worker_finishes_a_range_delete_that_takes_longer_than_two_timeouts() {
+    let (timeout, mut entry_count) = (Duration::from_secs(1), 1500);
+    while delete_range_while_closing(entry_count, timeout) <= 2 * timeout {
+        entry_count *= 2;
+    }
 }
 
 #[test]
