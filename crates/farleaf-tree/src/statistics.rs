@@ -37,4 +37,8 @@ pub struct Statistics {
     pub running_write_us: u64,
     /// The sum of the times that operations of other workers have waited here for their answers.
     pub delegated_us: u64,
+    /// The sum of the times that splits of leaves have waited for their new nodes.
+    pub split_wait_us: u64,
+    /// The sum of the times from the writes of those nodes until the publication of their split is posted.
+    pub split_write_us: u64,
 }

@@ -11,7 +11,7 @@
 
 use std::rc::Rc;
 
-use farleaf_fabric::{Link, Permit, SeededBug, Ticket};
+use farleaf_fabric::{Link, Permit, SeededBug, Ticket, Timestamp};
 use farleaf_pool::table::NodeState;
 use farleaf_pool::{NoWritableNode, PendingCommit, Priority, wait_for_reply};
 
@@ -56,6 +56,8 @@ pub(crate) struct PostedCommit {
     /// The forecast that the commit publishes, which names its new nodes.
     forecast: Option<Forecast>,
     adoptions: Vec<Adoption>,
+    /// When the split of a leaf had its new nodes.
+    planned_at: Option<Timestamp>,
 }
 
 impl Structure {
@@ -108,6 +110,10 @@ impl Structure {
             guard.node.entries.compact();
         }
         self.post_difference(guard, difference, change.prerequisite, &mut commit).await;
+        if let Some(planned_at) = commit.planned_at {
+            let write_us = (self.fabric.get_time() - planned_at).as_micros() as u64;
+            self.update_statistics(|statistics| statistics.split_write_us += write_us);
+        }
         // The next commit may claim the same overflow nodes again.
         if !change.overflow.is_empty() {
             wait_for_write(commit.publication.take()).await;
@@ -253,7 +259,11 @@ impl Structure {
                 return Err(NoWritableNode);
             }
             let priority = if change.has_overwrite { Priority::Growth } else { change.priority };
+            let started_at = self.fabric.get_time();
             split = Some(self.splitter.prepare_split(guard, change.hint, priority).await?);
+            commit.planned_at = Some(self.fabric.get_time()).filter(|_| guard.node.level == 0);
+            let wait_us = commit.planned_at.map_or(0, |it| (it - started_at).as_micros() as u64);
+            self.update_statistics(|statistics| statistics.split_wait_us += wait_us);
         }
         if (change.should_cancel)() {
             self.fabric.count_event("commit_cancelled");
